@@ -1,15 +1,30 @@
 package hometree;
 
+import static com.tngtech.archunit.base.DescribedPredicate.not;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.belongToAnyOf;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.tngtech.archunit.base.DescribedPredicate;
 import com.tngtech.archunit.core.domain.JavaAccess;
+import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import com.tngtech.archunit.lang.ArchCondition;
+import hometree.platform.Platform;
+import hometree.platform.UserEnvironment;
+import hometree.platform.UserService;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.foreign.Linker;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 
 class ArchitectureTest {
@@ -20,12 +35,13 @@ class ArchitectureTest {
           List.of("store"),
           List.of("replication"),
           List.of("tree"),
-          List.of("scan"),
+          List.of("scan", "mount"),
+          List.of("platform"),
           List.of("content"),
           List.of("transport"),
           List.of("node"),
           List.of("http"),
-          List.of("webdav", "mount"),
+          List.of("webdav"),
           List.of("api"),
           List.of("cli"));
 
@@ -39,6 +55,9 @@ class ArchitectureTest {
   /** These neither start a thread nor wait for time to pass. */
   private static final Set<String> PASSIVE_THREAD_METHODS =
       Set.of("currentThread", "interrupt", "holdsLock");
+
+  private static final Pattern PLATFORM_CONSTANT =
+      Pattern.compile("os\\.(name|arch)|/(proc|sys|dev)/|unix:");
 
   private static final JavaClasses PRODUCT =
       new ClassFileImporter()
@@ -65,6 +84,36 @@ class ArchitectureTest {
   }
 
   @Test
+  void platformIsUsedOnlyThroughItsInterface() {
+    noClasses()
+        .that()
+        .resideOutsideOfPackage("hometree.platform..")
+        .should()
+        .dependOnClassesThat(
+            resideInAPackage("hometree.platform..")
+                .and(not(belongToAnyOf(Platform.class, UserService.class, UserEnvironment.class))))
+        .check(PRODUCT);
+  }
+
+  @Test
+  void onlyThePlatformDependsOnTheOperatingSystem() {
+    noClasses()
+        .that()
+        .resideOutsideOfPackage("hometree.platform..")
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage("org.cryptomator.jfuse..", "com.sun.security.auth..")
+        .orShould()
+        .dependOnClassesThat()
+        .belongToAnyOf(Linker.class, ProcessBuilder.class, Process.class)
+        .orShould(
+            ArchCondition.from(
+                DescribedPredicate.describe(
+                    "contain a platform-specific constant", ArchitectureTest::hasPlatformConstant)))
+        .check(PRODUCT);
+  }
+
+  @Test
   void replicationUsesNoSocketThreadOrClock() {
     noClasses()
         .that()
@@ -85,6 +134,16 @@ class ArchitectureTest {
             DescribedPredicate.describe(
                 "is nondeterministic", ArchitectureTest::isNondeterministic))
         .check(PRODUCT);
+  }
+
+  /** ArchUnit does not model string constants, so this searches the class file. */
+  private static boolean hasPlatformConstant(JavaClass type) {
+    try {
+      Path classFile = Path.of(type.getSource().orElseThrow().getUri());
+      return PLATFORM_CONSTANT.matcher(Files.readString(classFile, ISO_8859_1)).find();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private static boolean isNondeterministic(JavaAccess<?> access) {

@@ -31,7 +31,7 @@ final class BundleCommand {
       @Option(names = "--all", description = "Include every record.") boolean includesAll,
       @Option(names = "--force", description = "Replace FILE if it exists.") boolean overwrites)
       throws IOException {
-    Path file = context.getPlatform().parseLocalPath(path);
+    Path file = context.parseLocalPath(path);
     requireWritableTarget(file, overwrites);
     ApiRequest request =
         ApiRequest.get("/v1/bundle")
@@ -46,7 +46,7 @@ final class BundleCommand {
 
   @Command(name = "import", description = "Apply a bundle that another device has exported.")
   void importBundle(@Parameters(paramLabel = "FILE", description = "The bundle.") String path) {
-    Path file = context.getPlatform().parseLocalPath(path);
+    Path file = context.parseLocalPath(path);
     if (!Files.isRegularFile(file) || !Files.isReadable(file)) {
       throw new CommandException(file + " is not a readable file: check the path");
     }

@@ -1,6 +1,8 @@
 package hometree.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import hometree.platform.Platform;
+import hometree.platform.UserEnvironment;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
@@ -49,12 +51,13 @@ final class CommandContext {
   boolean versionRequested;
 
   private final Terminal terminal;
-  private final Platform platform;
+  private final UserEnvironment environment;
+  private final Platform platform = Platform.detectPlatform();
   private @Nullable ApiClient client;
 
   CommandContext(Terminal terminal, Map<String, String> environment) {
     this.terminal = terminal;
-    this.platform = Platform.detectPlatform(environment);
+    this.environment = new UserEnvironment(environment);
   }
 
   Terminal getTerminal() {
@@ -65,18 +68,35 @@ final class CommandContext {
     return platform;
   }
 
+  UserEnvironment getEnvironment() {
+    return environment;
+  }
+
+  /** Returns the absolute form of {@code path}, expanding a tilde that the shell left alone. */
+  Path parseLocalPath(String path) {
+    if (path.isEmpty()) {
+      throw CommandException.ofUsage("a local path is empty: name a file or directory");
+    }
+    boolean hasTilde = path.equals("~") || path.startsWith("~/");
+    return Path.of(hasTilde ? environment.getUserHome() + path.substring(1) : path)
+        .toAbsolutePath();
+  }
+
   boolean isJson() {
     return json;
   }
 
   /** Returns the absolute path of the state directory. */
   Path getHome() {
-    String home = homeOption != null ? homeOption : platform.findVariable("HOMETREE_HOME");
-    return home != null ? platform.parseLocalPath(home) : platform.getDefaultHome();
+    String home = homeOption != null ? homeOption : environment.findVariable("HOMETREE_HOME");
+    return home != null
+        ? parseLocalPath(home)
+        : platform.getUserDataDirectory(environment).resolve("hometree");
   }
 
   SessionFile getSessionFile() {
-    return new SessionFile(platform.getSessionDirectory(), getHome());
+    Path stateDirectory = environment.getXdgDirectory("XDG_STATE_HOME", ".local/state");
+    return new SessionFile(stateDirectory.resolve("hometree/sessions"), getHome());
   }
 
   /**

@@ -55,7 +55,7 @@ final class GetCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     JsonNode entry = context.getClient().statEntry(path);
-    Path target = context.getPlatform().parseLocalPath(destination);
+    Path target = context.parseLocalPath(destination);
     if (Files.isDirectory(target)) {
       target =
           Entries.normalizePath(path).equals("/")

@@ -26,12 +26,12 @@ final class MountCommand implements Callable<Integer> {
   @Override
   public Integer call() throws Exception {
     Logging.logToConsole(Level.INFO);
-    Path mountPoint = context.getPlatform().parseLocalPath(directory);
+    Path mountPoint = context.parseLocalPath(directory);
     ApiClient client = context.getClient();
     // Reports a stopped or recovering device here, where the message is visible.
     client.statEntry("/");
     try (ShutdownSignal shutdownSignal = new ShutdownSignal();
-        Mount mount = Mount.mountTree(new ApiMountSource(client), mountPoint)) {
+        Mount mount = context.getPlatform().mountTree(new ApiMountSource(client), mountPoint)) {
       context.getTerminal().printNotice("Mounted at " + mountPoint + ". Unmount it with Ctrl-C.");
       while (mount.isMounted()) {
         if (shutdownSignal.awaitSignal(UNMOUNT_POLL_INTERVAL)) {

@@ -2,7 +2,6 @@ package hometree.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
-import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -25,19 +24,12 @@ final class OpenCommand implements Runnable {
     if (browserDisabled || context.isJson()) {
       return;
     }
-    List<String> command = context.getPlatform().getBrowserCommand(url);
     try {
-      new ProcessBuilder(command)
-          .redirectOutput(ProcessBuilder.Redirect.DISCARD)
-          .redirectError(ProcessBuilder.Redirect.DISCARD)
-          .start();
+      context.getPlatform().openBrowser(url);
     } catch (IOException e) {
       context
           .getTerminal()
-          .printError(
-              "cannot run "
-                  + command.getFirst()
-                  + ": open the address in a browser on this computer");
+          .printError("cannot start a browser: open the address in one on this computer");
     }
   }
 }

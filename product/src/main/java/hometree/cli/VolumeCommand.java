@@ -42,7 +42,7 @@ final class VolumeCommand {
           boolean waitDisabled) {
     ObjectNode body =
         Json.createObject()
-            .put("path", context.getPlatform().parseLocalPath(path).toString())
+            .put("path", context.parseLocalPath(path).toString())
             .put("name", name)
             .put("portable", portable)
             .put("default_ignores", !defaultIgnoresDisabled);

@@ -12,7 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** An open directory: one snapshot of its listing, fetched ahead of the reader. */
-final class DirectoryHandle {
+public final class DirectoryHandle {
   /** The kernel fails a whole listing that contains a longer name. */
   private static final int MAX_NAME_BYTES = 1024;
 
@@ -29,13 +29,13 @@ final class DirectoryHandle {
   private final List<Entry> entries = new ArrayList<>();
   private final Deque<CompletableFuture<Page>> pendingPages = new ArrayDeque<>();
 
-  DirectoryHandle(MountSource source, String path) {
+  public DirectoryHandle(MountSource source, String path) {
     this.source = source;
     this.path = path;
   }
 
   /** Starts again on the newest snapshot. */
-  synchronized void rewindListing() {
+  public synchronized void rewindListing() {
     cancelReadAhead();
     entries.clear();
     Page firstPage = source.listEntries(path, null, PAGE_SIZE);
@@ -43,14 +43,14 @@ final class DirectoryHandle {
   }
 
   /** Returns the entry at {@code index}, or null past the last one. */
-  synchronized @Nullable Entry findEntry(long index) {
+  public synchronized @Nullable Entry findEntry(long index) {
     while (index >= entries.size() && !pendingPages.isEmpty()) {
       consumePage();
     }
     return index < entries.size() ? entries.get((int) index) : null;
   }
 
-  synchronized void cancelReadAhead() {
+  public synchronized void cancelReadAhead() {
     pendingPages.forEach(page -> page.cancel(false));
     pendingPages.clear();
   }

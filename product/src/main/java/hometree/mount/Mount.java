@@ -1,96 +1,14 @@
 package hometree.mount;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import hometree.model.ErrorCode;
-import hometree.model.HometreeException;
 import java.io.IOException;
-import java.nio.file.DirectoryStream;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.util.List;
 import java.util.concurrent.TimeoutException;
-import org.cryptomator.jfuse.api.Fuse;
-import org.cryptomator.jfuse.api.FuseBuilder;
-import org.cryptomator.jfuse.api.FuseMountFailedException;
 
-/** A mounted tree. Closing it unmounts the directory. */
-public final class Mount implements AutoCloseable {
-  private static final List<String> LIBRARY_DIRECTORIES =
-      List.of("/usr/lib/x86_64-linux-gnu", "/usr/lib/aarch64-linux-gnu", "/usr/lib64", "/usr/lib");
-  private static final List<String> LIBRARY_NAMES = List.of("libfuse3.so.3", "libfuse3.so.4");
+/** A mounted tree. */
+public interface Mount extends AutoCloseable {
+  /** Returns false once another program has unmounted the directory. */
+  boolean isMounted() throws IOException;
 
-  /** auto_unmount also removes the mount if this process is killed. */
-  private static final String OPTIONS =
-      "ro,auto_unmount,fsname=hometree,subtype=hometree,negative_timeout=0,entry_timeout=%1$s,attr_timeout=%1$s"
-          .formatted(TreeFileSystem.ATTRIBUTE_TIMEOUT.toMillis() / 1000.0);
-
-  private final Fuse fuse;
-  private final Path realMountPoint;
-
-  private Mount(Fuse fuse, Path realMountPoint) {
-    this.realMountPoint = realMountPoint;
-    this.fuse = fuse;
-  }
-
-  /** Mounts {@code source} on the empty directory {@code mountPoint}, creating it if necessary. */
-  public static Mount mountTree(MountSource source, Path mountPoint) throws IOException {
-    FuseBuilder builder = createBuilder();
-    try (DirectoryStream<Path> children =
-        Files.newDirectoryStream(Files.createDirectories(mountPoint))) {
-      if (children.iterator().hasNext()) {
-        throw createFailure(mountPoint + " is not empty: choose an empty or new directory");
-      }
-    }
-    Path realMountPoint = mountPoint.toRealPath();
-    Fuse fuse = builder.build(new TreeFileSystem(source, builder.errno()));
-    try {
-      fuse.mount("hometree", mountPoint, "-o", OPTIONS);
-    } catch (FuseMountFailedException e) {
-      throw createFailure(
-          "%s (%s): check that the fuse3 package is installed and /dev/fuse is accessible"
-              .formatted(mountPoint, e.getMessage()));
-    }
-    return new Mount(fuse, realMountPoint);
-  }
-
-  /**
-   * Returns false once another program has unmounted the directory, which jfuse does not report.
-   */
-  public boolean isMounted() throws IOException {
-    String escapedPath =
-        realMountPoint
-            .toString()
-            .replace("\\", "\\134")
-            .replace(" ", "\\040")
-            .replace("\t", "\\011")
-            .replace("\n", "\\012");
-    return new String(Files.readAllBytes(Path.of("/proc/self/mounts")), UTF_8)
-        .contains(" " + escapedPath + " fuse.hometree ");
-  }
-
-  private static FuseBuilder createBuilder() {
-    for (String directory : LIBRARY_DIRECTORIES) {
-      for (String name : LIBRARY_NAMES) {
-        Path library = Path.of(directory, name);
-        if (Files.exists(library) && Files.exists(Path.of("/dev/fuse"))) {
-          FuseBuilder builder = Fuse.builder();
-          builder.setLibraryPath(library.toString());
-          return builder;
-        }
-      }
-    }
-    throw createFailure(
-        "this system has no FUSE 3: on Linux install it (apt install fuse3); elsewhere connect to"
-            + " the device's WebDAV address, /dav/");
-  }
-
-  private static HometreeException createFailure(String cause) {
-    return new HometreeException(ErrorCode.INVALID_REQUEST, "cannot mount: " + cause);
-  }
-
+  /** Unmounts the directory. */
   @Override
-  public void close() throws TimeoutException {
-    fuse.close();
-  }
+  void close() throws TimeoutException;
 }

@@ -9,7 +9,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The attributes that the kernel may still have in its cache, by path. Thread-safe. */
-final class ReportedEntries {
+public final class ReportedEntries {
   /** The path is {@code pathPrefix} followed by {@code name}. */
   private record Report(String pathPrefix, String name, Entry entry) {}
 
@@ -33,17 +33,17 @@ final class ReportedEntries {
   private long rotationNanos = System.nanoTime();
 
   /** Each entry is kept for at least {@code retention}. */
-  ReportedEntries(Duration retention) {
+  public ReportedEntries(Duration retention) {
     this.retentionNanos = retention.toNanos();
   }
 
   /** Records {@code entry} for the path that is {@code pathPrefix} followed by {@code name}. */
-  synchronized void putEntry(String pathPrefix, String name, Entry entry) {
+  public synchronized void putEntry(String pathPrefix, String name, Entry entry) {
     rotateIfDue();
     current.unindexedReports.add(new Report(pathPrefix, name, entry));
   }
 
-  synchronized @Nullable Entry findEntry(String path) {
+  public synchronized @Nullable Entry findEntry(String path) {
     Entry entry = current.getIndex().get(path);
     return entry != null ? entry : previous.getIndex().get(path);
   }

@@ -1,4 +1,4 @@
-/** The tree as a read-only FUSE file system. */
+/** The tree as a read-only file system, apart from the kernel interface. */
 @NullMarked
 package hometree.mount;
 

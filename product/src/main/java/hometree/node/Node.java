@@ -4,6 +4,7 @@ import hometree.content.ContentService;
 import hometree.content.pin.PinManager;
 import hometree.node.bundle.BundleService;
 import hometree.node.bundle.PortableDrives;
+import hometree.platform.Platform;
 import hometree.replication.Environment;
 import hometree.replication.Futures;
 import hometree.replication.Replica;
@@ -110,7 +111,12 @@ public final class Node implements AutoCloseable {
     drives = new PortableDrives(replica, bundles);
     volumes =
         registerForClose(
-            VolumeManager.open(replica, directory.getPath(), engine::isRecovering, drives));
+            VolumeManager.open(
+                replica,
+                directory.getPath(),
+                engine::isRecovering,
+                drives,
+                Platform.detectPlatform()::openVolume));
     Path cacheDirectory = directory.getPath().resolve("cache");
     content =
         registerForClose(

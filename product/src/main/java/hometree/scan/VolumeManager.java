@@ -1,10 +1,12 @@
 package hometree.scan;
 
 import hometree.replication.Replica;
-import hometree.scan.disk.VolumeFileSystems;
+import hometree.scan.disk.VolumeFileSystem;
+import hometree.scan.disk.VolumeFileSystemProvider;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 
 /**
  * Attaches volumes to this device and keeps their records current. Thread-safe. Failures are {@link
@@ -17,11 +19,20 @@ public interface VolumeManager extends AutoCloseable {
    * @param stateDirectory never scanned, even inside a volume
    * @param isRecovering while it is true, nothing is scanned or written
    * @param bundles called for each portable volume, before it is scanned and while it is attached
+   * @param diskOpener opens a volume that no {@link VolumeFileSystemProvider} accepts
    */
   static VolumeManager open(
-      Replica replica, Path stateDirectory, BooleanSupplier isRecovering, DriveBundles bundles) {
+      Replica replica,
+      Path stateDirectory,
+      BooleanSupplier isRecovering,
+      DriveBundles bundles,
+      Function<Path, VolumeFileSystem> diskOpener) {
     return new AttachedVolumes(
-        replica, stateDirectory, isRecovering, bundles, VolumeFileSystems::open);
+        replica,
+        stateDirectory,
+        isRecovering,
+        bundles,
+        root -> VolumeFileSystemProvider.findVolume(root).orElseGet(() -> diskOpener.apply(root)));
   }
 
   /**

@@ -3,12 +3,12 @@ package hometree.scan;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hometree.model.RecordType;
+import hometree.platform.Platform;
 import hometree.replication.Environment;
 import hometree.replication.Replica;
 import hometree.scan.disk.FileName;
 import hometree.scan.disk.FileStatus;
 import hometree.scan.disk.VolumeFileSystem;
-import hometree.scan.disk.VolumeFileSystems;
 import hometree.scan.disk.VolumePath;
 import hometree.store.index.OffHeapPageAllocator;
 import hometree.tree.Entry;
@@ -52,7 +52,8 @@ class LargeDirectoryTest extends ScanTestBase {
     laptop.close();
     laptop.replicas = (store, id) -> Replica.open(store, id, environment);
     laptop.start();
-    laptop.fileSystems = root -> new GeneratedFileSystem(VolumeFileSystems.open(root));
+    laptop.fileSystems =
+        root -> new GeneratedFileSystem(Platform.detectPlatform().openVolume(root));
     attachFiles();
     assertThat(laptop.replica.getSnapshot().getFileCount()).isEqualTo(FILE_COUNT);
     int rowCount = laptop.replica.getSnapshot().getRowCount();

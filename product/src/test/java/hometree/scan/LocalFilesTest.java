@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import hometree.model.ErrorCode;
 import hometree.model.RecordType;
 import hometree.model.Revision;
-import hometree.scan.disk.TestFileSystems;
+import hometree.platform.disk.TestFileSystems;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;

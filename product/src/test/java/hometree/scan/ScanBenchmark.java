@@ -1,10 +1,10 @@
 package hometree.scan;
 
 import hometree.model.DeviceId;
+import hometree.platform.Platform;
+import hometree.platform.disk.TestFileSystems;
 import hometree.replication.Environment;
 import hometree.replication.Replica;
-import hometree.scan.disk.TestFileSystems;
-import hometree.scan.disk.VolumeFileSystems;
 import hometree.store.KeyValueStore;
 import hometree.store.RocksKeyValueStore;
 import hometree.store.index.OffHeapPageAllocator;
@@ -76,7 +76,9 @@ final class ScanBenchmark {
         home,
         () -> false,
         DriveBundles.NONE,
-        implementation.equals("nio") ? TestFileSystems::openPortable : VolumeFileSystems::open);
+        implementation.equals("nio")
+            ? TestFileSystems::openPortable
+            : Platform.detectPlatform()::openVolume);
   }
 
   private void measureSaves(Replica replica, VolumeManager volumes) throws IOException {

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import hometree.model.ErrorCode;
 import hometree.model.Id;
+import hometree.platform.Platform;
 import hometree.scan.disk.VolumeFileSystem;
-import hometree.scan.disk.VolumeFileSystems;
 import hometree.scan.disk.VolumePath;
 import hometree.store.KeySpace;
 import java.io.IOException;
@@ -85,7 +85,7 @@ class VolumeManagerTest extends ScanTestBase {
                       if (!arguments[0].equals(VolumePath.ROOT)) {
                         throw new AccessDeniedException(arguments[0].toString());
                       }
-                      return VolumeFileSystems.open(root).readStatus(VolumePath.ROOT);
+                      return Platform.detectPlatform().openVolume(root).readStatus(VolumePath.ROOT);
                     });
 
     assertFailure(ErrorCode.INVALID_PATH, () -> laptop.volumes.addVolume(disk, "a", false, true));

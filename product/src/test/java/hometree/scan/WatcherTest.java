@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import hometree.model.Id;
 import hometree.model.RecordType;
 import hometree.model.Revision;
-import hometree.scan.disk.TestFileSystems;
+import hometree.platform.disk.TestFileSystems;
 import hometree.scan.disk.VolumePath;
 import java.io.IOException;
 import java.nio.file.FileSystemException;

@@ -66,7 +66,7 @@ public final class VolumePath {
   }
 
   /** Returns {@code prefix} followed by "/" and each name. */
-  byte[] appendTo(byte[] prefix) {
+  public byte[] appendTo(byte[] prefix) {
     int end = prefix.length;
     for (VolumePath path = this; !path.isRoot(); path = path.getParent()) {
       end += 1 + path.name.bytes().length;

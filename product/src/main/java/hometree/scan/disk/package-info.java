@@ -1,4 +1,4 @@
-/** Access to a volume's files. All platform-specific code of the scanner is in this package. */
+/** The scanner's view of a volume's files, which {@code hometree.platform} implements. */
 @NullMarked
 package hometree.scan.disk;
 

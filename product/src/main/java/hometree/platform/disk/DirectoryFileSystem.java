@@ -1,7 +1,8 @@
-package hometree.scan.disk;
+package hometree.platform.disk;
 
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
+import hometree.scan.disk.VolumeFileSystem;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;

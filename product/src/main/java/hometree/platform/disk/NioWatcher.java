@@ -1,11 +1,14 @@
-package hometree.scan.disk;
+package hometree.platform.disk;
 
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.file.StandardWatchEventKinds.ENTRY_CREATE;
 import static java.nio.file.StandardWatchEventKinds.ENTRY_DELETE;
 import static java.nio.file.StandardWatchEventKinds.ENTRY_MODIFY;
 
+import hometree.scan.disk.FileName;
+import hometree.scan.disk.VolumeFileSystem;
 import hometree.scan.disk.VolumeFileSystem.ChangeListener;
+import hometree.scan.disk.VolumePath;
 import java.io.IOException;
 import java.nio.file.ClosedWatchServiceException;
 import java.nio.file.Files;

@@ -1,7 +1,10 @@
-package hometree.mount;
+package hometree.platform.fuse;
 
+import hometree.mount.DirectoryHandle;
+import hometree.mount.MountSource;
 import hometree.mount.MountSource.Entry;
 import hometree.mount.MountSource.OpenFile;
+import hometree.mount.ReportedEntries;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.EnumSet;

@@ -1,5 +1,6 @@
-package hometree.scan.disk;
+package hometree.platform.disk;
 
+import hometree.scan.disk.FileName;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;

@@ -1,4 +1,4 @@
-package hometree.mount;
+package hometree.platform.fuse;
 
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;

@@ -1,10 +1,12 @@
-package hometree.scan.disk;
+package hometree.platform.disk;
 
-import static hometree.scan.disk.Syscall.O_CLOEXEC;
-import static hometree.scan.disk.Syscall.closeDescriptor;
-import static hometree.scan.disk.Syscall.requireSuccess;
+import static hometree.platform.disk.Syscall.O_CLOEXEC;
+import static hometree.platform.disk.Syscall.closeDescriptor;
+import static hometree.platform.disk.Syscall.requireSuccess;
 
+import hometree.scan.disk.VolumeFileSystem;
 import hometree.scan.disk.VolumeFileSystem.ChangeListener;
+import hometree.scan.disk.VolumePath;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.io.IOException;

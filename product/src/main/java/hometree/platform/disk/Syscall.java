@@ -1,8 +1,9 @@
-package hometree.scan.disk;
+package hometree.platform.disk;
 
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import hometree.scan.disk.VolumePath;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;

@@ -1,5 +1,6 @@
-package hometree.scan.disk;
+package hometree.platform.disk;
 
+import hometree.scan.disk.FileName;
 import java.io.ByteArrayOutputStream;
 import java.net.URI;
 import java.nio.file.Path;

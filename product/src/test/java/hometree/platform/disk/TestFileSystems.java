@@ -1,5 +1,6 @@
-package hometree.scan.disk;
+package hometree.platform.disk;
 
+import hometree.scan.disk.VolumeFileSystem;
 import java.nio.file.Path;
 
 /** Gives tests in other packages the portable implementation and the watch budget. */

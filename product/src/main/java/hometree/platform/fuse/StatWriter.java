@@ -1,6 +1,7 @@
-package hometree.mount;
+package hometree.platform.fuse;
 
 import com.sun.security.auth.module.UnixSystem;
+import hometree.mount.MountSource;
 import org.cryptomator.jfuse.api.Stat;
 
 /** Fills a {@code struct stat}. */

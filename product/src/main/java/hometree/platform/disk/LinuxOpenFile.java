@@ -1,9 +1,12 @@
-package hometree.scan.disk;
+package hometree.platform.disk;
 
-import static hometree.scan.disk.Syscall.closeDescriptor;
-import static hometree.scan.disk.Syscall.requireSuccess;
+import static hometree.platform.disk.Syscall.closeDescriptor;
+import static hometree.platform.disk.Syscall.requireSuccess;
 
 import hometree.model.RecordType;
+import hometree.scan.disk.FileStatus;
+import hometree.scan.disk.VolumeFileSystem;
+import hometree.scan.disk.VolumePath;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.lang.ref.Reference;

@@ -1,10 +1,13 @@
-package hometree.scan.disk;
+package hometree.platform.disk;
 
-import static hometree.scan.disk.Syscall.closeDescriptor;
-import static hometree.scan.disk.Syscall.isAbsence;
-import static hometree.scan.disk.Syscall.requireSuccess;
+import static hometree.platform.disk.Syscall.closeDescriptor;
+import static hometree.platform.disk.Syscall.isAbsence;
+import static hometree.platform.disk.Syscall.requireSuccess;
 
 import hometree.model.RecordType;
+import hometree.scan.disk.FileName;
+import hometree.scan.disk.FileStatus;
+import hometree.scan.disk.VolumePath;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -18,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * A directory on Linux 5.6 or later. The kernel refuses symbolic links while it resolves a path, a
  * listing costs one {@code statx} for each entry, and paths may exceed {@code PATH_MAX}.
  */
-final class LinuxFileSystem extends DirectoryFileSystem {
+public final class LinuxFileSystem extends DirectoryFileSystem {
   private static final int AT_FDCWD = -100;
   private static final int O_NOCTTY = 0x100;
   private static final int O_NONBLOCK = 0x800;
@@ -67,13 +70,13 @@ final class LinuxFileSystem extends DirectoryFileSystem {
   /** By mount. Cleared whenever the root is examined, because the kernel reuses mount IDs. */
   private final Map<Long, Boolean> hasStableInodes = new ConcurrentHashMap<>();
 
-  LinuxFileSystem(Path root) {
+  public LinuxFileSystem(Path root) {
     super(root);
     this.root = NativePaths.getBytes(root);
   }
 
   /** Returns whether the kernel has {@code openat2}, the newest call used here. */
-  static boolean hasSystemCalls() {
+  public static boolean hasSystemCalls() {
     long descriptor = openAt(AT_FDCWD, new byte[] {'/'}, O_PATH, 0);
     if (descriptor >= 0) {
       closeDescriptor(descriptor);

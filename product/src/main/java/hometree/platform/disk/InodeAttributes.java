@@ -1,6 +1,7 @@
-package hometree.scan.disk;
+package hometree.platform.disk;
 
 import hometree.model.RecordType;
+import hometree.scan.disk.FileStatus;
 import it.unimi.dsi.fastutil.HashCommon;
 import org.jspecify.annotations.Nullable;
 

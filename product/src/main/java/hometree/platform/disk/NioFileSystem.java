@@ -1,9 +1,12 @@
-package hometree.scan.disk;
+package hometree.platform.disk;
 
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.util.Objects.requireNonNull;
 
 import hometree.model.RecordType;
+import hometree.scan.disk.FileName;
+import hometree.scan.disk.FileStatus;
+import hometree.scan.disk.VolumePath;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -25,13 +28,13 @@ import org.jspecify.annotations.Nullable;
  * A directory on any Unix, through {@code java.nio}. That API has neither {@code openat} nor {@code
  * fstat}, so every call checks each ancestor, and an open file's status is read through its path.
  */
-final class NioFileSystem extends DirectoryFileSystem {
+public final class NioFileSystem extends DirectoryFileSystem {
   private static final String ATTRIBUTES =
       "unix:mode,size,lastModifiedTime,ctime,creationTime,ino,dev";
 
   private final Path root;
 
-  NioFileSystem(Path root) {
+  public NioFileSystem(Path root) {
     super(root);
     this.root = root;
   }

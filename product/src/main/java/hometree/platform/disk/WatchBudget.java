@@ -1,4 +1,4 @@
-package hometree.scan.disk;
+package hometree.platform.disk;
 
 import java.io.IOException;
 import java.nio.file.Files;

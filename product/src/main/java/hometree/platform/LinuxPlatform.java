@@ -1,0 +1,44 @@
+package hometree.platform;
+
+import hometree.mount.Mount;
+import hometree.mount.MountSource;
+import hometree.platform.disk.LinuxFileSystem;
+import hometree.platform.disk.NioFileSystem;
+import hometree.platform.fuse.FuseMount;
+import hometree.scan.disk.VolumeFileSystem;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Set;
+
+/** Linux. On other Unix systems, the features that they share with it work. */
+final class LinuxPlatform implements Platform {
+  @Override
+  public Path getUserDataDirectory(UserEnvironment environment) {
+    return environment.getXdgDirectory("XDG_DATA_HOME", ".local/share");
+  }
+
+  @Override
+  public VolumeFileSystem openVolume(Path root) {
+    boolean hasSystemCalls =
+        System.getProperty("os.name").equals("Linux")
+            && Set.of("amd64", "aarch64").contains(System.getProperty("os.arch"))
+            && LinuxFileSystem.hasSystemCalls();
+    return hasSystemCalls ? new LinuxFileSystem(root) : new NioFileSystem(root);
+  }
+
+  @Override
+  public Mount mountTree(MountSource source, Path mountPoint) throws IOException {
+    return FuseMount.mountTree(source, mountPoint);
+  }
+
+  @Override
+  public void openBrowser(String url) throws IOException {
+    Programs.startInBackground("xdg-open", url);
+  }
+
+  @Override
+  public UserService getUserService(UserEnvironment environment) {
+    return new SystemdService(
+        environment.getXdgDirectory("XDG_CONFIG_HOME", ".config").resolve("systemd/user"));
+  }
+}

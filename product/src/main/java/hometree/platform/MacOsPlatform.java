@@ -1,0 +1,42 @@
+package hometree.platform;
+
+import hometree.model.ErrorCode;
+import hometree.model.HometreeException;
+import hometree.mount.Mount;
+import hometree.mount.MountSource;
+import hometree.platform.disk.NioFileSystem;
+import hometree.scan.disk.VolumeFileSystem;
+import java.io.IOException;
+import java.nio.file.Path;
+
+/** macOS, which has neither the mount nor the service. */
+final class MacOsPlatform implements Platform {
+  @Override
+  public Path getUserDataDirectory(UserEnvironment environment) {
+    return environment.getUserHome().resolve("Library/Application Support");
+  }
+
+  @Override
+  public VolumeFileSystem openVolume(Path root) {
+    return new NioFileSystem(root);
+  }
+
+  @Override
+  public Mount mountTree(MountSource source, Path mountPoint) {
+    throw new HometreeException(
+        ErrorCode.INVALID_REQUEST,
+        "\"mount\" needs Linux: on macOS, connect Finder to the device's WebDAV address, /dav/");
+  }
+
+  @Override
+  public void openBrowser(String url) throws IOException {
+    Programs.startInBackground("open", url);
+  }
+
+  @Override
+  public UserService getUserService(UserEnvironment environment) {
+    throw new HometreeException(
+        ErrorCode.INVALID_REQUEST,
+        "\"service\" needs systemd: on macOS, add \"hometree serve\" to the login items");
+  }
+}

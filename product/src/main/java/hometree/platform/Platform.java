@@ -1,0 +1,35 @@
+package hometree.platform;
+
+import hometree.mount.Mount;
+import hometree.mount.MountSource;
+import hometree.scan.disk.VolumeFileSystem;
+import java.io.IOException;
+import java.nio.file.Path;
+
+/**
+ * The operating system. Supporting another one means implementing this interface. Thread-safe.
+ *
+ * <p>A feature that the system lacks throws a {@link hometree.model.HometreeException} that names
+ * the alternative.
+ */
+public interface Platform {
+  static Platform detectPlatform() {
+    return System.getProperty("os.name").startsWith("Mac")
+        ? new MacOsPlatform()
+        : new LinuxPlatform();
+  }
+
+  /** Returns the directory in which the user's programs keep their data. */
+  Path getUserDataDirectory(UserEnvironment environment);
+
+  /** Returns the file system of the volume at the absolute path {@code root}, present or not. */
+  VolumeFileSystem openVolume(Path root);
+
+  /** Mounts {@code source} on the empty directory {@code mountPoint}, creating it if necessary. */
+  Mount mountTree(MountSource source, Path mountPoint) throws IOException;
+
+  /** Starts the user's browser on {@code url}, without waiting for it. */
+  void openBrowser(String url) throws IOException;
+
+  UserService getUserService(UserEnvironment environment);
+}
