@@ -1,0 +1,135 @@
+package hometree.release;
+
+import static hometree.release.DeviceDescription.describeRecords;
+import static hometree.release.DeviceDescription.describeSettings;
+import static hometree.transport.Waiting.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import hometree.api.TestClient;
+import hometree.api.TestDevice;
+import hometree.node.SessionGate;
+import hometree.scan.VolumeManager;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Opens what {@link ReleaseFixtureWriter} wrote on a released commit. The desktop and the laptop
+ * have a checkpoint and a trimmed log, the phone has only an older state transfer, and the tablet
+ * has only joined. All are paused, so none dials its saved addresses.
+ */
+class ReleasedStateTest {
+  private static final String ARCHIVE = "9e3c914.tar.gz";
+
+  @TempDir Path root;
+
+  @BeforeEach
+  void extractArchive() throws IOException, InterruptedException {
+    Process tar =
+        new ProcessBuilder("tar", "-xzof", "-", "-C", root.toString())
+            .redirectErrorStream(true)
+            .start();
+    try (InputStream archive = getClass().getResourceAsStream(ARCHIVE);
+        OutputStream input = tar.getOutputStream()) {
+      archive.transferTo(input);
+    }
+    assertThat(tar.getInputStream()).isEmpty();
+    assertThat(tar.waitFor()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"desktop", "laptop", "phone"})
+  void opensAStateDirectoryAndRestarts(String name) throws IOException {
+    String token = Files.readString(root.resolve(name + "/api-token")).strip();
+    String session = Files.readString(root.resolve(name + ".session"));
+    for (int start = 0; start < 2; start++) {
+      try (TestDevice device = startReady(name)) {
+        TestClient client =
+            device.getAnonymousClient().withToken(token).withHeader(SessionGate.HEADER, session);
+
+        client.get("/v1/list?path=/").requireJson();
+        assertThat(describeSettings(client)).isEqualTo(readLines(name + ".settings"));
+        assertHoldsRecordsOf(name, device);
+        assertThat(device.node().getStatus().warnings())
+            .noneMatch(line -> line.contains("damaged"));
+      }
+    }
+  }
+
+  @Test
+  void readsPinnedAndCachedContentOffline() {
+    try (TestDevice laptop = startReady("laptop")) {
+      waitUntil("the pin is ready", () -> laptop.node().getPinManager().createReport().ready());
+
+      assertThat(laptop.getClient().get("/v1/pins").requireJson().findValuesAsText("path"))
+          .containsExactly("/Devices/desktop/pictures/pinned");
+      for (String path : List.of("pictures/pinned/tax.pdf", "pictures/2019/beach.jpg")) {
+        assertThat(laptop.getClient().get("/v1/content?path=/Devices/desktop/" + path).getText())
+            .isEqualTo(ReleaseFixtureWriter.getContent(path));
+      }
+    }
+  }
+
+  @Test
+  void scansTheSameDisksWithoutChanges() throws IOException {
+    try (TestDevice desktop = startReady("desktop")) {
+      VolumeManager volumes = desktop.node().getVolumeManager();
+      volumes.addVolume(root.resolve("pictures"), "pictures", false, true);
+      volumes.rescanAll();
+
+      assertThat(describeRecords(desktop.getClient())).isEqualTo(readLines("desktop.records"));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"phone", "tablet"})
+  void importsABundle(String name) throws IOException {
+    try (TestDevice device = TestDevice.start(root.resolve(name));
+        InputStream bundle = Files.newInputStream(root.resolve("all.bundle"))) {
+      device.node().getBundleService().importBundle(bundle);
+
+      assertHoldsRecordsOf("desktop", device);
+    }
+  }
+
+  @Test
+  void importsTheRecordsOfAPortableDrive() throws IOException {
+    try (TestDevice phone = startReady("phone")) {
+      phone.node().getVolumeManager().addVolume(root.resolve("drive"), "travel", true, true);
+      phone.node().getVolumeManager().rescanAll();
+
+      // The volume's own record gains a revision, which names the phone as its host.
+      Predicate<String> isUnchanged = line -> !line.startsWith("/Devices/travel {");
+      assertThat(describeRecords(phone.getClient()))
+          .filteredOn(isUnchanged)
+          .containsExactlyElementsOf(
+              readLines("desktop.records").stream().filter(isUnchanged).toList());
+    }
+  }
+
+  private TestDevice startReady(String name) {
+    TestDevice device = TestDevice.start(root.resolve(name));
+    waitUntil(name + " is ready", () -> !device.node().getStatus().recovering());
+    return device;
+  }
+
+  private void assertHoldsRecordsOf(String writerName, TestDevice device) throws IOException {
+    assertThat(describeRecords(device.getClient()))
+        .containsExactlyElementsOf(readLines(writerName + ".records"));
+    assertThat(device.getClient().send("POST", "/v1/verify", "").requireJson().required("problems"))
+        .isEmpty();
+  }
+
+  private List<String> readLines(String fileName) throws IOException {
+    return Files.readAllLines(root.resolve(fileName));
+  }
+}
