@@ -34,6 +34,7 @@ most on slow machines, because there its seeded faults overlap differently.
 | `OfflineContentIT`, `pin --wait` exits with 3 | 1 of about 65; 7 of 10 in a test written for it | A report listed the missing files, the last download ended, and the report then counted an empty queue. | product | Count the queue first. |
 | `ScrollingIT`, a lost scroll step | 1 of about 85 | The timer that realigns the scroll bar can fire between a scroll and its event, and undoes the scroll. Found by reading, and not reproduced. | product | Skip that realignment. |
 | `WatcherTest` and `MoveNotificationTest` | 1 each | Their walk of the disk met the marker's temporary file as it was renamed. | test | Do not enter `.hometree`. |
+| `GuardTest`, the request after a 414 | 1 full run; always in a test written for it | Jetty closes the connection after a request line that is too long, but sends no `Connection: close`, because it has not parsed the HTTP version. The client reused the connection for a `POST`, which it does not retry. | product | Send that header with every error that Jetty reports. |
 | `CheckerIT`, a refusal after 3.5 s | 1 of about 80 with a capped disk | Five parallel JVMs blocked the file system for 4.2 s, the harness's own writes included. The device kept listing, but the read waited, presumably for its cache file. | machine | None. `CheckerIT` now runs before `MainJobIT`, which writes the most. |
 
 The first fix for the unread body was wrong: `Connection: close` stopped the reuse of the connection, but not the broken

@@ -56,8 +56,17 @@ final class Responses {
     response.write(true, ByteBuffer.wrap(body), callback);
   }
 
-  /** Gives a stable code to an error that Jetty reports with {@code status}. */
+  /**
+   * Describes an error that Jetty reports with {@code status}. Jetty then closes the connection,
+   * but omits {@code Connection: close} if it has not parsed the request's version, and the client
+   * would send its next request on that connection.
+   */
   static HometreeException describeError(Request request, int status) {
+    HometreeException failure = classifyError(request, status);
+    return new HeaderException(failure.getCode(), failure.getMessage(), "Connection", "close");
+  }
+
+  private static HometreeException classifyError(Request request, int status) {
     return switch (status) {
       case HttpStatus.INTERNAL_SERVER_ERROR_500 -> createInternalError();
       case HttpStatus.URI_TOO_LONG_414, HttpStatus.REQUEST_HEADER_FIELDS_TOO_LARGE_431 ->

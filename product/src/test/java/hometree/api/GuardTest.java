@@ -246,6 +246,15 @@ class GuardTest {
     client.get("/v1/list?path=" + "a".repeat(270_000)).assertProblem(414, "limit_exceeded");
   }
 
+  @Test
+  void refusalThatClosesTheConnectionSaysSo() {
+    TestClient client = device.getClient();
+    String text = "a".repeat(270_000);
+    assertThat(client.get("/v1/list?path=" + text).getHeader("Connection")).isEqualTo("close");
+    assertThat(client.withHeader("Padding", text).get("/v1/list").getHeader("Connection"))
+        .isEqualTo("close");
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"/v1/nothing", "/v1/sync/resume"})
   void connectionSurvivesAResponseThatPrecedesTheRequestBody(String path) throws IOException {
