@@ -5,10 +5,13 @@ import hometree.harness.checker.history.History;
 import hometree.harness.checker.history.Recorder;
 import hometree.harness.checker.load.CheckedDevice;
 import hometree.harness.checker.load.MachineRun;
+import hometree.harness.checker.load.MountClient;
 import hometree.harness.checker.load.Plan;
 import hometree.harness.checker.load.SyntheticFiles;
 import hometree.harness.process.DeviceProcess;
 import hometree.harness.process.DeviceSpec;
+import hometree.harness.process.MemoryCgroups;
+import hometree.harness.workload.DeviceClass;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
@@ -17,6 +20,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
 
 /** Drives the one device of this machine. Faults come from outside, and may end this process. */
@@ -74,6 +78,11 @@ final class DriveCommand implements Runnable {
   int syntheticFileCount;
 
   @Option(
+      names = "--enforce-phone-memory",
+      description = "Limit a phone's memory, page cache included, with a cgroup.")
+  boolean enforcesPhoneMemory;
+
+  @Option(
       names = "--mount",
       paramLabel = "DIRECTORY",
       description = "Also list and read through a mount there.")
@@ -99,20 +108,32 @@ final class DriveCommand implements Runnable {
         DeviceSpec.ofName(Plan.formatDeviceName(index))
             .withHosts("127.0.0.1", "0.0.0.0")
             .withServeArguments(List.of("--advertise", address));
-    DeviceProcess process =
-        new DeviceProcess(SyntheticFiles.configureDevice(spec, plan, index), directory);
+    spec = SyntheticFiles.configureDevice(spec, plan, index);
+    // A phone's memory limit is that of its device process; it has no room for a mount.
+    DeviceProcess mountLauncher = new DeviceProcess(spec, directory);
+    if (enforcesPhoneMemory && SyntheticFiles.isPhone(plan, index)) {
+      if (!MemoryCgroups.isAvailable()) {
+        throw new ParameterException(
+            command.commandLine(),
+            "--enforce-phone-memory needs a writable version 1 memory cgroup");
+      }
+      spec =
+          spec.withCommandPrefix(
+              MemoryCgroups.createCommandPrefix(DeviceClass.PHONE_MEMORY_MEBIBYTES));
+    }
+    DeviceProcess process = new DeviceProcess(spec, directory);
     try (Recorder recorder = new Recorder(historyFile)) {
+      CheckedDevice device = new CheckedDevice(index, plan, process, recorder);
       MachineRun run =
           new MachineRun(
-              new CheckedDevice(index, plan, process, recorder),
-              History.readFiles(List.of(historyFile)),
-              Instant.ofEpochSecond(startSeconds));
+              device, History.readFiles(List.of(historyFile)), Instant.ofEpochSecond(startSeconds));
       if (invitation != null) {
         run.wipeAndJoin(invitation);
       } else if (restoresState) {
         run.restoreBackup();
       }
-      run.driveDevice(mountDirectory);
+      run.driveDevice(
+          mountDirectory == null ? null : new MountClient(device, mountLauncher, mountDirectory));
     } finally {
       process.stop();
     }

@@ -45,6 +45,7 @@ public final class LocalRun {
       household.waitUntilConverged();
       Concurrency.runInParallel(devices, CheckedDevice::loadSlotIds);
       new Load(devices, Event.getCurrentMicros()).runClients(List.of(), true);
+      devices.forEach(device -> device.recordStop(Event.getCurrentMicros()));
       readFinalStates(devices).forEach(recorder::recordEvent);
     }
     return Report.checkHistory(History.readFiles(List.of(historyFile)));

@@ -10,6 +10,9 @@ public enum DeviceClass {
   DRIVE(8),
   PHONE(2);
 
+  /** All the memory of a phone, page cache included. */
+  public static final int PHONE_MEMORY_MEBIBYTES = 512;
+
   /** The relative share of the files that are not on the NAS. */
   final int fileWeight;
 

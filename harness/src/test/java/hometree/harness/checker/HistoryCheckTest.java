@@ -148,6 +148,31 @@ class HistoryCheckTest {
   }
 
   @Test
+  void brokenReadMustFailWithinThreeSecondsOfItsLastBytes() {
+    Map.of("read", Failure.MOUNT_ERROR, "transfer", Failure.NO_RESPONSE)
+        .forEach((operation, code) -> {
+          events.add(new Failure(1, 0, operation, false, code, "", 100, 0, 5 * SECOND, 8 * SECOND));
+          assertThat(checkWithFinalMarks()).isEmpty();
+          events.set(
+              events.size() - 1,
+              new Failure(1, 0, operation, false, code, "", 100, 0, 4 * SECOND, 8 * SECOND));
+          assertThat(checkWithFinalMarks()).containsExactly("P2");
+          events.removeLast();
+        });
+  }
+
+  @Test
+  void statusMustNotChangeAfterTheDeadline() {
+    events.addAll(List.of(new Stop(0, 0), new Stop(1, SECOND)));
+    events.addAll(
+        List.of(createFinalState(0, TREE, Map.of()), createFinalState(1, TREE, Map.of())));
+    events.add(new Event.StatusChange(0, "ready", "a", 61 * SECOND));
+    assertThat(checkEvents(events)).isEmpty();
+    events.add(new Event.StatusChange(0, "ready", "b", 62 * SECOND));
+    assertThat(checkEvents(events)).containsExactly("P4");
+  }
+
+  @Test
   void syntheticListingsMustExistAgreeAndMatchTheDisks() {
     events.add(new Event.SyntheticListing(0, 2, 3, 7, 9));
     assertThat(checkWithFinalMarks()).containsExactly("P4");

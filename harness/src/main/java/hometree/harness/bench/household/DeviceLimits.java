@@ -5,6 +5,7 @@ import hometree.harness.HarnessException;
 import hometree.harness.Json;
 import hometree.harness.process.DeviceProcess;
 import hometree.harness.process.DeviceSpec;
+import hometree.harness.process.MemoryCgroups;
 import hometree.harness.process.NamespaceNetwork;
 import hometree.harness.process.ProcessUsage;
 import hometree.harness.workload.DeviceClass;
@@ -18,7 +19,6 @@ public final class DeviceLimits {
   public static final int PHONE_MEGABITS_PER_SECOND = 20;
   private static final int PHONE_CORE_COUNT = 2;
   private static final int PHONE_HEAP_MEBIBYTES = 256;
-  private static final int PHONE_MEMORY_MEBIBYTES = 512;
   private static final int FILES_PER_HEAP_MEBIBYTE = 2_000;
 
   private final BenchSettings settings;
@@ -68,7 +68,9 @@ public final class DeviceLimits {
     boolean phone = deviceClass == DeviceClass.PHONE && !settings.uncappedPhones;
     DeviceSpec spec = DeviceSpec.ofName(name).withSyntheticVolumes();
     if (phone && settings.enforcePhoneMemory) {
-      spec = spec.withCommandPrefix(MemoryCgroups.createCommandPrefix(PHONE_MEMORY_MEBIBYTES));
+      spec =
+          spec.withCommandPrefix(
+              MemoryCgroups.createCommandPrefix(DeviceClass.PHONE_MEMORY_MEBIBYTES));
     }
     if (!pinComputers) {
       int number = nextHostNumber++;

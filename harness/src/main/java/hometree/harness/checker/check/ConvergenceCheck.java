@@ -1,6 +1,7 @@
 package hometree.harness.checker.check;
 
 import hometree.harness.checker.history.Event.FinalState;
+import hometree.harness.checker.history.Event.StatusChange;
 import hometree.harness.checker.history.Event.Stop;
 import hometree.harness.checker.history.Event.SyntheticListing;
 import hometree.harness.checker.history.History;
@@ -31,19 +32,26 @@ public final class ConvergenceCheck {
       return;
     }
     long stopMicros = stops.stream().mapToLong(Stop::micros).max().orElseThrow();
-    long elapsedMillis =
-        (states.values().stream().mapToLong(FinalState::endMicros).max().orElseThrow() - stopMicros)
-            / 1000;
-    report.raiseMaximum("final states read after, ms", elapsedMillis);
-    report.raiseMaximum("final paths", states.values().iterator().next().tree().size());
-    if (elapsedMillis > LocalHousehold.CONVERGENCE_TIMEOUT.toMillis()) {
-      report.addViolation(
-          "P4",
-          "the final states were read " + elapsedMillis + " ms after the last fault or write");
+    states.forEach((device, state) ->
+        checkDeadline("final state read", device, state.endMicros() - stopMicros, report));
+    // The synthetic volumes are listed after the deadline, so the tree must not change until then.
+    for (StatusChange change : history.listEvents(StatusChange.class)) {
+      checkDeadline("status changed", change.device(), change.micros() - stopMicros, report);
     }
+    report.raiseMaximum("final paths", states.values().iterator().next().tree().size());
     listDifferences(List.copyOf(states.values()))
         .forEach(difference -> report.addViolation("P4", difference));
     checkSyntheticListings(history, report);
+  }
+
+  private static void checkDeadline(String subject, int device, long elapsedMicros, Report report) {
+    long elapsedMillis = elapsedMicros / 1000;
+    report.raiseMaximum(subject + " after, ms", elapsedMillis);
+    if (elapsedMillis > LocalHousehold.CONVERGENCE_TIMEOUT.toMillis()) {
+      report.addViolation(
+          "P4",
+          "d%d: %s %d ms after the last fault or write".formatted(device, subject, elapsedMillis));
+    }
   }
 
   private static void checkSyntheticListings(History history, Report report) {

@@ -17,12 +17,22 @@ final class FailureCheck {
         history.listEvents(Fault.class).stream().filter(Fault::suspendsDevice).toList();
     for (Failure failure : history.listEvents(Failure.class)) {
       report.addCount("failure " + failure.code(), 1);
+      // An owner is reachable for as long as its bytes arrive.
       long runningMicros =
-          failure.endMicros() - failure.startMicros() - sumSuspendedMicros(failure, suspensions);
+          failure.endMicros()
+              - failure.progressMicros()
+              - sumSuspendedMicros(failure, failure.progressMicros(), suspensions);
       boolean isAllowed =
           switch (failure.code()) {
-            // A killed device does not respond, and a restarted one has lost its cursors.
-            case Failure.NO_RESPONSE, "cursor_expired" -> true;
+            // A killed device does not respond. A response that breaks off reports a lost owner.
+            case Failure.NO_RESPONSE -> {
+              boolean isTransfer = failure.operation().equals("transfer");
+              report.raiseMaximum(
+                  "slowest broken transfer, ms", isTransfer ? runningMicros / 1000 : 0);
+              yield !isTransfer || runningMicros <= REFUSAL_DEADLINE_MICROS;
+            }
+            // A restarted device has lost its cursors.
+            case "cursor_expired" -> true;
             case Failure.TIMEOUT -> runningMicros <= REFUSAL_DEADLINE_MICROS;
             case "owner_unreachable" -> {
               report.raiseMaximum("slowest refusal, ms", runningMicros / 1000);
@@ -51,17 +61,18 @@ final class FailureCheck {
   private static boolean mayBeBehind(Failure failure, List<Fault> suspensions) {
     return failure.hasForeignToken()
         || failure.incarnation() != 0
-        || sumSuspendedMicros(failure, suspensions) > 0;
+        || sumSuspendedMicros(failure, failure.startMicros(), suspensions) > 0;
   }
 
-  private static long sumSuspendedMicros(Failure failure, List<Fault> suspensions) {
+  private static long sumSuspendedMicros(
+      Failure failure, long sinceMicros, List<Fault> suspensions) {
     return suspensions.stream()
         .filter(fault -> fault.device() == failure.device())
         .mapToLong(fault ->
             Math.max(
                 0,
                 Math.min(fault.endMicros(), failure.endMicros())
-                    - Math.max(fault.startMicros(), failure.startMicros())))
+                    - Math.max(fault.startMicros(), sinceMicros)))
         .sum();
   }
 }

@@ -18,7 +18,8 @@ import java.util.Map;
   @JsonSubTypes.Type(Event.Listing.class), @JsonSubTypes.Type(Event.Read.class),
   @JsonSubTypes.Type(Event.Failure.class), @JsonSubTypes.Type(Event.Fault.class),
   @JsonSubTypes.Type(Event.Rollback.class), @JsonSubTypes.Type(Event.Stop.class),
-  @JsonSubTypes.Type(Event.FinalState.class), @JsonSubTypes.Type(Event.SyntheticListing.class)
+  @JsonSubTypes.Type(Event.FinalState.class), @JsonSubTypes.Type(Event.SyntheticListing.class),
+  @JsonSubTypes.Type(Event.StatusChange.class)
 })
 public sealed interface Event {
   /** The incarnation of a request during which the state directory was replaced. */
@@ -91,7 +92,13 @@ public sealed interface Event {
     public static final String UNNAMED = "unnamed";
   }
 
-  /** A request that failed; {@code code} is the API's or one of the constants here. */
+  /**
+   * A request that failed.
+   *
+   * @param code the API's, or one of the constants here
+   * @param byteCount the bytes of file content that arrived before the failure
+   * @param progressMicros when the last of them arrived, or {@code startMicros} if none did
+   */
   record Failure(
       int device,
       int incarnation,
@@ -99,13 +106,38 @@ public sealed interface Event {
       boolean hasForeignToken,
       String code,
       String detail,
+      int byteCount,
       long startMicros,
+      long progressMicros,
       long endMicros)
       implements Event {
     public static final String MOUNT_ERROR = "mount_error";
     public static final String TIMEOUT = "timeout";
     public static final String NO_RESPONSE = "no_response";
     public static final String UNEXPECTED_EXIT = "unexpected_exit";
+
+    /** A failure before any content arrived. */
+    public Failure(
+        int device,
+        int incarnation,
+        String operation,
+        boolean hasForeignToken,
+        String code,
+        String detail,
+        long startMicros,
+        long endMicros) {
+      this(
+          device,
+          incarnation,
+          operation,
+          hasForeignToken,
+          code,
+          detail,
+          0,
+          startMicros,
+          startMicros,
+          endMicros);
+    }
   }
 
   /** A fault and its repair; {@code suspendsDevice} if no response could be expected meanwhile. */
@@ -118,8 +150,11 @@ public sealed interface Event {
   /** The end of {@code incarnation}; {@code backupMicros} is the backup's time, or 0 for a wipe. */
   record Rollback(int device, int incarnation, long backupMicros, long micros) implements Event {}
 
-  /** The device has no more writes and no more faults. */
+  /** The device has no more writes and no more faults. It may still have to recover. */
   record Stop(int device, long micros) implements Event {}
+
+  /** The first status with these values. {@code treeDigest} is empty while the load runs. */
+  record StatusChange(int device, String state, String treeDigest, long micros) implements Event {}
 
   /**
    * A device's listing of all synthetic volumes after healing, as sums of one hash per file.
@@ -143,6 +178,7 @@ public sealed interface Event {
    * @param actualDisk the same, read from the disk
    * @param readVersions the version read from each content file, or -1
    * @param diskVersions the version of each content file on the device's disk
+   * @param endMicros the end of the first reading of this tree; later readings found no change
    */
   record FinalState(
       Listing log,
@@ -154,5 +190,15 @@ public sealed interface Event {
       Map<String, Integer> readVersions,
       Map<String, Integer> diskVersions,
       long endMicros)
-      implements Event {}
+      implements Event {
+    /** Compares everything but the times and the file content. */
+    public boolean hasSameMetadata(FinalState other) {
+      return log.marks().equals(other.log.marks())
+          && tree.equals(other.tree)
+          && conflicts.equals(other.conflicts)
+          && notes.equals(other.notes)
+          && listedDisk.equals(other.listedDisk)
+          && actualDisk.equals(other.actualDisk);
+    }
+  }
 }

@@ -5,6 +5,7 @@ import hometree.harness.checker.history.Event;
 import hometree.harness.checker.history.Event.Failure;
 import hometree.harness.checker.history.Event.Rollback;
 import hometree.harness.checker.history.Event.Setup;
+import hometree.harness.checker.history.Event.Stop;
 import hometree.harness.checker.history.Recorder;
 import hometree.harness.client.ApiClient;
 import hometree.harness.client.ApiException;
@@ -73,6 +74,10 @@ public final class CheckedDevice {
 
   public void recordSetup() {
     recorder.recordEvent(new Setup(index, plan.deviceCount()));
+  }
+
+  public void recordStop(long micros) {
+    recorder.recordEvent(new Stop(index, micros));
   }
 
   /** Reads the IDs of the slots, which the writes need. */
@@ -172,7 +177,7 @@ public final class CheckedDevice {
   }
 
   /** Records it, and starts the process again, if it has ended without a fault. */
-  public void restartIfExited() {
+  public synchronized void restartIfExited() {
     if (!process.isRunning()) {
       long micros = Event.getCurrentMicros();
       recorder.recordEvent(

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import hometree.harness.Concurrency;
 import hometree.harness.HarnessException;
 import hometree.harness.Json;
+import hometree.harness.checker.history.Event;
 import hometree.harness.client.ApiClient;
 import java.io.ByteArrayOutputStream;
 import java.io.UncheckedIOException;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 final class Download {
   private final ByteArrayOutputStream body = new ByteArrayOutputStream();
   private volatile @Nullable ResponseInfo head;
+  private volatile long progressMicros;
   private @Nullable UncheckedIOException transportFailure;
 
   private Download() {}
@@ -44,13 +46,25 @@ final class Download {
           null,
           received -> {
             head = received;
-            return BodySubscribers.ofByteArrayConsumer(chunk -> chunk.ifPresent(body::writeBytes));
+            return BodySubscribers.ofByteArrayConsumer(chunk -> chunk.ifPresent(this::appendChunk));
           });
     } catch (UncheckedIOException e) {
       transportFailure = e;
     } catch (HarnessException interrupted) {
       transportFailure = new UncheckedIOException(new HttpTimeoutException("the body stalled"));
     }
+  }
+
+  private void appendChunk(byte[] chunk) {
+    body.writeBytes(chunk);
+    if (chunk.length > 0 && hasContent()) {
+      progressMicros = Event.getCurrentMicros();
+    }
+  }
+
+  /** Returns when the last bytes of file content arrived, or 0. */
+  long getProgressMicros() {
+    return progressMicros;
   }
 
   boolean hasContent() {

@@ -1,6 +1,7 @@
 package hometree.harness.checker.load;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import hometree.harness.Concurrency;
 import hometree.harness.HarnessException;
 import hometree.harness.checker.history.Event;
 import hometree.harness.checker.history.Event.FinalState;
@@ -10,6 +11,7 @@ import hometree.harness.client.ApiException;
 import hometree.harness.client.Entry;
 import hometree.harness.client.PageQuery;
 import java.io.IOException;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,9 +21,15 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 
 /** Reads everything that a device shows, and its disk, once faults and writes have stopped. */
 public final class FinalStateReader {
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
+
+  /** A late state fails the check, but tells by how much it was late. */
+  private static final Duration LATE_STATE_TIMEOUT = Duration.ofMinutes(2);
+
   private final CheckedDevice device;
   private final Map<String, String> tree = new TreeMap<>();
   private final Map<String, String> listedDisk = new TreeMap<>();
@@ -34,13 +42,55 @@ public final class FinalStateReader {
 
   /** Returns the state of {@code device}, or nothing if a request failed or its tree changed. */
   public static Optional<FinalState> readState(CheckedDevice device) {
+    // The tree comes first: a read would make the owner record a change that its scanner missed.
+    return readMetadata(device).map(state -> addContent(device, state, Event::getCurrentMicros));
+  }
+
+  /**
+   * Reads the metadata repeatedly until {@code until}, and then the file content.
+   *
+   * @return the last state, with the time since which every reading has shown it
+   */
+  static FinalState readLastState(CheckedDevice device, Instant until) {
+    Instant timeout = until.plus(LATE_STATE_TIMEOUT);
+    FinalState stable = null;
+    while (stable == null || Instant.now().isBefore(until)) {
+      if (Instant.now().isAfter(timeout)) {
+        throw new HarnessException("device " + device.index + " had no final state at " + timeout);
+      }
+      FinalState state = readMetadata(device).orElse(null);
+      if (state == null || stable == null || !state.hasSameMetadata(stable)) {
+        if (stable != null) {
+          device.recorder.recordEvent(stable.log());
+        }
+        stable = state;
+      }
+      Concurrency.sleep(POLL_INTERVAL);
+    }
+    return addContent(device, stable, stable::endMicros);
+  }
+
+  private static Optional<FinalState> readMetadata(CheckedDevice device) {
     return Optional.ofNullable(
-            device.tryRequests("final", false, new FinalStateReader(device)::readEverything))
+            device.tryRequests("final", false, new FinalStateReader(device)::requestMetadata))
         .flatMap(Function.identity());
   }
 
-  private Optional<FinalState> readEverything() {
-    // The tree comes first: a read would make the owner record a change that its scanner missed.
+  private static FinalState addContent(
+      CheckedDevice device, FinalState state, LongSupplier endMicros) {
+    return new FinalState(
+        state.log(),
+        state.tree(),
+        state.conflicts(),
+        state.notes(),
+        state.listedDisk(),
+        state.actualDisk(),
+        readContentVersions(device),
+        readDiskVersions(device),
+        endMicros.getAsLong());
+  }
+
+  private Optional<FinalState> requestMetadata() {
     try {
       walkTree("");
     } catch (ApiException e) {
@@ -61,8 +111,8 @@ public final class FinalStateReader {
               readNotes(),
               listedDisk,
               device.volume.listFiles(),
-              readContentVersions(random),
-              readDiskVersions(),
+              Map.of(),
+              Map.of(),
               Event.getCurrentMicros()));
     } catch (IOException e) {
       throw new HarnessException("cannot list the volume of device " + device.index, e);
@@ -137,8 +187,8 @@ public final class FinalStateReader {
     return values;
   }
 
-  private Map<String, Integer> readContentVersions(Random random) {
-    ReadClient reader = new ReadClient(device, random);
+  private static Map<String, Integer> readContentVersions(CheckedDevice device) {
+    ReadClient reader = new ReadClient(device, device.plan.createRandom(device.index, "final"));
     Map<String, Integer> versions = new TreeMap<>();
     for (int index = 0; index < Plan.CONTENT_FILE_COUNT; index++) {
       for (int owner = 0; owner < device.plan.deviceCount(); owner++) {
@@ -149,11 +199,15 @@ public final class FinalStateReader {
     return versions;
   }
 
-  private Map<String, Integer> readDiskVersions() throws IOException {
+  private static Map<String, Integer> readDiskVersions(CheckedDevice device) {
     Map<String, Integer> versions = new TreeMap<>();
     for (int index = 0; index < Plan.CONTENT_FILE_COUNT; index++) {
       ContentFile file = new ContentFile(device.index, index);
-      versions.put(file.getName(), device.volume.readVersion(file));
+      try {
+        versions.put(file.getName(), device.volume.readVersion(file));
+      } catch (IOException e) {
+        throw new HarnessException("cannot read " + file.getName(), e);
+      }
     }
     return versions;
   }

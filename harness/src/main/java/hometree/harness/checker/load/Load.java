@@ -5,7 +5,6 @@ import hometree.harness.checker.history.Event;
 import hometree.harness.checker.history.Event.Attempt;
 import hometree.harness.checker.history.Event.Fault;
 import hometree.harness.checker.history.Event.Rewrite;
-import hometree.harness.checker.history.Event.Stop;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -43,7 +42,7 @@ public final class Load {
     endMicros = startMicros + devices.getFirst().plan.seconds() * 1_000_000L;
   }
 
-  /** Adds a task that runs beside the clients; the devices have not stopped until it returns. */
+  /** Adds a task that runs beside the clients; {@link #runClients} waits for it. */
   public void addTask(Runnable task) {
     clients.add(task);
   }
@@ -57,7 +56,7 @@ public final class Load {
   }
 
   /**
-   * Runs the load for the planned time, and records that the devices have stopped.
+   * Runs the load for the planned time.
    *
    * @param earlierAttempts those of a previous process that drove the only device
    * @param injectsFaults whether to run a {@link FaultInjector} for each device
@@ -84,10 +83,7 @@ public final class Load {
       }
     }
     Concurrency.runInParallel(clients, Runnable::run);
-    for (CheckedDevice device : devices) {
-      device.restartIfExited();
-      device.recorder.recordEvent(new Stop(device.index, Event.getCurrentMicros()));
-    }
+    devices.forEach(CheckedDevice::restartIfExited);
   }
 
   private boolean isRunning() {

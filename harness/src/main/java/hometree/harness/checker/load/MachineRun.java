@@ -1,6 +1,5 @@
 package hometree.harness.checker.load;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import hometree.harness.Concurrency;
 import hometree.harness.Json;
 import hometree.harness.checker.history.Event;
@@ -23,14 +22,14 @@ import org.jspecify.annotations.Nullable;
 
 /** One process's part of a run on separate machines: from its start to the end or a power loss. */
 public final class MachineRun {
-  /** Leaves time to read the final state within the promised 60 s. */
-  private static final Duration SETTLE_TIME = Duration.ofSeconds(30);
+  /** The promised 60 s, and 15 s in case another machine was restarted after the load's end. */
+  private static final Duration OBSERVATION_TIME = Duration.ofSeconds(75);
 
   /** The slower devices are still reading from this one after it has finished. */
-  private static final Duration EXIT_TIME = Duration.ofSeconds(60);
+  private static final Duration EXIT_TIME = OBSERVATION_TIME.plusSeconds(30);
 
   private static final Duration SCAN_TIMEOUT = Duration.ofMinutes(5);
-  private static final Duration STATUS_INTERVAL = Duration.ofMillis(100);
+  private static final Duration FREEZE_DELAY = Duration.ofMillis(100);
 
   /** What a restarted process needs, and a recovering device would refuse to tell it. */
   record SavedSetup(Map<String, String> slotIds, long backupMicros) {}
@@ -95,7 +94,7 @@ public final class MachineRun {
   /**
    * Sets the device up unless an earlier process did, runs the load and records the final state.
    */
-  public void driveDevice(@Nullable Path mountDirectory) {
+  public void driveDevice(@Nullable MountClient mount) {
     long startMicros = Event.getCurrentMicros();
     process.start();
     if (earlier.listEvents(Setup.class).isEmpty()) {
@@ -104,18 +103,22 @@ public final class MachineRun {
       recordFault("EXTERNAL_KILL", startMicros);
       device.getSlotIds().putAll(readSetup().slotIds());
     }
-    if (mountDirectory != null) {
-      load.addMountClients(new MountClient(device, mountDirectory));
+    if (mount != null) {
+      load.addMountClients(mount);
     }
-    load.addTask(this::recordStateTransfers);
+    // Starting the process ends a fault; the time that it needs to recover counts towards P4.
+    device.recordStop(Math.max(startMicros, end.getEpochSecond() * 1_000_000));
     Concurrency.sleepUntil(start);
-    load.runClients(earlier.listEvents(Attempt.class), false);
-    Concurrency.sleepUntil(end.plus(SETTLE_TIME));
-    FinalStateReader.readState(device).ifPresent(device.recorder::recordEvent);
+    new StatusMonitor(device, end)
+        .pollDuring(() -> {
+          load.runClients(earlier.listEvents(Attempt.class), false);
+          device.recorder.recordEvent(
+              FinalStateReader.readLastState(device, end.plus(OBSERVATION_TIME)));
+          if (hasSyntheticFiles) {
+            syntheticFiles.recordListing();
+          }
+        });
     Concurrency.sleepUntil(end.plus(EXIT_TIME));
-    if (hasSyntheticFiles) {
-      syntheticFiles.recordListing();
-    }
   }
 
   private void setUpDevice() {
@@ -130,7 +133,7 @@ public final class MachineRun {
     long backupMicros = Event.getCurrentMicros();
     process.freeze();
     // The signal stops the threads asynchronously.
-    Concurrency.sleep(STATUS_INTERVAL);
+    Concurrency.sleep(FREEZE_DELAY);
     process.backUpState(backupDirectory);
     process.unfreeze();
     try {
@@ -158,24 +161,6 @@ public final class MachineRun {
     }
     syncDisks();
     device.recordSetup();
-  }
-
-  /** Polls the status, so it can miss a short transfer. */
-  private void recordStateTransfers() {
-    boolean wasTransferring = false;
-    while (Instant.now().isBefore(end)) {
-      JsonNode status =
-          device.tryRequests(
-              "status",
-              false,
-              () -> device.getClient().sendGet("/v1/status").requireSuccess().parseJson());
-      boolean isTransferring = status != null && status.hasNonNull("transfer");
-      if (isTransferring && !wasTransferring) {
-        recordFault("STATE_TRANSFER", Event.getCurrentMicros());
-      }
-      wasTransferring = isTransferring;
-      Concurrency.sleep(STATUS_INTERVAL);
-    }
   }
 
   private void recordFault(String kind, long startMicros) {

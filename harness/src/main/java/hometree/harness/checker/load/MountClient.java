@@ -8,7 +8,10 @@ import hometree.harness.checker.history.Event.Listing;
 import hometree.harness.checker.history.Event.Read;
 import hometree.harness.checker.history.Marks;
 import hometree.harness.process.ChildProcesses;
+import hometree.harness.process.DeviceProcess;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
@@ -25,13 +28,19 @@ import java.util.stream.Stream;
 public final class MountClient {
   private static final Duration MOUNT_TIMEOUT = Duration.ofMinutes(1);
 
+  /** At most one FUSE request, so that the kernel cannot hide an error behind a short count. */
+  private static final int READ_BUFFER_BYTES = 128 * 1024;
+
   private final CheckedDevice device;
+  private final DeviceProcess launcher;
   private final Path directory;
   private final Random random;
 
   private volatile boolean hasMounted;
 
-  MountClient(CheckedDevice device, Path directory) {
+  /** {@code launcher} names the same state directory, and sets the mount process's limits. */
+  public MountClient(CheckedDevice device, DeviceProcess launcher, Path directory) {
+    this.launcher = launcher;
     this.device = device;
     this.directory = directory.toAbsolutePath();
     random = device.plan.createRandom(device.index, "mount");
@@ -41,8 +50,7 @@ public final class MountClient {
   void mountTree() {
     device.getProcess().waitUntilReady();
     ChildProcesses.startProcess(
-        device
-            .getProcess()
+        launcher
             .buildCommand(List.of("mount", directory.toString()))
             .redirectErrorStream(true)
             .redirectOutput(Redirect.appendTo(device.getProcess().getLogFile().toFile())));
@@ -79,7 +87,7 @@ public final class MountClient {
               Event.getCurrentMicros()));
       return true;
     } catch (IOException | UncheckedIOException e) {
-      recordFailure("list", e, startMicros);
+      recordFailure("list", Plan.LOG_FOLDER, e, 0, startMicros, startMicros);
       return false;
     }
   }
@@ -95,16 +103,28 @@ public final class MountClient {
       return false;
     }
     long startMicros = Event.getCurrentMicros();
-    byte[] bytes;
-    try {
-      bytes = Files.readAllBytes(Path.of(directory + path));
+    long progressMicros = startMicros;
+    ByteArrayOutputStream content = new ByteArrayOutputStream();
+    boolean isComplete = false;
+    try (InputStream input = Files.newInputStream(Path.of(directory + path))) {
+      byte[] buffer = new byte[READ_BUFFER_BYTES];
+      for (int count = input.read(buffer); count >= 0; count = input.read(buffer)) {
+        content.write(buffer, 0, count);
+        progressMicros = Event.getCurrentMicros();
+      }
+      isComplete = true;
     } catch (IOException e) {
-      recordFailure("read", e, startMicros);
+      recordFailure("read", path, e, content.size(), startMicros, progressMicros);
+    }
+    byte[] bytes = content.toByteArray();
+    if (!isComplete && bytes.length < ContentFile.MIN_RANGE_BYTES) {
       return false;
     }
     int version = file.findVersion(bytes, 0);
     boolean isIntact =
-        version != ContentFile.UNKNOWN_VERSION && Arrays.equals(bytes, file.generateBytes(version));
+        version != ContentFile.UNKNOWN_VERSION
+            && isPrefix(bytes, file.generateBytes(version))
+            && (!isComplete || bytes.length == file.getSize(version));
     device.recorder.recordEvent(
         new Read(
             device.index,
@@ -119,10 +139,21 @@ public final class MountClient {
             isIntact ? "" : "the bytes belong to no version",
             startMicros,
             Event.getCurrentMicros()));
-    return true;
+    return isComplete;
   }
 
-  private void recordFailure(String operation, Exception cause, long startMicros) {
+  private static boolean isPrefix(byte[] prefix, byte[] bytes) {
+    int position = Arrays.mismatch(prefix, bytes);
+    return position < 0 || position == prefix.length;
+  }
+
+  private void recordFailure(
+      String operation,
+      String path,
+      Exception cause,
+      int byteCount,
+      long startMicros,
+      long progressMicros) {
     device.recorder.recordEvent(
         new Failure(
             device.index,
@@ -130,8 +161,10 @@ public final class MountClient {
             operation,
             false,
             cause instanceof NoSuchFileException ? "not_found" : Failure.MOUNT_ERROR,
-            cause.toString(),
+            path + ": " + cause,
+            byteCount,
             startMicros,
+            progressMicros,
             Event.getCurrentMicros()));
   }
 }

@@ -80,7 +80,9 @@ final class ReadClient {
               false,
               code,
               path + ": " + download.describeFailure(),
+              download.hasContent() ? download.getBody().length : 0,
               startMicros,
+              Math.max(startMicros, download.getProgressMicros()),
               endMicros));
     }
     if (!download.hasContent()

@@ -33,10 +33,15 @@ public final class SyntheticFiles {
     if (plan.syntheticFileCount() == 0) {
       return spec;
     }
-    boolean isPhone = planDevice(plan, index).deviceClass() == DeviceClass.PHONE;
+    boolean isPhone = isPhone(plan, index);
     return spec.withSyntheticVolumes()
         .withJavaOptions(List.of(isPhone ? "-Xmx256m" : "-Xmx2g"))
         .withCommandPrefix(isPhone ? List.of("taskset", "--cpu-list", "0,1") : List.of());
+  }
+
+  public static boolean isPhone(Plan plan, int index) {
+    return plan.syntheticFileCount() > 0
+        && planDevice(plan, index).deviceClass() == DeviceClass.PHONE;
   }
 
   private static DevicePlan planDevice(Plan plan, int index) {

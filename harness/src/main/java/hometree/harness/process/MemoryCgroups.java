@@ -1,6 +1,5 @@
-package hometree.harness.bench.household;
+package hometree.harness.process;
 
-import hometree.harness.process.ChildProcesses;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -9,17 +8,17 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Caps a device's memory, page cache included, in a child of this process's version 1 cgroup. */
-final class MemoryCgroups {
+public final class MemoryCgroups {
   private static final @Nullable Path PARENT = findWritableCgroup();
 
   private MemoryCgroups() {}
 
-  static boolean isAvailable() {
+  public static boolean isAvailable() {
     return PARENT != null;
   }
 
   /** Returns a command prefix that enters a new cgroup; empty unless {@link #isAvailable}. */
-  static List<String> createCommandPrefix(int limitMebibytes) {
+  public static List<String> createCommandPrefix(int limitMebibytes) {
     if (PARENT == null) {
       return List.of();
     }

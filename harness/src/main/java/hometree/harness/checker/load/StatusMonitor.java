@@ -1,0 +1,79 @@
+package hometree.harness.checker.load;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import hometree.harness.Concurrency;
+import hometree.harness.checker.history.Event;
+import hometree.harness.checker.history.Event.Fault;
+import hometree.harness.checker.history.Event.StatusChange;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+
+/** Records a device's exits, state transfers and status changes. Polling can miss a short one. */
+final class StatusMonitor {
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+
+  /** A power loss can end the device a moment before it ends this process. */
+  private static final Duration EXIT_DELAY = Duration.ofSeconds(1);
+
+  private final CheckedDevice device;
+  private final Instant loadEnd;
+  private volatile boolean isStopped;
+  private boolean wasTransferring;
+  private List<String> previousValues = List.of();
+
+  StatusMonitor(CheckedDevice device, Instant loadEnd) {
+    this.device = device;
+    this.loadEnd = loadEnd;
+  }
+
+  /** Runs {@code task} and polls meanwhile; the last poll starts after {@code task} has ended. */
+  void pollDuring(Runnable task) {
+    Runnable stoppingTask =
+        () -> {
+          try {
+            task.run();
+          } finally {
+            isStopped = true;
+          }
+        };
+    Concurrency.runInParallel(List.of(stoppingTask, this::pollUntilStopped), Runnable::run);
+  }
+
+  private void pollUntilStopped() {
+    while (!isStopped) {
+      pollStatus();
+      Concurrency.sleep(POLL_INTERVAL);
+    }
+    pollStatus();
+  }
+
+  private void pollStatus() {
+    if (!device.getProcess().isRunning()) {
+      Concurrency.sleep(EXIT_DELAY);
+      device.restartIfExited();
+    }
+    JsonNode status =
+        device.tryRequests(
+            "status",
+            false,
+            () -> device.getClient().sendGet("/v1/status").requireSuccess().parseJson());
+    if (status == null) {
+      return;
+    }
+    long micros = Event.getCurrentMicros();
+    boolean isTransferring = status.hasNonNull("transfer");
+    if (isTransferring && !wasTransferring) {
+      device.recorder.recordEvent(new Fault(device.index, "STATE_TRANSFER", false, micros, micros));
+    }
+    wasTransferring = isTransferring;
+    String state = status.required("state").asText();
+    String treeDigest =
+        Instant.now().isBefore(loadEnd) ? "" : status.required("tree_digest").asText();
+    List<String> values = List.of(state, treeDigest);
+    if (!values.equals(previousValues)) {
+      device.recorder.recordEvent(new StatusChange(device.index, state, treeDigest, micros));
+    }
+    previousValues = values;
+  }
+}
