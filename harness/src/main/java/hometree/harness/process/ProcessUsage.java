@@ -16,7 +16,7 @@ public final class ProcessUsage {
 
   /** Returns a size from {@code /proc/PID/status}, such as {@code VmHWM}, in mebibytes. */
   public static long readMemoryMebibytes(long processId, String field) {
-    return Long.parseLong(readStatusField(processId, field).replace(" kB", "")) / 1024;
+    return Long.parseLong(readField(processId, "status", field).replace(" kB", "")) / 1024;
   }
 
   /** Returns the user and system time that the process has used. */
@@ -26,9 +26,14 @@ public final class ProcessUsage {
         .orElseThrow(() -> new HarnessException("process " + processId + " has ended"));
   }
 
+  /** Returns how many bytes the process has read from disks, page faults included. */
+  public static long readDiskReadBytes(long processId) {
+    return Long.parseLong(readField(processId, "io", "read_bytes"));
+  }
+
   /** Returns the numbers of the CPUs on which this process may run. */
   public static List<Integer> listAllowedCpus() {
-    String ranges = readStatusField(ProcessHandle.current().pid(), "Cpus_allowed_list");
+    String ranges = readField(ProcessHandle.current().pid(), "status", "Cpus_allowed_list");
     return Arrays.stream(ranges.split(","))
         .map(range -> Arrays.stream(range.split("-")).map(Integer::valueOf).toList())
         .flatMap(bounds -> IntStream.rangeClosed(bounds.getFirst(), bounds.getLast()).boxed())
@@ -45,8 +50,8 @@ public final class ProcessUsage {
         .sum();
   }
 
-  private static String readStatusField(long processId, String field) {
-    return readLines(processId, "status").stream()
+  private static String readField(long processId, String fileName, String field) {
+    return readLines(processId, fileName).stream()
         .filter(line -> line.startsWith(field + ":"))
         .map(line -> line.substring(field.length() + 1).strip())
         .findFirst()

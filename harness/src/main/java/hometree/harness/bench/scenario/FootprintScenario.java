@@ -73,7 +73,7 @@ final class FootprintScenario {
     return peakDiskBytes;
   }
 
-  private static long measureDiskBytes(DeviceProcess device) {
+  static long measureDiskBytes(DeviceProcess device) {
     return Directories.measureBytes(device.getHomeDirectory())
         + ProcessUsage.measureUnlinkedMappedBytes(device.getProcessId());
   }

@@ -17,6 +17,7 @@ public enum Scenario {
   T9,
   T10,
   T11,
+  OVERLOAD,
   T12,
   T13,
   T14,
@@ -36,6 +37,7 @@ public enum Scenario {
       case T9 -> ScanScenario.runRounds(context);
       case T10 -> RestartScenario.runRounds(context);
       case T11 -> FootprintScenario.measurePhone(context);
+      case OVERLOAD -> new OverloadScenario(context).runRounds();
       case T12 -> new RemoteReadScenario(context).runRounds();
       case T13 -> new ReconnectionFaultScenario(context).runRounds();
       case T14 -> AgeingScenario.measureAgeing(context);
