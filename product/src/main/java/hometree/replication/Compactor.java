@@ -2,6 +2,7 @@ package hometree.replication;
 
 import hometree.model.HometreeException;
 import hometree.model.VersionVector;
+import hometree.store.index.IndexCompaction;
 import hometree.store.index.ReplicaSnapshot;
 import hometree.store.log.Manifest;
 import java.util.Objects;
@@ -13,9 +14,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Decides when to write a checkpoint or an image, trim the log and rebuild the index without its
- * replaced rows, and runs one such job at a time in the background. Jobs wait for bulk traffic to
- * end and give way to it, unless the log has outgrown its cap or a peer needs the checkpoint.
+ * Decides when to compact the index, write an image or a checkpoint and trim the log, and runs one
+ * such job at a time in the background. Jobs wait for bulk traffic to end and give way to it,
+ * unless the log or the replaced rows have outgrown their caps or a peer needs the checkpoint.
  */
 final class Compactor {
   private static final Logger LOG = LoggerFactory.getLogger(Compactor.class);
@@ -28,6 +29,17 @@ final class Compactor {
   private static final int CHECKPOINT_GROWTH_DIVISOR = 4;
 
   private static final int GARBAGE_ROW_DIVISOR = 3;
+
+  /** This many times the replaced rows that cause a compaction make it urgent. */
+  private static final int URGENT_GARBAGE_FACTOR = 2;
+
+  /** A suspended compaction occupies memory and disk, so it becomes urgent after this time. */
+  private static final long MAX_COMPACTION_MILLIS = 30_000;
+
+  /**
+   * A cancelled checkpoint is lost work, so each doubles the next one's quiet period up to this.
+   */
+  private static final long MAX_CHECKPOINT_QUIET_MILLIS = 40_000;
 
   /** What a change adds to start-up, as the size of a typical one. */
   private static final int BYTES_PER_CHANGE = 12;
@@ -48,6 +60,11 @@ final class Compactor {
   private long nextJobAtMillis = Long.MIN_VALUE;
   private long nextTrimAtMillis = Long.MIN_VALUE;
   private @Nullable VersionVector trimmedThrough;
+  private long checkpointQuietMillis = QUIET_MILLIS;
+  private long compactionStartMillis;
+
+  /** The compaction that is running or suspended. A running job owns this field. */
+  private @Nullable IndexCompaction compaction;
 
   /** {@code heldByAll} returns the part of a full vector that no peer needs from the log. */
   Compactor(Replica replica, UnaryOperator<VersionVector> heldByAll) {
@@ -98,23 +115,39 @@ final class Compactor {
         replica.storage.checkpoints.getCommitted().size() > (checkpoint == null ? 0 : 1);
     boolean isUrgent =
         isCheckpointRequested || logBytes > 2 * Math.max(limits.maxLogBytes(), checkpointBytes);
-    boolean hasGarbage =
-        replica.getGarbageRowCount()
-            > Math.max(limits.minGarbageRows(), snapshot.getRecordCount() / GARBAGE_ROW_DIVISOR);
     boolean isLogLong =
         logBytes
                 > Math.max(
                     limits.minCheckpointLogBytes(), checkpointBytes / CHECKPOINT_GROWTH_DIVISOR)
             || snapshot.getStreamCount() - checkpointed.getEntries().size()
                 > limits.maxLogStreams();
-    boolean mayReplaceCheckpoint = isQuiet() && nowMillis >= checkpointInUseUntilMillis;
-    if (isUrgent || (mayReplaceCheckpoint && (isLogLong || isFragmented || hasGarbage))) {
-      writeCheckpoint(snapshot, hasGarbage, isUrgent ? () -> {} : this::requireQuiet);
+    boolean mayReplaceCheckpoint =
+        nowMillis >= quietAtMillis - QUIET_MILLIS + checkpointQuietMillis
+            && nowMillis >= checkpointInUseUntilMillis;
+    if (compaction != null && !compaction.getMapping().appliesTo(snapshot.getTable())) {
+      compaction = null;
+    }
+    long maxGarbageRowCount =
+        Math.max(limits.minGarbageRows(), snapshot.getRecordCount() / GARBAGE_ROW_DIVISOR);
+    boolean isCompactionUrgent =
+        replica.getGarbageRowCount() > URGENT_GARBAGE_FACTOR * maxGarbageRowCount
+            || (compaction != null && nowMillis - compactionStartMillis > MAX_COMPACTION_MILLIS);
+    if (isUrgent) {
+      writeCheckpoint(snapshot, () -> {});
+    } else if (isCompactionUrgent) {
+      compactIndex(snapshot, nowMillis, () -> {});
+    } else if (isQuiet()
+        && (compaction != null || replica.getGarbageRowCount() > maxGarbageRowCount)) {
+      compactIndex(snapshot, nowMillis, this::requireQuiet);
     } else if (isQuiet() && replica.storage.images.isWriteDue(snapshot)) {
+      // This precedes a checkpoint, because the previous image may retain a replaced table's files.
       runJob(() -> {
         replica.storage.images.writeImage(snapshot, this::requireQuiet);
         return () -> {};
       });
+    } else if (mayReplaceCheckpoint && (isLogLong || isFragmented)) {
+      checkpointQuietMillis = Math.min(2 * checkpointQuietMillis, MAX_CHECKPOINT_QUIET_MILLIS);
+      writeCheckpoint(snapshot, this::requireQuiet);
     } else if (isQuiet()
         && checkpoint != null
         && nowMillis >= nextTrimAtMillis
@@ -134,8 +167,24 @@ final class Compactor {
     }
   }
 
-  private void writeCheckpoint(
-      ReplicaSnapshot snapshot, boolean rebuildsIndex, Runnable checkCancelled) {
+  /** Continues the suspended compaction, or starts one of {@code snapshot}. */
+  private void compactIndex(ReplicaSnapshot snapshot, long nowMillis, Runnable checkCancelled) {
+    if (compaction == null) {
+      compactionStartMillis = nowMillis;
+    }
+    runJob(() -> {
+      IndexCompaction current = compaction != null ? compaction : new IndexCompaction(snapshot);
+      compaction = null;
+      try {
+        return replica.prepareReplacement(current, checkCancelled);
+      } catch (CancellationException e) {
+        compaction = current;
+        throw e;
+      }
+    });
+  }
+
+  private void writeCheckpoint(ReplicaSnapshot snapshot, Runnable checkCancelled) {
     long checkpointId = environment.generateId();
     long batchCount = batchesSinceCheckpoint;
     VersionVector trimmable = heldByAll.apply(snapshot.getFullVector());
@@ -145,14 +194,10 @@ final class Compactor {
       // Requests that arrived meanwhile were most likely for this checkpoint; others recur.
       isCheckpointRequested = false;
       trimAndReclaim(trimmable);
-      Runnable replaceIndex =
-          rebuildsIndex
-              ? replica.prepareReplacement(replica.storage.rebuildIndex(snapshot, checkCancelled))
-              : () -> {};
       return () -> {
         batchesSinceCheckpoint -= batchCount;
         trimmedThrough = trimmable;
-        replaceIndex.run();
+        checkpointQuietMillis = QUIET_MILLIS;
       };
     });
   }

@@ -8,10 +8,12 @@ import hometree.model.StreamHeader;
 import hometree.store.KeyValueStore;
 import hometree.store.KeyValueStore.Mutation;
 import hometree.store.MalformedDataException;
+import hometree.store.index.IndexCompaction;
 import hometree.store.index.IndexWriter;
 import hometree.store.index.PageAllocator;
 import hometree.store.index.ReplicaSnapshot;
 import hometree.store.index.RowBlock;
+import hometree.store.index.RowMapping;
 import hometree.store.log.Batch;
 import hometree.store.log.ChangeLog;
 import hometree.store.log.Installation;
@@ -65,11 +67,12 @@ public final class Replica {
   @FunctionalInterface
   public interface IndexPreparer {
     /**
-     * Runs in the background, on a snapshot of a rebuilt index that is not published yet.
+     * Runs in the background, on a snapshot of a compacted table that is not published yet.
      *
+     * @param mapping maps the rows of the published table to those of {@code compacted}
      * @return an action for the apply thread, which runs just before the index is published
      */
-    Runnable prepareIndex(ReplicaSnapshot rebuilt);
+    Runnable prepareIndex(ReplicaSnapshot compacted, RowMapping mapping);
   }
 
   private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
@@ -92,7 +95,7 @@ public final class Replica {
   private volatile ReplicaSnapshot snapshot;
   private volatile @Nullable String storageError;
   private volatile @Nullable CommitObserver observer;
-  private volatile IndexPreparer indexPreparer = _ -> () -> {};
+  private volatile IndexPreparer indexPreparer = (_, _) -> () -> {};
   private IndexWriter index;
   private @Nullable StreamHeader ownStream;
 
@@ -241,20 +244,22 @@ public final class Replica {
   }
 
   /**
-   * Prepares {@code rebuilt} on the calling thread, which need not be the apply thread. Returns the
-   * action that applies what was committed since and replaces the index.
+   * Runs {@code compaction} on the calling thread, which need not be the apply thread. Returns the
+   * action that copies what was committed since and replaces the table.
+   *
+   * @param checkCancelled may throw to suspend {@code compaction}
    */
-  Runnable prepareReplacement(IndexWriter rebuilt) {
-    Runnable adoptPrepared = indexPreparer.prepareIndex(rebuilt.createSnapshot());
-    storage.catchUp(rebuilt, snapshot);
+  Runnable prepareReplacement(IndexCompaction compaction, Runnable checkCancelled) {
+    Runnable adoptPrepared =
+        indexPreparer.prepareIndex(
+            compaction.copySnapshot(checkCancelled), compaction.getMapping());
+    compaction.catchUp(snapshot);
     return () -> {
-      // Catching up reads the whole log, which commits should not wait for without need.
-      if (!rebuilt.covers(snapshot.getVector())) {
-        storage.catchUp(rebuilt, snapshot);
+      // A state transfer may have replaced the index meanwhile.
+      if (index.replaceTable(compaction)) {
+        adoptPrepared.run();
+        publish(List.of(), List.of());
       }
-      index = rebuilt;
-      adoptPrepared.run();
-      publish(List.of(), List.of());
     };
   }
 

@@ -131,10 +131,6 @@ final class ReplicaStorage {
    * @throws HometreeException if the store is damaged
    */
   synchronized void catchUp(IndexWriter index, ReplicaSnapshot snapshot) {
-    catchUp(loader, index, snapshot);
-  }
-
-  private static void catchUp(IndexLoader loader, IndexWriter index, ReplicaSnapshot snapshot) {
     try {
       loader.load(
           index,
@@ -146,18 +142,6 @@ final class ReplicaStorage {
     if (!index.covers(snapshot.getVector())) {
       throw new MalformedDataException("the store lacks changes that the index holds");
     }
-  }
-
-  /**
-   * Like {@link #loadUpTo}, but on the calling thread alone.
-   *
-   * @param checkCancelled runs between chunks, and may throw to abandon the work
-   */
-  synchronized IndexWriter rebuildIndex(ReplicaSnapshot snapshot, Runnable checkCancelled) {
-    IndexWriter index = new IndexWriter(environment.pageAllocator());
-    // The loader decodes for itself whatever its executor has not started.
-    catchUp(new IndexLoader(log, checkpoints, _ -> checkCancelled.run()), index, snapshot);
-    return index;
   }
 
   /**

@@ -103,12 +103,6 @@ final class ListingCache {
     return budgetBytes < MIN_UNCONSTRAINED_BYTES;
   }
 
-  /** Returns whether a client has used any slot in the last {@code millis}. */
-  synchronized boolean wasUsedWithin(long millis) {
-    return !slots.isEmpty()
-        && slots.lastEntry().getValue().lastUseMillis >= clock.millis() - millis;
-  }
-
   synchronized long getUsedBytes() {
     return usedBytes;
   }

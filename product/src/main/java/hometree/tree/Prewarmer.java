@@ -67,11 +67,6 @@ final class Prewarmer {
     return true;
   }
 
-  /** Returns whether only sorts are left. */
-  boolean hasVisitedFolders() {
-    return unvisited.isEmpty();
-  }
-
   private void findLargeDirectories() {
     Int2IntOpenHashMap sampleCounts = new Int2IntOpenHashMap();
     for (int start = 0; start < plannedState.getRowCount(); start += SAMPLE_STRIDE) {

@@ -1,6 +1,7 @@
 package hometree.tree;
 
 import hometree.store.index.ReplicaSnapshot;
+import hometree.store.index.RowMapping;
 import hometree.tree.column.RowColumns;
 import java.time.InstantSource;
 import java.util.concurrent.Executor;
@@ -12,9 +13,6 @@ import org.jspecify.annotations.Nullable;
 /** Follows a sequence of snapshots with their states, caches and cursors. Thread-safe. */
 final class TreeIndex {
   private static final long MAX_BUDGET_BYTES = 2L << 30;
-
-  /** If clients have listed within this time, a rebuilt index is prewarmed before the swap. */
-  private static final long RECENT_USE_MILLIS = 600_000;
 
   /** Both indexes take memory until the swap. */
   private static final long MAX_PREWARM_MILLIS = 5_000;
@@ -73,13 +71,18 @@ final class TreeIndex {
     }
   }
 
-  /** Derives the state of a rebuilt index, and returns the action that offers it to requests. */
-  Runnable prepareIndex(ReplicaSnapshot rebuilt) {
-    TreeState state = createState(rebuilt);
+  /** Derives the state of a compacted table, and returns the action that offers it to requests. */
+  Runnable prepareIndex(ReplicaSnapshot compacted, RowMapping mapping) {
+    TreeState state = createState(compacted);
     state.getColumns();
     TreeState current = newestState;
-    if (current != null && current.cache.wasUsedWithin(RECENT_USE_MILLIS)) {
-      prewarmListings(state);
+    if (current != null && mapping.appliesTo(current.table)) {
+      long deadline = clock.millis() + MAX_PREWARM_MILLIS;
+      for (CacheSlot slot : current.cache.copySlots()) {
+        if (!slot.isDisposable() && clock.millis() < deadline) {
+          CacheCopier.copySlot(slot, state, mapping);
+        }
+      }
     }
     return () -> preparedState.set(state);
   }
@@ -88,18 +91,6 @@ final class TreeIndex {
   void expireCursors() {
     entryCursors.expireCursors();
     conflictCursors.expireCursors();
-  }
-
-  /** Evaluates the folders, and sorts too unless the heap cannot hold a second full cache. */
-  private void prewarmListings(TreeState state) {
-    Prewarmer prewarmer = new Prewarmer(state);
-    long deadline = clock.millis() + MAX_PREWARM_MILLIS;
-    boolean hasSteps = true;
-    while (hasSteps
-        && clock.millis() < deadline
-        && !(state.cache.isConstrained() && prewarmer.hasVisitedFolders())) {
-      hasSteps = prewarmer.runStep(state);
-    }
   }
 
   private TreeState deriveState(@Nullable TreeState old, ReplicaSnapshot snapshot) {

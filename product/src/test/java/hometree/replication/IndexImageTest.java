@@ -15,6 +15,7 @@ import hometree.store.KeyValueStore;
 import hometree.store.KeyValueStore.Mutation;
 import hometree.store.MemoryKeyValueStore;
 import hometree.store.index.FileImageStore;
+import hometree.store.index.IndexCompaction;
 import hometree.store.index.OffHeapPageAllocator;
 import hometree.store.index.RecordTable;
 import hometree.store.index.ReplicaSnapshot;
@@ -213,12 +214,15 @@ class IndexImageTest {
   }
 
   @Test
-  void theImageOfARebuiltIndexDeletesThePreviousPages() throws IOException {
+  void theImageOfACompactedIndexDeletesThePreviousPages() throws IOException {
     restartReplica();
     List<Path> previousPages = listPages();
-    replica.prepareReplacement(replica.storage.loadUpTo(replica.getSnapshot())).run();
+    replica.prepareReplacement(new IndexCompaction(replica.getSnapshot()), () -> {}).run();
     writeImage();
-    assertThat(listPages()).doesNotContainAnyElementsOf(previousPages);
+    assertThat(listPages())
+        .filteredOn(previousPages::contains)
+        .as("the page of record keys, which both tables share")
+        .hasSize(1);
     assertRestartUsesImage();
   }
 

@@ -21,6 +21,7 @@ import hometree.store.BodyCodec;
 import hometree.store.KeySpace;
 import hometree.store.KeyValueStore;
 import hometree.store.MemoryKeyValueStore;
+import hometree.store.index.RecordTable;
 import hometree.store.log.ChangeLog;
 import java.util.ArrayList;
 import java.util.List;
@@ -128,14 +129,14 @@ class SyncEngineTest {
   }
 
   @Test
-  void rebuiltIndexIsPreparedBeforeItIsPublished() {
+  void compactedIndexIsPreparedBeforeItIsPublished() {
     Device device = network.start(0);
     List<Boolean> isPublishedAtAdoption = new ArrayList<>();
-    device.replica.setIndexPreparer(rebuilt -> {
+    device.replica.setIndexPreparer((compacted, _) -> {
       var _ = device.replica.submit(createFileWriter(1));
       return () ->
           isPublishedAtAdoption.add(
-              device.replica.getSnapshot().getTable().equals(rebuilt.getTable()));
+              device.replica.getSnapshot().getTable().equals(compacted.getTable()));
     });
     write(
         device,
@@ -147,6 +148,26 @@ class SyncEngineTest {
     assertThat(isPublishedAtAdoption).containsExactly(false);
     assertThat(device.replica.getGarbageRowCount()).isZero();
     assertThat(countFiles(device)).as("written during the preparation").isEqualTo(1);
+  }
+
+  @Test
+  void indexIsCompactedDuringEndlessBulkTraffic() {
+    Device device = network.start(0);
+    RecordTable initialTable = device.replica.getSnapshot().getTable();
+    int changesPerSecond = Limits.DEFAULT.minGarbageRows() / 10;
+    for (int second = 0; second < 23; second++) {
+      if (second == 19) {
+        assertThat(device.replica.getSnapshot().getTable()).isSameAs(initialTable);
+      }
+      write(
+          device,
+          transaction ->
+              IntStream.range(0, changesPerSecond)
+                  .mapToObj(i -> transaction.put(RecordKey.ofHousehold("n"), Body.ofText("" + i)))
+                  .toList());
+      network.runFor(1000);
+    }
+    assertThat(device.replica.getSnapshot().getTable()).isNotSameAs(initialTable);
   }
 
   @Test

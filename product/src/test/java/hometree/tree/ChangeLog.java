@@ -7,6 +7,7 @@ import hometree.model.Id;
 import hometree.model.RecordKey;
 import hometree.model.Revision;
 import hometree.model.StreamHeader;
+import hometree.store.index.IndexCompaction;
 import hometree.store.index.IndexWriter;
 import hometree.store.index.PageAllocator;
 import hometree.store.index.ReplicaSnapshot;
@@ -46,6 +47,11 @@ final class ChangeLog {
   }
 
   ReplicaSnapshot createSnapshot() {
+    return index.createSnapshot();
+  }
+
+  ReplicaSnapshot replaceTable(IndexCompaction compaction) {
+    index.replaceTable(compaction);
     return index.createSnapshot();
   }
 

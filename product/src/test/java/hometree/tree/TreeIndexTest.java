@@ -11,6 +11,7 @@ import hometree.model.RecordKey;
 import hometree.model.RecordType;
 import hometree.model.Volume;
 import hometree.store.BodyCodec;
+import hometree.store.index.IndexCompaction;
 import hometree.store.index.ReplicaSnapshot;
 import hometree.tree.order.RowOrder;
 import hometree.tree.rule.Rule;
@@ -27,6 +28,7 @@ import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Tests the cache, the background work and cursors on a folder of {@link #FILE_COUNT} files. */
@@ -106,16 +108,20 @@ class TreeIndexTest {
   }
 
   @Test
-  void rebuiltIndexIsSortedBeforeTheSwapOnceClientsHaveListed() {
-    TreeIndex index = createIndex(_ -> {}, LARGE_HEAP_BYTES);
-    for (int expectedPendingCount : new int[] {FILE_COUNT, 0}) {
-      ReplicaSnapshot rebuilt = log.replayShuffled(random);
-      index.prepareIndex(rebuilt).run();
-      snapshot = rebuilt;
-      Listing photos = new ListingLoader(index.getState(), false).loadListing(PHOTOS);
-      assertThat(photos.getPendingCount(RowOrder.SIZE)).isEqualTo(expectedPendingCount);
-      index.getView().list("/Photos", FIRST_PAGE);
-    }
+  void sortedOrdersSurviveCompaction() {
+    TreeIndex index = createIndex(Runnable::run, LARGE_HEAP_BYTES);
+    replaceFiles(3000);
+    index.maintainer.notifySnapshot();
+    replaceFiles(10);
+    IndexCompaction compaction = new IndexCompaction(snapshot);
+    index.prepareIndex(compaction.copySnapshot(() -> {}), compaction.getMapping()).run();
+    replaceFiles(20);
+    List<List<Entry>> expected = readFirstPages(index);
+    snapshot = log.replaceTable(compaction);
+
+    Listing photos = new ListingLoader(index.getState(), false).loadListing(PHOTOS);
+    assertThat(RowOrder.values()).allMatch(order -> photos.getPendingCount(order) <= 50);
+    assertThat(readFirstPages(index)).isEqualTo(expected);
   }
 
   @Test
@@ -180,6 +186,13 @@ class TreeIndexTest {
           .allMatch(entry -> first.isLive(first.findRow(RecordKey.ofEntity(entry.recordId()))));
       assertThat(entries.stream().map(Entry::name).distinct().count()).isEqualTo(FILE_COUNT);
     }
+  }
+
+  private static List<List<Entry>> readFirstPages(TreeIndex index) {
+    return Stream.of(SortKey.values())
+        .map(sort -> index.getView().list("/Photos", PageRequest.ofFirst(sort, false, 500)))
+        .map(Page::entries)
+        .toList();
   }
 
   private TreeIndex createIndex(Executor background, long heapBytes) {

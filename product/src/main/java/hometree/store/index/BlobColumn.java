@@ -19,6 +19,13 @@ final class BlobColumn {
       offsets = new int[capacity + 1];
     }
 
+    /** Adds value {@code index} of {@code source}. */
+    void addValue(Buffer source, int index) {
+      int start = source.offsets[index];
+      writer.writeRaw(source.writer.getBuffer(), start, source.offsets[index + 1] - start);
+      finishValue();
+    }
+
     /** Makes one value of what was written since the previous one. */
     void finishValue() {
       offsets[++count] = writer.getLength();
@@ -41,6 +48,13 @@ final class BlobColumn {
     byte[] value = new byte[(int) (getStart(index + 1) - start)];
     bytes.copy(start, value, value.length);
     return value;
+  }
+
+  /** Adds value {@code index} to {@code target}. */
+  void copyValue(int index, Buffer target) {
+    byte[] value = read(index);
+    target.writer.writeRaw(value, 0, value.length);
+    target.finishValue();
   }
 
   /** Appends the values of {@code source} from {@code start} to {@code end}. */

@@ -21,10 +21,10 @@ import org.jspecify.annotations.Nullable;
  * #createSnapshot}. Not thread-safe, and unusable after any method has thrown.
  */
 public final class IndexWriter {
-  private final RecordTable table;
+  private RecordTable table;
   private final RecordCatalog catalog;
-  private final RowSet liveRows = new RowSet();
-  private final RowSet conflictedRows = new RowSet();
+  private RowSet liveRows = new RowSet();
+  private RowSet conflictedRows = new RowSet();
   private final StreamPositions positions = new StreamPositions();
   private int rowCount;
   private long fileCount;
@@ -34,8 +34,8 @@ public final class IndexWriter {
   private AtomicReference<@Nullable Household> householdCache = new AtomicReference<>();
 
   public IndexWriter(PageAllocator allocator) {
-    table = new RecordTable(allocator);
-    catalog = table.catalog;
+    catalog = new RecordCatalog(allocator);
+    table = new RecordTable(allocator, catalog);
   }
 
   /** Returns the number of rows that newer rows have replaced. */
@@ -135,6 +135,24 @@ public final class IndexWriter {
         conflictedRows.freeze(),
         positions.freeze(),
         householdCache);
+  }
+
+  /**
+   * Completes {@code compaction} and continues in its copy of the table.
+   *
+   * @return false, having changed nothing, if {@code compaction} copies another table
+   */
+  public boolean replaceTable(IndexCompaction compaction) {
+    RowMapping mapping = compaction.getMapping();
+    if (!mapping.appliesTo(table)) {
+      return false;
+    }
+    compaction.copyRowsBefore(rowCount, () -> {});
+    table = compaction.target;
+    rowCount = mapping.countRetainedBefore(rowCount);
+    liveRows = liveRows.mapRows(mapping);
+    conflictedRows = conflictedRows.mapRows(mapping);
+    return true;
   }
 
   /** Fills this empty index with the snapshot that {@link ReplicaSnapshot#writeTo} wrote. */

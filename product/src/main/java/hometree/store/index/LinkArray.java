@@ -9,8 +9,8 @@ import java.util.Arrays;
  * A sparse, mutable array of row or record numbers that default to {@link RecordTable#NONE}. One
  * thread writes; a reader that sees a value also sees everything written before it.
  *
- * <p>The arrays of a table take about 15 bytes per record, and two tables exist during an index
- * rebuild, so the pages come from the allocator instead of a phone's heap.
+ * <p>The arrays of a table take about 15 bytes per record, and two tables exist during a
+ * compaction, so the pages come from the allocator instead of a phone's heap.
  */
 final class LinkArray {
   /** With smaller pages, finding the page is a cache miss too: see journal/apply-speed.md. */

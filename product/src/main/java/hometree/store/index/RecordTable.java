@@ -60,7 +60,7 @@ public final class RecordTable {
   private final PackedColumn takenTimes;
 
   private final BlobColumn data;
-  private final BlobColumn details;
+  final BlobColumn details;
   private final DerivedColumns derivedColumns;
   private final AtomicBoolean areDerivedColumnsOpen = new AtomicBoolean();
 
@@ -68,9 +68,9 @@ public final class RecordTable {
   @SuppressWarnings("UnusedVariable")
   private long prefetchSink;
 
-  RecordTable(PageAllocator allocator) {
+  RecordTable(PageAllocator allocator, RecordCatalog catalog) {
     this.allocator = allocator;
-    catalog = new RecordCatalog(allocator);
+    this.catalog = catalog;
     newestRows = new LinkArray(allocator);
     newestChildRows = new LinkArray(allocator);
     codec = new RetainedRevisionCodec(catalog);
@@ -351,6 +351,27 @@ public final class RecordTable {
     sizes.appendAll(block.sizes, start, end);
     modifiedTimes.appendAll(block.modifiedTimes, start, end);
     takenTimes.appendAll(block.takenTimes, start, end);
+  }
+
+  /** Returns an empty table that shares the catalog, and so the record numbers, of this one. */
+  RecordTable createSuccessor() {
+    return new RecordTable(allocator, catalog);
+  }
+
+  /**
+   * Reads what {@link #appendWinners} appends, except the details, of the first {@code count} of
+   * {@code rows} into the empty {@code block}.
+   */
+  void readWinners(int[] rows, int count, RowBlock<?> block) {
+    for (int index = 0; index < count; index++) {
+      data.copyValue(rows[index], block.data);
+    }
+    flags.getAll(rows, count, block.flags);
+    revisions.getAll(rows, count, block.revisions);
+    timestamps.getAll(rows, count, block.timestamps);
+    sizes.getAll(rows, count, block.sizes);
+    modifiedTimes.getAll(rows, count, block.modifiedTimes);
+    takenTimes.getAll(rows, count, block.takenTimes);
   }
 
   int getFlags(int row) {

@@ -53,7 +53,7 @@ public final class ReplicaSnapshot {
     this.householdCache = householdCache;
   }
 
-  /** Returns the table. Compaction replaces it, which renumbers all rows and records. */
+  /** Returns the table. Compaction replaces it, which renumbers the rows. */
   public RecordTable getTable() {
     return table;
   }
@@ -236,6 +236,21 @@ public final class ReplicaSnapshot {
   /** Returns the device that wrote {@code revision}, which this snapshot must cover. */
   public DeviceId getAuthor(Id revision) {
     return catalog.streams.get((int) (catalog.pack(revision) >>> 32)).header().device();
+  }
+
+  /** Returns this state in {@code copy}, which holds the rows that {@code mapping} retains. */
+  ReplicaSnapshot moveTo(RecordTable copy, RowMapping mapping) {
+    return new ReplicaSnapshot(
+        copy,
+        new Totals(
+            mapping.countRetainedBefore(rowCount),
+            totals.recordCount(),
+            totals.fileCount(),
+            totals.leafHashSum()),
+        liveRows.mapRows(mapping),
+        conflictedRows.mapRows(mapping),
+        positions,
+        householdCache);
   }
 
   /** Writes what {@link IndexWriter#readFrom} reads. */

@@ -38,10 +38,13 @@ public final class RowBlock<T> {
   private int rowCount;
 
   RowBlock(RecordCatalog catalog, List<T> sources) {
+    this(catalog, sources, sources.size());
+  }
+
+  RowBlock(RecordCatalog catalog, List<T> sources, int capacity) {
     this.catalog = catalog;
     this.codec = new RetainedRevisionCodec(catalog);
     this.sources = sources;
-    int capacity = sources.size();
     subjects = new long[capacity];
     fields = new String[capacity];
     parents = new long[capacity];

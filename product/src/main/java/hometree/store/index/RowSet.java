@@ -53,7 +53,27 @@ final class RowSet {
 
   /** Adds {@code row} if it is absent and removes it otherwise. */
   void toggle(int row) {
-    int pageIndex = row >>> ROW_SHIFT;
+    toggleBits(row >>> 6, 1L << row);
+  }
+
+  /** Returns the members that {@code mapping} retains, by their new numbers. */
+  RowSet mapRows(RowMapping mapping) {
+    RowSet result = new RowSet();
+    for (int index = 0; index < pages.length << WORD_SHIFT; index++) {
+      long bits = Long.compress(getWord(index), mapping.getRetainedWord(index));
+      int firstRow = mapping.countRetainedBefore(index << 6);
+      result.toggleBits(firstRow >>> 6, bits << firstRow);
+      // Two shifts, because a distance of 64 would wrap to 0.
+      result.toggleBits((firstRow >>> 6) + 1, bits >>> 1 >>> ~firstRow);
+    }
+    return result;
+  }
+
+  private void toggleBits(int wordIndex, long bits) {
+    if (bits == 0) {
+      return;
+    }
+    int pageIndex = wordIndex >>> WORD_SHIFT;
     if (pageIndex >= pages.length) {
       int oldLength = pages.length;
       pages = Arrays.copyOf(pages, pageIndex + 1);
@@ -64,7 +84,7 @@ final class RowSet {
       pages[pageIndex] = pages[pageIndex].clone();
       isPageOwned[pageIndex] = true;
     }
-    pages[pageIndex][(row >>> 6) & (WORDS_PER_PAGE - 1)] ^= 1L << row;
+    pages[pageIndex][wordIndex & (WORDS_PER_PAGE - 1)] ^= bits;
   }
 
   void writeTo(ByteWriter writer) {

@@ -1,8 +1,12 @@
 package hometree.tree.order;
 
+import static hometree.store.index.RecordTable.NONE;
+
+import hometree.store.index.RowMapping;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import org.roaringbitmap.RoaringBitmap;
+import org.roaringbitmap.RoaringBitmapWriter;
 
 /** An immutable set of rows and its members in one ascending order. */
 public final class SortedRows {
@@ -30,6 +34,35 @@ public final class SortedRows {
 
   public int getRow(int index) {
     return rows[index];
+  }
+
+  /**
+   * Returns this order in a compacted table, without the rows that {@code mapping} drops.
+   *
+   * @param similarRows a set with which the result shares the containers that are equal
+   */
+  public SortedRows mapRows(RowMapping mapping, RoaringBitmap similarRows) {
+    RoaringBitmapWriter<RoaringBitmap> writer = RoaringBitmapWriter.writer().get();
+    members.forEach((int row) -> {
+      int copied = mapping.findCopiedRow(row);
+      if (copied != NONE) {
+        writer.add(copied);
+      }
+    });
+    RoaringBitmap copiedMembers = writer.get();
+    int[] copiedRows = new int[copiedMembers.getCardinality()];
+    int length = 0;
+    for (int row : rows) {
+      int copied = mapping.findCopiedRow(row);
+      if (copied != NONE) {
+        copiedRows[length++] = copied;
+      }
+    }
+    RoaringBitmap sharedMembers =
+        SharedBitmaps.unite(
+            SharedBitmaps.subtract(similarRows, RoaringBitmap.andNot(similarRows, copiedMembers)),
+            RoaringBitmap.andNot(copiedMembers, similarRows));
+    return new SortedRows(sharedMembers, copiedRows, zone);
   }
 
   /** Returns the heap size, counting the member set although other orders may share it. */
