@@ -39,6 +39,10 @@ final class CacheSlot {
   final ReentrantLock computeLock = new ReentrantLock();
 
   final AtomicInteger useCount = new AtomicInteger();
+
+  /** How often a request has scanned a mostly unsorted order since the cache was retired. */
+  final AtomicInteger retiredScanCount = new AtomicInteger();
+
   volatile long lastUseMillis = Long.MIN_VALUE;
   volatile @Nullable Membership membership;
   volatile @Nullable NameRows nameRows;

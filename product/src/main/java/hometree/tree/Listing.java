@@ -24,6 +24,9 @@ final class Listing {
 
   private static final int MIN_SERIALIZED_SORT_ROWS = 250_000;
 
+  /** Sorting costs about as much as this many scans, and most cursors are abandoned sooner. */
+  static final int MAX_RETIRED_SCANS = 16;
+
   final TreeState state;
   final ListingKey key;
   final RoaringBitmap rows;
@@ -83,7 +86,7 @@ final class Listing {
    * @param previousRow the row at {@code offset - 1} if it is known, which is faster; else NONE
    */
   int[] readRows(RowOrder order, boolean descending, int offset, int previousRow, int limit) {
-    CacheSlot slot = previousRow != NONE && isForClient ? state.cache.findSlot(key) : null;
+    CacheSlot slot = previousRow != NONE && isForClient ? findSlot() : null;
     if (slot != null) {
       // A cursor does not load its listing again, and an unused listing is never sorted.
       state.cache.markUsed(slot);
@@ -97,13 +100,23 @@ final class Listing {
 
   /** Returns the members in {@code order}. An order that clients read is kept current. */
   Overlay openOverlay(RowOrder order, boolean descending) {
-    CacheSlot slot = state.cache.findSlot(key);
+    CacheSlot slot = findSlot();
     Overlay overlay = createOverlay(slot, order, descending);
-    if (slot != null && isForClient) {
-      slot.requestedOrders.add(order);
-      if (overlay.getPendingCount() > getMaxIdlePending()) {
-        state.cache.requestMaintenance();
-      }
+    if (slot == null || !isForClient) {
+      return overlay;
+    }
+    slot.requestedOrders.add(order);
+    if (overlay.getPendingCount() <= getMaxIdlePending()) {
+      return overlay;
+    }
+    if (!state.cache.isRetired()) {
+      state.cache.requestMaintenance();
+    } else if (overlay.getPendingCount() > size / CONSTRAINED_MEMBERS_PER_MERGED_ROW
+        && slot.retiredScanCount.incrementAndGet() > MAX_RETIRED_SCANS
+        && canCache(order)) {
+      // Maintenance serves only the newest table.
+      sortRows(order);
+      return createOverlay(slot, order, descending);
     }
     return overlay;
   }
@@ -132,6 +145,14 @@ final class Listing {
     } finally {
       state.cache.sortLock.unlock();
     }
+  }
+
+  /** Returns the slot. A cursor never loads its listing again, so a retired cache gets one here. */
+  private @Nullable CacheSlot findSlot() {
+    if (!state.cache.isRetired() || size < ListingLoader.MIN_CACHED_ROWS) {
+      return state.cache.findSlot(key);
+    }
+    return state.cache.getSlot(key);
   }
 
   private SortedRows mergeOrder(RowOrder order) {

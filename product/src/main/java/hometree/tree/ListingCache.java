@@ -107,12 +107,15 @@ final class ListingCache {
     return usedBytes;
   }
 
-  /** Lowers the budget once a new table has replaced this one, which only cursors still read. */
+  /**
+   * Halves the budget once a new table has replaced this one, which only cursors still read. A
+   * constrained cache is emptied, because its heap cannot hold the orders of two tables.
+   */
   synchronized void retire() {
     isRetired = true;
-    slots.clear();
-    usedBytes = 0;
-    budgetBytes /= 4;
+    long retainedBytes = isConstrained() ? 0 : budgetBytes / 2;
+    budgetBytes /= 2;
+    evictDownTo(retainedBytes);
   }
 
   boolean isRetired() {
@@ -133,7 +136,11 @@ final class ListingCache {
         usedBytes -= slot.chargedBytes;
       }
     }
-    while (usedBytes > budgetBytes) {
+    evictDownTo(budgetBytes);
+  }
+
+  private void evictDownTo(long maxBytes) {
+    while (usedBytes > maxBytes) {
       Map.Entry<ListingKey, CacheSlot> eldest = slots.pollFirstEntry();
       usedBytes -= eldest.getValue().chargedBytes;
     }

@@ -144,6 +144,44 @@ class TreeIndexTest {
   }
 
   @Test
+  void retiredCacheKeepsItsOrdersForCursors() {
+    TreeIndex index = createIndex(Runnable::run, LARGE_HEAP_BYTES);
+    index.maintainer.notifySnapshot();
+    Listing photos = new ListingLoader(index.getState(), true).loadListing(PHOTOS);
+    snapshot = log.replayShuffled(random);
+    index.getView();
+    assertThat(photos.state.cache.isRetired()).isTrue();
+    assertThat(RowOrder.values()).allMatch(order -> photos.getPendingCount(order) == 0);
+  }
+
+  @Test
+  void cursorSortsItsListingAgainInAnEmptiedRetiredCache() {
+    TreeIndex index = createIndex(Runnable::run, 4_000_000);
+    index.maintainer.notifySnapshot();
+    Listing photos = new ListingLoader(index.getState(), false).loadListing(PHOTOS);
+    PageRequest request = PageRequest.ofFirst(SortKey.SIZE, true, 10);
+    int entryCount = request.limit() * (Listing.MAX_RETIRED_SCANS + 2);
+    List<Entry> expected =
+        index
+            .getView()
+            .list("/Photos", PageRequest.ofFirst(SortKey.SIZE, true, entryCount))
+            .entries();
+    Page<Entry> page = index.getView().list("/Photos", request);
+    snapshot = log.replayShuffled(random);
+    TreeView view = index.getView();
+    assertThat(photos.getPendingCount(RowOrder.SIZE)).isEqualTo(FILE_COUNT);
+
+    List<Entry> entries = new ArrayList<>(page.entries());
+    while (entries.size() < entryCount) {
+      page = view.list("/Photos", request.withCursor(page.nextCursor()));
+      entries.addAll(page.entries());
+    }
+    assertThat(entries).isEqualTo(expected);
+    assertThat(photos.getPendingCount(RowOrder.SIZE)).isZero();
+    assertThat(photos.getPendingCount(RowOrder.NAME_HASH)).isZero();
+  }
+
+  @Test
   void concurrentReadersEachSeeOneWholeSnapshot() {
     // The last pass may schedule another one while the pool is closing.
     try (ExecutorService threads =
