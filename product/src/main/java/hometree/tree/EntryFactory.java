@@ -2,13 +2,11 @@ package hometree.tree;
 
 import hometree.model.DeviceId;
 import hometree.model.Id;
-import hometree.model.RecordType;
 import hometree.store.index.RecordTable;
 import hometree.tree.DeviceNamespace.VolumeNode;
 import hometree.tree.column.LocalTimes;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -49,61 +47,86 @@ final class EntryFactory {
   }
 
   Entry createDiskEntry(int row, String name, @Nullable String path) {
-    return createDiskEntry(row, name, path, findVolumes(row)[0]);
+    return createDiskEntries(new int[] {row}, _ -> name, _ -> path).getFirst();
   }
 
-  /** Builds the entries of {@code rows}; the functions take an index into it. */
+  /**
+   * Builds the entries of {@code rows}; the functions take an index into it. Each column is read
+   * once for all rows, so that the cache misses of scattered rows overlap.
+   */
   List<Entry> createDiskEntries(
       int[] rows, IntFunction<String> getName, IntFunction<@Nullable String> getPath) {
-    int[] volumes = findVolumes(rows);
+    Id[] ids = table.readRecordIds(rows);
+    Id[] revisions = table.readRevisionIds(rows);
+    Id[] contentVersions = table.readContentVersions(rows, revisions);
+    long[] sizes = new long[rows.length];
+    long[] modifiedMillis = new long[rows.length];
+    long[] takenSeconds = new long[rows.length];
+    table.readSizes(rows, rows.length, sizes);
+    table.readModifiedMillis(rows, rows.length, modifiedMillis);
+    localTimes.readTakenSeconds(table, rows, rows.length, takenSeconds);
+    EntryType[] types = readTypes(rows);
+    @Nullable VolumeNode[] volumes = findVolumes(rows, types);
     List<Entry> entries = new ArrayList<>(rows.length);
     for (int i = 0; i < rows.length; i++) {
-      entries.add(createDiskEntry(rows[i], getName.apply(i), getPath.apply(i), volumes[i]));
+      VolumeNode volume = volumes[i];
+      entries.add(
+          new Entry(
+              ids[i].toString(),
+              ids[i],
+              getName.apply(i),
+              types[i],
+              sizes[i],
+              modifiedMillis[i],
+              takenSeconds[i],
+              revisions[i],
+              types[i] == EntryType.DIRECTORY ? Id.NONE : contentVersions[i],
+              volume == null ? Id.NONE : volume.id(),
+              volume == null ? null : volume.volume().host(),
+              volume == null ? "" : volume.deviceName(),
+              getPath.apply(i)));
     }
     return entries;
   }
 
-  private Entry createDiskEntry(int row, String name, @Nullable String path, int volumeRecord) {
-    RecordType type = table.getType(row);
-    VolumeNode volume = state.namespace.volumes().get(table.getRecordId(volumeRecord));
-    Id id = table.getRecordId(table.getRecord(row));
-    return new Entry(
-        id.toString(),
-        id,
-        name,
-        switch (type) {
-          case DIRECTORY -> EntryType.DIRECTORY;
-          case SYMLINK -> EntryType.SYMLINK;
-          default -> EntryType.FILE;
-        },
-        table.getSize(row),
-        table.getModifiedMillis(row),
-        localTimes.getTakenSeconds(table, row),
-        table.getRevisionId(row),
-        type == RecordType.DIRECTORY ? Id.NONE : table.readContentVersion(row),
-        volume == null ? Id.NONE : volume.id(),
-        volume == null ? null : volume.volume().host(),
-        volume == null ? "" : volume.deviceName(),
-        path);
+  private EntryType[] readTypes(int[] rows) {
+    EntryType[] types = new EntryType[rows.length];
+    for (int i = 0; i < rows.length; i++) {
+      types[i] =
+          switch (table.getType(rows[i])) {
+            case DIRECTORY -> EntryType.DIRECTORY;
+            case SYMLINK -> EntryType.SYMLINK;
+            default -> EntryType.FILE;
+          };
+    }
+    return types;
   }
 
-  /** Returns the volume record of each of {@code rows}; neighbors mostly share a container. */
-  private int[] findVolumes(int... rows) {
-    IntArrayList containers = new IntArrayList();
-    int[] indexes = new int[rows.length];
+  /** Returns the volume of each of {@code rows}; neighbors mostly share a container. */
+  private @Nullable VolumeNode[] findVolumes(int[] rows, EntryType[] types) {
+    int[] containers = new int[rows.length];
     for (int i = 0; i < rows.length; i++) {
       // A directory may be the cut of a cycle; a file is always on the volume of its parent.
-      int container =
-          table.getType(rows[i]) == RecordType.DIRECTORY
+      containers[i] =
+          types[i] == EntryType.DIRECTORY
               ? state.layout.getContainer(rows[i])
               : table.getParentRecord(rows[i]);
-      if (containers.isEmpty() || containers.topInt() != container) {
-        containers.add(container);
-      }
-      indexes[i] = containers.size() - 1;
     }
-    int[] volumes = state.layout.findVolumes(containers.toIntArray());
-    return Arrays.stream(indexes).map(index -> volumes[index]).toArray();
+    IntArrayList distinct = new IntArrayList();
+    for (int i = 0; i < rows.length; i++) {
+      if (i == 0 || containers[i] != containers[i - 1]) {
+        distinct.add(containers[i]);
+      }
+    }
+    int[] records = state.layout.findVolumes(distinct.toIntArray());
+    @Nullable VolumeNode[] volumes = new VolumeNode[rows.length];
+    for (int i = 0, next = 0; i < rows.length; i++) {
+      volumes[i] =
+          i > 0 && containers[i] == containers[i - 1]
+              ? volumes[i - 1]
+              : state.namespace.volumes().get(table.getRecordId(records[next++]));
+    }
+    return volumes;
   }
 
   private Entry createContainer(Id id, String name, @Nullable VolumeNode volume) {

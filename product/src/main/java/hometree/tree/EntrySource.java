@@ -87,13 +87,12 @@ final class EntrySource implements PageSource<Entry> {
             Math.max(0, offset - subfolders.size()),
             previousRow,
             limit - entries.size());
-    state.table.prefetchRows(rows);
-    int[] nameRows =
-        order.isByName() ? rows : Arrays.stream(rows).map(listing::getNameRow).toArray();
+    int[] nameRows = order.isByName() ? rows : listing.getNameRows(rows);
+    int[] entryRows = order.isByName() ? getEntryRows(rows) : rows;
     entries.addAll(
         isSearch
-            ? createResults(nameRows)
-            : createChildren(nameRows, contents.getNames(listing).getUniqueNames(nameRows)));
+            ? createResults(entryRows, nameRows)
+            : createChildren(entryRows, contents.getNames(listing).getUniqueNames(nameRows)));
     return new Slice<>(entries, rows.length == 0 ? NONE : rows[rows.length - 1]);
   }
 
@@ -120,23 +119,17 @@ final class EntrySource implements PageSource<Entry> {
   private List<Entry> readBatch(SortedRows sorted, ListingNames names, int from) {
     int to = Math.min(sorted.getSize(), from + ITERATION_BATCH_ROWS);
     int[] nameRows = IntStream.range(from, to).map(sorted::getRow).toArray();
-    state.table.prefetchRows(nameRows);
+    int[] entryRows = getEntryRows(nameRows);
     return isSearch
-        ? createResults(nameRows)
-        : createChildren(
-            nameRows,
-            IntStream.range(from, to)
-                .mapToObj(i -> names.getUniqueName(sorted, i))
-                .toArray(String[]::new));
+        ? createResults(entryRows, nameRows)
+        : createChildren(entryRows, names.getUniqueNames(nameRows, sorted, from));
   }
 
-  private List<Entry> createChildren(int[] nameRows, String[] names) {
-    return new EntryFactory(state)
-        .createDiskEntries(getEntryRows(nameRows), i -> names[i], _ -> null);
+  private List<Entry> createChildren(int[] rows, String[] names) {
+    return new EntryFactory(state).createDiskEntries(rows, i -> names[i], _ -> null);
   }
 
-  private List<Entry> createResults(int[] nameRows) {
-    int[] rows = getEntryRows(nameRows);
+  private List<Entry> createResults(int[] rows, int[] nameRows) {
     CanonicalPaths paths = new CanonicalPaths(state, rows);
     return new EntryFactory(state)
         .createDiskEntries(
@@ -149,8 +142,8 @@ final class EntrySource implements PageSource<Entry> {
   }
 
   private int[] getEntryRows(int[] nameRows) {
-    return Arrays.stream(nameRows)
-        .map(row -> DisplayNames.getEntryRow(state.snapshot, row))
-        .toArray();
+    int[] rows = new int[nameRows.length];
+    Arrays.setAll(rows, i -> DisplayNames.getEntryRow(state.snapshot, nameRows[i]));
+    return rows;
   }
 }

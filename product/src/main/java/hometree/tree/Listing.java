@@ -6,6 +6,8 @@ import hometree.tree.order.Overlay;
 import hometree.tree.order.RowOrder;
 import hometree.tree.order.SortKeys;
 import hometree.tree.order.SortedRows;
+import java.util.Arrays;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -23,6 +25,7 @@ final class Listing {
   private static final int CONSTRAINED_MEMBERS_PER_MERGED_ROW = 8;
 
   private static final int MIN_SERIALIZED_SORT_ROWS = 250_000;
+  private static final int MIN_SERIALIZED_SCAN_ROWS = 1_000_000;
 
   /** Sorting costs about as much as this many scans, and most cursors are abandoned sooner. */
   static final int MAX_RETIRED_SCANS = 16;
@@ -62,6 +65,12 @@ final class Listing {
         : state.displayNames.getNameRow(state.snapshot, entryRow);
   }
 
+  int[] getNameRows(int[] entryRows) {
+    int[] nameRows = new int[entryRows.length];
+    Arrays.setAll(nameRows, i -> getNameRow(entryRows[i]));
+    return nameRows;
+  }
+
   /** Returns the rows that {@code order} sorts. */
   @SuppressWarnings("ReferenceEquality") // Both are immutable, and reused while they are current.
   RoaringBitmap getMembers(RowOrder order) {
@@ -91,15 +100,32 @@ final class Listing {
       // A cursor does not load its listing again, and an unused listing is never sorted.
       state.cache.markUsed(slot);
     }
+    return readOverlay(
+        order,
+        descending,
+        overlay ->
+            previousRow != NONE
+                ? overlay.readAfter(previousRow, limit)
+                : overlay.readAt(offset, limit));
+  }
+
+  /** Applies {@code reader}, which must load no listing, to the members in {@code order}. */
+  <T> T readOverlay(RowOrder order, boolean descending, Function<Overlay, T> reader) {
     Overlay overlay = openOverlay(order, descending);
-    if (previousRow != NONE) {
-      return overlay.readAfter(previousRow, limit);
+    if (overlay.getPendingCount() < MIN_SERIALIZED_SCAN_ROWS) {
+      return reader.apply(overlay);
     }
-    return overlay.readAt(offset, limit);
+    state.cache.scanLock.lock();
+    try {
+      // The order may have been sorted during the wait.
+      return reader.apply(createOverlay(findSlot(), order, descending));
+    } finally {
+      state.cache.scanLock.unlock();
+    }
   }
 
   /** Returns the members in {@code order}. An order that clients read is kept current. */
-  Overlay openOverlay(RowOrder order, boolean descending) {
+  private Overlay openOverlay(RowOrder order, boolean descending) {
     CacheSlot slot = findSlot();
     Overlay overlay = createOverlay(slot, order, descending);
     if (slot == null || !isForClient) {

@@ -22,6 +22,9 @@ final class ListingCache {
   /** Serializes large sorts, whose temporary arrays take 12 bytes per row. */
   final ReentrantLock sortLock = new ReentrantLock();
 
+  /** Serializes scans of large unsorted orders, which would otherwise starve their sorting. */
+  final ReentrantLock scanLock = new ReentrantLock(true);
+
   private final InstantSource clock;
   private final Runnable requestMaintenance;
   private final LinkedHashMap<ListingKey, CacheSlot> slots = new LinkedHashMap<>();

@@ -8,11 +8,10 @@ import hometree.tree.column.Names;
 import hometree.tree.column.RowColumns;
 import hometree.tree.order.RowOrder;
 import hometree.tree.order.SortedRows;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.Set;
+import java.util.function.IntPredicate;
 
 /** Maps between the rows of one listing and their unique names. */
 final class ListingNames {
@@ -33,21 +32,26 @@ final class ListingNames {
 
   /** Returns the unique name of each of the members {@code nameRows}. */
   String[] getUniqueNames(int[] nameRows) {
-    boolean[] clashes = findClashes(nameRows);
-    String[] names = new String[nameRows.length];
-    for (int i = 0; i < nameRows.length; i++) {
-      names[i] = getUniqueName(nameRows[i], clashes[i]);
-    }
-    return names;
+    int[] peers =
+        listing.readOverlay(RowOrder.NAME_HASH, false, overlay -> overlay.findHashPeers(nameRows));
+    byte[][] names = table.readData(nameRows);
+    return makeUnique(nameRows, names, findClashes(nameRows, names, peers));
   }
 
-  /** Returns the unique name of one element of the name order, in which clashes are adjacent. */
-  String getUniqueName(SortedRows byName, int index) {
-    int row = byName.getRow(index);
-    return getUniqueName(
-        row,
-        (index > 0 && isClash(row, byName.getRow(index - 1)))
-            || (index + 1 < byName.getSize() && isClash(row, byName.getRow(index + 1))));
+  /**
+   * As {@link #getUniqueNames(int[])}, for the rows from index {@code from} of the name order, in
+   * which clashes are adjacent.
+   */
+  String[] getUniqueNames(int[] nameRows, SortedRows byName, int from) {
+    byte[][] names = table.readData(nameRows);
+    boolean[] clashes = new boolean[nameRows.length];
+    for (int i = 0; i < nameRows.length; i++) {
+      int index = from + i;
+      clashes[i] =
+          (index > 0 && isClash(nameRows[i], byName.getRow(index - 1)))
+              || (index + 1 < byName.getSize() && isClash(nameRows[i], byName.getRow(index + 1)));
+    }
+    return makeUnique(nameRows, names, clashes);
   }
 
   /**
@@ -63,17 +67,15 @@ final class ListingNames {
     String folded = Names.foldText(name);
     IntArrayList exact = new IntArrayList();
     IntArrayList inexact = new IntArrayList();
-    listing
-        .openOverlay(RowOrder.NAME_HASH, false)
-        .forEachWithHash(
-            new int[] {Names.computeHash(name)},
-            row -> {
-              String candidate = readName(row);
-              if (Names.foldText(candidate).equals(folded)) {
-                (candidate.equals(name) ? exact : inexact).add(row);
-              }
-              return exact.size() < 2;
-            });
+    forEachWithHash(
+        Names.computeHash(name),
+        row -> {
+          String candidate = readName(row);
+          if (Names.foldText(candidate).equals(folded)) {
+            (candidate.equals(name) ? exact : inexact).add(row);
+          }
+          return exact.size() < 2;
+        });
     IntArrayList best = exact.isEmpty() ? inexact : exact;
     return best.size() == 1 ? best.getInt(0) : NONE;
   }
@@ -91,45 +93,51 @@ final class ListingNames {
     return NONE;
   }
 
-  private boolean[] findClashes(int[] nameRows) {
+  /** Visits the members with {@code hash} until {@code visitor} returns false; true if it did. */
+  private boolean forEachWithHash(int hash, IntPredicate visitor) {
+    return listing.readOverlay(
+        RowOrder.NAME_HASH, false, overlay -> overlay.forEachWithHash(hash, visitor));
+  }
+
+  private boolean[] findClashes(int[] nameRows, byte[][] names, int[] peers) {
+    IntArrayList existingPeers = new IntArrayList(peers);
+    existingPeers.removeIf((int peer) -> peer == NONE);
+    byte[][] peerNames = table.readData(existingPeers.toIntArray());
     boolean[] clashes = new boolean[nameRows.length];
-    Int2ObjectMap<IntArrayList> undecidedByHash = new Int2ObjectOpenHashMap<>(nameRows.length);
-    for (int i = 0; i < nameRows.length; i++) {
-      undecidedByHash
-          .computeIfAbsent(columns.getNameHash(nameRows[i]), _ -> new IntArrayList(1))
-          .add(i);
+    for (int i = 0, next = 0; i < nameRows.length; i++) {
+      int row = nameRows[i];
+      // Only a collision of the hashes of different names needs the search through all peers.
+      clashes[i] =
+          peers[i] != NONE
+              && (isSameFolded(names[i], peerNames[next++])
+                  || forEachWithHash(
+                      columns.getNameHash(row), other -> other == row || !isClash(row, other)));
     }
-    listing
-        .openOverlay(RowOrder.NAME_HASH, false)
-        .forEachWithHash(
-            undecidedByHash.keySet().toIntArray(),
-            row -> {
-              IntArrayList undecided = undecidedByHash.get(columns.getNameHash(row));
-              undecided.removeIf(index -> {
-                clashes[index] = nameRows[index] != row && isClash(nameRows[index], row);
-                return clashes[index];
-              });
-              return !undecided.isEmpty();
-            });
     return clashes;
   }
 
   private boolean isClash(int nameRow, int otherNameRow) {
-    if (columns.getNameHash(nameRow) != columns.getNameHash(otherNameRow)) {
-      return false;
-    }
-    byte[] name = table.readData(nameRow);
-    byte[] otherName = table.readData(otherNameRow);
+    return columns.getNameHash(nameRow) == columns.getNameHash(otherNameRow)
+        && isSameFolded(table.readData(nameRow), table.readData(otherNameRow));
+  }
+
+  private static boolean isSameFolded(byte[] name, byte[] otherName) {
     return Arrays.equals(name, otherName)
         || Names.foldText(Names.decodeName(name))
             .equals(Names.foldText(Names.decodeName(otherName)));
   }
 
-  private String getUniqueName(int nameRow, boolean clashesWithMember) {
-    String name = readName(nameRow);
-    boolean clashes =
-        clashesWithMember || (!takenNames.isEmpty() && takenNames.contains(Names.foldText(name)));
-    return EntryNames.getUniqueName(name, table.getRecordId(table.getRecord(nameRow)), clashes);
+  private String[] makeUnique(int[] nameRows, byte[][] rawNames, boolean[] clashesWithMember) {
+    Id[] ids = table.readRecordIds(nameRows);
+    String[] names = new String[nameRows.length];
+    for (int i = 0; i < names.length; i++) {
+      String name = Names.decodeName(rawNames[i]);
+      boolean clashes =
+          clashesWithMember[i]
+              || (!takenNames.isEmpty() && takenNames.contains(Names.foldText(name)));
+      names[i] = EntryNames.getUniqueName(name, ids[i], clashes);
+    }
+    return names;
   }
 
   private String readName(int nameRow) {

@@ -1,7 +1,6 @@
 package hometree.tree;
 
 import hometree.model.RecordType;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntConsumer;
 import org.roaringbitmap.RoaringBitmap;
@@ -58,9 +57,7 @@ public final class RowAccess {
   /** Returns the entries of {@code rows}, which the tree must show, with their canonical paths. */
   public List<Entry> createEntries(int... rows) {
     CanonicalPaths paths = new CanonicalPaths(state, rows);
-    EntryFactory factory = new EntryFactory(state);
-    return Arrays.stream(rows)
-        .mapToObj(row -> factory.createDiskEntry(row, paths.getName(row), paths.getPath(row)))
-        .toList();
+    return new EntryFactory(state)
+        .createDiskEntries(rows, i -> paths.getName(rows[i]), i -> paths.getPath(rows[i]));
   }
 }

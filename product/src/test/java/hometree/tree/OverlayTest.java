@@ -1,6 +1,7 @@
 package hometree.tree;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hometree.model.Body;
@@ -9,6 +10,7 @@ import hometree.model.RecordType;
 import hometree.store.index.RecordTable;
 import hometree.tree.column.RowColumns;
 import hometree.tree.order.Overlay;
+import hometree.tree.order.ParallelSorter;
 import hometree.tree.order.RowOrder;
 import hometree.tree.order.SortKeys;
 import hometree.tree.order.SortedRows;
@@ -18,9 +20,11 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.ForkJoinPool;
 import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.roaringbitmap.RoaringBitmap;
@@ -58,17 +62,42 @@ class OverlayTest {
     for (IntPredicate baseSet : ROW_SETS) {
       SortedRows base = createOverlay(RowOrder.NAME_HASH, false, SortedRows.EMPTY, baseSet).merge();
       IntPredicate memberSet = ROW_SETS.get(1 + random.nextInt(ROW_SETS.size() - 1));
-      int[] hashes = random.ints(200, 0, ROW_COUNT).map(columns::getNameHash).sorted().toArray();
-      List<Integer> visited = new ArrayList<>();
-      createOverlay(RowOrder.NAME_HASH, false, base, memberSet)
-          .forEachWithHash(hashes, visited::add);
-      assertThat(visited.stream().mapToInt(row -> row).sorted().toArray())
-          .isEqualTo(
-              IntStream.range(0, ROW_COUNT)
-                  .filter(row ->
-                      memberSet.test(row)
-                          && Arrays.binarySearch(hashes, columns.getNameHash(row)) >= 0)
-                  .toArray());
+      Map<Integer, List<Integer>> membersByHash =
+          IntStream.range(0, ROW_COUNT)
+              .filter(memberSet)
+              .boxed()
+              .collect(Collectors.groupingBy(columns::getNameHash));
+      Overlay overlay = createOverlay(RowOrder.NAME_HASH, false, base, memberSet);
+      int[] rows = random.ints(0, ROW_COUNT).filter(memberSet).limit(200).toArray();
+      int[] peers = overlay.findHashPeers(rows);
+      for (int i = 0; i < rows.length; i++) {
+        int hash = columns.getNameHash(rows[i]);
+        List<Integer> expected = requireNonNull(membersByHash.get(hash));
+        if (expected.size() == 1) {
+          assertThat(peers[i]).isEqualTo(RecordTable.NONE);
+        } else {
+          assertThat(peers[i]).isIn(expected).isNotEqualTo(rows[i]);
+        }
+        if (i % 10 == 0) {
+          List<Integer> visited = new ArrayList<>();
+          assertThat(overlay.forEachWithHash(hash, visited::add)).isFalse();
+          assertThat(visited.stream().sorted().toList()).isEqualTo(expected);
+          assertThat(overlay.forEachWithHash(hash, _ -> false)).isTrue();
+        }
+      }
+    }
+  }
+
+  @Test
+  void partitionsConcatenateToTheSerialOrder() {
+    RoaringBitmap members = RoaringBitmap.bitmapOfRange(0, ROW_COUNT);
+    for (RowOrder order : RowOrder.values()) {
+      SortKeys keys = new SortKeys(columns, order, ZoneOffset.UTC, false);
+      assertThat(
+              Arrays.mismatch(
+                  ParallelSorter.sortMembers(keys, members, 3),
+                  ParallelSorter.sortMembers(keys, members, 1)))
+          .isEqualTo(-1);
     }
   }
 

@@ -12,12 +12,32 @@ import hometree.model.RecordKey;
 import hometree.model.RecordType;
 import hometree.model.Volume;
 import hometree.store.BodyCodec;
+import hometree.tree.column.Names;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class TreeViewTest extends TreeFixture {
   private static final PageRequest ONE_ENTRY = PageRequest.ofFirst(SortKey.NAME, false, 1);
+
+  @Test
+  void equalHashesOfDifferentNamesAreNoClash() {
+    Map<Integer, String> namesByHash = new HashMap<>();
+    String name = null;
+    String collidingName = null;
+    for (int number = 0; collidingName == null; number++) {
+      name = "file" + number;
+      collidingName = namesByHash.put(Names.computeHash(name), name);
+    }
+    createFile(volume, name);
+    createFile(volume, collidingName);
+    assertThat(listNames(MEDIA)).containsExactlyInAnyOrder(name, collidingName);
+
+    createFile(volume, name);
+    assertThat(listNames(MEDIA)).hasSize(3).contains(collidingName).doesNotContain(name);
+  }
 
   @Test
   void portableDrivesSitBesideDevicesAndRetiredVolumesAreHidden() {

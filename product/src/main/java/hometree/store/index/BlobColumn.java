@@ -57,6 +57,24 @@ final class BlobColumn {
     target.finishValue();
   }
 
+  /** Returns the values at {@code indexes}, in short loops whose cache misses overlap. */
+  byte[][] readAll(int[] indexes) {
+    long[] starts = offsets.getAll(indexes);
+    byte[][] values = new byte[indexes.length][];
+    for (int i = 0; i < indexes.length; i++) {
+      values[i] = new byte[(int) (getStart(indexes[i] + 1) - starts[i])];
+    }
+    for (int i = 0; i < indexes.length; i++) {
+      if (values[i].length > 0) {
+        values[i][0] = bytes.get(starts[i]);
+      }
+    }
+    for (int i = 0; i < indexes.length; i++) {
+      bytes.copy(starts[i], values[i], values[i].length);
+    }
+    return values;
+  }
+
   /** Appends the values of {@code source} from {@code start} to {@code end}. */
   void appendAll(Buffer source, int start, int end) {
     long shift =

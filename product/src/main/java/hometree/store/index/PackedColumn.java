@@ -52,6 +52,13 @@ final class PackedColumn {
         + readBits(current.pages[(int) (location >>> 32)], (int) location, position);
   }
 
+  /** Returns the values at {@code indexes}, in a loop so short that its cache misses overlap. */
+  long[] getAll(int[] indexes) {
+    long[] values = new long[indexes.length];
+    getAll(indexes, indexes.length, values);
+    return values;
+  }
+
   /**
    * Reads the values at the first {@code count} of {@code indexes} into {@code target}. Consecutive
    * indexes in one block share the decoding of its header.

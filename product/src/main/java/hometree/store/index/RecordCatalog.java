@@ -58,6 +58,14 @@ final class RecordCatalog {
     return packed == 0 ? Id.NONE : new Id(streams.get((int) (packed >>> 32)).id(), (int) packed);
   }
 
+  Id[] unpackAll(long[] packed) {
+    Id[] ids = new Id[packed.length];
+    for (int index = 0; index < ids.length; index++) {
+      ids[index] = unpack(packed[index]);
+    }
+    return ids;
+  }
+
   int findEntity(Id id) {
     if (id.isNone()) {
       return HOUSEHOLD_RECORD;

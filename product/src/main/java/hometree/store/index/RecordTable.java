@@ -8,6 +8,7 @@ import hometree.model.RecordType;
 import hometree.model.Revision;
 import hometree.store.ByteReader;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 
@@ -63,10 +64,6 @@ public final class RecordTable {
   final BlobColumn details;
   private final DerivedColumns derivedColumns;
   private final AtomicBoolean areDerivedColumnsOpen = new AtomicBoolean();
-
-  /** Keeps the compiler from removing the loads of {@link #prefetchRows}. */
-  @SuppressWarnings("UnusedVariable")
-  private long prefetchSink;
 
   RecordTable(PageAllocator allocator, RecordCatalog catalog) {
     this.allocator = allocator;
@@ -167,11 +164,29 @@ public final class RecordTable {
     }
   }
 
-  /** Returns {@link Revision#contentVersion} of the winner. */
-  public Id readContentVersion(int row) {
-    ByteReader reader = new ByteReader(details.read(row));
-    Id contentVersion = reader.hasRemaining() ? codec.readId(reader) : Id.NONE;
-    return contentVersion.isNone() ? getRevisionId(row) : contentVersion;
+  /** Returns {@link Revision#contentVersion} of the winners of {@code rows}, given their IDs. */
+  public Id[] readContentVersions(int[] rows, Id[] revisionIds) {
+    byte[][] encoded = details.readAll(rows);
+    Id[] versions = new Id[rows.length];
+    Arrays.setAll(versions, index -> decodeContentVersion(encoded[index], revisionIds[index]));
+    return versions;
+  }
+
+  /** Returns {@link #getRevisionId} of each of {@code rows}. */
+  public Id[] readRevisionIds(int[] rows) {
+    return catalog.unpackAll(revisions.getAll(rows));
+  }
+
+  /** Returns the {@link #getRecordId} of the record of each of {@code rows}. */
+  public Id[] readRecordIds(int[] rows) {
+    int[] subjects = new int[rows.length];
+    for (int index = 0; index < rows.length; index++) {
+      subjects[index] = getRecord(rows[index]);
+    }
+    for (int index = 0; index < rows.length; index++) {
+      subjects[index] = catalog.getSubject(subjects[index]);
+    }
+    return catalog.unpackAll(catalog.keys.getAll(subjects));
   }
 
   public Id getRevisionId(int row) {
@@ -202,26 +217,9 @@ public final class RecordTable {
     data.bytes.copy(position, target, length);
   }
 
-  /**
-   * Loads what a listing reads of scattered {@code rows} into the processor's cache. The misses of
-   * these short loops overlap, while those of decoding row by row do not.
-   */
-  public void prefetchRows(int[] rows) {
-    long sum = 0;
-    for (int row : rows) {
-      sum += sizes.get(row) + modifiedTimes.get(row) + takenTimes.get(row) + revisions.get(row);
-    }
-    for (int row : rows) {
-      sum += flags.get(row) + parentRecords.get(row) + catalog.getSubject(getRecord(row));
-    }
-    for (int row : rows) {
-      sum += getDataLength(row) == 0 ? 0 : data.bytes.get(data.getStart(row));
-    }
-    for (int row : rows) {
-      long start = details.getStart(row);
-      sum += details.getStart(row + 1) == start ? 0 : details.bytes.get(start);
-    }
-    prefetchSink = sum;
+  /** Returns {@link #readData(int)} of each of {@code rows}, faster if they are scattered. */
+  public byte[][] readData(int[] rows) {
+    return data.readAll(rows);
   }
 
   public byte[] readData(int row) {
@@ -381,6 +379,11 @@ public final class RecordTable {
   /** Swaps {@link Body#NO_DATE} with 0, which is near the dates. It is its own inverse. */
   static long encodeTaken(long seconds) {
     return seconds == Body.NO_DATE ? 0 : seconds == 0 ? Body.NO_DATE : seconds;
+  }
+
+  private Id decodeContentVersion(byte[] rowDetails, Id revision) {
+    Id contentVersion = rowDetails.length == 0 ? Id.NONE : codec.readId(new ByteReader(rowDetails));
+    return contentVersion.isNone() ? revision : contentVersion;
   }
 
   private Revision decodeWinner(int row, ByteReader reader) {

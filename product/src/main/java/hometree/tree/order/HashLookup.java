@@ -1,89 +1,163 @@
 package hometree.tree.order;
 
+import static hometree.store.index.RecordTable.NONE;
+
 import hometree.tree.column.RowColumns;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.BatchIterator;
 import org.roaringbitmap.RoaringBitmap;
 
-/** Finds rows by name hash, for a batch of hashes at once. */
+/** Finds the members of an {@link Overlay} by name hash. */
 final class HashLookup {
   private static final int FILTER_MASK = (1 << 15) - 1;
 
   private final RowColumns columns;
-  private final IntPredicate visitor;
+  private final int[] sortedRows;
+  private final @Nullable RoaringBitmap members;
+  private final RoaringBitmap unsortedRows;
 
-  /** The hashes of which the visitor needs more rows. */
-  private final IntSet openHashes;
-
-  HashLookup(RowColumns columns, int[] hashes, IntPredicate visitor) {
+  /**
+   * Creates a lookup.
+   *
+   * @param sortedRows rows in hash order
+   * @param members which of {@code sortedRows} count; null if all
+   * @param unsortedRows the other members
+   */
+  HashLookup(
+      RowColumns columns,
+      int[] sortedRows,
+      @Nullable RoaringBitmap members,
+      RoaringBitmap unsortedRows) {
     this.columns = columns;
-    this.visitor = visitor;
-    this.openHashes = new IntOpenHashSet(hashes);
+    this.sortedRows = sortedRows;
+    this.members = members;
+    this.unsortedRows = unsortedRows;
   }
 
-  /** Searches {@code rows}, which are in hash order, skipping those that are not members. */
-  void searchSorted(int[] rows, RoaringBitmap members) {
-    if (rows.length == 0) {
-      return;
+  /** See {@link Overlay#forEachWithHash}. */
+  boolean forEachWithHash(int hash, IntPredicate visitor) {
+    if (findInRun(searchSorted(new int[] {hash})[0], visitor.negate()) != NONE) {
+      return true;
     }
-    Search[] searches = new Search[openHashes.size()];
-    int openCount = 0;
-    for (int hash : openHashes.toIntArray()) {
-      searches[openCount++] = new Search(hash, rows.length);
+    IntSet openHashes = new IntOpenHashSet(new int[] {hash});
+    scanUnsorted(openHashes, visitor);
+    return openHashes.isEmpty();
+  }
+
+  /** See {@link Overlay#findHashPeers}. */
+  int[] findPeers(int[] rows) {
+    int[] hashes = new int[rows.length];
+    for (int i = 0; i < rows.length; i++) {
+      hashes[i] = columns.getNameHash(rows[i]);
     }
+    Search[] searches = searchSorted(hashes);
+    int[] peers = new int[rows.length];
+    for (int i = 0; i < rows.length; i++) {
+      int row = rows[i];
+      peers[i] = findInRun(searches[i], other -> other != row);
+    }
+    if (!unsortedRows.isEmpty()) {
+      findUnsortedPeers(rows, hashes, peers);
+    }
+    return peers;
+  }
+
+  /** Returns the finished search for each of {@code hashes}. */
+  private Search[] searchSorted(int[] hashes) {
+    Search[] searches = new Search[hashes.length];
+    Arrays.setAll(searches, i -> new Search(hashes[i], sortedRows.length));
     // All searches advance together, in loops without branches, so their cache misses overlap.
+    Search[] open = searches.clone();
+    int openCount = sortedRows.length == 0 ? 0 : open.length;
     int[] probed = new int[openCount];
     for (long minStep = 1; openCount > 0; minStep *= 2) {
       for (int i = 0; i < openCount; i++) {
-        probed[i] = rows[searches[i].selectProbe(minStep)];
+        probed[i] = open[i].selectProbe(minStep);
+      }
+      for (int i = 0; i < openCount; i++) {
+        probed[i] = sortedRows[probed[i]];
       }
       for (int i = 0; i < openCount; i++) {
         probed[i] = columns.getNameHash(probed[i]);
       }
       int keptCount = 0;
       for (int i = 0; i < openCount; i++) {
-        Search search = searches[i];
-        if (probed[i] == search.hash) {
-          visitRun(rows, members, search);
-        } else if (search.narrowRange(probed[i])) {
-          searches[keptCount++] = search;
+        Search search = open[i];
+        search.isFound = probed[i] == search.hash;
+        if (!search.isFound && search.narrowRange(probed[i])) {
+          open[keptCount++] = search;
         }
       }
       openCount = keptCount;
     }
+    return searches;
   }
 
-  /** Visits the rows with the hash of {@code search} on both sides of its probe, which has it. */
-  private void visitRun(int[] rows, RoaringBitmap members, Search search) {
-    for (int step = 1; step >= -1; step -= 2) {
+  /**
+   * Returns a sorted member that has the hash of {@code search} and passes {@code test}, or NONE.
+   */
+  private int findInRun(Search search, IntPredicate test) {
+    for (int step = 1; search.isFound && step >= -1; step -= 2) {
       for (int index = step > 0 ? search.probe : search.probe - 1;
           index > search.low
               && index < search.high
-              && columns.getNameHash(rows[index]) == search.hash;
+              && (index == search.probe || columns.getNameHash(sortedRows[index]) == search.hash);
           index += step) {
-        if (members.contains(rows[index]) && !visitor.test(rows[index])) {
-          openHashes.remove(search.hash);
-          return;
+        int row = sortedRows[index];
+        if ((members == null || members.contains(row)) && test.test(row)) {
+          return row;
         }
+      }
+    }
+    return NONE;
+  }
+
+  /** Completes {@code peers}. Of two members with one hash, at least one is a peer of any row. */
+  private void findUnsortedPeers(int[] rows, int[] hashes, int[] peers) {
+    IntSet openHashes = new IntOpenHashSet(rows.length);
+    for (int i = 0; i < rows.length; i++) {
+      if (peers[i] == NONE) {
+        openHashes.add(hashes[i]);
+      }
+    }
+    Int2IntOpenHashMap firstRows = new Int2IntOpenHashMap(openHashes.size());
+    Int2IntOpenHashMap secondRows = new Int2IntOpenHashMap();
+    scanUnsorted(
+        openHashes,
+        row -> {
+          int hash = columns.getNameHash(row);
+          boolean isFirst = !firstRows.containsKey(hash);
+          (isFirst ? firstRows : secondRows).put(hash, row);
+          return isFirst;
+        });
+    for (int i = 0; i < rows.length; i++) {
+      if (peers[i] == NONE) {
+        int first = firstRows.getOrDefault(hashes[i], NONE);
+        peers[i] = first != rows[i] ? first : secondRows.getOrDefault(hashes[i], NONE);
       }
     }
   }
 
-  void scanUnsorted(RoaringBitmap rows) {
-    BitSet filter = new BitSet(FILTER_MASK + 1);
-    openHashes.forEach(hash -> filter.set(hash & FILTER_MASK));
-    int[] batch = new int[RangeScanner.BATCH_ROWS];
-    for (BatchIterator iterator = rows.getBatchIterator();
+  /** Visits the rows with one of {@code openHashes}, and removes a hash when the visitor fails. */
+  private void scanUnsorted(IntSet openHashes, IntPredicate visitor) {
+    // Most listings are small, and zeroing the largest buffers would cost more than scanning them.
+    int rowCount = unsortedRows.getCardinality();
+    int filterMask = Math.min(FILTER_MASK, 2 * Integer.highestOneBit(rowCount | 1) - 1);
+    BitSet filter = new BitSet(filterMask + 1);
+    openHashes.forEach(hash -> filter.set(hash & filterMask));
+    int[] batch = new int[Math.min(rowCount, RangeScanner.BATCH_ROWS)];
+    for (BatchIterator iterator = unsortedRows.getBatchIterator();
         iterator.hasNext() && !openHashes.isEmpty(); ) {
       int length = iterator.nextBatch(batch);
       for (int i = 0; i < length; i++) {
         int hash = columns.getNameHash(batch[i]);
-        if (filter.get(hash & FILTER_MASK)
-            && openHashes.contains(hash)
-            && !visitor.test(batch[i])) {
+        if (filter.get(hash & filterMask) && openHashes.contains(hash) && !visitor.test(batch[i])) {
           openHashes.remove(hash);
         }
       }
@@ -96,6 +170,7 @@ final class HashLookup {
     int low = -1;
     int high;
     int probe;
+    boolean isFound;
     private long lowHash = Integer.MIN_VALUE - 1L;
     private long highHash = Integer.MAX_VALUE + 1L;
 

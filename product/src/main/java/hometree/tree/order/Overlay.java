@@ -73,15 +73,19 @@ public final class Overlay {
   }
 
   /**
-   * Visits the members whose name hash is one of {@code hashes}; the order must be {@link
-   * RowOrder#NAME_HASH}. Once {@code visitor} returns false, it gets no more rows of that hash.
+   * Visits the members whose name hash is {@code hash} until {@code visitor} returns false, and
+   * returns whether it did. The order must be {@link RowOrder#NAME_HASH}.
    */
-  public void forEachWithHash(int[] hashes, IntPredicate visitor) {
-    HashLookup lookup = new HashLookup(keys.getColumns(), hashes, visitor);
-    lookup.searchSorted(base.rows, members);
-    if (!added.isEmpty()) {
-      lookup.scanUnsorted(added);
-    }
+  public boolean forEachWithHash(int hash, IntPredicate visitor) {
+    return createHashLookup().forEachWithHash(hash, visitor);
+  }
+
+  /**
+   * Returns, for each of the members {@code rows}, another member with the same name hash, or NONE.
+   * The order must be {@link RowOrder#NAME_HASH}.
+   */
+  public int[] findHashPeers(int[] rows) {
+    return createHashLookup().findPeers(rows);
   }
 
   /** Returns the members as a base with nothing pending. The keys must be ascending. */
@@ -89,7 +93,7 @@ public final class Overlay {
     if (getPendingCount() == 0) {
       return new SortedRows(members, base.rows, keys.getZone());
     }
-    int[] inserted = RowSorter.sortAll(keys, added.toArray());
+    int[] inserted = ParallelSorter.sortMembers(keys, added);
     if (inserted.length == members.getCardinality()) {
       return new SortedRows(members, inserted, keys.getZone());
     }
@@ -103,6 +107,10 @@ public final class Overlay {
     }
     mergeInto(result, inserted);
     return new SortedRows(members, result, keys.getZone());
+  }
+
+  private HashLookup createHashLookup() {
+    return new HashLookup(keys.getColumns(), base.rows, removedCount == 0 ? null : members, added);
   }
 
   /** Finds a position shortly before {@code offset} by interpolation among sorted rows. */
