@@ -4,18 +4,31 @@
 import collections
 import json
 import pathlib
+import re
 import statistics
 import sys
 
 TAIL_FRACTION = 0.02
 MIN_SHOWN_MICROSECONDS = 40
+OVERLAPPING_LABELS = ("cpu", "kb", "runqueue")
+SAFEPOINT = re.compile(r"\[(\d+)ns\].*Safepoint .*Total: (\d+) ns")
 
 
-def read_server_requests(log_file):
+def read_pauses(lines):
+    """Returns the start and end of each safepoint, in nanoseconds."""
+    matches = filter(None, map(SAFEPOINT.search, lines))
+    return [(int(match[1]) - int(match[2]), int(match[1])) for match in matches]
+
+
+def sum_overlap_micros(pauses, start, end):
+    return sum(max(0, min(end, last) - max(start, first)) for first, last in pauses) // 1000
+
+
+def read_server_requests(lines):
     """Returns (start in nanoseconds, microseconds by phase) lists by query string."""
     requests = collections.defaultdict(list)
-    for line in log_file.read_text().splitlines():
-        if line.startswith("TL "):
+    for line in lines:
+        if line.startswith("TL ") and "[" not in line:
             _, start, query, *pairs = line.split()
             phases = collections.Counter()
             for pair in pairs:
@@ -27,24 +40,30 @@ def read_server_requests(log_file):
 
 def join_requests(progress_file, household_directory):
     """Returns the phases of each request by (scenario, device class)."""
-    server_requests = {
-        log_file.parent.name: read_server_requests(log_file)
+    logs = {
+        log_file.parent.name: log_file.read_text().splitlines()
         for log_file in household_directory.glob("*/serve.log")
     }
+    server_requests = {device: read_server_requests(lines) for device, lines in logs.items()}
+    server_pauses = {device: read_pauses(lines) for device, lines in logs.items()}
+    progress_lines = progress_file.read_text().splitlines()
+    client_pauses = read_pauses(progress_lines)
     groups = collections.defaultdict(list)
     pending = []
-    for line in progress_file.read_text().splitlines():
-        if line.startswith("CL "):
+    for line in progress_lines:
+        if line.startswith("CL ") and "[" not in line:
             pending.append(line.split()[1:])
-        elif "] t6 " in line or "] t1 " in line:
-            scenario = "warm-up" if "warm-up" in line else line.split("] ")[1][:2]
+        elif match := re.search(r"\] (t[156]) (warm-up)?", line):
+            scenario = match[2] or match[1]
             for device, *times, target in pending:
                 scheduled, sent, received = map(int, times)
                 for start, phases in server_requests[device][target.split("?")[1]]:
                     if sent <= start <= received:
-                        inside = sum(phases.values()) - phases["cpu"] - phases["kb"]
+                        inside = sum(v for k, v in phases.items() if k not in OVERLAPPING_LABELS)
                         timeline = {
                             "total": (received - scheduled) // 1000,
+                            "gc": sum_overlap_micros(server_pauses[device], scheduled, received),
+                            "client_gc": sum_overlap_micros(client_pauses, scheduled, received),
                             "late": (sent - scheduled) // 1000,
                             "send": (start - sent) // 1000,
                             **phases,
@@ -64,12 +83,18 @@ def format_phases(timelines, summarize):
     return " ".join(f"{k} {v / 1000:.2f}" for k, v in values.items() if v >= threshold)
 
 
-def format_round(latencies):
-    """Returns p50/p99 of each device class."""
-    return ", ".join(
-        f"{label[:3]} {value['p50_ms']:.1f}/{value['p99_ms']:.1f}"
-        for label, value in latencies.items()
-    )
+def format_rounds(figures):
+    """Returns each round's time, and its p50/p99 of the worst class of computer and of phones."""
+    texts = []
+    for round_figures in figures.get("rounds", []):
+        latencies = round_figures.get("listing_latency", round_figures)
+        parts = [f"{round_figures['seconds']:.2f} s"] if "seconds" in round_figures else []
+        for is_phone in (False, True):
+            values = [v for label, v in latencies.items() if (label == "phone") == is_phone]
+            if values:
+                parts.append("%.1f/%.1f" % tuple(max(v[k] for v in values) for k in ("p50_ms", "p99_ms")))
+        texts.append(" ".join(parts))
+    return "; ".join(texts)
 
 
 def main(result_file, progress_file, household_directory):
@@ -85,17 +110,8 @@ def main(result_file, progress_file, household_directory):
             print(f"{scenario} {device_class}, tail:", format_phases(tail, statistics.mean))
     result = json.loads(result_file.read_text())
     print(result.get("error", "")[:300], end="")
-    for scenario in [name for name in result if name in ("t1", "t6", "t7")]:
-        figures = result[scenario]
-        rounds = [figures["warm_up"]] if "warm_up" in figures else []
-        rounds += figures.get("rounds", [])
-        texts = [
-            f"{r['seconds']} s {format_round(r['listing_latency'])}"
-            if "seconds" in r
-            else format_round(r)
-            for r in rounds
-        ]
-        print(f"{scenario}:", "; ".join(texts))
+    for scenario in [name for name in result if name in ("t1", "t6")]:
+        print(f"{scenario}:", format_rounds(result[scenario]))
 
 
 if __name__ == "__main__":
