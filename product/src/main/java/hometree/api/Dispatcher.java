@@ -27,6 +27,11 @@ import org.slf4j.LoggerFactory;
 final class Dispatcher extends Handler.Abstract {
   private static final Logger LOG = LoggerFactory.getLogger(Dispatcher.class);
 
+  private static final long MAX_UNAUTHORIZED_DISCARD_BYTES = 2L << 20;
+
+  /** The sender of a bundle that is too large for this device must still get the response. */
+  private static final long MAX_AUTHORIZED_DISCARD_BYTES = 1L << 30;
+
   private final RouteTable routes;
   private final RequestGuard guard;
   private final SessionGate sessions;
@@ -41,10 +46,7 @@ final class Dispatcher extends Handler.Abstract {
 
   @Override
   public boolean handle(Request request, Response response, Callback completion) {
-    // Jetty closes a connection whose request body is unread, so a client that is still sending
-    // could lose the response or its next request. Discarding the body blocks no thread.
-    Callback callback =
-        Callback.from(() -> Content.Source.consumeAll(request, completion), completion::failed);
+    Callback callback = discardBodyBefore(completion, request, MAX_UNAUTHORIZED_DISCARD_BYTES);
     // A rescan may run for longer than the idle timeout; stalled reads and writes still time out.
     request.addIdleTimeoutListener(_ -> false);
     String routePath = "none";
@@ -59,6 +61,7 @@ final class Dispatcher extends Handler.Abstract {
       guard.authorizeRoute(request, route);
       if (route.requiredRole() != Route.Role.ANONYMOUS) {
         session = () -> sessions.issueToken(requestToken);
+        callback = discardBodyBefore(completion, request, MAX_AUTHORIZED_DISCARD_BYTES);
       }
       Query query = new Query(request.getHttpURI().getQuery(), route.parameters());
       boolean allowStale = query.getBoolean(Query.ALLOW_STALE);
@@ -101,6 +104,17 @@ final class Dispatcher extends Handler.Abstract {
         sessions.echoToken(request.getHeaders().get(SessionGate.HEADER)),
         callback);
     return true;
+  }
+
+  /**
+   * Jetty closes a connection whose request body is unread, so a client that is still sending could
+   * lose the response or its next request. The returned callback discards up to {@code maxBytes} of
+   * the body, without blocking a thread; a longer body closes the connection.
+   */
+  private static Callback discardBodyBefore(Callback completion, Request request, long maxBytes) {
+    return Callback.from(
+        () -> Content.Source.consumeAll(new BoundedRequest(request, maxBytes), completion),
+        completion::failed);
   }
 
   private static HometreeException toClientFailure(RuntimeException failure, String routePath) {

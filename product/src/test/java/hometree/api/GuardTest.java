@@ -2,6 +2,7 @@ package hometree.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -272,6 +273,26 @@ class GuardTest {
       output.write(
           ("GET /v1/list HTTP/1.1\r\n" + headers + "Connection: close\r\n\r\n").getBytes(UTF_8));
       assertThat(socket.getInputStream().readAllBytes()).asString().contains("HTTP/1.1 200");
+    }
+  }
+
+  @Test
+  void refusedRequestWithAnEndlessBodyIsDisconnected() throws IOException {
+    byte[] block = new byte[1 << 20];
+    int blockCount = 256;
+    try (Socket socket = device.openSocket()) {
+      OutputStream output = socket.getOutputStream();
+      output.write(
+          "POST /v1/edits HTTP/1.1\r\nHost: localhost\r\nContent-Length: %d\r\n\r\n"
+              .formatted(blockCount * block.length)
+              .getBytes(UTF_8));
+      assertThat(socket.getInputStream().readNBytes(12)).asString().isEqualTo("HTTP/1.1 401");
+      assertThatIOException()
+          .isThrownBy(() -> {
+            for (int index = 0; index < blockCount; index++) {
+              output.write(block);
+            }
+          });
     }
   }
 
