@@ -2,6 +2,7 @@ package hometree.content;
 
 import hometree.model.DeviceId;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.net.ConnectException;
 import java.net.SocketTimeoutException;
 import java.time.Duration;
@@ -9,8 +10,16 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Sends requests to devices, reusing idle streams to save their handshakes. Thread-safe. */
 final class ConnectionPool implements AutoCloseable {
@@ -22,45 +31,81 @@ final class ConnectionPool implements AutoCloseable {
 
   private static final int MAX_IDLE_PER_DEVICE = 6;
   private static final Duration IDLE_LIFETIME = Protocol.IDLE_TIMEOUT.minusSeconds(10);
+  private static final Duration OPEN_TIMEOUT = Duration.ofSeconds(10);
+  private static final Logger LOG = LoggerFactory.getLogger(ConnectionPool.class);
 
   private final ContentPeers peers;
+  private final ContentThrottle throttle;
   private final Map<DeviceId, RoundTripEstimate> roundTrips = new ConcurrentHashMap<>();
   private final Map<DeviceId, Deque<IdleConnection>> idleConnections = new HashMap<>();
   private boolean closed;
 
-  ConnectionPool(ContentPeers peers) {
+  ConnectionPool(ContentPeers peers, ContentThrottle throttle) {
     this.peers = peers;
+    this.throttle = throttle;
+  }
+
+  /** Returns the limit for a first attempt that starts now. */
+  SilenceLimit startWait(DeviceId device) {
+    return SilenceLimit.startWait(peers, device, Protocol.SILENCE_TIMEOUT);
+  }
+
+  /** Returns whether {@code device} is connected, but has sent nothing for the refusal timeout. */
+  boolean isSilent(DeviceId device) {
+    return peers.isConnected(device)
+        && peers.getSilence(device).compareTo(Protocol.REFUSAL_TIMEOUT) >= 0;
   }
 
   /**
-   * Sends {@code request} and keeps the connection for the caller.
-   *
-   * @param deadline by when the device must have sent something, if that is sooner than the silence
-   *     timeout
+   * Sends {@code request} to the device of {@code limit}, and keeps the connection for the caller.
    */
-  Response send(DeviceId device, PeerRequest request, Deadline deadline) throws IOException {
+  Response send(PeerRequest request, SilenceLimit limit) throws IOException {
+    DeviceId device = limit.device();
     if (!peers.isConnected(device)) {
       throw new ConnectException("device " + device + " is not connected");
     }
-    Deadline firstFrameDeadline = deadline.limitTo(Protocol.SILENCE_TIMEOUT);
     for (PeerConnection idle = takeIdle(device); idle != null; idle = takeIdle(device)) {
       try {
-        return sendOn(idle, request, firstFrameDeadline);
+        return sendOn(idle, request, limit);
+      } catch (SocketTimeoutException e) {
+        if (!limit.isExceeded()) {
+          // The device is heard and the stream is not, so the other idle ones may be dead too.
+          closeIdle(device);
+        }
+        throw e;
       } catch (IOException e) {
-        // Any failure but silence may only mean that the stream was closed while it was idle.
-        if (e instanceof SocketTimeoutException || firstFrameDeadline.hasPassed()) {
+        LOG.debug("an idle stream to device {} had been closed: {}", device, e.toString());
+      }
+    }
+    return sendOn(openConnection(limit), request, limit);
+  }
+
+  /**
+   * Like {@link #send}, but replaces streams that time out for as long as {@code device} is heard
+   * and {@code isNeeded}, up to {@link Protocol#BUSY_TIMEOUT}.
+   *
+   * @param deadline before which the device's silence does not end the wait
+   */
+  Response sendUntilSilent(
+      DeviceId device, PeerRequest request, Deadline deadline, BooleanSupplier isNeeded)
+      throws IOException {
+    SilenceLimit limit = new SilenceLimit(peers, device, deadline, Protocol.REFUSAL_TIMEOUT);
+    Deadline retryDeadline = Deadline.after(Protocol.BUSY_TIMEOUT);
+    while (true) {
+      try {
+        return send(request, limit);
+      } catch (SocketTimeoutException e) {
+        if (limit.isExceeded() || retryDeadline.hasPassed() || !isNeeded.getAsBoolean()) {
           throw e;
         }
       }
     }
-    ContentStream stream = peers.openStream(device, firstFrameDeadline.getRemaining());
-    RoundTripEstimate roundTrip = roundTrips.computeIfAbsent(device, _ -> new RoundTripEstimate());
-    return sendOn(new PeerConnection(device, stream, roundTrip), request, firstFrameDeadline);
   }
 
   /** Sends a request that opens no file, and returns its result. */
   byte[] fetchResult(DeviceId device, PeerRequest request) throws IOException {
-    Response response = send(device, request, Deadline.after(Protocol.SILENCE_TIMEOUT));
+    Response response =
+        sendUntilSilent(device, request, Deadline.after(Protocol.REFUSAL_TIMEOUT), () -> true);
     releaseConnection(response.connection());
     return response.result();
   }
@@ -74,18 +119,63 @@ final class ConnectionPool implements AutoCloseable {
   @Override
   public synchronized void close() {
     closed = true;
-    idleConnections.values().forEach(queue -> queue.forEach(idle -> idle.connection().close()));
-    idleConnections.clear();
+    idleConnections.keySet().forEach(this::closeIdle);
   }
 
-  private Response sendOn(PeerConnection connection, PeerRequest request, Deadline deadline)
+  /** Dials on another thread, so that this one can watch the device meanwhile. */
+  private PeerConnection openConnection(SilenceLimit limit) throws IOException {
+    DeviceId device = limit.device();
+    RoundTripEstimate roundTrip = roundTrips.computeIfAbsent(device, _ -> new RoundTripEstimate());
+    CompletableFuture<PeerConnection> opened = new CompletableFuture<>();
+    Thread.ofPlatform()
+        .daemon()
+        .name("content-dialer")
+        .start(() -> {
+          try {
+            ContentStream stream = peers.openStream(device, OPEN_TIMEOUT);
+            opened.complete(new PeerConnection(device, stream, roundTrip, throttle));
+          } catch (IOException | RuntimeException e) {
+            opened.completeExceptionally(e);
+          }
+        });
+    try {
+      return awaitConnection(opened, limit);
+    } catch (IOException e) {
+      var _ = opened.thenAccept(this::releaseConnection);
+      throw e;
+    }
+  }
+
+  private static PeerConnection awaitConnection(Future<PeerConnection> opened, SilenceLimit limit)
+      throws IOException {
+    while (true) {
+      try {
+        return opened.get(SilenceLimit.POLL_INTERVAL.toNanos(), TimeUnit.NANOSECONDS);
+      } catch (TimeoutException e) {
+        limit.checkDevice();
+      } catch (ExecutionException e) {
+        throw e.getCause() instanceof IOException failure ? failure : new IOException(e);
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+        throw new InterruptedIOException("interrupted while dialing device " + limit.device());
+      }
+    }
+  }
+
+  private Response sendOn(PeerConnection connection, PeerRequest request, SilenceLimit limit)
       throws IOException {
     try {
-      return new Response(connection, connection.call(request, deadline));
+      return new Response(connection, connection.call(request, limit));
     } catch (IOException | RuntimeException e) {
       releaseConnection(connection);
       throw e;
     }
+  }
+
+  private synchronized void closeIdle(DeviceId device) {
+    Deque<IdleConnection> queue = getIdleQueue(device);
+    queue.forEach(idle -> idle.connection().close());
+    queue.clear();
   }
 
   private synchronized boolean addIdle(PeerConnection connection) {

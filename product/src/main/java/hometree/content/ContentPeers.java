@@ -25,6 +25,26 @@ public interface ContentPeers {
   /** Returns whether the metadata link to {@code device} is up. Called once per listed entry. */
   boolean isConnected(DeviceId device);
 
+  /**
+   * Returns how long ago {@code device} last sent anything, on any connection. The result is
+   * arbitrarily long if there is no evidence that a stream to it can be opened.
+   */
+  Duration getSilence(DeviceId device);
+
+  /** Makes {@code device} send something on the metadata link. Rate-limited, and never blocks. */
+  void sendPing(DeviceId device);
+
+  /**
+   * Returns whether replication is moving a backlog through this device's link, and that link is
+   * slow. Never blocks.
+   *
+   * @param contentPeer the device with which content is about to be exchanged
+   */
+  boolean isBacklogOnSlowLink(DeviceId contentPeer);
+
+  /** Returns the bytes of metadata sent to and received from all devices since the start. */
+  long getMetadataBytes();
+
   /** Returns when {@code device} was last connected, or null if that is unknown. */
   @Nullable Instant findLastSeen(DeviceId device);
 }

@@ -10,15 +10,17 @@ final class ContentServer implements AutoCloseable {
   static final int MAX_STREAM_COUNT = Math.clamp(Runtime.getRuntime().maxMemory() >> 21, 128, 1024);
 
   private final ContentProvider provider;
+  private final ContentThrottle throttle;
   private final Set<ServerSession> sessions = ConcurrentHashMap.newKeySet();
   private volatile boolean closed;
 
-  ContentServer(ContentProvider provider) {
+  ContentServer(ContentProvider provider, ContentThrottle throttle) {
+    this.throttle = throttle;
     this.provider = provider;
   }
 
   void serveStream(DeviceId device, ContentStream stream) {
-    ServerSession session = new ServerSession(device, new FrameChannel(stream), provider);
+    ServerSession session = new ServerSession(device, new FrameChannel(stream), provider, throttle);
     sessions.add(session);
     try (stream) {
       if (!closed && sessions.size() <= MAX_STREAM_COUNT) {

@@ -35,14 +35,15 @@ public final class ContentService implements AutoCloseable {
     // The directory names carry the version of the cache format.
     cache = new ContentCache(cacheDirectory.resolve("files-1"), settings.cacheBytes());
     ThumbnailCache thumbnails = new ThumbnailCache(cacheDirectory.resolve("thumbnails-1"));
-    pool = new ConnectionPool(peers);
+    ContentThrottle throttle = new ContentThrottle(peers, System::nanoTime);
+    pool = new ConnectionPool(peers, throttle);
     reachability = new Reachability(replica, localFiles, peers, pool);
     ContentProvider provider = new ContentProvider(replica, localFiles, cache, thumbnails);
     RemoteFiles remoteFiles = new RemoteFiles(pool, cache, reachability);
     opener = new FileOpener(replica, localFiles, cache, provider, remoteFiles);
     derivations =
         new Derivations(replica, localFiles, provider, pool, remoteFiles, reachability, thumbnails);
-    server = new ContentServer(provider);
+    server = new ContentServer(provider, throttle);
     pinCopier = new PinCopier(replica, cache, opener);
   }
 

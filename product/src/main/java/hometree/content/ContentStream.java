@@ -11,7 +11,10 @@ public interface ContentStream extends AutoCloseable {
 
   OutputStream getOutput();
 
-  /** Makes a read fail with {@link java.net.SocketTimeoutException} after {@code timeout}. */
+  /**
+   * Makes a read fail with {@link java.net.SocketTimeoutException} after {@code timeout}. The read
+   * may be repeated, and loses no bytes.
+   */
   void setReadTimeout(Duration timeout) throws IOException;
 
   /** Fails pending reads and writes. Idempotent, and never waits for the other device. */

@@ -17,12 +17,6 @@ record Deadline(long nanoTime) {
     return Duration.ofMillis(Math.max(1, (nanoTime - System.nanoTime()) / 1_000_000));
   }
 
-  /** Returns the earlier of this deadline and {@code duration} from now. */
-  Deadline limitTo(Duration duration) {
-    Deadline other = after(duration);
-    return other.nanoTime - nanoTime < 0 ? other : this;
-  }
-
   /** Returns the later of this deadline and {@code duration} from now. */
   Deadline extendTo(Duration duration) {
     Deadline other = after(duration);

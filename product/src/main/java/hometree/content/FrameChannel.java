@@ -9,6 +9,7 @@ import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.ProtocolException;
 import java.time.Duration;
 
@@ -28,8 +29,13 @@ final class FrameChannel implements AutoCloseable {
   private final DataOutputStream output;
 
   FrameChannel(ContentStream stream) {
+    this(stream, stream.getInput());
+  }
+
+  /** Reads from {@code streamInput}, a wrapper of the input of {@code stream}. */
+  FrameChannel(ContentStream stream, InputStream streamInput) {
     this.stream = stream;
-    this.input = new DataInputStream(new BufferedInputStream(stream.getInput(), BUFFER_BYTES));
+    this.input = new DataInputStream(new BufferedInputStream(streamInput, BUFFER_BYTES));
     this.output = new DataOutputStream(new BufferedOutputStream(stream.getOutput(), BUFFER_BYTES));
   }
 

@@ -1,60 +1,79 @@
 package hometree.content;
 
+import hometree.content.ConnectionPool.Response;
 import hometree.content.cache.ContentKey;
 import hometree.model.DeviceId;
+import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
+import hometree.replication.Futures;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Asks devices in parallel for one content version, and takes the first that opens it. */
+/**
+ * Asks devices in parallel for a file, and takes the first that opens it. Holders have until the
+ * deadline; the owner has as long as it is heard.
+ */
 final class HolderSearch {
   private static final Logger LOG = LoggerFactory.getLogger(HolderSearch.class);
 
   private final ConnectionPool pool;
-  private final PeerRequest request;
   private final Deadline deadline;
-  private final CompletableFuture<@Nullable PeerConnection> result = new CompletableFuture<>();
+  private final List<CompletableFuture<?>> attempts = new ArrayList<>();
+  private final CompletableFuture<@Nullable Response> result = new CompletableFuture<>();
 
-  private HolderSearch(ConnectionPool pool, ContentKey key, Deadline deadline) {
+  HolderSearch(ConnectionPool pool, Deadline deadline) {
     this.pool = pool;
-    this.request = PeerRequest.ofOpenExact(key);
     this.deadline = deadline;
   }
 
-  /** Returns a connection on which {@code key} is open, or null by {@code deadline}. */
-  static @Nullable PeerConnection findHolder(
-      ConnectionPool pool, List<DeviceId> candidates, ContentKey key, Deadline deadline) {
-    if (candidates.isEmpty() || deadline.hasPassed()) {
-      return null;
-    }
-    HolderSearch search = new HolderSearch(pool, key, deadline);
-    AtomicInteger pendingCount = new AtomicInteger(candidates.size());
-    for (DeviceId device : candidates) {
-      Thread.startVirtualThread(() -> {
-        search.askDevice(device);
-        if (pendingCount.decrementAndGet() == 0) {
-          search.result.complete(null);
-        }
-      });
-    }
-    long timeoutMillis = deadline.getRemaining().toMillis();
-    return search.result.completeOnTimeout(null, timeoutMillis, TimeUnit.MILLISECONDS).join();
+  void askOwner(DeviceId owner, PeerRequest request) {
+    attempts.add(startAttempt(owner, request, true));
   }
 
-  private void askDevice(DeviceId device) {
-    try {
-      PeerConnection connection = pool.send(device, request, deadline).connection();
-      if (!result.complete(connection)) {
-        pool.releaseConnection(connection);
+  void askHolder(DeviceId device, ContentKey key) {
+    attempts.add(
+        startAttempt(device, PeerRequest.ofOpenExact(key), false)
+            .completeOnTimeout(false, deadline.getRemaining().toMillis(), TimeUnit.MILLISECONDS));
+  }
+
+  /**
+   * Returns the first response, or null once every attempt has failed.
+   *
+   * @throws HometreeException if the owner answers that the file has changed or is gone
+   */
+  @Nullable Response awaitResponse() {
+    var _ =
+        CompletableFuture.allOf(attempts.toArray(CompletableFuture<?>[]::new))
+            .thenRun(() -> result.complete(null));
+    return Futures.awaitResult(result);
+  }
+
+  private CompletableFuture<Boolean> startAttempt(
+      DeviceId device, PeerRequest request, boolean isOwner) {
+    CompletableFuture<Boolean> ended = new CompletableFuture<>();
+    Thread.startVirtualThread(() -> {
+      try {
+        Response response = pool.sendUntilSilent(device, request, deadline, () -> !result.isDone());
+        if (!result.complete(response)) {
+          pool.releaseConnection(response.connection());
+        }
+      } catch (IOException | HometreeException e) {
+        LOG.debug("device {} did not open the file: {}", device, e.toString());
+        if (isOwner
+            && e instanceof HometreeException refusal
+            && refusal.getCode() != ErrorCode.OWNER_UNREACHABLE) {
+          result.completeExceptionally(refusal);
+        }
+      } finally {
+        ended.complete(true);
       }
-    } catch (IOException | HometreeException e) {
-      LOG.debug("device {} is not a holder: {}", device, e.toString());
-    }
+    });
+    return ended;
   }
 }

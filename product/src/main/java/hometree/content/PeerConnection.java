@@ -5,10 +5,11 @@ import hometree.content.Protocol.FrameType;
 import hometree.content.cache.ChunkRun;
 import hometree.content.cache.ContentKey;
 import hometree.model.DeviceId;
+import hometree.model.ErrorCode;
+import hometree.model.HometreeException;
 import hometree.store.ByteWriter;
 import java.io.IOException;
 import java.net.ProtocolException;
-import java.net.SocketTimeoutException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -18,22 +19,28 @@ import java.util.function.Consumer;
  * The client side of one content stream. Not thread-safe.
  *
  * <p>Methods throw {@link IOException} when the stream fails or stays silent, and {@link
- * hometree.model.HometreeException} when the server refuses.
+ * HometreeException} when the server refuses.
  */
 final class PeerConnection implements AutoCloseable {
   private record PendingRead(long position, int length, long inFlightBytes, long sentNanos) {}
 
   private final DeviceId device;
+  private final PolledInputStream input;
   private final FrameChannel channel;
+  private final ContentThrottle throttle;
   private final RoundTripEstimate roundTrip;
   private final ReadWindow window = new ReadWindow();
   private final Deque<PendingRead> pendingReads = new ArrayDeque<>();
   private long inFlightBytes;
   private boolean midResponse;
 
-  PeerConnection(DeviceId device, ContentStream stream, RoundTripEstimate roundTrip) {
+  PeerConnection(
+      DeviceId device, ContentStream stream, RoundTripEstimate roundTrip, ContentThrottle throttle)
+      throws IOException {
     this.device = device;
-    this.channel = new FrameChannel(stream);
+    this.input = new PolledInputStream(stream);
+    this.channel = new FrameChannel(stream, input);
+    this.throttle = throttle;
     this.roundTrip = roundTrip;
   }
 
@@ -42,16 +49,16 @@ final class PeerConnection implements AutoCloseable {
   }
 
   /** Sends {@code request}, with its first read in the same flight, and returns the result. */
-  byte[] call(PeerRequest request, Deadline firstFrameDeadline) throws IOException {
+  byte[] call(PeerRequest request, SilenceLimit limit) throws IOException {
+    input.setLimit(limit);
     long sentNanos = System.nanoTime();
     midResponse = true;
     channel.writeFrame(request.type(), request.payload().toByteArray());
+    window.expireIfIdle(sentNanos);
     requestReads(request.readPosition(), request.readEnd());
     channel.flush();
-    channel.setReadTimeout(firstFrameDeadline.getRemaining());
     Header receipt = channel.readHeader(Protocol.MAX_RESPONSE_BYTES);
     roundTrip.addSample(System.nanoTime() - sentNanos);
-    channel.setReadTimeout(Protocol.SILENCE_TIMEOUT);
     Header header = awaitAnswer(receipt, request.busyTimeout());
     if (header.type() != FrameType.RESULT) {
       throw new ProtocolException("expected a result but got " + header);
@@ -67,12 +74,18 @@ final class PeerConnection implements AutoCloseable {
    *
    * @param sink receives every run that arrives, including those requested before a seek
    */
-  ChunkRun read(ContentKey key, long position, long end, Consumer<ChunkRun> sink)
+  ChunkRun read(
+      ContentKey key, long position, long end, SilenceLimit limit, Consumer<ChunkRun> sink)
       throws IOException {
+    input.setLimit(limit);
     while (true) {
       if (pendingReads.isEmpty()) {
-        requestReads(position, end);
-      } else if (position >= pendingReads.getFirst().position() && position < getRequestedEnd()) {
+        window.expireIfIdle(System.nanoTime());
+        int length = computeRequestBytes(position, end);
+        throttle.acquire(device, length, limit::checkDevice);
+        requestRead(position, length);
+      }
+      if (position >= pendingReads.getFirst().position() && position < getRequestedEnd()) {
         requestReads(getRequestedEnd(), end);
       }
       channel.flush();
@@ -107,23 +120,27 @@ final class PeerConnection implements AutoCloseable {
     return pendingReads.getLast().position() + pendingReads.getLast().length();
   }
 
+  /** Requests as much of the range as the window and the throttle allow now. */
   private void requestReads(long start, long end) throws IOException {
-    long nowNanos = System.nanoTime();
-    if (pendingReads.isEmpty()) {
-      window.expireIfIdle(nowNanos);
-    }
-    long position = start;
-    while (position < end) {
-      int length = (int) Math.min(window.computeRequestBytes(inFlightBytes), end - position);
-      if (length == 0) {
+    for (long position = start; position < end; ) {
+      int length = computeRequestBytes(position, end);
+      if (length == 0 || !throttle.tryAcquire(device, length)) {
         return;
       }
-      channel.writeFrame(
-          FrameType.READ, new ByteWriter().writeVarint(position).writeVarint(length).toByteArray());
-      inFlightBytes += length;
-      pendingReads.addLast(new PendingRead(position, length, inFlightBytes, nowNanos));
+      requestRead(position, length);
       position += length;
     }
+  }
+
+  private int computeRequestBytes(long position, long end) {
+    return (int) Math.min(window.computeRequestBytes(inFlightBytes), end - position);
+  }
+
+  private void requestRead(long position, int length) throws IOException {
+    channel.writeFrame(
+        FrameType.READ, new ByteWriter().writeVarint(position).writeVarint(length).toByteArray());
+    inFlightBytes += length;
+    pendingReads.addLast(new PendingRead(position, length, inFlightBytes, System.nanoTime()));
   }
 
   private ChunkRun receiveRun(ContentKey key) throws IOException {
@@ -151,16 +168,14 @@ final class PeerConnection implements AutoCloseable {
 
   private Header awaitAnswer(Header first, Duration busyTimeout) throws IOException {
     Deadline deadline = Deadline.after(busyTimeout);
-    Deadline silenceDeadline = Deadline.after(Protocol.SILENCE_TIMEOUT);
     Header header = first;
     while (header.type() == FrameType.HEARTBEAT) {
       if (deadline.hasPassed()) {
-        throw new SocketTimeoutException("no answer within " + busyTimeout.toSeconds() + " s");
+        throw new HometreeException(
+            ErrorCode.OWNER_UNREACHABLE, "no answer within " + busyTimeout.toSeconds() + " s");
       }
       channel.readPayload(header.length());
-      channel.setReadTimeout(silenceDeadline.extendTo(Protocol.HEARTBEAT_TIMEOUT).getRemaining());
       header = channel.readHeader(Protocol.MAX_RESPONSE_BYTES);
-      channel.setReadTimeout(Protocol.SILENCE_TIMEOUT);
     }
     if (header.type() == FrameType.ERROR) {
       byte[] error = channel.readPayload(header.length());

@@ -22,11 +22,14 @@ import java.util.Arrays;
 final class Protocol {
   static final int VERSION = 1;
 
-  /** A device that sends nothing for this long while a request is pending is unreachable. */
+  /** When a device has sent nothing for this long during a request, other devices are asked. */
   static final Duration SILENCE_TIMEOUT = Duration.ofMillis(1200);
 
-  /** The shorter limit after a heartbeat, once the request has used up part of its time. */
-  static final Duration HEARTBEAT_TIMEOUT = Duration.ofMillis(900);
+  /**
+   * A device that has sent nothing for this long during a request is unreachable. It leaves 1.2 s
+   * of the promised 3 s for a busy machine and the interface that reports it.
+   */
+  static final Duration REFUSAL_TIMEOUT = Duration.ofMillis(1800);
 
   static final Duration HEARTBEAT_INTERVAL = Duration.ofMillis(100);
 

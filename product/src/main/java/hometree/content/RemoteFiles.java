@@ -11,7 +11,6 @@ import hometree.model.HometreeException;
 import hometree.model.Revision;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -19,8 +18,9 @@ import org.slf4j.LoggerFactory;
 
 /** Opens files that are not on an attached volume: from the owner, the cache or a holder. */
 final class RemoteFiles {
-  /** Leaves 1.2 s of the promised 3 s for a busy machine and the interface that reports it. */
-  static final Duration REFUSAL_TIMEOUT = Duration.ofMillis(1800);
+  /** The least time that holders get to answer. */
+  private static final Duration SEARCH_TIMEOUT =
+      Protocol.REFUSAL_TIMEOUT.minus(Protocol.SILENCE_TIMEOUT);
 
   /** Requested together with the open, so that a small file takes one round trip. */
   private static final int FIRST_READ_BYTES = 2 * ChunkRun.CHUNK_BYTES;
@@ -30,6 +30,7 @@ final class RemoteFiles {
   private final ConnectionPool pool;
   private final ContentCache cache;
   private final Reachability reachability;
+  private final RecentRefusals recentRefusals = new RecentRefusals(System::nanoTime);
 
   RemoteFiles(ConnectionPool pool, ContentCache cache, Reachability reachability) {
     this.pool = pool;
@@ -39,17 +40,22 @@ final class RemoteFiles {
 
   /** Opens the owner's current revision or, if the owner is unreachable, the listed one. */
   OpenedFile openNewest(ListedFile file, long firstPosition) {
-    Deadline deadline = Deadline.after(REFUSAL_TIMEOUT);
+    Deadline deadline = Deadline.after(Protocol.REFUSAL_TIMEOUT);
     ContentKey key = file.getKey();
     long readStart = ChunkRun.alignDown(Math.min(firstPosition, key.size()));
     long readEnd =
         cache.getStoredBytes(key) > 0
             ? readStart
             : ChunkRun.alignUp(Math.min(readStart + FIRST_READ_BYTES, key.size()));
+    DeviceId owner = file.volume().host();
+    HometreeException refusal = recentRefusals.findRefusal(key.file());
+    if (refusal != null && pool.isSilent(owner)) {
+      throw refusal;
+    }
+    PeerRequest request = PeerRequest.ofOpenNewest(file.revision(), readStart, readEnd);
     String ownerRefusal = null;
     try {
-      PeerRequest request = PeerRequest.ofOpenNewest(file.revision(), readStart, readEnd);
-      return openFromOwner(file, pool.send(file.volume().host(), request, deadline));
+      return openFromOwner(file, pool.send(request, pool.startWait(owner)));
     } catch (IOException e) {
       LOG.debug("the owner of {} is unreachable: {}", key, e.toString());
     } catch (HometreeException e) {
@@ -60,8 +66,10 @@ final class RemoteFiles {
     if (cached != null) {
       return cached;
     }
-    PeerConnection holder = findHolder(file, Set.of(), deadline, ownerRefusal);
-    return createOpenedFile(file, cache.acquireLease(key), holder);
+    Response response = searchDevices(file, request, Set.of(), deadline, ownerRefusal);
+    return response.connection().getDevice().equals(owner)
+        ? openFromOwner(file, response)
+        : createOpenedFile(file, cache.acquireLease(key), response.connection());
   }
 
   /** Opens the revision of {@code file} if all of its bytes are cached, or else returns null. */
@@ -76,7 +84,8 @@ final class RemoteFiles {
     String ownerRefusal = null;
     if (!excludedDevices.contains(owner)) {
       try {
-        return pool.send(owner, PeerRequest.ofOpenExact(file.getKey()), deadline).connection();
+        return pool.send(PeerRequest.ofOpenExact(file.getKey()), pool.startWait(owner))
+            .connection();
       } catch (IOException e) {
         LOG.debug("the owner of {} is unreachable: {}", file.getKey(), e.toString());
       } catch (HometreeException e) {
@@ -104,25 +113,49 @@ final class RemoteFiles {
     }
   }
 
-  /**
-   * Asks all connected devices at once. That includes an owner that has timed out but not refused,
-   * because a new stream ends a stall that TCP's retransmission backoff would prolong.
-   */
+  /** Like {@link #connect}, but asks the owner and all other connected devices at once. */
   PeerConnection findHolder(
       ListedFile file,
       Set<DeviceId> excludedDevices,
       Deadline deadline,
       @Nullable String ownerRefusal) {
-    List<DeviceId> candidates =
-        reachability.listConnectedDevices().stream()
-            .filter(device -> ownerRefusal == null || !device.equals(file.volume().host()))
-            .filter(device -> !excludedDevices.contains(device))
-            .toList();
-    PeerConnection holder = HolderSearch.findHolder(pool, candidates, file.getKey(), deadline);
-    if (holder == null) {
+    PeerRequest request = PeerRequest.ofOpenExact(file.getKey());
+    try {
+      return searchDevices(file, request, excludedDevices, deadline, ownerRefusal).connection();
+    } catch (HometreeException e) {
+      if (e.getCode() == ErrorCode.OWNER_UNREACHABLE) {
+        recentRefusals.addRefusal(file.getKey().file(), e);
+      }
+      throw e;
+    }
+  }
+
+  /**
+   * Includes an owner that has timed out but not refused, because a new stream ends a stall that
+   * TCP's retransmission backoff would prolong.
+   */
+  private Response searchDevices(
+      ListedFile file,
+      PeerRequest ownerRequest,
+      Set<DeviceId> excludedDevices,
+      Deadline deadline,
+      @Nullable String ownerRefusal) {
+    HolderSearch search = new HolderSearch(pool, deadline.extendTo(SEARCH_TIMEOUT));
+    for (DeviceId device : reachability.listConnectedDevices()) {
+      if (excludedDevices.contains(device)) {
+        continue;
+      }
+      if (!device.equals(file.volume().host())) {
+        search.askHolder(device, file.getKey());
+      } else if (ownerRefusal == null) {
+        search.askOwner(device, ownerRequest);
+      }
+    }
+    Response response = search.awaitResponse();
+    if (response == null) {
       throw reachability.createRefusal(file, ownerRefusal);
     }
-    return holder;
+    return response;
   }
 
   private OpenedFile createOpenedFile(

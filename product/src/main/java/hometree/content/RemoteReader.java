@@ -65,7 +65,8 @@ final class RemoteReader implements ChunkReader {
   }
 
   private ChunkRun fetchRun(long position, long end) {
-    Deadline deadline = Deadline.after(RemoteFiles.REFUSAL_TIMEOUT);
+    Deadline deadline = Deadline.after(Protocol.REFUSAL_TIMEOUT);
+    Deadline retryDeadline = Deadline.after(Protocol.BUSY_TIMEOUT);
     Set<DeviceId> failedDevices = new HashSet<>();
     boolean reconnected = false;
     while (true) {
@@ -73,7 +74,8 @@ final class RemoteReader implements ChunkReader {
           connection != null ? connection : remoteFiles.connect(file, failedDevices, deadline);
       connection = source;
       try {
-        ChunkRun run = source.read(key, position, end, this::storeRun);
+        ChunkRun run =
+            source.read(key, position, end, pool.startWait(source.getDevice()), this::storeRun);
         if (run.getEnd() == key.size()) {
           releaseConnection();
         }
@@ -86,15 +88,15 @@ final class RemoteReader implements ChunkReader {
             && refusal.getCode() != ErrorCode.OWNER_UNREACHABLE) {
           throw refusal;
         }
-        // A stream that was closed while this handle was idle says nothing about its device.
-        if (reconnected) {
+        // Neither a stall nor a stream that was closed while this handle was idle says anything
+        // about the device. The search finds out whether it is silent.
+        boolean isTimeout = e instanceof SocketTimeoutException;
+        if (retryDeadline.hasPassed() || (reconnected && !isTimeout)) {
           failedDevices.add(source.getDevice());
         }
-        reconnected = true;
-        if (e instanceof SocketTimeoutException) {
+        reconnected |= !isTimeout;
+        if (isTimeout) {
           connection = remoteFiles.findHolder(file, failedDevices, deadline, null);
-        } else {
-          deadline = deadline.extendTo(RemoteFiles.REFUSAL_TIMEOUT.minus(Protocol.SILENCE_TIMEOUT));
         }
       }
     }

@@ -25,16 +25,19 @@ final class ServerSession {
   private final DeviceId device;
   private final FrameChannel channel;
   private final ContentProvider provider;
+  private final ContentThrottle throttle;
   private @Nullable OpenFile openFile;
 
   // Guarded by this, as are writes to the channel.
   private boolean busy;
   private boolean finished;
 
-  ServerSession(DeviceId device, FrameChannel channel, ContentProvider provider) {
+  ServerSession(
+      DeviceId device, FrameChannel channel, ContentProvider provider, ContentThrottle throttle) {
     this.device = device;
     this.channel = channel;
     this.provider = provider;
+    this.throttle = throttle;
   }
 
   /** Answers requests until the stream ends or violates the protocol. */
@@ -85,10 +88,16 @@ final class ServerSession {
     markBusy();
     try {
       if (type == FrameType.READ) {
-        sendRun(readRun(request));
+        ChunkRun run = readRun(request);
+        throttle.acquire(device, run.data().length, () -> {});
+        sendRun(run);
       } else {
         sendHeartbeatIfBusy(); // The client measures the round-trip time with this one.
-        sendAnswer(FrameType.RESULT, computeResult(type, request));
+        byte[] result = computeResult(type, request);
+        if (type == FrameType.THUMBNAIL) {
+          throttle.acquire(device, result.length, () -> {});
+        }
+        sendAnswer(FrameType.RESULT, result);
       }
     } catch (HometreeException e) {
       sendAnswer(FrameType.ERROR, Protocol.encodeError(e));

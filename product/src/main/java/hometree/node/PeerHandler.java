@@ -6,6 +6,7 @@ import hometree.model.DeviceId;
 import hometree.replication.PeerSession;
 import hometree.replication.Replica;
 import hometree.replication.SyncEngine;
+import hometree.replication.SyncStatus;
 import hometree.transport.Link;
 import hometree.transport.TransportHandler;
 import org.slf4j.Logger;
@@ -16,6 +17,9 @@ record PeerHandler(
     Replica replica, SyncEngine engine, ContentService content, InvitationService invitations)
     implements TransportHandler {
   private static final Logger LOG = LoggerFactory.getLogger(PeerHandler.class);
+
+  /** About 100 kB, which is as much as content keeps in flight on a link of 20 Mbit/s. */
+  private static final long MIN_BACKLOG_CHANGES = 8192;
 
   @Override
   public Receiver openSession(Link link) {
@@ -33,6 +37,15 @@ record PeerHandler(
         LOG.info("disconnected from {}: {}", getDeviceName(link), link.getCloseReason());
       }
     };
+  }
+
+  @Override
+  public boolean hasBacklog() {
+    SyncStatus status = engine.getStatus();
+    return status.transfer() != null
+        || status.missingChanges() >= MIN_BACKLOG_CHANGES
+        || status.peers().values().stream()
+            .anyMatch(peer -> peer.isConnected() && peer.changesBehind() >= MIN_BACKLOG_CHANGES);
   }
 
   @Override

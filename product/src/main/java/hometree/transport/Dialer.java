@@ -48,10 +48,18 @@ final class Dialer {
   /** Returns a connection whose other side has proved that it is {@code device}. */
   Connection connect(DeviceId device, List<Address> addresses, Duration timeout)
       throws IOException {
+    return connect(device, addresses, timeout, () -> {});
+  }
+
+  /** {@code connectListener} runs for each TCP connection, before its TLS handshake. */
+  Connection connect(
+      DeviceId device, List<Address> addresses, Duration timeout, Runnable connectListener)
+      throws IOException {
     long deadline = System.nanoTime() + timeout.toNanos();
     BlockingQueue<Outcome> outcomes = new LinkedBlockingQueue<>();
     List<MeteredSocket> attempts = new ArrayList<>();
     IOException firstFailure = null;
+    boolean hasTimedOut = false;
     try {
       for (int failureCount = 0; failureCount < addresses.size(); ) {
         if (attempts.size() < addresses.size()) {
@@ -59,7 +67,8 @@ final class Dialer {
           MeteredSocket socket = new MeteredSocket();
           attempts.add(socket);
           sockets.register(socket);
-          executor.execute(() -> outcomes.add(attemptConnection(socket, device, address)));
+          executor.execute(
+              () -> outcomes.add(attemptConnection(socket, device, address, connectListener)));
         }
         long remainingNanos = deadline - System.nanoTime();
         if (remainingNanos <= 0) {
@@ -78,9 +87,14 @@ final class Dialer {
         if (outcome != null) {
           failureCount++;
           firstFailure = firstFailure == null ? outcome.failure() : firstFailure;
+          hasTimedOut |= outcome.failure() instanceof SocketTimeoutException;
         }
       }
-      throw firstFailure != null ? firstFailure : new IOException("no address is known");
+      if (firstFailure == null) {
+        throw new IOException("no address is known");
+      }
+      // An address that timed out may work at the next attempt.
+      throw hasTimedOut ? new SocketTimeoutException(firstFailure.getMessage()) : firstFailure;
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException("interrupted while connecting to " + addresses);
@@ -89,9 +103,11 @@ final class Dialer {
     }
   }
 
-  private Outcome attemptConnection(MeteredSocket socket, DeviceId device, Address address) {
+  private Outcome attemptConnection(
+      MeteredSocket socket, DeviceId device, Address address, Runnable connectListener) {
     try {
       socket.connect(address.resolve(), CONNECT_TIMEOUT_MILLIS);
+      connectListener.run();
       Connection connection = tls.performHandshake(socket, address);
       if (!connection.getDevice().equals(device)) {
         mismatchListener.accept(connection.getDevice(), address);
@@ -100,7 +116,13 @@ final class Dialer {
       return new Outcome(socket, connection, null);
     } catch (IOException e) {
       socket.close();
-      return new Outcome(socket, null, new IOException(address + ": " + e.getMessage(), e));
+      String message = address + ": " + e.getMessage();
+      return new Outcome(
+          socket,
+          null,
+          e instanceof SocketTimeoutException
+              ? new SocketTimeoutException(message)
+              : new IOException(message, e));
     }
   }
 }

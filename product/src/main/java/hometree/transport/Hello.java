@@ -39,7 +39,7 @@ record Hello(
   }
 
   static final int MAGIC = 0x484d5452;
-  static final int PROTOCOL_VERSION = 1;
+  static final int PROTOCOL_VERSION = 2;
 
   /** Sent by both sides of a join, because it tells a non-member nothing. */
   static final Hello JOIN =

@@ -12,23 +12,40 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** A connection that carries replication frames, with one reader and one writer thread. */
+/**
+ * A connection that carries replication frames, with one reader and one writer thread.
+ *
+ * <p>A frame that consists of the byte {@link #PING} is answered with {@link #PONG}; so is one of
+ * {@link #ECHO_BYTES} that starts with it, at the same length. Replication sends neither.
+ */
 public final class Link implements PeerLink {
   /** Replication's credit keeps the queue far below this, unless the peer has stopped reading. */
   private static final long MAX_QUEUED_BYTES = 4L * MAX_FRAME_BYTES;
 
   private static final byte[] END_OF_QUEUE = {};
 
+  private static final byte PING = -1;
+  private static final byte PONG = -2;
+  private static final long PING_INTERVAL_NANOS = Duration.ofMillis(90).toNanos();
+
+  /** 26 ms each way at 20 Mbit/s, and more than a traffic shaper's usual burst. */
+  static final int ECHO_BYTES = 64 << 10;
+
   private final Connection connection;
   private final long id;
   private final long runId;
+  private final BacklogDetector detector;
   private final BlockingQueue<byte[]> queue = new LinkedBlockingQueue<>();
   private final AtomicLong queuedBytes = new AtomicLong();
   private final AtomicReference<@Nullable String> closeReason = new AtomicReference<>();
   private final long startNanos = System.nanoTime();
   private volatile long lastReceiveNanos = startNanos;
+  private volatile long pingNanos = startNanos - PING_INTERVAL_NANOS;
+  private volatile long echoNanos = startNanos - Duration.ofDays(1).toNanos();
+  private volatile boolean awaitsEcho;
 
-  Link(Connection connection, long id, long runId) {
+  Link(Connection connection, long id, long runId, BacklogDetector detector) {
+    this.detector = detector;
     this.connection = connection;
     this.id = id;
     this.runId = runId;
@@ -41,6 +58,40 @@ public final class Link implements PeerLink {
   /** Queues {@code frame}, which must not be modified afterwards. Never blocks. */
   @Override
   public void send(byte[] frame) {
+    detector.recordFrame(frame.length);
+    queueFrame(frame);
+  }
+
+  /** Makes the peer's transport answer, unless a ping was sent a moment ago. Never blocks. */
+  void sendPing() {
+    long nowNanos = System.nanoTime();
+    if (nowNanos - pingNanos >= PING_INTERVAL_NANOS) {
+      pingNanos = nowNanos;
+      queueFrame(createControlFrame(PING, 1));
+    }
+  }
+
+  /** Times a large frame there and back for the detector, one at a time. Never blocks. */
+  void sendEcho() {
+    if (!awaitsEcho) {
+      echoNanos = System.nanoTime();
+      awaitsEcho = true;
+      queueFrame(createControlFrame(PING, ECHO_BYTES));
+    }
+  }
+
+  /** Returns the time since the last {@link #sendEcho}; at least a day if there was none. */
+  Duration getEchoAge() {
+    return Duration.ofNanos(System.nanoTime() - echoNanos);
+  }
+
+  private static byte[] createControlFrame(byte type, int length) {
+    byte[] frame = new byte[length];
+    frame[0] = type;
+    return frame;
+  }
+
+  private void queueFrame(byte[] frame) {
     if (frame.length > MAX_FRAME_BYTES) {
       close("a frame of " + frame.length + " bytes exceeds the limit of " + MAX_FRAME_BYTES);
     } else if (queuedBytes.addAndGet(frame.length) > MAX_QUEUED_BYTES) {
@@ -97,7 +148,10 @@ public final class Link implements PeerLink {
           !isClosed();
           frame = connection.readFrame(MAX_FRAME_BYTES)) {
         lastReceiveNanos = System.nanoTime();
-        receiver.accept(frame);
+        if (!handleControlFrame(frame)) {
+          detector.recordFrame(frame.length);
+          receiver.accept(frame);
+        }
       }
       close("closed by this device");
     } catch (EOFException e) {
@@ -105,6 +159,20 @@ public final class Link implements PeerLink {
     } catch (IOException e) {
       close(String.valueOf(e.getMessage()));
     }
+  }
+
+  /** Returns false for a replication frame. */
+  private boolean handleControlFrame(byte[] frame) {
+    if (frame.length != 1 && frame.length != ECHO_BYTES) {
+      return false;
+    }
+    if (frame[0] == PING) {
+      queueFrame(createControlFrame(PONG, frame.length));
+    } else if (frame[0] == PONG && frame.length == ECHO_BYTES) {
+      detector.recordEcho(getEchoAge());
+      awaitsEcho = false;
+    }
+    return frame[0] == PING || frame[0] == PONG;
   }
 
   /** Writes queued frames until the link closes. Frames queued together share a TLS record. */

@@ -18,6 +18,9 @@ final class MeteredSocket extends Socket {
   /** TLS reads each record's header and body separately; a buffer saves most system calls. */
   private static final int READ_BUFFER_BYTES = 64 * 1024;
 
+  /** A read that returns sooner found its bytes in the socket's buffer, so their age is unknown. */
+  private static final long MIN_BLOCKED_NANOS = 1_000_000;
+
   private volatile Traffic traffic = new Traffic();
   private volatile Consumer<MeteredSocket> closeListener = _ -> {};
 
@@ -53,7 +56,12 @@ final class MeteredSocket extends Socket {
         new FilterInputStream(super.getInputStream()) {
           @Override
           public int read(byte[] target, int offset, int length) throws IOException {
+            long startNanos = System.nanoTime();
             int count = in.read(target, offset, length);
+            long endNanos = System.nanoTime();
+            if (count > 0 && endNanos - startNanos >= MIN_BLOCKED_NANOS) {
+              traffic.arrivalNanos().set(endNanos);
+            }
             traffic.receivedBytes().addAndGet(Math.max(0, count));
             return count;
           }

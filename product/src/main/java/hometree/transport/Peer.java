@@ -4,6 +4,7 @@ import hometree.model.DeviceId;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -28,6 +29,10 @@ final class Peer {
   private final List<Connection> streams = new ArrayList<>();
   private final CompletableFuture<Boolean> firstContact = new CompletableFuture<>();
   private volatile boolean connected;
+
+  /** Whether a TCP connection to the device has succeeded since it was last disconnected. */
+  private volatile boolean dialable;
+
   private long lostLinkId;
   private boolean refusesThisDevice;
   private @Nullable String lastError;
@@ -47,6 +52,21 @@ final class Peer {
 
   boolean isConnected() {
     return connected;
+  }
+
+  void markDialable() {
+    dialable = true;
+  }
+
+  /** See {@link hometree.content.ContentPeers#getSilence}. */
+  Duration getSilence() {
+    return dialable
+        ? Duration.ofNanos(System.nanoTime() - traffic.arrivalNanos().get())
+        : ChronoUnit.FOREVER.getDuration();
+  }
+
+  synchronized List<Link> listLinks() {
+    return List.copyOf(linksByRun.values());
   }
 
   /** Completes when a first frame was delivered (true) or a first attempt has failed (false). */
@@ -109,6 +129,7 @@ final class Peer {
       lostLinkId = link.getId();
       connected = !linksByRun.isEmpty();
       if (!connected) {
+        dialable = false;
         lastError = link.getCloseReason();
         closeStreams();
       }

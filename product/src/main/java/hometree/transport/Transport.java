@@ -9,6 +9,7 @@ import java.net.InetAddress;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -29,6 +30,8 @@ public final class Transport implements ContentPeers, AutoCloseable {
   /** How much a crash can set back the stored time at which a peer was last seen. */
   private static final Duration LAST_SEEN_INTERVAL = Duration.ofMinutes(10);
 
+  private static final Duration MIN_ECHO_AGE = Duration.ofSeconds(3);
+
   private final DeviceId localDevice;
   private final DeviceId household;
   private final AdmissionChain admissions;
@@ -38,6 +41,7 @@ public final class Transport implements ContentPeers, AutoCloseable {
   private final SocketRegistry sockets = new SocketRegistry();
   private final Map<DeviceId, Peer> peers = new ConcurrentHashMap<>();
   private final Map<DeviceId, Redialer> redialers = new ConcurrentHashMap<>();
+  private final BacklogDetector backlogDetector = new BacklogDetector(System::nanoTime);
   private final TransportStore store;
   private final PeerDirectory directory;
   private final Listener listener;
@@ -185,13 +189,48 @@ public final class Transport implements ContentPeers, AutoCloseable {
   }
 
   @Override
+  public Duration getSilence(DeviceId device) {
+    return getPeer(device).getSilence();
+  }
+
+  @Override
+  public void sendPing(DeviceId device) {
+    getPeer(device).listLinks().forEach(Link::sendPing);
+  }
+
+  @Override
+  public boolean isBacklogOnSlowLink(DeviceId contentPeer) {
+    if (!backlogDetector.hasBulkTraffic() || !getHandler().hasBacklog()) {
+      return false;
+    }
+    if (backlogDetector.claimEcho()) {
+      // The content's peer comes first. It may be the slow end, so the others take turns too.
+      getPeer(contentPeer).listLinks().stream()
+          .filter(link -> link.getEchoAge().compareTo(MIN_ECHO_AGE) >= 0)
+          .findAny()
+          .or(() ->
+              peers.values().stream()
+                  .flatMap(peer -> peer.listLinks().stream())
+                  .max(Comparator.comparing(Link::getEchoAge)))
+          .ifPresent(Link::sendEcho);
+    }
+    return !backlogDetector.isLinkFast();
+  }
+
+  @Override
+  public long getMetadataBytes() {
+    return backlogDetector.getFrameBytes();
+  }
+
+  @Override
   public ContentStream openStream(DeviceId device, Duration timeout) throws IOException {
     if (!directory.isAuthorized(device)) {
       throw new IOException("the device is not an active member");
     }
     long startNanos = System.nanoTime();
     Peer peer = getPeer(device);
-    Connection connection = dialer.connect(device, directory.getAddresses(device), timeout);
+    Connection connection =
+        dialer.connect(device, directory.getAddresses(device), timeout, peer::markDialable);
     try {
       connection.attributeTo(peer.getTraffic());
       peer.addStream(connection);
@@ -281,7 +320,8 @@ public final class Transport implements ContentPeers, AutoCloseable {
   }
 
   private void dialLink(Peer peer, List<Address> targets) throws IOException {
-    Connection connection = dialer.connect(peer.getId(), targets, Acceptor.HANDSHAKE_TIMEOUT);
+    Connection connection =
+        dialer.connect(peer.getId(), targets, Acceptor.HANDSHAKE_TIMEOUT, peer::markDialable);
     boolean established = false;
     try {
       connection.attributeTo(peer.getTraffic());
@@ -289,7 +329,7 @@ public final class Transport implements ContentPeers, AutoCloseable {
       Hello hello = createHello(Hello.Purpose.SYNC, peer);
       connection.sendFrame(hello.encode());
       Hello reply = Hello.read(connection);
-      Link link = new Link(connection, hello.linkId(), reply.runId());
+      Link link = new Link(connection, hello.linkId(), reply.runId(), backlogDetector);
       established = peer.arbitrate(link, isArbiter(peer), reply.lostLinkId());
       if (established) {
         threads.execute(() -> runLink(peer, link, reply));
@@ -318,7 +358,7 @@ public final class Transport implements ContentPeers, AutoCloseable {
       getHandler().serveContent(peer.getId(), connection);
       return;
     }
-    Link link = new Link(connection, hello.linkId(), hello.runId());
+    Link link = new Link(connection, hello.linkId(), hello.runId(), backlogDetector);
     if (peer.arbitrate(link, isArbiter(peer), hello.lostLinkId())) {
       runLink(peer, link, hello);
     }

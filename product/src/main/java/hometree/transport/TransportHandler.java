@@ -15,6 +15,9 @@ public interface TransportHandler {
 
   Receiver openSession(Link link);
 
+  /** Returns whether this device or a connected peer lacks many changes. Never blocks. */
+  boolean hasBacklog();
+
   /** Serves a member's content requests until {@code stream} ends. */
   void serveContent(DeviceId device, ContentStream stream);
 

@@ -22,6 +22,7 @@ import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -33,8 +34,8 @@ import java.util.Queue;
 import java.util.Random;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** Devices whose content travels over loopback sockets and whose metadata moves only on request. */
 final class ContentHousehold implements AutoCloseable {
@@ -70,6 +71,18 @@ final class ContentHousehold implements AutoCloseable {
     }
   }
 
+  private static final class StalledInputStream extends InputStream {
+    @Override
+    public int read() throws IOException {
+      throw new SocketTimeoutException("the stream is stalled");
+    }
+
+    @Override
+    public int read(byte[] target, int offset, int length) throws IOException {
+      return read();
+    }
+  }
+
   private final Path directory;
   private final Map<DeviceId, Device> devices = new ConcurrentHashMap<>();
 
@@ -86,11 +99,15 @@ final class ContentHousehold implements AutoCloseable {
     volatile ContentService content;
     volatile PinManager pins;
 
-    /** Accepts streams and never answers. */
+    final AtomicInteger receivedPingCount = new AtomicInteger();
+    final AtomicLong metadataBytes = new AtomicLong();
+    volatile boolean hasBacklogOnSlowLink;
+
+    /** Accepts streams and never answers. Any other device is heard, however slow the machine. */
     volatile boolean frozen;
 
-    /** Set to leave only the next stream unanswered. */
-    final AtomicBoolean stallsNextStream = new AtomicBoolean();
+    /** How many of the next streams to this device time out at every read, without waiting. */
+    final AtomicInteger stalledStreamCount = new AtomicInteger();
 
     private final SyncEngine engine;
     private final List<ContentStream> streams = new CopyOnWriteArrayList<>();
@@ -147,13 +164,18 @@ final class ContentHousehold implements AutoCloseable {
     public ContentStream openStream(DeviceId device, Duration timeout) throws IOException {
       Device target = Objects.requireNonNull(devices.get(device));
       try (ServerSocket listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+        Socket socket = new Socket(listener.getInetAddress(), listener.getLocalPort());
+        boolean isStalled =
+            target.stalledStreamCount.getAndUpdate(count -> Math.max(0, count - 1)) > 0;
         ContentStream client =
-            new SocketStream(new Socket(listener.getInetAddress(), listener.getLocalPort()));
+            isStalled
+                ? new SocketStream(socket, new StalledInputStream(), socket.getOutputStream())
+                : new SocketStream(socket);
         ContentStream server = new SocketStream(listener.accept());
         streams.add(client);
         target.streams.add(server);
         target.acceptedStreamCount.incrementAndGet();
-        if (!target.frozen && !target.stallsNextStream.getAndSet(false)) {
+        if (!target.frozen && !isStalled) {
           Thread.startVirtualThread(
               () -> target.content.serveStream(replica.getDeviceId(), server));
         }
@@ -165,6 +187,28 @@ final class ContentHousehold implements AutoCloseable {
     public boolean isConnected(DeviceId device) {
       Device target = devices.get(device);
       return connected && target != null && !target.equals(this) && target.connected;
+    }
+
+    @Override
+    public Duration getSilence(DeviceId device) {
+      return Objects.requireNonNull(devices.get(device)).frozen
+          ? Duration.ofDays(1)
+          : Duration.ZERO;
+    }
+
+    @Override
+    public void sendPing(DeviceId device) {
+      Objects.requireNonNull(devices.get(device)).receivedPingCount.incrementAndGet();
+    }
+
+    @Override
+    public boolean isBacklogOnSlowLink(DeviceId contentPeer) {
+      return hasBacklogOnSlowLink;
+    }
+
+    @Override
+    public long getMetadataBytes() {
+      return metadataBytes.get();
     }
 
     @Override

@@ -51,7 +51,8 @@ class ContentProtocolTest extends ContentTestBase {
   void ownerThatLacksTheListedRevisionDoesNotServeAnOlderOne() {
     Id file = publishFile("a", BYTES);
     ContentKey future = new ContentKey(file, new Id(file.stream(), 1000), BYTES.length);
-    try (ConnectionPool pool = new ConnectionPool(laptop)) {
+    try (ConnectionPool pool =
+        new ConnectionPool(laptop, new ContentThrottle(laptop, System::nanoTime))) {
       assertFailure(
           () -> pool.fetchResult(nas.replica.getDeviceId(), PeerRequest.ofOpenExact(future)),
           ErrorCode.OWNER_UNREACHABLE,

@@ -9,7 +9,6 @@ import static hometree.transport.Waiting.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hometree.content.cache.ChunkRun;
-import hometree.model.HometreeException;
 import hometree.model.Id;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -121,18 +120,49 @@ class ContentReadTest extends ContentTestBase {
   @Test
   void ownerIsAskedOnANewStreamAfterOneStalls() {
     Id file = publishFile("a", OLD_BYTES);
-    // A busy machine can miss the deadline of the second request, so each attempt stalls again.
-    waitUntil(
-        "a read survives a stall",
-        () -> {
-          nas.closeStreams();
-          nas.stallsNextStream.set(true);
-          try {
-            return Arrays.equals(laptop.readFile(file), OLD_BYTES);
-          } catch (HometreeException e) {
-            return false;
-          }
-        });
+    nas.stalledStreamCount.set(1);
+    assertThat(laptop.readFile(file)).isEqualTo(OLD_BYTES);
+    assertThat(nas.acceptedStreamCount).hasValue(2);
+  }
+
+  @Test
+  void ownerThatIsHeardIsAskedUntilAStreamWorksAndServesItsNewestRevision() {
+    Id file = publishFile("a", OLD_BYTES);
+    nas.volume.overwriteFile(file, NEW_BYTES);
+    nas.stalledStreamCount.set(4);
+    assertThat(laptop.readFile(file)).isEqualTo(NEW_BYTES);
+    assertThat(nas.acceptedStreamCount).hasValue(5);
+    assertThat(nas.receivedPingCount).hasPositiveValue();
+  }
+
+  @Test
+  void changeDuringAStallIsReportedAsAChange() {
+    Id file = publishFile("a", OLD_BYTES);
+    ContentHandle handle = laptop.openFile(file);
+    nas.closeStreams();
+    nas.volume.overwriteFile(file, NEW_BYTES);
+    nas.stalledStreamCount.set(2);
+    assertFailure(() -> readAll(handle), REVISION_CHANGED, "/file");
+  }
+
+  @Test
+  void refusedTransferDoesNotAffectReadsOnceTheOwnerIsHeardAgain() {
+    Id file = publishFile("a", OLD_BYTES);
+    ContentHandle handle = laptop.openFile(file);
+    nas.frozen = true;
+    nas.closeStreams();
+    assertFailure(() -> readAll(handle), OWNER_UNREACHABLE, "\"nas\"");
+    nas.frozen = false;
+    assertThat(laptop.readFile(file)).isEqualTo(OLD_BYTES);
+  }
+
+  @Test
+  void readSucceedsWhileBothDevicesYieldToABacklog() {
+    byte[] bytes = createBytes(3, 3 * ChunkRun.CHUNK_BYTES);
+    Id file = publishFile("a", bytes);
+    nas.hasBacklogOnSlowLink = true;
+    laptop.hasBacklogOnSlowLink = true;
+    assertThat(laptop.readFile(file)).isEqualTo(bytes);
   }
 
   @Test
@@ -141,7 +171,7 @@ class ContentReadTest extends ContentTestBase {
     nas.volume.beforeRead =
         () -> {
           nas.volume.beforeRead = () -> {};
-          Deadline end = Deadline.after(RemoteFiles.REFUSAL_TIMEOUT.plusMillis(500));
+          Deadline end = Deadline.after(Protocol.REFUSAL_TIMEOUT.plusMillis(500));
           while (!end.hasPassed()) {
             LockSupport.parkNanos(end.getRemaining().toNanos());
           }

@@ -23,6 +23,7 @@ final class TestEndpoint implements TransportHandler, AutoCloseable {
   final List<Link> openLinks = new CopyOnWriteArrayList<>();
   final List<byte[]> frames = new CopyOnWriteArrayList<>();
   final AtomicInteger sessionCount = new AtomicInteger();
+  volatile boolean hasBacklog;
 
   TestEndpoint(DeviceKey key, DeviceId household, KeyValueStore store, TransportOptions options) {
     this(key, household, AdmissionChain.EMPTY, store, options);
@@ -77,6 +78,11 @@ final class TestEndpoint implements TransportHandler, AutoCloseable {
         openLinks.remove(link);
       }
     };
+  }
+
+  @Override
+  public boolean hasBacklog() {
+    return hasBacklog;
   }
 
   @Override

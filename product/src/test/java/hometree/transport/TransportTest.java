@@ -58,6 +58,61 @@ class TransportTest {
   }
 
   @Test
+  void pingIsAnsweredByTheTransportAndEndsTheSilence() throws IOException {
+    connectPair();
+    first.transport.openStream(second.id, TIMEOUT).close();
+    long startNanos = System.nanoTime();
+    waitUntil(
+        "a ping is answered",
+        () -> {
+          first.transport.sendPing(second.id);
+          long elapsedNanos = System.nanoTime() - startNanos;
+          return first.transport.getSilence(second.id).toNanos() < elapsedNanos;
+        });
+    assertThat(first.frames).isEmpty();
+    assertThat(second.frames).isEmpty();
+  }
+
+  @Test
+  void connectedDeviceThatWasNeverDialedCountsAsSilent() throws IOException {
+    first.transport.setMembership(new Membership(Map.of(second.id, List.of()), Set.of()));
+    first.start();
+    try (Connection link = dialSync(second, first, 7, 100, 0)) {
+      if (second.id.compareTo(first.id) < 0) {
+        link.sendFrame(new byte[] {1});
+      }
+      waitUntil("the link", () -> first.openLinks.size() == 1);
+      assertThat(first.transport.getSilence(second.id)).isGreaterThan(Duration.ofDays(1));
+    }
+  }
+
+  @Test
+  void backlogStartsAnEchoThatReplicationDoesNotSee() {
+    connectPair();
+    first.hasBacklog = true;
+    assertThat(first.transport.isBacklogOnSlowLink(second.id)).isFalse();
+    waitUntil(
+        "the echo returns",
+        () -> {
+          first.openLinks.getFirst().send(new byte[BacklogDetector.BULK_FRAME_BYTES]);
+          var _ = first.transport.isBacklogOnSlowLink(second.id);
+          return first.transport.getPeerState(second.id).receivedBytes() > Link.ECHO_BYTES;
+        });
+    assertThat(first.frames).isEmpty();
+  }
+
+  @Test
+  void streamLosesNothingToAReadTimeout() throws IOException {
+    connectPair();
+    try (ContentStream stream = first.transport.openStream(second.id, TIMEOUT)) {
+      stream.setReadTimeout(Duration.ofMillis(1));
+      assertThatThrownBy(() -> stream.getInput().read()).isInstanceOf(SocketTimeoutException.class);
+      stream.setReadTimeout(TIMEOUT);
+      assertEcho(stream);
+    }
+  }
+
+  @Test
   void simultaneousDialsOpenOneSessionPerPair() {
     for (int i = 0; i < 4; i++) {
       addEndpoint();

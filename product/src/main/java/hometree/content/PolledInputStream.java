@@ -1,0 +1,40 @@
+package hometree.content;
+
+import java.io.FilterInputStream;
+import java.io.IOException;
+import java.net.SocketTimeoutException;
+import org.jspecify.annotations.Nullable;
+
+/** The input of a client's content stream, whose reads wait for as long as the device is heard. */
+final class PolledInputStream extends FilterInputStream {
+  /**
+   * About 3 s, or four consecutive retransmissions. A new stream is then faster than TCP's backoff,
+   * and a firewall may have dropped this one.
+   */
+  private static final int MAX_POLL_COUNT = 30;
+
+  private @Nullable SilenceLimit limit;
+
+  PolledInputStream(ContentStream stream) throws IOException {
+    super(stream.getInput());
+    stream.setReadTimeout(SilenceLimit.POLL_INTERVAL);
+  }
+
+  void setLimit(SilenceLimit limit) {
+    this.limit = limit;
+  }
+
+  @Override
+  public int read(byte[] target, int offset, int length) throws IOException {
+    for (int pollCount = 1; ; pollCount++) {
+      try {
+        return in.read(target, offset, length);
+      } catch (SocketTimeoutException e) {
+        if (limit == null || pollCount == MAX_POLL_COUNT) {
+          throw e;
+        }
+        limit.checkDevice();
+      }
+    }
+  }
+}

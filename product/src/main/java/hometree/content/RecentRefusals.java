@@ -1,0 +1,41 @@
+package hometree.content;
+
+import hometree.model.HometreeException;
+import hometree.model.Id;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The files whose transfer has just failed for lack of a source. HTTP cannot report the cause in
+ * the middle of a response, so the client asks for the rest, and that request must not wait for the
+ * silent owner a second time. Thread-safe.
+ */
+final class RecentRefusals {
+  private static final Duration RETENTION = Duration.ofSeconds(1);
+
+  private record Refusal(HometreeException error, long refusedNanos) {}
+
+  private final LongSupplier nanoClock;
+  private final Map<Id, Refusal> refusalsByFile = new ConcurrentHashMap<>();
+
+  RecentRefusals(LongSupplier nanoClock) {
+    this.nanoClock = nanoClock;
+  }
+
+  void addRefusal(Id file, HometreeException error) {
+    refusalsByFile.values().removeIf(this::isExpired);
+    refusalsByFile.put(file, new Refusal(error, nanoClock.getAsLong()));
+  }
+
+  @Nullable HometreeException findRefusal(Id file) {
+    Refusal refusal = refusalsByFile.get(file);
+    return refusal == null || isExpired(refusal) ? null : refusal.error();
+  }
+
+  private boolean isExpired(Refusal refusal) {
+    return nanoClock.getAsLong() - refusal.refusedNanos() > RETENTION.toNanos();
+  }
+}

@@ -1,0 +1,72 @@
+package hometree.transport;
+
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
+
+/**
+ * Watches all links of this device to tell whether bulk frames are crossing a slow network link.
+ * The rate of those frames cannot tell it, since a NAS that feeds a phone sees the phone's rate. So
+ * the link counts as slow unless some peer has just echoed a large frame quickly. Thread-safe.
+ */
+final class BacklogDetector {
+  static final int BULK_FRAME_BYTES = 8 << 10;
+
+  /** An echo within this time proves about 40 Mbit/s; see {@link Link#sendEcho}. */
+  static final Duration FAST_ECHO_TIME = Duration.ofMillis(25);
+
+  private static final long BULK_EXPIRY_NANOS = Duration.ofSeconds(2).toNanos();
+  private static final long FAST_EXPIRY_NANOS = Duration.ofSeconds(20).toNanos();
+
+  /** Echoes then take 3% of a link of 20 Mbit/s. */
+  private static final long ECHO_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
+
+  private final LongSupplier nanoClock;
+  private final AtomicLong frameBytes = new AtomicLong();
+  private volatile long bulkExpiryNanos;
+  private volatile long fastExpiryNanos;
+  private long nextEchoNanos;
+
+  BacklogDetector(LongSupplier nanoClock) {
+    this.nanoClock = nanoClock;
+    bulkExpiryNanos = nanoClock.getAsLong();
+    fastExpiryNanos = bulkExpiryNanos;
+    nextEchoNanos = bulkExpiryNanos;
+  }
+
+  /** Records a replication frame, sent or received. */
+  void recordFrame(int byteCount) {
+    frameBytes.addAndGet(byteCount);
+    if (byteCount >= BULK_FRAME_BYTES) {
+      bulkExpiryNanos = nanoClock.getAsLong() + BULK_EXPIRY_NANOS;
+    }
+  }
+
+  void recordEcho(Duration roundTrip) {
+    if (roundTrip.compareTo(FAST_ECHO_TIME) <= 0) {
+      fastExpiryNanos = nanoClock.getAsLong() + FAST_EXPIRY_NANOS;
+    }
+  }
+
+  long getFrameBytes() {
+    return frameBytes.get();
+  }
+
+  boolean hasBulkTraffic() {
+    return nanoClock.getAsLong() - bulkExpiryNanos < 0;
+  }
+
+  boolean isLinkFast() {
+    return nanoClock.getAsLong() - fastExpiryNanos < 0;
+  }
+
+  /** Returns whether the caller should send an echo now. Renews a fast link before it expires. */
+  synchronized boolean claimEcho() {
+    long nowNanos = nanoClock.getAsLong();
+    if (nowNanos - nextEchoNanos < 0 || fastExpiryNanos - nowNanos > FAST_EXPIRY_NANOS / 2) {
+      return false;
+    }
+    nextEchoNanos = nowNanos + ECHO_INTERVAL_NANOS;
+    return true;
+  }
+}
