@@ -5,7 +5,7 @@ import hometree.mount.MountSource;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.HttpURLConnection;
-import java.time.Duration;
+import java.time.Instant;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -16,20 +16,16 @@ import org.jspecify.annotations.Nullable;
 final class RemoteFile implements MountSource.OpenFile {
   private static final int COPY_BUFFER_BYTES = 256 * 1024;
 
-  /**
-   * A response that stalls for longer and then breaks is not resumed: the device has already waited
-   * for the owner, and a second wait would exceed the 3 s within which a read is refused.
-   */
-  private static final Duration MAX_RESUMABLE_STALL = Duration.ofMillis(500);
-
   private final ApiClient client;
   private final ApiRequest request;
   private final String path;
   private final long size;
+  private final Instant modified;
   private final String entityTag;
   private final @Nullable String revision;
   private @Nullable HttpURLConnection response;
   private long responsePosition;
+  private volatile boolean stale;
 
   /** Sends {@code request}, a content request; {@code path} names the file in messages. */
   RemoteFile(ApiClient client, ApiRequest request, String path) {
@@ -39,6 +35,7 @@ final class RemoteFile implements MountSource.OpenFile {
     this.path = path;
     this.response = firstResponse;
     this.size = firstResponse.getContentLengthLong();
+    this.modified = Instant.ofEpochMilli(firstResponse.getLastModified());
     this.entityTag = String.valueOf(firstResponse.getHeaderField("ETag"));
     this.revision = firstResponse.getHeaderField("Hometree-Revision");
     if (size < 0) {
@@ -50,6 +47,16 @@ final class RemoteFile implements MountSource.OpenFile {
   @Override
   public long getSize() {
     return size;
+  }
+
+  @Override
+  public Instant getModified() {
+    return modified;
+  }
+
+  @Override
+  public boolean isStale() {
+    return stale;
   }
 
   @Nullable String getRevision() {
@@ -76,11 +83,15 @@ final class RemoteFile implements MountSource.OpenFile {
   @Override
   public synchronized void readFully(long position, byte[] target, int length) {
     for (int offset = 0; offset < length; ) {
-      long startNanos = System.nanoTime();
       int count = responsePosition == position + offset ? readResponse(target, offset, length) : -1;
-      if (count < 0 && System.nanoTime() - startNanos <= MAX_RESUMABLE_STALL.toNanos()) {
+      if (count < 0) {
         // If the response was cut short, this request's refusal names the cause.
-        requestRange(position + offset);
+        try {
+          requestRange(position + offset);
+        } catch (CommandException e) {
+          stale = e.hasCode(ErrorCode.REVISION_CHANGED) || e.hasCode(ErrorCode.NOT_FOUND);
+          throw e;
+        }
         count = readResponse(target, offset, length);
       }
       if (count < 0) {

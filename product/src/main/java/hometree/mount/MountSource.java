@@ -19,6 +19,12 @@ public interface MountSource {
   interface OpenFile extends AutoCloseable {
     long getSize();
 
+    /** Returns the modification time, exact to the second. */
+    Instant getModified();
+
+    /** Returns whether a read has failed because this version was replaced or deleted. */
+    boolean isStale();
+
     /** Fills {@code target} from {@code position}; the range must lie within the file. */
     void readFully(long position, byte[] target, int length);
 

@@ -133,7 +133,7 @@ class MountIT {
       publishChanges();
       assertThat(Files.readAllBytes(mounted.resolve("after"))).isEqualTo(newBytes);
       file.seek(LARGE_FILE_BYTES / 2);
-      assertThatIOException().isThrownBy(file::read);
+      assertThatIOException().isThrownBy(file::read).withMessageContaining("Stale file handle");
     }
   }
 

@@ -7,6 +7,12 @@ import hometree.model.HometreeException;
 import hometree.mount.Mount;
 import hometree.mount.MountSource;
 import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.SymbolLookup;
+import java.lang.foreign.ValueLayout;
+import java.lang.invoke.MethodHandle;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -27,6 +33,9 @@ public final class FuseMount implements Mount {
       "ro,auto_unmount,fsname=hometree,subtype=hometree,negative_timeout=0,entry_timeout=%1$s,attr_timeout=%1$s"
           .formatted(TreeFileSystem.ATTRIBUTE_TIMEOUT.toMillis() / 1000.0);
 
+  /** Half of the threads with which the device answers requests. */
+  private static final int MAX_THREAD_COUNT = 128;
+
   private final Fuse fuse;
   private final Path realMountPoint;
 
@@ -37,7 +46,9 @@ public final class FuseMount implements Mount {
 
   /** Mounts {@code source} on the empty directory {@code mountPoint}, creating it if necessary. */
   public static Mount mountTree(MountSource source, Path mountPoint) throws IOException {
-    FuseBuilder builder = createBuilder();
+    Path library = findLibrary();
+    FuseBuilder builder = Fuse.builder();
+    builder.setLibraryPath(library.toString());
     try (DirectoryStream<Path> children =
         Files.newDirectoryStream(Files.createDirectories(mountPoint))) {
       if (children.iterator().hasNext()) {
@@ -47,7 +58,7 @@ public final class FuseMount implements Mount {
     Path realMountPoint = mountPoint.toRealPath();
     Fuse fuse = builder.build(new TreeFileSystem(source, builder.errno()));
     try {
-      fuse.mount("hometree", mountPoint, "-o", OPTIONS);
+      fuse.mount("hometree", mountPoint, "-o", OPTIONS + formatThreadOption(library));
     } catch (FuseMountFailedException e) {
       throw createFailure(
           "%s (%s): check that the fuse3 package is installed and /dev/fuse is accessible"
@@ -70,14 +81,30 @@ public final class FuseMount implements Mount {
         .contains(" " + escapedPath + " fuse.hometree ");
   }
 
-  private static FuseBuilder createBuilder() {
+  /**
+   * Since version 3.12 libfuse runs at most 10 threads by default, so ten reads that wait for the
+   * network would block every other call. Older versions have no limit, and refuse the option.
+   */
+  @SuppressWarnings("restricted")
+  private static String formatThreadOption(Path library) {
+    MethodHandle getVersion =
+        Linker.nativeLinker()
+            .downcallHandle(
+                SymbolLookup.libraryLookup(library, Arena.global()).findOrThrow("fuse_version"),
+                FunctionDescriptor.of(ValueLayout.JAVA_INT));
+    try {
+      return (int) getVersion.invokeExact() >= 312 ? ",max_threads=" + MAX_THREAD_COUNT : "";
+    } catch (Throwable e) {
+      throw new IllegalStateException("cannot call fuse_version in " + library, e);
+    }
+  }
+
+  private static Path findLibrary() {
     for (String directory : LIBRARY_DIRECTORIES) {
       for (String name : LIBRARY_NAMES) {
         Path library = Path.of(directory, name);
         if (Files.exists(library) && Files.exists(Path.of("/dev/fuse"))) {
-          FuseBuilder builder = Fuse.builder();
-          builder.setLibraryPath(library.toString());
-          return builder;
+          return library;
         }
       }
     }

@@ -4,6 +4,7 @@ import hometree.mount.DirectoryHandle;
 import hometree.mount.MountSource;
 import hometree.mount.MountSource.Entry;
 import hometree.mount.MountSource.OpenFile;
+import hometree.mount.OpenedAttributes;
 import hometree.mount.ReportedEntries;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -38,20 +39,19 @@ final class TreeFileSystem implements FuseOperations {
 
   static final Duration ATTRIBUTE_TIMEOUT = Duration.ofMillis(100);
 
-  private static final Duration REPLICATION_POLL_INTERVAL = Duration.ofMillis(20);
-
-  /** An open waits up to three times, as the kernel retries it, and must fail within 3 s. */
-  private static final Duration REPLICATION_TIMEOUT = Duration.ofMillis(700);
+  /** The kernel rounds a timeout up to its clock's ticks, which are at most 10 ms long. */
+  private static final Duration ATTRIBUTE_EXPIRY = ATTRIBUTE_TIMEOUT.plusMillis(25);
 
   private static final int DOT_ENTRY_COUNT = 2;
 
-  /** Linux's ESTALE, on which the kernel drops its cached attributes and retries the call. */
+  /** Linux's ESTALE, which NFS also returns for a file that was replaced while it was open. */
   private static final int ESTALE = 116;
 
   private final MountSource source;
   private final Errno errno;
   private final ReportedEntries reportedEntries =
       new ReportedEntries(ATTRIBUTE_TIMEOUT.multipliedBy(10));
+  private final OpenedAttributes openedAttributes = new OpenedAttributes(System::nanoTime);
   private final AtomicLong lastHandle = new AtomicLong();
   private final Map<Long, OpenFile> files = new ConcurrentHashMap<>();
   private final Map<Long, DirectoryHandle> directories = new ConcurrentHashMap<>();
@@ -177,12 +177,10 @@ final class TreeFileSystem implements FuseOperations {
           }
           OpenFile file = source.openFile(path, entry);
           // tar and rsync read as many bytes as fstat reports, so the size must be this version's.
+          Entry opened = openedAttributes.recordOpen(entry, file.getSize(), file.getModified());
           Entry reported = reportedEntries.findEntry(path);
-          if (entry.size() != file.getSize()
-              || (reported != null && !hasEqualAttributes(reported, entry))) {
-            file.close();
-            waitUntilListed(path, file.getSize());
-            return -ESTALE;
+          if (reported != null && !hasEqualAttributes(reported, opened)) {
+            waitForAttributeExpiry();
           }
           info.setFh(lastHandle.incrementAndGet());
           files.put(info.getFh(), file);
@@ -194,15 +192,11 @@ final class TreeFileSystem implements FuseOperations {
     return first.size() == second.size() && first.modified().equals(second.modified());
   }
 
-  /** The owner may serve a version whose record has yet to reach this device. */
-  private void waitUntilListed(String path, long size) {
-    long deadlineNanos = System.nanoTime() + REPLICATION_TIMEOUT.toNanos();
+  /** Failing with {@code ESTALE} instead would make the kernel open the remote file again. */
+  private static void waitForAttributeExpiry() {
+    long deadlineNanos = System.nanoTime() + ATTRIBUTE_EXPIRY.toNanos();
     while (System.nanoTime() - deadlineNanos < 0) {
-      Entry entry = source.findEntry(path);
-      if (entry == null || entry.size() == size) {
-        return;
-      }
-      LockSupport.parkNanos(REPLICATION_POLL_INTERVAL.toNanos());
+      LockSupport.parkNanos(deadlineNanos - System.nanoTime());
     }
   }
 
@@ -214,7 +208,12 @@ final class TreeFileSystem implements FuseOperations {
           OpenFile file = Objects.requireNonNull(files.get(info.getFh()));
           int length = Math.clamp(file.getSize() - offset, 0, (int) count);
           byte[] bytes = new byte[length];
-          file.readFully(offset, bytes, length);
+          try {
+            file.readFully(offset, bytes, length);
+          } catch (RuntimeException e) {
+            logger.warn("{}: {}", path, e.getMessage());
+            return file.isStale() ? -ESTALE : -errno.eio();
+          }
           buffer.put(bytes);
           return length;
         });
@@ -230,7 +229,8 @@ final class TreeFileSystem implements FuseOperations {
         });
   }
 
-  private void reportEntry(String pathPrefix, String name, Entry entry, Stat stat) {
+  private void reportEntry(String pathPrefix, String name, Entry listed, Stat stat) {
+    Entry entry = openedAttributes.resolveEntry(listed);
     reportedEntries.putEntry(pathPrefix, name, entry);
     StatWriter.writeStat(entry, stat);
   }
