@@ -1,5 +1,7 @@
 package hometree.store;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
 import java.io.IOException;
@@ -317,6 +319,9 @@ public final class RocksKeyValueStore implements KeyValueStore {
     if (corruption != null) {
       throw createDamage("invalid log record in " + corruption, null);
     }
+    if (!options.createIfMissing()) {
+      requireManifest();
+    }
     requireSyncedWrites();
     try {
       database = RocksDB.open(options, directory.toString());
@@ -335,6 +340,18 @@ public final class RocksKeyValueStore implements KeyValueStore {
     }
   }
 
+  /** RocksDB reports these missing files as I/O errors, like a full disk. */
+  private void requireManifest() throws IOException {
+    Path current = directory.resolve("CURRENT");
+    if (Files.notExists(current)) {
+      throw createDamage("CURRENT is missing", null);
+    }
+    String name = Files.readString(current, ISO_8859_1).strip();
+    if (!name.matches("MANIFEST-\\d+") || Files.notExists(directory.resolve(name))) {
+      throw createDamage("the manifest that CURRENT names is missing", null);
+    }
+  }
+
   /** Opens read-only, because recovery would delete the files that salvage needs. */
   private void requireSyncedWrites() throws IOException {
     long expectedSequence = syncedSequence.readSequence();
@@ -350,9 +367,7 @@ public final class RocksKeyValueStore implements KeyValueStore {
             null);
       }
     } catch (RocksDBException e) {
-      // A read-only open reports this damage as an I/O error.
-      boolean isCurrentMissing = !Files.exists(directory.resolve("CURRENT"));
-      throw isCurrentMissing ? createDamage("CURRENT is missing", e) : translateFailure(e);
+      throw translateFailure(e);
     }
   }
 

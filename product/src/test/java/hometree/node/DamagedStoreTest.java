@@ -15,6 +15,7 @@ import hometree.store.KeySpace;
 import hometree.store.KeyValueStore.Mutation;
 import hometree.transport.Invitation;
 import java.io.IOException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
@@ -23,6 +24,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The founder holds 100 synced changes and then 5 unsynced ones when its store is damaged. */
 class DamagedStoreTest {
@@ -85,11 +88,16 @@ class DamagedStoreTest {
     waitUntil("the last change arrives", () -> hasMarker(laptop, "last"));
   }
 
-  @Test
-  void recoversFromLostManifest() throws IOException {
+  @ParameterizedTest
+  @ValueSource(strings = {"CURRENT", "MANIFEST-*"})
+  void recoversFromLostFile(String glob) throws IOException {
     household.copyHome("nas", "crashed");
     nas.close();
-    Files.delete(household.getHome("crashed").resolve("store/CURRENT"));
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(household.getHome("crashed").resolve("store"), glob)) {
+      for (Path file : files) {
+        Files.delete(file);
+      }
+    }
     assertRecovers("crashed");
   }
 
