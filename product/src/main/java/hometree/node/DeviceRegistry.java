@@ -12,7 +12,6 @@ import hometree.transport.Address;
 import hometree.transport.Membership;
 import hometree.transport.PeerState;
 import hometree.transport.Transport;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -27,7 +26,6 @@ import org.slf4j.LoggerFactory;
 /** The household's devices: tells the transport who they are, lists and retires them. */
 final class DeviceRegistry {
   private static final SyncStatus.Peer UNKNOWN_PEER = new SyncStatus.Peer(false, 0, 0, 0);
-  private static final Duration MAX_CLOCK_SKEW = Duration.ofMinutes(5);
   private static final int MIN_ID_PREFIX_LENGTH = 8;
 
   private final Replica replica;
@@ -151,15 +149,7 @@ final class DeviceRegistry {
       if (!device.retired() && transport.getPeerState(device.id()).refusesThisDevice()) {
         warnings.add("device \"%s\" %s".formatted(device.name(), device.lastError()));
       }
-      Duration skew = Duration.ofMillis(device.clockSkewMillis());
-      if (skew.abs().compareTo(MAX_CLOCK_SKEW) > 0) {
-        warnings.add(
-            "the clock of device \"%s\" is %d minutes %s this device's: correct the wrong clock"
-                .formatted(
-                    device.name(),
-                    skew.abs().toMinutes(),
-                    skew.isNegative() ? "behind" : "ahead of"));
-      }
+      device.findClockWarning().ifPresent(warnings::add);
     }
     return warnings;
   }

@@ -1,8 +1,10 @@
 package hometree.node;
 
 import hometree.model.DeviceId;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,4 +33,16 @@ public record DeviceStatus(
     long changesAhead,
     long changesBehind,
     long clockSkewMillis,
-    @Nullable String lastError) {}
+    @Nullable String lastError) {
+  private static final Duration MAX_CLOCK_SKEW = Duration.ofMinutes(5);
+
+  Optional<String> findClockWarning() {
+    Duration skew = Duration.ofMillis(clockSkewMillis);
+    if (skew.abs().compareTo(MAX_CLOCK_SKEW) <= 0) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        "the clock of device \"%s\" is %d minutes %s this device's: correct the wrong clock"
+            .formatted(name, skew.abs().toMinutes(), skew.isNegative() ? "behind" : "ahead of"));
+  }
+}

@@ -93,7 +93,8 @@ class DamagedStoreTest {
   void recoversFromLostFile(String glob) throws IOException {
     household.copyHome("nas", "crashed");
     nas.close();
-    try (DirectoryStream<Path> files = Files.newDirectoryStream(household.getHome("crashed").resolve("store"), glob)) {
+    try (DirectoryStream<Path> files =
+        Files.newDirectoryStream(household.getHome("crashed").resolve("store"), glob)) {
       for (Path file : files) {
         Files.delete(file);
       }

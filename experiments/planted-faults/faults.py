@@ -1,0 +1,156 @@
+"""The faults that run.py plants: a replacement in one source file, and the command that must then fail."""
+from dataclasses import dataclass
+
+SIMULATE = ["./hometree", "simulate", "0", "300"]
+CHECK = ("./hometree", "check", "--seed", "1", "--seconds", "20")
+FIND_OLD_CACHE_ENTRY = (
+    "for (Revision old : replica.getSnapshot().findState(file.revision().key()).history()) {"
+    " OpenedFile stale = remoteFiles.openCached(new ListedFile(old, file.volumeId(), file.volume()));"
+    " if (stale != null) { return %s; } } return remoteFiles.openNewest(file, firstPosition);")
+
+
+@dataclass(frozen=True)
+class Fault:
+    path: str
+    original: str
+    replacement: str
+    command: tuple[str, ...] = tuple(SIMULATE)
+
+
+def create_test_fault(path: str, original: str, replacement: str, test: str) -> Fault:
+    return Fault(path, original, replacement, ("mvn", "-B", "test", "-pl", "product", f"-Dtest={test}"))
+
+
+PROMISE_FAULTS = {
+    "acknowledge-before-fsync": Fault(
+        "replication/Replica.java", "storage.store.write(mutations, true);",
+        "storage.store.write(mutations, local.isEmpty());"),
+    "show-before-fsync": Fault(
+        "replication/Replica.java", "storage.store.write(mutations, true);",
+        "storage.store.write(mutations, !local.isEmpty());"),
+    "reuse-epoch": Fault(
+        "replication/Replica.java", "StreamHeader stream = ownStream;",
+        "StreamHeader stream = ownStream != null || getOwnHeads().isEmpty() ? ownStream"
+        " : snapshot.findStreamHeader(getOwnHeads().getFirst().stream());"),
+    "skip-wait-for-parents": Fault(
+        "replication/BatchQueue.java", "position.applyAsLong(dependency.stream()) < dependency.sequence()",
+        "position.applyAsLong(dependency.stream()) == 0"),
+    "publish-transfer-piecemeal": Fault(
+        "replication/Replica.java", "storage.loader.merge(index, transfer);",
+        "var stage = transfer.stages().getFirst();"
+        " var firstHalf = new Installation.Stage(new hometree.store.log.Manifest(stage.manifest().checkpointId(),"
+        " stage.manifest().streamTable(), List.of()), 0,"
+        " stage.storedChunks().get(0, stage.nextChunk() / 2));"
+        " var whole = index; index = storage.loadUpTo(snapshot);"
+        " storage.loader.merge(index, new Installation(1, true, transfer.dependencies(), List.of(firstHalf)));"
+        " publish(List.of(), List.of()); index = whole; storage.loader.merge(index, transfer);"),
+    "drop-loser": Fault(
+        "model/RecordState.java", "return new RecordState(sortedLeaves, history);",
+        "return new RecordState(sortedLeaves.subList(0, 1), history);"),
+    "drop-unseen-leaf-in-merge": Fault(
+        "model/RecordState.java", "|| !seenRemotely.test(leaf.id())", ""),
+    "resume-without-resending": Fault(
+        "replication/StateTransfer.java", "copied = stage.manifest().vector();",
+        "copied = staged.getLastManifest().vector();"),
+    "trust-wall-clock": Fault(
+        "replication/Transaction.java", "state.winner().timestamp() + 1", "0"),
+    "serve-while-new": Fault(
+        "replication/Recovery.java", "isAwaitingPeer = reader.readBoolean();", "reader.readBoolean();"),
+    "await-recovering-peers": Fault(
+        "replication/Recovery.java", "isAwaitingPeer ? !knownMembers.isEmpty()", "isAwaitingPeer ? false"),
+    "serve-stale-cache-entry": Fault(
+        "content/FileOpener.java", "return remoteFiles.openNewest(file, firstPosition);",
+        FIND_OLD_CACHE_ENTRY % "stale", CHECK),
+    "serve-stale-bytes-as-new-revision": Fault(
+        "content/FileOpener.java", "return remoteFiles.openNewest(file, firstPosition);",
+        FIND_OLD_CACHE_ENTRY % "new OpenedFile(file.revision(), stale.reader())", CHECK),
+    "refuse-late": Fault(
+        "content/RemoteFiles.java", "throw reachability.createRefusal(file, ownerRefusal);",
+        "java.util.concurrent.locks.LockSupport.parkNanos(3_000_000_000L);"
+        " throw reachability.createRefusal(file, ownerRefusal);", CHECK),
+    "acknowledge-without-waiting": Fault(
+        "tree/ReplicaEditor.java", "replica.write(transaction -> {", "replica.submit(transaction -> {", CHECK),
+    "ignore-session-token": Fault(
+        "api/Dispatcher.java", "sessions.awaitReadable(requestToken, allowStale);",
+        "sessions.awaitReadable(null, allowStale);", CHECK),
+    "page-from-newest-snapshot": Fault(
+        "api/endpoint/TreeEndpoints.java",
+        'query.getInt("offset", 0, Integer.MAX_VALUE, 0), parseLimit(query), query.findString("cursor"));',
+        'Integer.parseInt(query.getString("cursor", "0.0").split("[.]")[1]), parseLimit(query), null);', CHECK),
+    "drop-loser-in-processes": Fault(
+        "model/RecordState.java", "return new RecordState(sortedLeaves, history);",
+        "return new RecordState(sortedLeaves.subList(0, 1), history);", CHECK),
+}
+
+REFUSAL_FAULTS = {
+    "admit-stranger": create_test_fault(
+        "transport/PeerDirectory.java", "return Refusal.NOT_A_MEMBER;", "return null;", "TransportTest"),
+    "admit-retired-device": create_test_fault(
+        "transport/PeerDirectory.java", "if (membership.retired().contains(anchor))", "if (false)", "TransportTest"),
+    "admit-other-household": create_test_fault(
+        "transport/Acceptor.java", "return hello.household().equals(household)", "return true", "TransportTest"),
+    "admit-other-version": create_test_fault(
+        "transport/Hello.java", "reader.readVarint() != PROTOCOL_VERSION", "reader.readVarint() < 0", "TransportTest"),
+    "reuse-invitation": create_test_fault(
+        "node/InvitationService.java", "grant.usedBy() != null &&", "false &&", "EnrolmentTest"),
+    "ignore-invitation-expiry": create_test_fault(
+        "node/InvitationService.java", "clock.instant().isAfter(grant.expiry())", "false", "EnrolmentTest"),
+    "ignore-token": create_test_fault(
+        "api/access/RequestGuard.java", "Credential.isSameSecret(token, credential.token())", "true", "GuardTest"),
+    "ignore-host": create_test_fault(
+        "api/access/RequestGuard.java", "!hostPolicy.isAllowed(request.getHttpURI().getHost())", "false", "GuardTest"),
+    "ignore-origin": create_test_fault(
+        "api/access/RequestGuard.java", "!origin.equalsIgnoreCase(scheme + authority)", "false", "GuardTest"),
+    "follow-symbolic-links": create_test_fault(
+        "platform/disk/LinuxFileSystem.java", "RESOLVE_NO_SYMLINKS = 4;", "RESOLVE_NO_SYMLINKS = 0;", "LocalFilesTest"),
+}
+
+DISK_FAULTS = {
+    "scan-unmarked-root": create_test_fault(
+        "scan/VolumeGuard.java", "!isRecognisedWithoutMarker(snapshot, latest, root)", "false", "AvailabilityTest"),
+    "scan-empty-mount-point": create_test_fault(
+        "scan/EntryRecorder.java", "!isAvailable(entry, id, baseline)", "false", "AvailabilityTest"),
+    "hide-unreadable-directory": create_test_fault(
+        "scan/Pass.java", "context.reportUnreadable(comparison.directory.path, failure);", "", "AvailabilityTest"),
+    "never-adopt-volume": create_test_fault(
+        "scan/VolumeRegistrar.java", "return marker.volume();", "return null;", "MultipleHostsTest"),
+    "scan-old-copy": create_test_fault(
+        "scan/VolumeGuard.java", "marker.position().compareTo(latest) < 0", "false", "MultipleHostsTest"),
+    "keep-forked-duplicates": create_test_fault(
+        "scan/ForkRepair.java", "entries.getDuplicates().isEmpty()", "true", "MultipleHostsTest"),
+    "never-inherit-tags": create_test_fault(
+        "scan/InheritanceService.java", "inheritor.processChanges();", "", "MultipleHostsTest"),
+    "take-new-inode-for-write": create_test_fault(
+        "scan/EntryRecorder.java", "&& baseline.identity() == status.identity()", "", "FileIdTest"),
+    "take-rounding-for-write": create_test_fault(
+        "scan/EntryRecorder.java", "return !isRounded;", "return true;", "FileIdTest"),
+    "ignore-renames": create_test_fault(
+        "scan/EntryMatcher.java", "if (candidates.isEmpty())", "if (true)", "FileIdTest"),
+    "move-id-to-editor-backup": create_test_fault(
+        "scan/EntryMatcher.java", "isSibling && isEditorBackup(entry)", "false", "FileIdTest"),
+    "ignore-birth-time": create_test_fault(
+        "platform/disk/InodeAttributes.java", "inode : 0, birthNanos);", "inode : 0, 1);", "FileIdTest"),
+    "ignore-ctime": create_test_fault(
+        "scan/Baseline.java", "&& changeStamp == status.changeStamp()", "", "LocalFilesTest"),
+    "skip-check-after-read": create_test_fault(
+        "scan/VerifiedFiles.java", "== chunk.capacity() && isUnchanged();", "== chunk.capacity();", "LocalFilesTest"),
+    "hide-clock-skew": create_test_fault(
+        "node/DeviceStatus.java", "skew.abs().compareTo(MAX_CLOCK_SKEW)", "skew.compareTo(MAX_CLOCK_SKEW)",
+        "DeviceStatusTest"),
+    "shift-capture-date": create_test_fault(
+        "scan/CaptureDates.java", "time.toEpochSecond(ZoneOffset.UTC)",
+        "time.atZone(java.time.ZoneId.systemDefault()).toEpochSecond()", "CaptureDateTest"),
+    "merge-invalid-name-bytes": create_test_fault(
+        "tree/column/Names.java", "text.indexOf(REPLACEMENT_CHARACTER) < 0", "true", "NamesTest,TreeViewTest"),
+    "ignore-watch-overflow": create_test_fault(
+        "platform/disk/InotifyWatcher.java", "listener.onVolumeOverflow();", "", "WatcherTest"),
+    "truncate-position-to-32-bits": create_test_fault(
+        "scan/VerifiedFiles.java", "file.readFully(chunk, position)", "file.readFully(chunk, position & 0xffffffffL)",
+        "LocalFilesTest"),
+    "stay-read-only-after-full-disk": create_test_fault(
+        "store/RocksKeyValueStore.java", "(database == null || hasSpaceToOpen())", "false", "RocksFullDiskTest"),
+    "keep-byte-order-mark": create_test_fault(
+        "scan/IgnoreRules.java", r'line.replace("\uFEFF", "")', "line", "IgnoreRulesTest"),
+}
+
+FAULTS = PROMISE_FAULTS | REFUSAL_FAULTS | DISK_FAULTS
