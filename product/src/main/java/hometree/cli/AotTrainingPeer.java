@@ -4,14 +4,15 @@ import hometree.node.Node;
 import hometree.replication.Replica;
 import hometree.replication.SyncStatus;
 import hometree.transport.TransportOptions;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.function.BooleanSupplier;
 
 /**
  * A throwaway device that sends a mixed backlog to the device being trained, so that its AOT cache
- * holds the classes and profiles of a reconnection, and of listings during and after one. Its
- * arguments are a new state directory, an invitation and the state directory of that device. See
- * {@code scripts/train-aot-caches.sh}.
+ * holds the classes and profiles of a reconnection, of listings during and after one, and of edits
+ * that are pushed. Its arguments are a new state directory, an invitation and the state directory
+ * of that device. See {@code scripts/train-aot-caches.sh}.
  */
 final class AotTrainingPeer {
   private static final int TRANSACTION_COUNT = 30;
@@ -21,16 +22,17 @@ final class AotTrainingPeer {
 
   private final ListingWarmUp warmUp;
 
-  private AotTrainingPeer(Path trainedHome) {
-    warmUp = new ListingWarmUp(ApiClient.create(trainedHome, null, false), () -> {});
+  private AotTrainingPeer(ApiClient client) {
+    warmUp = new ListingWarmUp(client, () -> {});
   }
 
-  public static void main(String[] arguments) throws InterruptedException {
+  public static void main(String[] arguments) throws IOException, InterruptedException {
     Path home = Path.of(arguments[0]);
     Node.join(home, arguments[1], "peer");
     try (Node node = Node.start(home, TransportOptions.ofLoopback())) {
       waitUntil(() -> !node.getStatus().recovering());
-      AotTrainingPeer peer = new AotTrainingPeer(Path.of(arguments[2]));
+      ApiClient client = ApiClient.create(Path.of(arguments[2]), null, false);
+      AotTrainingPeer peer = new AotTrainingPeer(client);
       peer.writeBacklog(node.getReplica());
       waitUntil(() ->
           node.getSyncStatus().peers().values().stream()
@@ -40,6 +42,7 @@ final class AotTrainingPeer {
       for (int round = 0; round < IDLE_BROWSING_ROUND_COUNT; round++) {
         peer.browseTree();
       }
+      new AotTrainingEdits(client, home.resolveSibling("saved")).saveAndEditFiles();
     }
   }
 
