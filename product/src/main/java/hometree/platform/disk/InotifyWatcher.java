@@ -11,6 +11,9 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
 
 /**
  * Reports changes through inotify. Unlike the JDK's watcher, it adds a watch without a hand-off.
@@ -49,6 +52,10 @@ final class InotifyWatcher implements VolumeFileSystem.Watcher {
   private final int inotify;
   private final long closeSignal;
   private final Int2ObjectMap<VolumePath> directories = new Int2ObjectOpenHashMap<>();
+
+  /** Shared by the threads that add watches, and exclusive for reading events and closing. */
+  private final ReadWriteLock lock = new ReentrantReadWriteLock();
+
   private boolean isClosed;
 
   InotifyWatcher(byte[] root, ChangeListener listener) throws IOException {
@@ -75,7 +82,8 @@ final class InotifyWatcher implements VolumeFileSystem.Watcher {
   }
 
   @Override
-  public synchronized void flushNotifications() {
+  public void flushNotifications() {
+    lock.writeLock().lock();
     try (NativeBuffer events = NativeBuffer.allocate(BUFFER_BYTES)) {
       for (int i = 0; i < MAX_READS_PER_FLUSH && !isClosed; i++) {
         long length = Syscall.READ.invoke(inotify, events.address(), BUFFER_BYTES, 0, 0);
@@ -84,39 +92,58 @@ final class InotifyWatcher implements VolumeFileSystem.Watcher {
         }
         forwardEvents(events, length);
       }
+    } finally {
+      lock.writeLock().unlock();
     }
   }
 
   @Override
-  public synchronized void close() {
-    if (isClosed) {
-      return;
-    }
-    isClosed = true;
-    WatchBudget.PERMITS.release(directories.size());
-    directories.clear();
+  public void close() {
+    lock.writeLock().lock();
     try (NativeBuffer increment = NativeBuffer.allocate(Long.BYTES)) {
+      if (isClosed) {
+        return;
+      }
+      isClosed = true;
+      WatchBudget.PERMITS.release(directories.size());
+      directories.clear();
       increment.bytes().putLong(1);
       Syscall.WRITE.invoke(closeSignal, increment.address(), Long.BYTES, 0, 0);
+    } finally {
+      lock.writeLock().unlock();
     }
   }
 
-  private synchronized boolean addWatch(long pathAddress, VolumePath directory) {
-    if (isClosed) {
-      return false;
+  /** Without a spare permit it runs alone, because it may remove the watch that it has added. */
+  private boolean addWatch(long pathAddress, VolumePath directory) {
+    boolean hasPermit = WatchBudget.PERMITS.tryAcquire();
+    boolean isPermitUsed = false;
+    Lock held = hasPermit ? lock.readLock() : lock.writeLock();
+    held.lock();
+    try {
+      if (isClosed) {
+        return false;
+      }
+      long watch =
+          Syscall.INOTIFY_ADD_WATCH.invoke(
+              inotify, pathAddress, EVENTS | IN_ONLYDIR | IN_EXCL_UNLINK, 0, 0);
+      if (watch < 0) {
+        return Syscall.isAbsence(watch);
+      }
+      synchronized (directories) {
+        if (!hasPermit && !directories.containsKey((int) watch)) {
+          Syscall.INOTIFY_RM_WATCH.invoke(inotify, watch, 0, 0, 0);
+          return false;
+        }
+        isPermitUsed = directories.put((int) watch, directory) == null;
+      }
+      return true;
+    } finally {
+      held.unlock();
+      if (hasPermit && !isPermitUsed) {
+        WatchBudget.PERMITS.release();
+      }
     }
-    long watch =
-        Syscall.INOTIFY_ADD_WATCH.invoke(
-            inotify, pathAddress, EVENTS | IN_ONLYDIR | IN_EXCL_UNLINK, 0, 0);
-    if (watch < 0) {
-      return Syscall.isAbsence(watch);
-    }
-    if (!directories.containsKey((int) watch) && !WatchBudget.PERMITS.tryAcquire()) {
-      Syscall.INOTIFY_RM_WATCH.invoke(inotify, watch, 0, 0, 0);
-      return false;
-    }
-    directories.put((int) watch, directory);
-    return true;
   }
 
   private void forwardEvents() {
