@@ -22,6 +22,7 @@ import hometree.store.KeyValueStore.Mutation;
 import hometree.store.index.Household;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -45,16 +46,17 @@ final class AttachedVolumes implements VolumeManager {
       Path stateDirectory,
       BooleanSupplier isRecovering,
       DriveBundles bundles,
-      Function<Path, VolumeFileSystem> fileSystems) {
+      Function<Path, VolumeFileSystem> fileSystems,
+      Duration startDelay) {
     this.replica = replica;
     this.stateDirectory = resolveLinks(stateDirectory);
     this.isRecovering = isRecovering;
     this.bundles = bundles;
     this.fileSystems = fileSystems;
     for (Attachment attachment : Attachment.loadAll(replica.getStore())) {
-      startScanner(attachment, fileSystems.apply(attachment.root()));
+      startScanner(attachment, fileSystems.apply(attachment.root()), startDelay);
     }
-    inheritance = new InheritanceService(replica, scanners.keySet(), isRecovering);
+    inheritance = new InheritanceService(replica, scanners.keySet(), isRecovering, startDelay);
   }
 
   @Override
@@ -84,7 +86,7 @@ final class AttachedVolumes implements VolumeManager {
         attachment = registrar.adoptVolume(known, root, defaultIgnores);
       }
       stopScanner(attachment.volume());
-      VolumeScanner scanner = startScanner(attachment, fileSystem);
+      VolumeScanner scanner = startScanner(attachment, fileSystem, Duration.ZERO);
       inheritance.reset();
       return scanner.getStatus();
     } catch (IOException e) {
@@ -184,14 +186,16 @@ final class AttachedVolumes implements VolumeManager {
     targets.stream().map(VolumeScanner::flushBundle).toList().forEach(CompletableFuture::join);
   }
 
-  private VolumeScanner startScanner(Attachment attachment, VolumeFileSystem fileSystem) {
+  private VolumeScanner startScanner(
+      Attachment attachment, VolumeFileSystem fileSystem, Duration startDelay) {
     Path root = attachment.root();
     VolumePath excluded =
         stateDirectory.startsWith(root)
             ? VolumePath.parse(root.relativize(stateDirectory).toString())
             : null;
     VolumeScanner scanner =
-        new VolumeScanner(replica, attachment, fileSystem, excluded, isRecovering, bundles);
+        new VolumeScanner(
+            replica, attachment, fileSystem, excluded, isRecovering, bundles, startDelay);
     scanners.put(attachment.volume(), scanner);
     scanner.start();
     return scanner;

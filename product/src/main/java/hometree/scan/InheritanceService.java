@@ -4,6 +4,7 @@ import hometree.model.Id;
 import hometree.model.Volume;
 import hometree.replication.Replica;
 import hometree.store.index.ReplicaSnapshot;
+import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -31,15 +32,16 @@ final class InheritanceService implements AutoCloseable {
           Thread.ofPlatform().name("scan-inheritance").daemon().factory(),
           new ThreadPoolExecutor.DiscardPolicy());
 
-  InheritanceService(Replica replica, Set<Id> attachedVolumes, BooleanSupplier isRecovering) {
+  InheritanceService(
+      Replica replica, Set<Id> attachedVolumes, BooleanSupplier isRecovering, Duration startDelay) {
     this.replica = replica;
     this.attachedVolumes = attachedVolumes;
     this.isRecovering = isRecovering;
     this.inheritor = new AttributeInheritor(replica, this::isHosted);
     executor.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
     listener = _ -> scheduleRun();
+    scheduleRun(startDelay.toMillis() + DELAY_MILLIS);
     replica.addListener(listener);
-    scheduleRun();
   }
 
   /** Examines every record again, for a volume that has just been attached. */
@@ -67,8 +69,12 @@ final class InheritanceService implements AutoCloseable {
   }
 
   private void scheduleRun() {
+    scheduleRun(DELAY_MILLIS);
+  }
+
+  private void scheduleRun(long delayMillis) {
     if (!attachedVolumes.isEmpty() && isScheduled.compareAndSet(false, true)) {
-      var _ = executor.schedule(this::run, DELAY_MILLIS, TimeUnit.MILLISECONDS);
+      var _ = executor.schedule(this::run, delayMillis, TimeUnit.MILLISECONDS);
     }
   }
 

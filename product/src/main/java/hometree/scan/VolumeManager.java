@@ -4,6 +4,7 @@ import hometree.replication.Replica;
 import hometree.scan.disk.VolumeFileSystem;
 import hometree.scan.disk.VolumeFileSystemProvider;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -20,19 +21,22 @@ public interface VolumeManager extends AutoCloseable {
    * @param isRecovering while it is true, nothing is scanned or written
    * @param bundles called for each portable volume, before it is scanned and while it is attached
    * @param diskOpener opens a volume that no {@link VolumeFileSystemProvider} accepts
+   * @param startDelay for which a fixed volume is left alone, unless a caller needs it
    */
   static VolumeManager open(
       Replica replica,
       Path stateDirectory,
       BooleanSupplier isRecovering,
       DriveBundles bundles,
-      Function<Path, VolumeFileSystem> diskOpener) {
+      Function<Path, VolumeFileSystem> diskOpener,
+      Duration startDelay) {
     return new AttachedVolumes(
         replica,
         stateDirectory,
         isRecovering,
         bundles,
-        root -> VolumeFileSystemProvider.findVolume(root).orElseGet(() -> diskOpener.apply(root)));
+        root -> VolumeFileSystemProvider.findVolume(root).orElseGet(() -> diskOpener.apply(root)),
+        startDelay);
   }
 
   /**

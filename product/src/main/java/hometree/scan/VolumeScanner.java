@@ -62,7 +62,8 @@ final class VolumeScanner implements AutoCloseable {
       VolumeFileSystem fileSystem,
       @Nullable VolumePath stateDirectory,
       BooleanSupplier isRecovering,
-      DriveBundles bundles) {
+      DriveBundles bundles,
+      Duration startDelay) {
     this.attachment = attachment;
     VolumeGuard guard = new VolumeGuard(replica, attachment, fileSystem, isRecovering, bundles);
     BaselineTable baselines = new BaselineTable(replica, attachment.volume());
@@ -81,7 +82,11 @@ final class VolumeScanner implements AutoCloseable {
     lister = new DirectoryLister(context, inbox::add);
     datePass = new CaptureDatePass(context, inbox::add);
     scheduler = new PassScheduler(context, lister, attachment, stateDirectory);
-    thread = Thread.ofPlatform().name("scan-" + attachment.volume()).daemon().unstarted(this::run);
+    thread =
+        Thread.ofPlatform()
+            .name("scan-" + attachment.volume())
+            .daemon()
+            .unstarted(() -> run(startDelay));
   }
 
   void start() {
@@ -207,17 +212,19 @@ final class VolumeScanner implements AutoCloseable {
     return result;
   }
 
-  private void run() {
+  /** Begins after {@code startDelay} or with the first command, whichever comes first. */
+  private void run(Duration startDelay) {
     try (lister;
         datePass) {
-      boolean isBusy = true;
+      // A portable drive's bundle may show that this device was rolled back.
+      long timeoutNanos = context.isPortable() ? 0 : startDelay.toNanos();
       while (!isClosing) {
-        Runnable task = inbox.poll(isBusy ? 0 : getTimeoutNanos(), TimeUnit.NANOSECONDS);
-        isBusy = runStep(task);
+        boolean isBusy = runStep(inbox.poll(timeoutNanos, TimeUnit.NANOSECONDS));
         // Callers continue only now, when the status reflects their command.
         while (!outcomes.isEmpty()) {
           outcomes.remove().run();
         }
+        timeoutNanos = isBusy ? 0 : getTimeoutNanos();
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();

@@ -11,6 +11,7 @@ import hometree.store.index.OffHeapPageAllocator;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -78,7 +79,8 @@ final class ScanBenchmark {
         DriveBundles.NONE,
         implementation.equals("nio")
             ? TestFileSystems::openPortable
-            : Platform.detectPlatform()::openVolume);
+            : Platform.detectPlatform()::openVolume,
+        Duration.ZERO);
   }
 
   private void measureSaves(Replica replica, VolumeManager volumes) throws IOException {

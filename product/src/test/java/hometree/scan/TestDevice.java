@@ -27,6 +27,7 @@ import hometree.transport.Waiting;
 import hometree.tree.column.Names;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -41,6 +42,7 @@ final class TestDevice implements AutoCloseable {
   volatile boolean isRecovering;
   Function<Path, VolumeFileSystem> fileSystems = Platform.detectPlatform()::openVolume;
   BiFunction<KeyValueStore, DeviceId, Replica> replicas = Replica::openStandalone;
+  Duration startDelay = Duration.ZERO;
   Replica replica;
   VolumeManager volumes;
 
@@ -69,7 +71,8 @@ final class TestDevice implements AutoCloseable {
             stateDirectory,
             () -> isRecovering,
             DriveBundles.NONE,
-            root -> new FaultyFileSystem(fileSystems.apply(root), faults));
+            root -> new FaultyFileSystem(fileSystems.apply(root), faults),
+            startDelay);
   }
 
   /** Starts from {@code backup}, or from the current store if that is passed. */

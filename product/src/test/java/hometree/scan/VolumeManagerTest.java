@@ -8,11 +8,13 @@ import hometree.platform.Platform;
 import hometree.scan.disk.VolumeFileSystem;
 import hometree.scan.disk.VolumePath;
 import hometree.store.KeySpace;
+import hometree.transport.Waiting;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -37,6 +39,20 @@ class VolumeManagerTest extends ScanTestBase {
     assertFailure(ErrorCode.NOT_FOUND, () -> laptop.volumes.rescanVolume("unknown"));
     assertThat(laptop.replica.getSnapshot().getRowCount()).isEqualTo(rowCount);
     assertThat(other).isEmptyDirectory();
+  }
+
+  @Test
+  void readEndsStartDelay() throws IOException {
+    attachFiles("file");
+    laptop.close();
+    writeFile("new", "new");
+    laptop.startDelay = Duration.ofDays(1);
+    laptop.start();
+
+    assertThat(laptop.volumes.isScanning()).isTrue();
+    assertThat(laptop.listIds()).containsOnlyKeys("file");
+    assertThat(laptop.readText("file")).isEqualTo("file");
+    Waiting.waitUntil("the scan", () -> laptop.listIds().containsKey("new"));
   }
 
   @Test
