@@ -55,6 +55,16 @@ public record RecordState(List<Revision> leaves, List<Revision> history) {
     return leaves.stream().filter(leaf -> !leaf.body().equals(winner().body())).toList();
   }
 
+  /** Returns whether {@code isSeen} accepts every leaf, so that a merge would add nothing. */
+  public boolean areLeavesSeen(Predicate<Id> isSeen) {
+    for (int index = 0; index < leaves.size(); index++) {
+      if (!isSeen.test(leaves.get(index).id())) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   /** Returns the state after {@code change}, whose parents must already have been applied. */
   public RecordState apply(Change change) {
     List<Revision> newLeaves = new ArrayList<>(List.of(change.revision()));

@@ -100,9 +100,7 @@ final class BundleImport implements PeerLink {
       case BatchRequest request -> readBatches(request);
       case ManifestRequest _ ->
           checkpoint == null ? new CheckpointUnavailable() : new ManifestResponse(checkpoint);
-      case ChunkRequest request ->
-          new ChunkResponse(
-              request.checkpointId(), request.index(), bundle.chunks().get(request.index()));
+      case ChunkRequest request -> new ChunkResponse(request, bundle.chunks().get(request.index()));
       default -> null;
     };
   }

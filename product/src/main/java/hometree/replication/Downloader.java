@@ -41,11 +41,19 @@ final class Downloader {
   private static final long BUSY_RETRY_MILLIS = 40;
   private static final long STORAGE_RETRY_MILLIS = 1000;
 
+  /**
+   * A recovering device shows nothing, so no small change is waiting behind a response. Larger ones
+   * keep the link busy when other traffic lengthens the round trip.
+   */
+  private static final int RECOVERY_CREDIT_FACTOR = 4;
+
   private final Replica replica;
   private final Environment environment;
   private final StreamDirectory directory;
   private final Collection<PeerSession> sessions;
   private final StateTransfer transfer;
+  private final Recovery recovery;
+  private final BacklogMonitor backlogMonitor;
 
   /** By stream, in the order of their turns. */
   private final SequencedMap<Long, Download> downloads = new LinkedHashMap<>();
@@ -65,12 +73,16 @@ final class Downloader {
       Replica replica,
       StreamDirectory directory,
       Collection<PeerSession> sessions,
-      StateTransfer transfer) {
+      StateTransfer transfer,
+      Recovery recovery,
+      BacklogMonitor backlogMonitor) {
     this.replica = replica;
     this.environment = replica.environment;
     this.directory = directory;
     this.sessions = sessions;
     this.transfer = transfer;
+    this.recovery = recovery;
+    this.backlogMonitor = backlogMonitor;
   }
 
   /** Notes that a peer holds {@code entry}. A new stream's turn is next, so predecessors lead. */
@@ -227,8 +239,10 @@ final class Downloader {
     download.request = new Request(source, first, isBulk, environment.monotonicNanos().getAsLong());
     downloads.putLast(stream, download);
     requested.add(download);
-    source.send(
-        new BatchRequest(first, source.estimate.getCreditBytes(), source.estimate.isFast()));
+    backlogMonitor.recordBatchRequest(backlog);
+    int creditBytes =
+        source.estimate.getCreditBytes() * (recovery.isRecovering() ? RECOVERY_CREDIT_FACTOR : 1);
+    source.send(new BatchRequest(first, creditBytes, source.estimate.isFast()));
     return download.request;
   }
 

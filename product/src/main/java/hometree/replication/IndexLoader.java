@@ -152,23 +152,36 @@ final class IndexLoader {
    * @throws DamagedInstallationException if a chunk is damaged
    */
   void merge(IndexWriter index, Installation installation) {
-    // The index's vector advances only at the end, so it keeps describing what was seen before.
-    Predicate<Id> seenLocally = index::covers;
     try {
       for (Installation.Stage stage : installation.stages()) {
-        Manifest manifest = stage.manifest();
-        Predicate<Id> seenRemotely = manifest.vector()::covers;
-        manifest.streams().forEach(index::addStream);
-        Prefetcher.forEachDecoded(
-            stage.storedChunks().stream().boxed().toList(),
-            chunk -> index.prepareStates(readChunk(manifest, chunk)),
-            (chunk, rows) -> index.mergeRecords(rows, seenLocally, seenRemotely),
-            executor);
+        stage.manifest().streams().forEach(index::addStream);
+        mergeChunks(
+            index, stage.manifest(), stage.storedChunks().stream().boxed().toList(), () -> {});
       }
     } catch (MalformedDataException e) {
       throw new DamagedInstallationException(installation.id(), e);
     }
     installation.getLastManifest().vector().getEntries().forEach(index::advanceStream);
+  }
+
+  /**
+   * Merges stored {@code chunks}, whose streams must be declared. It does not advance the vector of
+   * {@code index}, which so keeps describing what was seen before the first chunk.
+   *
+   * @param checkCancelled runs between chunks, and may throw to abandon the work
+   */
+  void mergeChunks(
+      IndexWriter index, Manifest manifest, List<Integer> chunks, Runnable checkCancelled) {
+    Predicate<Id> seenLocally = index::covers;
+    Predicate<Id> seenRemotely = manifest.vector()::covers;
+    Prefetcher.forEachDecoded(
+        chunks,
+        chunk -> index.prepareStates(readChunk(manifest, chunk)),
+        (chunk, rows) -> {
+          checkCancelled.run();
+          index.mergeRecords(rows, seenLocally, seenRemotely);
+        },
+        executor);
   }
 
   /** Merges and removes the installations whose dependencies are met; returns whether any was. */

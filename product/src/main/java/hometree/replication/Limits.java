@@ -13,6 +13,8 @@ package hometree.replication;
  * @param maxLogStreams the number of streams in the log that has the same effect, or causes a
  *     checkpoint: a peer requests each stream separately
  * @param minGarbageRows the least number of replaced rows that causes a compaction of the index
+ * @param transferWindowChunks the most chunks that a state transfer has requested and not received
+ * @param transferIntervalMillis the time over which a state transfer measures its source's rate
  */
 public record Limits(
     int batchChanges,
@@ -22,7 +24,9 @@ public record Limits(
     long minCheckpointLogBytes,
     long maxLogBytes,
     int maxLogStreams,
-    int minGarbageRows) {
+    int minGarbageRows,
+    int transferWindowChunks,
+    long transferIntervalMillis) {
   public static final Limits DEFAULT =
-      new Limits(4096, 16_384, 1024, 8192, 1 << 20, 32 << 20, 1024, 100_000);
+      new Limits(4096, 16_384, 1024, 8192, 1 << 20, 32 << 20, 1024, 100_000, 16, 2000);
 }

@@ -67,10 +67,17 @@ sealed interface Message {
 
   record ManifestResponse(Manifest manifest) implements Message {}
 
-  record ChunkRequest(long checkpointId, int index) implements Message {}
+  /**
+   * Asks for one chunk of a checkpoint.
+   *
+   * @param held a vector compressed by the checkpoint's stream table; the response may leave out
+   *     the records all of whose leaves it covers
+   */
+  record ChunkRequest(long checkpointId, int index, VersionVector held) implements Message {}
 
+  /** Repeats {@code request}, so that a late response is never taken for a less filtered one. */
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
-  record ChunkResponse(long checkpointId, int index, byte[] bytes) implements Message {}
+  record ChunkResponse(ChunkRequest request, byte[] bytes) implements Message {}
 
   /** The requested checkpoint is being written or was replaced; ask for a manifest again later. */
   record CheckpointUnavailable() implements Message {}

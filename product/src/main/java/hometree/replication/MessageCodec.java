@@ -68,13 +68,9 @@ final class MessageCodec {
       case Push m -> out.writeByte(PUSH).writeBytes(m.batch().getBytes());
       case ManifestRequest m -> out.writeByte(MANIFEST_REQUEST).writeVector(m.required());
       case ManifestResponse m -> out.writeByte(MANIFEST_RESPONSE).writeBytes(m.manifest().encode());
-      case ChunkRequest m ->
-          out.writeByte(CHUNK_REQUEST).writeLong(m.checkpointId()).writeVarint(m.index());
+      case ChunkRequest m -> writeChunkRequest(out.writeByte(CHUNK_REQUEST), m);
       case ChunkResponse m ->
-          out.writeByte(CHUNK_RESPONSE)
-              .writeLong(m.checkpointId())
-              .writeVarint(m.index())
-              .writeBytes(m.bytes());
+          writeChunkRequest(out.writeByte(CHUNK_RESPONSE), m.request()).writeBytes(m.bytes());
       case CheckpointUnavailable _ -> out.writeByte(CHECKPOINT_UNAVAILABLE);
     }
     return out.toByteArray();
@@ -103,7 +99,7 @@ final class MessageCodec {
           case PUSH -> new Push(new Batch(in.readBytes()));
           case MANIFEST_REQUEST -> new ManifestRequest(in.readVector());
           case MANIFEST_RESPONSE -> new ManifestResponse(Manifest.decode(in.readBytes()));
-          case CHUNK_REQUEST -> new ChunkRequest(in.readLong(), in.readCount(Integer.MAX_VALUE));
+          case CHUNK_REQUEST -> readChunkRequest(in);
           case CHUNK_RESPONSE -> readChunkResponse(in);
           case CHECKPOINT_UNAVAILABLE -> new CheckpointUnavailable();
           default -> throw new MalformedDataException("unknown message type " + type);
@@ -123,10 +119,20 @@ final class MessageCodec {
     return new Status(in.readSignedVarint(), in.readBoolean(), in.readBoolean(), in.readBoolean());
   }
 
+  private static ByteWriter writeChunkRequest(ByteWriter out, ChunkRequest request) {
+    return out.writeLong(request.checkpointId())
+        .writeVarint(request.index())
+        .writeVector(request.held());
+  }
+
+  private static ChunkRequest readChunkRequest(ByteReader in) {
+    return new ChunkRequest(in.readLong(), in.readCount(Integer.MAX_VALUE), in.readVector());
+  }
+
   private static ChunkResponse readChunkResponse(ByteReader in) {
-    ChunkResponse response =
-        new ChunkResponse(in.readLong(), in.readCount(Integer.MAX_VALUE), in.readBytes());
-    ChunkCodec.verify(response.checkpointId(), response.index(), response.bytes());
-    return response;
+    ChunkRequest request = readChunkRequest(in);
+    byte[] bytes = in.readBytes();
+    ChunkCodec.verify(request.checkpointId(), request.index(), bytes);
+    return new ChunkResponse(request, bytes);
   }
 }

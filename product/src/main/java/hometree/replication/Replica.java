@@ -219,10 +219,33 @@ public final class Replica {
   /**
    * Merges a finished state transfer, makes it durable and publishes it in one step.
    *
+   * @param preloaded a new index of exactly the transfer's records, or null
    * @throws RuntimeException if that fails; the replica is then unchanged
    * @throws IllegalStateException if the merge cannot be undone; the replica is then unusable
    */
-  void install(Installation transfer) {
+  void install(Installation transfer, @Nullable IndexWriter preloaded) {
+    if (preloaded != null && tryCatchUp(preloaded)) {
+      storage.checkpoints.save(transfer, List.of());
+      index = preloaded;
+    } else {
+      mergeIntoLiveIndex(transfer);
+    }
+    publish(List.of(), List.of());
+    scheduleCommit();
+  }
+
+  /** Returns false if the store is damaged, so that only the live index holds every record. */
+  private boolean tryCatchUp(IndexWriter other) {
+    try {
+      storage.catchUp(other, snapshot);
+      return true;
+    } catch (HometreeException e) {
+      LOG.warn("cannot add the stored changes to a transferred index: {}", e.getMessage());
+      return false;
+    }
+  }
+
+  private void mergeIntoLiveIndex(Installation transfer) {
     try {
       storage.loader.merge(index, transfer);
       storage.checkpoints.save(transfer, List.of());
@@ -230,8 +253,6 @@ public final class Replica {
       discardUnpublishedRows();
       throw e;
     }
-    publish(List.of(), List.of());
-    scheduleCommit();
   }
 
   private void discardUnpublishedRows() {

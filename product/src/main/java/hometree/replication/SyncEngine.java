@@ -51,6 +51,7 @@ public final class SyncEngine {
   private final Confirmations confirmations;
   private final Recovery recovery;
   private final Compactor compactor;
+  private final BacklogMonitor backlogMonitor;
   private final Uploader uploader;
   private final StateTransfer transfer;
   private final Downloader downloader;
@@ -73,9 +74,10 @@ public final class SyncEngine {
     confirmations = new Confirmations(replica, directory);
     recovery = new Recovery(replica);
     compactor = new Compactor(replica, vector -> confirmations.computeTrimmable(vector, sessions));
-    uploader = new Uploader(replica, compactor);
-    transfer = new StateTransfer(replica);
-    downloader = new Downloader(replica, directory, sessions, transfer);
+    backlogMonitor = new BacklogMonitor(environment);
+    uploader = new Uploader(replica, compactor, backlogMonitor);
+    transfer = new StateTransfer(replica, sessions);
+    downloader = new Downloader(replica, directory, sessions, transfer, recovery, backlogMonitor);
     announcer = new Announcer(replica, sessions);
     pacer = new WritePacer(replica.environment, sessions);
     forkDetector = new ForkDetector(replica, directory);
@@ -127,6 +129,11 @@ public final class SyncEngine {
   /** Returns whether clients must not be served, because they may have seen a newer state. */
   public boolean isRecovering() {
     return isInStartupGrace || recovery.isRecovering();
+  }
+
+  /** Returns whether a checkpoint or a large backlog is being sent or received. Never waits. */
+  public boolean isExchangingBacklog() {
+    return backlogMonitor.isActive();
   }
 
   /** Ends recovery without catching up. The future completes once that is durable. */
@@ -235,7 +242,10 @@ public final class SyncEngine {
       case BatchResponse response -> downloader.handleResponse(peer, response, receivedAtNanos);
       case Push push -> handlePush(peer, push.batch());
       case ManifestResponse response -> transfer.handleManifest(peer, response.manifest());
-      case ChunkResponse response -> transfer.handleChunk(peer, response);
+      case ChunkResponse response -> {
+        backlogMonitor.recordActivity();
+        transfer.handleChunk(peer, response);
+      }
       case CheckpointUnavailable _ -> transfer.handleSourceLoss(peer);
       case HeaderRequest _, BatchRequest _, ManifestRequest _, ChunkRequest _ ->
           throw new AssertionError(message);
@@ -335,7 +345,10 @@ public final class SyncEngine {
     salvageIfDue();
     transfer.tick(now);
     downloader.sendAllRequests();
-    compactor.tick(now);
+    if (!transfer.isRunning()) {
+      // The transfer would outdate any checkpoint, image or rebuilt index.
+      compactor.tick(now);
+    }
     statusPublisher.tick(now);
   }
 

@@ -15,6 +15,7 @@ import hometree.replication.Message.ManifestResponse;
 import hometree.replication.Message.Outcome;
 import hometree.store.index.ReplicaSnapshot;
 import hometree.store.log.Batch;
+import hometree.store.log.CheckpointStore;
 import hometree.store.log.ChunkCodec;
 import hometree.store.log.Manifest;
 import java.util.HashMap;
@@ -42,12 +43,14 @@ final class Uploader {
 
   private final Replica replica;
   private final Compactor compactor;
+  private final BacklogMonitor backlogMonitor;
   private final Map<Long, Lease> leases = new HashMap<>();
   private long fastUntilMillis = Long.MIN_VALUE;
 
-  Uploader(Replica replica, Compactor compactor) {
+  Uploader(Replica replica, Compactor compactor, BacklogMonitor backlogMonitor) {
     this.replica = replica;
     this.compactor = compactor;
+    this.backlogMonitor = backlogMonitor;
   }
 
   Message answer(HeaderRequest request) {
@@ -72,6 +75,7 @@ final class Uploader {
     } else if (!acquireLease(peer, request)) {
       return new BatchResponse(first, Outcome.BUSY, List.of());
     }
+    backlogMonitor.recordBatchRequest(lastSequence - first.sequence());
     List<Batch> batches = List.of();
     try {
       int maxBytes = Math.min(request.creditBytes(), LinkEstimate.MAX_CREDIT_BYTES);
@@ -97,11 +101,14 @@ final class Uploader {
 
   Message answer(ChunkRequest request) {
     compactor.recordChunkRequest();
+    backlogMonitor.recordActivity();
     try {
-      byte[] bytes = replica.storage.checkpoints.readChunk(request.checkpointId(), request.index());
-      if (bytes != null) {
-        ChunkCodec.verify(request.checkpointId(), request.index(), bytes);
-        return new ChunkResponse(request.checkpointId(), request.index(), bytes);
+      CheckpointStore checkpoints = replica.storage.checkpoints;
+      Manifest manifest = checkpoints.findWholeCheckpoint(request.checkpointId());
+      byte[] bytes = checkpoints.readChunk(request.checkpointId(), request.index());
+      if (manifest != null && bytes != null) {
+        return new ChunkResponse(
+            request, ChunkCodec.filterChunk(manifest, request.index(), bytes, request.held()));
       }
     } catch (HometreeException e) {
       reportDamage(e);

@@ -47,7 +47,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 @ValueSource(longs = {0, 1L << 30})
 class IndexImageTest {
   private static final int FILE_COUNT = 1000;
-  private static final Limits LIMITS = new Limits(64, 100, 1024, 256, 1 << 20, 32 << 20, 64, 1000);
+  private static final Limits LIMITS =
+      new Limits(64, 100, 1024, 256, 1 << 20, 32 << 20, 64, 1000, 2, 2000);
 
   @Parameter long anonymousBytes;
   @TempDir Path directory;

@@ -13,12 +13,11 @@ import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.SplittableRandom;
 
-/** Replicas on one thread with simulated time, whose uplinks carry 20 Mbit/s. */
+/** Replicas on one thread with simulated time, whose uplinks carry 20 Mbit/s by default. */
 final class TestNetwork {
   private record Delivery(long timeNanos, long order, Runnable action) {}
 
-  private static final long NANOS_PER_BYTE = 400;
-
+  private final Limits limits;
   private final Queue<Runnable> tasks = new ArrayDeque<>();
   private final Queue<Delivery> deliveries =
       new PriorityQueue<>(
@@ -28,10 +27,19 @@ final class TestNetwork {
   private long nowNanos;
   private long deliveryCount;
 
+  TestNetwork() {
+    this(Limits.DEFAULT);
+  }
+
+  TestNetwork(Limits limits) {
+    this.limits = limits;
+  }
+
   final class Device {
     final Replica replica;
     final SyncEngine engine;
     final List<String> closeReasons = new ArrayList<>();
+    long nanosPerByte = 400;
     long sentBytes;
     int sentFrameCount;
     long clockOffsetMillis;
@@ -47,7 +55,7 @@ final class TestNetwork {
               tasks::add,
               tasks::add,
               PageAllocator.HEAP,
-              Limits.DEFAULT);
+              limits);
       replica = Replica.open(store, new DeviceId(0, number), environment);
       engine = new SyncEngine(replica);
       engine.endStartupGrace();
@@ -69,7 +77,7 @@ final class TestNetwork {
         sender.sentFrameCount++;
         sender.sentBytes += frame.length;
         sender.uplinkFreeAtNanos =
-            Math.max(nowNanos, sender.uplinkFreeAtNanos) + frame.length * NANOS_PER_BYTE;
+            Math.max(nowNanos, sender.uplinkFreeAtNanos) + frame.length * sender.nanosPerByte;
         deliveries.add(
             new Delivery(
                 sender.uplinkFreeAtNanos,

@@ -41,7 +41,7 @@ class ThreadedReplicationTest {
   private static final int DEVICE_COUNT = 4;
 
   /** So small that every compaction job is urgent, trims the log and rebuilds the index. */
-  private static final Limits LIMITS = new Limits(4, 16, 1_000_000, 64, 256, 512, 16, 16);
+  private static final Limits LIMITS = new Limits(4, 16, 1_000_000, 64, 256, 512, 16, 16, 2, 2000);
 
   private record Device(Replica replica, SyncEngine engine) {}
 

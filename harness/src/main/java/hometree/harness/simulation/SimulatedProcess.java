@@ -5,11 +5,13 @@ import static hometree.harness.simulation.EventQueue.MILLISECOND;
 import hometree.replication.Environment;
 import hometree.replication.Replica;
 import hometree.replication.SyncEngine;
+import hometree.store.index.RecordTable;
 import hometree.tree.Tree;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** One run of a machine's process: the production objects on simulated threads. */
 final class SimulatedProcess {
@@ -20,7 +22,7 @@ final class SimulatedProcess {
   final Replica replica;
   final SyncEngine engine;
   final Tree tree;
-  boolean hasPublished;
+  @Nullable RecordTable publishedTable;
 
   private final World world;
   private final Queue<Runnable> applyTasks = new ArrayDeque<>();

@@ -38,7 +38,9 @@ final class World {
             random.nextInt(200, 3000),
             random.nextInt(100, 3000),
             random.nextInt(2, 40),
-            random.nextInt(5, 40));
+            random.nextInt(5, 40),
+            random.nextInt(1, 5),
+            random.nextInt(10, 500));
     network = new SimulatedNetwork(this);
     invariants = List.of(new SavedChangesSurvive(model), orderInvariant, new TreeIsComplete(model));
   }
@@ -114,15 +116,19 @@ final class World {
     Machine machine = process.machine;
     for (Installation installation : new CheckpointStore(machine.disk, _ -> {}).getCommitted()) {
       VersionVector vector = installation.getLastManifest().vector();
-      if (snapshot.covers(vector) && !machine.published.covers(vector) && process.hasPublished) {
+      if (snapshot.covers(vector)
+          && !machine.published.covers(vector)
+          && process.publishedTable != null) {
         counters.increment(
             installation.isWhole()
-                ? "whole transfers"
+                ? snapshot.getTable().equals(process.publishedTable)
+                    ? "whole transfers into the live index"
+                    : "whole transfers into a new index"
                 : installation.stages().size() == 1
                     ? "partial transfers"
                     : "transfers resumed on another checkpoint");
       }
     }
-    process.hasPublished = true;
+    process.publishedTable = snapshot.getTable();
   }
 }

@@ -38,7 +38,7 @@ class SimulationTest {
         });
     assertThat(totals)
         .containsKeys(
-            "whole transfers",
+            "whole transfers into a new index",
             "partial transfers",
             "transfers resumed on another checkpoint",
             "images loaded",

@@ -116,9 +116,7 @@ public final class IndexWriter {
       int current = appender.findNewestRow(index);
       if (current == NONE) {
         appendRow(appender, block, index, NONE);
-      } else if (!block.sources.get(index).leaves().stream()
-          .map(Revision::id)
-          .allMatch(seenLocally)) {
+      } else if (!block.sources.get(index).areLeavesSeen(seenLocally)) {
         appender.flushRows();
         appendState(
             table.readState(current).merge(block.sources.get(index), seenLocally, seenRemotely));

@@ -63,6 +63,16 @@ public final class CheckpointStore {
         .orElse(null);
   }
 
+  /** Returns the manifest of checkpoint {@code checkpointId} if it is committed and whole. */
+  public @Nullable Manifest findWholeCheckpoint(long checkpointId) {
+    return getCommitted().stream()
+        .filter(Installation::isWhole)
+        .map(Installation::getLastManifest)
+        .filter(manifest -> manifest.checkpointId() == checkpointId)
+        .findAny()
+        .orElse(null);
+  }
+
   /** Returns a chunk's unverified bytes, or null if it is not stored. */
   public byte @Nullable [] readChunk(long checkpointId, int index) {
     return store.get(createChunkKey(checkpointId, index));

@@ -4,6 +4,7 @@ import hometree.model.Id;
 import hometree.model.RecordKey;
 import hometree.model.RecordState;
 import hometree.model.Revision;
+import hometree.model.VersionVector;
 import hometree.store.ByteReader;
 import hometree.store.ByteWriter;
 import hometree.store.MalformedDataException;
@@ -12,6 +13,7 @@ import hometree.store.log.Manifest.ChunkSummary;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 
 /**
  * Converts records to and from checkpoint chunks. A chunk is its checkpoint's ID, its index, a
@@ -45,12 +47,7 @@ public final class ChunkCodec {
 
   /** Adds a record; subjects must not descend. */
   public void add(RecordState state) {
-    for (int index = state.history().size() - 1; index >= 0; index--) {
-      addRevision(state.history().get(index), Role.HISTORY);
-    }
-    for (int index = state.leaves().size() - 1; index >= 0; index--) {
-      addRevision(state.leaves().get(index), index == 0 ? Role.WINNER : Role.LOSER);
-    }
+    addRecord(block, streams, state);
     lastSubject = state.key().subject();
     if (block.getRevisionCount() >= maxRevisions
         || block.getUncompressedBytes() >= TARGET_UNCOMPRESSED_BYTES) {
@@ -108,15 +105,50 @@ public final class ChunkCodec {
     return states;
   }
 
-  private void addRevision(Revision revision, Role role) {
+  /**
+   * Returns a chunk without the records all of whose leaves {@code held} covers. Thread-safe.
+   *
+   * @param held a result of {@link StreamTable#compressVector}
+   * @throws MalformedDataException if {@code bytes} are damaged
+   */
+  public static byte[] filterChunk(Manifest manifest, int index, byte[] bytes, VersionVector held) {
+    if (held.getEntries().isEmpty()) {
+      verify(manifest.checkpointId(), index, bytes);
+      return bytes;
+    }
+    Predicate<Id> isHeld = manifest.streamTable().expandVector(held);
+    List<RecordState> states = decode(manifest, index, bytes);
+    if (!states.removeIf(state -> state.areLeavesSeen(isHeld))) {
+      return bytes;
+    }
+    BlockEncoder block = new BlockEncoder(new ChunkIdCoder(manifest.streamTable()));
+    states.forEach(state -> addRecord(block, manifest.streamTable(), state));
+    return encodeChunk(manifest.checkpointId(), index, block);
+  }
+
+  private static void addRecord(BlockEncoder block, StreamTable streams, RecordState state) {
+    for (int index = state.history().size() - 1; index >= 0; index--) {
+      addRevision(block, streams, state.history().get(index), Role.HISTORY);
+    }
+    for (int index = state.leaves().size() - 1; index >= 0; index--) {
+      addRevision(block, streams, state.leaves().get(index), index == 0 ? Role.WINNER : Role.LOSER);
+    }
+  }
+
+  private static void addRevision(
+      BlockEncoder block, StreamTable streams, Revision revision, Role role) {
     streams.initializeBaseTimestamp(revision);
     block.add(revision, List.of(), role);
   }
 
-  private void flushChunk() {
-    ByteWriter output = new ByteWriter().writeLong(checkpointId).writeVarint(summaries.size());
+  private static byte[] encodeChunk(long checkpointId, int index, BlockEncoder block) {
+    ByteWriter output = new ByteWriter().writeLong(checkpointId).writeVarint(index);
     block.writeTo(output);
-    byte[] bytes = output.toChecksummedArray();
+    return output.toChecksummedArray();
+  }
+
+  private void flushChunk() {
+    byte[] bytes = encodeChunk(checkpointId, summaries.size(), block);
     chunkConsumer.accept(summaries.size(), bytes);
     summaries.add(
         new ChunkSummary(

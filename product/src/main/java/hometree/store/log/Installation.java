@@ -8,12 +8,12 @@ import java.util.List;
  * Stored chunks that, merged into a replica, advance it to the vector of the last stage.
  *
  * <p>A replica's own checkpoint is one stage with every chunk. A state transfer leaves out the
- * chunks that the replica already covers, and gains a stage whenever it resumes on another
+ * records that the replica already covers, and gains a stage whenever it resumes on another
  * checkpoint; each stage's vector covers the previous one.
  *
  * @param id random and local
  * @param isCommitted whether it is part of the replica, as opposed to a transfer in progress
- * @param dependencies what the replica must hold before the merge, because chunks were left out
+ * @param dependencies what the replica must hold before the merge, because records were left out
  */
 public record Installation(
     long id, boolean isCommitted, VersionVector dependencies, List<Stage> stages) {
@@ -39,7 +39,13 @@ public record Installation(
 
   /** Returns whether this is one checkpoint with every chunk, which can be served to peers. */
   public boolean isWhole() {
+    return isWholeSoFar() && stages.getFirst().nextChunk() == getLastManifest().chunks().size();
+  }
+
+  /** Returns whether this is one checkpoint of whose processed chunks nothing was left out. */
+  public boolean isWholeSoFar() {
     return stages.size() == 1
-        && stages.getFirst().storedChunks().cardinality() == getLastManifest().chunks().size();
+        && dependencies.getEntries().isEmpty()
+        && stages.getFirst().storedChunks().cardinality() == stages.getFirst().nextChunk();
   }
 }

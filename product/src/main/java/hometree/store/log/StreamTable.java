@@ -13,6 +13,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.LongUnaryOperator;
+import java.util.function.Predicate;
 
 /**
  * The streams of a checkpoint in the order of their {@link StreamChains chains}. It numbers all
@@ -148,6 +150,38 @@ public final class StreamTable {
       fixedBaseTimestamps.set(index);
       baseTimestamps[index] = revision.timestamp();
     }
+  }
+
+  /**
+   * Returns the compressed vector of the changes in this table that a replica holds.
+   *
+   * @param heldSequence the replica's highest sequence number of a stream
+   */
+  public VersionVector compressVector(LongUnaryOperator heldSequence) {
+    long[] sequences = new long[streams.length];
+    Arrays.setAll(
+        sequences,
+        index ->
+            Math.min(
+                heldSequence.applyAsLong(streams[index]), offsets[index + 1] - offsets[index]));
+    return compressVector(sequences);
+  }
+
+  /** Returns whether the vector that was compressed to {@code compressed} covers an ID. */
+  Predicate<Id> expandVector(VersionVector compressed) {
+    long[] sequences = new long[streams.length];
+    for (Id entry : compressed.getEntries()) {
+      int index = indexes.getOrDefault(entry.stream(), -1);
+      if (index >= 0) {
+        sequences[index] = entry.sequence();
+      }
+    }
+    for (int index = streams.length - 2; index >= 0; index--) {
+      if (sequences[index + 1] > 0) {
+        sequences[index] = Math.max(sequences[index], getContinuedSequence(headers, index));
+      }
+    }
+    return id -> id.sequence() <= sequences[getIndex(id)];
   }
 
   /**

@@ -4,7 +4,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import hometree.harness.bench.household.BenchContext;
 import java.util.Locale;
 
-/** The benchmark scenarios, named after the targets that they measure. */
+/** The benchmark scenarios, named after the target or promise that they measure. */
 public enum Scenario {
   T1,
   T2,
@@ -21,7 +21,8 @@ public enum Scenario {
   T12,
   T13,
   T14,
-  T15;
+  T15,
+  P4;
 
   /** Runs all rounds and returns the figures. The household is idle before and after. */
   public ObjectNode runRounds(BenchContext context) {
@@ -42,12 +43,13 @@ public enum Scenario {
       case T13 -> new ReconnectionFaultScenario(context).runRounds();
       case T14 -> AgeingScenario.measureAgeing(context);
       case T15 -> new ManyHouseholdsScenario(context).runRounds();
+      case P4 -> new RestoredPhoneScenario(context).runRounds();
     };
   }
 
   /** Returns whether the scenario limits links, which needs network namespaces. */
   public boolean limitsLinks() {
-    return this == T3 || this == T4 || this == T5 || this == T12;
+    return this == T3 || this == T4 || this == T5 || this == T12 || this == P4;
   }
 
   @Override

@@ -1,0 +1,30 @@
+package hometree.replication;
+
+/** Tracks whether replication could use all of this device's link. Thread-safe. */
+final class BacklogMonitor {
+  /** Bridges the time between two requests on a saturated link. */
+  private static final long ACTIVITY_MILLIS = 500;
+
+  private final Environment environment;
+  private volatile long activeUntilMillis = Long.MIN_VALUE;
+
+  BacklogMonitor(Environment environment) {
+    this.environment = environment;
+  }
+
+  /** Notes a request, sent or received, for a stream with {@code changeCount} changes to go. */
+  void recordBatchRequest(long changeCount) {
+    // A crawl that the link keeps up with stays below one commit.
+    if (changeCount >= environment.limits().commitChanges()) {
+      recordActivity();
+    }
+  }
+
+  void recordActivity() {
+    activeUntilMillis = environment.getMonotonicMillis() + ACTIVITY_MILLIS;
+  }
+
+  boolean isActive() {
+    return environment.getMonotonicMillis() < activeUntilMillis;
+  }
+}

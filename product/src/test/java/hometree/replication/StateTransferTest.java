@@ -1,0 +1,204 @@
+package hometree.replication;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import hometree.model.Body;
+import hometree.model.Id;
+import hometree.model.RecordKey;
+import hometree.model.RecordType;
+import hometree.model.VersionVector;
+import hometree.replication.TestNetwork.Device;
+import hometree.replication.TestNetwork.Link;
+import hometree.store.KeySpace;
+import hometree.store.KeyValueStore;
+import hometree.store.log.Manifest;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Transfers from peers that have trimmed their whole log. */
+class StateTransferTest {
+  private static final int FILE_COUNT = 20_000;
+
+  /** Gives a checkpoint of about 80 chunks and 200 KB. */
+  private static final Limits LIMITS =
+      new Limits(4096, 16_384, 1024, 256, 1 << 20, 32 << 20, 1024, 100_000, 4, 2000);
+
+  private final TestNetwork network = new TestNetwork(LIMITS);
+  private final Random random = new Random(1);
+  private final Device owner = network.start(1);
+  private List<Id> files;
+
+  @BeforeEach
+  void createCheckpoint() {
+    files = createFiles(owner, FILE_COUNT);
+    replaceLogByCheckpoint(owner);
+  }
+
+  @Test
+  void restoredDeviceReceivesOnlyTheRecordsThatChanged() {
+    Device restored = startCopy(2, owner);
+    // The backup's stream then ends at a predecessor that the request's vector only implies.
+    owner.replica.endStream();
+    editEveryFiftiethFile(owner);
+    Manifest checkpoint = replaceLogByCheckpoint(owner);
+
+    network.connect(restored, owner);
+    network.runFor(1000);
+
+    assertSameRecords(restored, owner);
+    assertThat(owner.sentBytes).isLessThan(checkpoint.getByteCount() / 5);
+    assertSameRecords(startCopy(2, restored), owner);
+  }
+
+  @Test
+  void filteredCheckpointIsNotServedToANewDevice() {
+    Device restored = startCopy(2, owner);
+    editEveryFiftiethFile(owner);
+    replaceLogByCheckpoint(owner);
+    network.connect(restored, owner);
+    network.runFor(1000);
+    Device phone = network.start(3);
+
+    network.connect(phone, restored);
+    network.runFor(3000);
+
+    assertSameRecords(phone, owner);
+  }
+
+  @Test
+  void transferResumesOnAnotherPeersNewerCheckpoint() {
+    Device other = startCopy(2, owner);
+    editEveryFiftiethFile(other);
+    Manifest checkpoint = replaceLogByCheckpoint(other);
+    Device phone = network.start(3);
+    Link link = network.connect(owner, phone);
+    while (owner.sentBytes < checkpoint.getByteCount() * 3 / 4) {
+      network.runFor(1);
+    }
+    owner.isRunning = false;
+    link.receiverSession.close();
+
+    network.connect(phone, other);
+    network.runFor(1000);
+
+    assertSameRecords(phone, other);
+    assertThat(other.sentBytes).isLessThan(checkpoint.getByteCount() / 2);
+    assertSameRecords(startCopy(3, phone), other);
+  }
+
+  @Test
+  void sourceThatReportsAFastLinkIsPreferred() {
+    Device fast = startCopy(2, owner);
+    fast.nanosPerByte = 1;
+    Device neighbour = startCopy(3, owner);
+    network.connect(fast, neighbour);
+    createFiles(fast, 3 * FILE_COUNT);
+    network.runFor(1000);
+    neighbour.isRunning = false;
+    Manifest checkpoint = replaceLogByCheckpoint(fast);
+    Device slow = startCopy(4, fast);
+    // Behind the phones' own slow links, both sources look the same.
+    fast.nanosPerByte = slow.nanosPerByte;
+
+    for (int number = 5; number < 11; number++) {
+      Device phone = network.start(number);
+      network.connect(phone, slow);
+      network.connect(phone, fast);
+      network.runFor(1000);
+      assertSameRecords(phone, fast);
+      phone.isRunning = false;
+    }
+
+    assertThat(slow.sentBytes).isLessThan(checkpoint.getByteCount() / 10);
+  }
+
+  @Test
+  void slowSourceIsReplacedByAPeerThatConnectsLater() {
+    Device other = startCopy(2, owner);
+    replaceLogByCheckpoint(other);
+    // The transfer would take 40 s.
+    owner.nanosPerByte = 200_000;
+    Device phone = network.start(3);
+    network.connect(phone, owner);
+    network.runFor(1000);
+    assertThat(phone.engine.getStatus().transfer()).isNotNull();
+
+    network.connect(phone, other);
+    network.runFor(3000);
+
+    assertSameRecords(phone, owner);
+  }
+
+  @Test
+  void editsDuringAWholeTransferSurviveIt() {
+    Device phone = network.start(2);
+    network.connect(phone, owner);
+    network.runFor(30);
+    assertThat(List.of(phone, owner)).allMatch(device -> device.engine.isExchangingBacklog());
+
+    createFiles(phone, 1);
+    network.runFor(1000);
+
+    assertThat(phone.replica.getSnapshot().getFileCount()).isEqualTo(FILE_COUNT + 1);
+    assertSameRecords(phone, owner);
+    assertThat(findCheckpoint(phone).checkpointId())
+        .isEqualTo(findCheckpoint(owner).checkpointId());
+    assertThat(List.of(phone, owner)).noneMatch(device -> device.engine.isExchangingBacklog());
+  }
+
+  private static void assertSameRecords(Device actual, Device expected) {
+    assertThat(actual.replica.getSnapshot().getDigest())
+        .isEqualTo(expected.replica.getSnapshot().getDigest());
+    assertThat(actual.replica.verify()).isEmpty();
+  }
+
+  private Device startCopy(int number, Device original) {
+    KeyValueStore store = TestNetwork.copyStore(original.replica.getStore());
+    return network.start(number, store);
+  }
+
+  private Manifest replaceLogByCheckpoint(Device device) {
+    Manifest checkpoint =
+        device.replica.storage.writeCheckpoint(
+            device.replica.getSnapshot(), random.nextLong(), () -> {});
+    device.replica.storage.trimLog(checkpoint.vector());
+    assertThat(TestNetwork.countBytes(device.replica.getStore(), KeySpace.LOG)).isZero();
+    return checkpoint;
+  }
+
+  private static Manifest findCheckpoint(Device device) {
+    return device.replica.storage.checkpoints.findWholeCheckpoint(VersionVector.EMPTY);
+  }
+
+  private List<Id> createFiles(Device device, int count) {
+    return write(
+        device,
+        transaction ->
+            IntStream.range(0, count).mapToObj(_ -> transaction.create(createBody())).toList());
+  }
+
+  private void editEveryFiftiethFile(Device device) {
+    write(
+        device,
+        transaction ->
+            IntStream.range(0, FILE_COUNT / 50)
+                .mapToObj(i -> transaction.put(RecordKey.ofEntity(files.get(50 * i)), createBody()))
+                .toList());
+  }
+
+  private Body createBody() {
+    return Body.of(RecordType.FILE, Id.NONE, Long.toHexString(random.nextLong()).getBytes(UTF_8));
+  }
+
+  private <T> T write(Device device, Function<Transaction, T> function) {
+    CompletableFuture<T> result = device.replica.submit(function);
+    network.runFor(1);
+    return result.resultNow();
+  }
+}
