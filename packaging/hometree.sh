@@ -10,5 +10,5 @@ source "$library_directory/launch.sh"
 
 parse_command_name "$@"
 select_jvm_profile
-exec_jvm "$library_directory/runtime/bin/java" "$library_directory/jvm" "$library_directory/$jvm_profile.aot" \
+exec_jvm "$library_directory/runtime/bin/java" "$library_directory/jvm" "$library_directory/$aot_cache_name" \
   "$library_directory/app/hometree.jar" hometree.cli.Main "$@"

@@ -14,11 +14,13 @@ parse_command_name() {
   done
 }
 
-# Sets jvm_profile to "server" for long-running commands and to "client" for the others.
+# Sets jvm_profile, which names the command's option files, and aot_cache_name.
+# shellcheck disable=SC2034 # The launchers read aot_cache_name.
 select_jvm_profile() {
   case $command_name in
-    serve | mount | demo | bench | bench-device | simulate | check) jvm_profile=server ;;
-    *) jvm_profile=client ;;
+    serve | demo | bench | bench-device | simulate | check) jvm_profile=server aot_cache_name=server.aot ;;
+    mount) jvm_profile=mount aot_cache_name=client.aot ;;
+    *) jvm_profile=client aot_cache_name=client.aot ;;
   esac
 }
 

@@ -1,5 +1,6 @@
 package hometree.cli;
 
+import hometree.mount.DirectoryHandle;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
@@ -42,5 +43,13 @@ final class AotTraining {
     for (List<String> command : commands) {
       Main.runCommand(terminal, System.getenv(), command.toArray(String[]::new));
     }
+    // The build cannot rely on FUSE, so the mount is trained without its kernel side.
+    Path home = new CommandContext(terminal, System.getenv()).getHome();
+    ApiMountSource source = new ApiMountSource(ApiClient.create(home, null, false));
+    source.findEntry("/missing");
+    source.findEntry(FILE);
+    DirectoryHandle listing = new DirectoryHandle(source, "/All photos");
+    listing.rewindListing();
+    listing.findEntry(0);
   }
 }

@@ -2,6 +2,7 @@ package hometree.cli;
 
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
+import hometree.http.Timestamps;
 import hometree.model.ErrorCode;
 import hometree.mount.MountSource;
 import java.io.IOException;
@@ -94,7 +95,7 @@ final class ApiMountSource implements MountSource {
         default -> parser.skipChildren();
       }
     }
-    Instant modifiedTime = modified == null ? Instant.EPOCH : Instant.parse(modified);
+    Instant modifiedTime = modified == null ? Instant.EPOCH : Timestamps.parseInstant(modified);
     return type.equals("symlink")
         ? Optional.empty()
         : Optional.of(new Entry(id, name, type.equals("directory"), size, modifiedTime));

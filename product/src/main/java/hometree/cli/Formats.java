@@ -1,11 +1,11 @@
 package hometree.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import hometree.http.Timestamps;
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
-import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.ZoneId;
 import java.time.temporal.ChronoUnit;
@@ -50,7 +50,8 @@ final class Formats {
     if (!timestamp.isTextual() || timestamp.asText().equals("1970-01-01T00:00:00Z")) {
       return ABSENT;
     }
-    return LocalDateTime.ofInstant(Instant.parse(timestamp.asText()), ZoneId.systemDefault())
+    return LocalDateTime.ofInstant(
+            Timestamps.parseInstant(timestamp.asText()), ZoneId.systemDefault())
         .truncatedTo(ChronoUnit.MINUTES)
         .toString()
         .replace('T', ' ');

@@ -1,5 +1,6 @@
 package hometree.http;
 
+import java.time.Instant;
 import java.time.LocalDate;
 import org.eclipse.jetty.http.DateGenerator;
 
@@ -28,6 +29,17 @@ public final class Timestamps {
     return new String(text);
   }
 
+  /** Reverses {@link #formatInstant}. {@link Instant#parse} would dominate reading a page. */
+  public static Instant parseInstant(String text) {
+    long day =
+        LocalDate.of(readDigits(text, 0, 4), readDigits(text, 5, 7), readDigits(text, 8, 10))
+            .toEpochDay();
+    int secondOfDay =
+        readDigits(text, 11, 13) * 3600 + readDigits(text, 14, 16) * 60 + readDigits(text, 17, 19);
+    int millis = text.charAt(DATE_TIME_LENGTH) == '.' ? readDigits(text, 20, 23) : 0;
+    return Instant.ofEpochMilli((day * SECONDS_PER_DAY + secondOfDay) * 1000 + millis);
+  }
+
   /** Returns a date and time without a zone, given in seconds since 1970-01-01T00:00. */
   public static String formatLocalDateTime(long localSeconds) {
     char[] text = formatDateTime(Math.clamp(localSeconds, MIN_SECONDS, MAX_SECONDS));
@@ -54,6 +66,10 @@ public final class Timestamps {
     writeDigits(text, 16, secondOfDay / 60 % 60);
     writeDigits(text, 19, secondOfDay % 60);
     return text;
+  }
+
+  private static int readDigits(String text, int start, int end) {
+    return Integer.parseInt(text, start, end, 10);
   }
 
   /** Writes {@code value} so that its last digit precedes index {@code end}. */

@@ -14,11 +14,13 @@ import org.jspecify.annotations.Nullable;
 /** An open directory: one snapshot of its listing, fetched ahead of the reader. */
 public final class DirectoryHandle {
   /** The kernel fails a whole listing that contains a longer name. */
-  private static final int MAX_NAME_BYTES = 1024;
+  public static final int MAX_NAME_BYTES = 1024;
 
   private static final int MAX_BYTES_PER_CHAR = 3;
 
-  /** Small, because the reader waits for the whole first page. */
+  /** The reader waits for the whole first page. This is about one reply to the kernel. */
+  private static final int FIRST_PAGE_SIZE = 200;
+
   private static final int PAGE_SIZE = 1_000;
 
   /** A slow reader of a directory that fits in these pages needs no cursor, which can expire. */
@@ -38,7 +40,7 @@ public final class DirectoryHandle {
   public synchronized void rewindListing() {
     cancelReadAhead();
     entries.clear();
-    Page firstPage = source.listEntries(path, null, PAGE_SIZE);
+    Page firstPage = source.listEntries(path, null, FIRST_PAGE_SIZE);
     pendingPages.add(CompletableFuture.completedFuture(firstPage));
   }
 

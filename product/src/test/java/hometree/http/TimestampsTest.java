@@ -3,6 +3,7 @@ package hometree.http;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Instant;
+import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 
@@ -14,6 +15,18 @@ class TimestampsTest {
     assertThat(new Random(1).longs(50_000, minMillis, maxMillis))
         .allMatch(millis ->
             Timestamps.formatInstant(millis).equals(Instant.ofEpochMilli(millis).toString()));
+  }
+
+  @Test
+  void parsingReversesFormatting() {
+    for (String text :
+        List.of(
+            "0001-01-01T00:00:00Z",
+            "1969-12-31T23:59:59.999Z",
+            "2024-02-29T12:34:56.070Z",
+            "9999-12-31T23:59:59Z")) {
+      assertThat(Timestamps.parseInstant(text)).isEqualTo(Instant.parse(text));
+    }
   }
 
   @Test

@@ -86,7 +86,7 @@ class MountIT {
   void standardToolsSeeWhatIsOnTheDisk() {
     for (String script :
         List.of(
-            "find static wide -type f -printf '%p %s %Ts\\n' | sort | sha256sum",
+            "find static wide -type f -printf '%p %s %Ts %n %U %G\\n' | sort | sha256sum",
             "ls -l wide | wc -l",
             "find static -type f -exec sha256sum {} + | sort",
             "tar --sparse --sort=name -cf - static | tar -xOf - | sha256sum")) {

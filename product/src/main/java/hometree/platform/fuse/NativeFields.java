@@ -2,53 +2,69 @@ package hometree.platform.fuse;
 
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
+import java.lang.reflect.AccessibleObject;
 import java.lang.reflect.Method;
+import java.lang.reflect.RecordComponent;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+import org.cryptomator.jfuse.api.DirFiller;
 import org.cryptomator.jfuse.api.FuseConfig;
 import org.cryptomator.jfuse.api.Stat;
 
 /**
- * Writes the struct fields for which jfuse has no setter, through the memory segment that each of
- * its records wraps. The offsets are equal on x86-64 and AArch64 Linux, the supported platforms.
+ * Reaches the native memory that jfuse's records wrap and do not expose. The offsets are equal on
+ * x86-64 and AArch64 Linux, the supported platforms.
  */
 final class NativeFields {
-  private static final long ST_INO_OFFSET = 8;
-  private static final long ST_BLOCKS_OFFSET = 64;
   private static final long USE_INO_OFFSET = 64;
   private static final long DIRECT_IO_OFFSET = 72;
 
-  private static final ClassValue<Method> SEGMENT_ACCESSORS =
+  private static final ClassValue<Method[]> COMPONENT_ACCESSORS =
       new ClassValue<>() {
         @Override
-        protected Method computeValue(Class<?> recordClass) {
-          Method accessor = recordClass.getRecordComponents()[0].getAccessor();
-          accessor.setAccessible(true);
-          return accessor;
+        protected Method[] computeValue(Class<?> recordClass) {
+          Method[] accessors =
+              Arrays.stream(recordClass.getRecordComponents())
+                  .map(RecordComponent::getAccessor)
+                  .toArray(Method[]::new);
+          AccessibleObject.setAccessible(accessors, true);
+          return accessors;
         }
       };
 
   private NativeFields() {}
 
-  static void setInodeNumber(Stat stat, long inodeNumber) {
-    getSegment(stat).set(ValueLayout.JAVA_LONG, ST_INO_OFFSET, inodeNumber);
+  static ByteBuffer getBuffer(Stat stat) {
+    return getSegment(stat, 0)
+        .asSlice(0, StatWriter.STAT_BYTES)
+        .asByteBuffer()
+        .order(ByteOrder.nativeOrder());
   }
 
-  static void setBlockCount(Stat stat, long blockCount) {
-    getSegment(stat).set(ValueLayout.JAVA_LONG, ST_BLOCKS_OFFSET, blockCount);
+  /** Returns the address of libfuse's reply, the first argument of the fill function. */
+  static long getReplyAddress(DirFiller filler) {
+    return getSegment(filler, 0).address();
+  }
+
+  static MemorySegment getFillFunction(DirFiller filler) {
+    return getSegment(filler, 1);
   }
 
   static void enableInodeNumbers(FuseConfig config) {
-    getSegment(config).set(ValueLayout.JAVA_INT, USE_INO_OFFSET, 1);
+    getSegment(config, 0).set(ValueLayout.JAVA_INT, USE_INO_OFFSET, 1);
   }
 
   static void enableDirectIo(FuseConfig config) {
-    getSegment(config).set(ValueLayout.JAVA_INT, DIRECT_IO_OFFSET, 1);
+    getSegment(config, 0).set(ValueLayout.JAVA_INT, DIRECT_IO_OFFSET, 1);
   }
 
-  private static MemorySegment getSegment(Object struct) {
+  private static MemorySegment getSegment(Object wrapper, int componentIndex) {
     try {
-      return (MemorySegment) SEGMENT_ACCESSORS.get(struct.getClass()).invoke(struct);
+      return (MemorySegment)
+          COMPONENT_ACCESSORS.get(wrapper.getClass())[componentIndex].invoke(wrapper);
     } catch (ReflectiveOperationException e) {
-      throw new LinkageError(struct.getClass() + " no longer wraps a memory segment", e);
+      throw new LinkageError(wrapper.getClass() + " no longer wraps a memory segment", e);
     }
   }
 }

@@ -2,10 +2,30 @@ package hometree.platform.fuse;
 
 import com.sun.security.auth.module.UnixSystem;
 import hometree.mount.MountSource;
+import java.nio.ByteBuffer;
+import java.time.Instant;
 import org.cryptomator.jfuse.api.Stat;
 
-/** Fills a {@code struct stat}. */
+/**
+ * Fills a {@code struct stat} of x86-64 or AArch64 Linux, in a buffer of native byte order. jfuse's
+ * setters lack the inode number and the block count, and are slow until they are compiled.
+ */
 final class StatWriter {
+  /** The size on x86-64, where the struct is larger. */
+  static final int STAT_BYTES = 144;
+
+  private static final boolean IS_ARM = System.getProperty("os.arch").equals("aarch64");
+  private static final int INO_OFFSET = 8;
+  private static final int MODE_OFFSET = IS_ARM ? 16 : 24;
+  private static final int NLINK_OFFSET = IS_ARM ? 20 : 16;
+  private static final int UID_OFFSET = MODE_OFFSET + (IS_ARM ? 8 : 4);
+  private static final int GID_OFFSET = UID_OFFSET + 4;
+  private static final int SIZE_OFFSET = 48;
+  private static final int BLOCKS_OFFSET = 64;
+  private static final int ATIME_OFFSET = 72;
+  private static final int CTIME_OFFSET = 104;
+  private static final int TIMESPEC_BYTES = 16;
+
   private static final int BLOCK_BYTES = 512;
 
   private static final long FNV_OFFSET_BASIS = 0xcbf29ce484222325L;
@@ -15,26 +35,28 @@ final class StatWriter {
 
   private StatWriter() {}
 
-  static void writeStat(MountSource.Entry entry, Stat stat) {
+  static void writeStat(MountSource.Entry entry, ByteBuffer stat) {
+    stat.putLong(INO_OFFSET, computeInodeNumber(entry.id()));
     // Writable modes, so that copies are writable; the mount itself is read-only.
-    stat.setMode(entry.directory() ? Stat.S_IFDIR | 0755 : Stat.S_IFREG | 0644);
+    stat.putInt(MODE_OFFSET, entry.directory() ? Stat.S_IFDIR | 0755 : Stat.S_IFREG | 0644);
     // For a directory, 1 tells programs that the number of subdirectories is unknown.
-    stat.setNLink((short) 1);
-    stat.setUid((int) USER.getUid());
-    stat.setGid((int) USER.getGid());
-    stat.setSize(entry.size());
-    stat.mTime().set(entry.modified());
-    stat.cTime().set(entry.modified());
-    stat.aTime().set(entry.modified());
-    NativeFields.setInodeNumber(stat, computeInodeNumber(entry.id()));
+    stat.putInt(NLINK_OFFSET, 1);
+    stat.putInt(UID_OFFSET, (int) USER.getUid());
+    stat.putInt(GID_OFFSET, (int) USER.getGid());
+    stat.putLong(SIZE_OFFSET, entry.size());
     // Without a block count, "tar --sparse" would archive the file as zeros.
-    NativeFields.setBlockCount(stat, Math.ceilDiv(entry.size(), BLOCK_BYTES));
+    stat.putLong(BLOCKS_OFFSET, Math.ceilDiv(entry.size(), BLOCK_BYTES));
+    Instant modified = entry.modified();
+    for (int offset = ATIME_OFFSET; offset <= CTIME_OFFSET; offset += TIMESPEC_BYTES) {
+      stat.putLong(offset, modified.getEpochSecond());
+      stat.putLong(offset + Long.BYTES, modified.getNano());
+    }
   }
 
   /** Describes "." or "..", which the C library would skip if their inode number were 0. */
-  static void writeDotStat(Stat stat) {
-    stat.setMode(Stat.S_IFDIR);
-    NativeFields.setInodeNumber(stat, 1);
+  static void writeDotStat(ByteBuffer stat) {
+    stat.putLong(INO_OFFSET, 1);
+    stat.putInt(MODE_OFFSET, Stat.S_IFDIR);
   }
 
   /** Returns 63 bits of FNV-1a: equal on every device and after a rename or a new mount. */

@@ -99,7 +99,7 @@ final class TreeFileSystem implements FuseOperations {
           if (entry == null) {
             return -errno.enoent();
           }
-          reportEntry(path, "", entry, stat);
+          reportEntry(path, "", entry, NativeFields.getBuffer(stat));
           return 0;
         });
   }
@@ -131,8 +131,10 @@ final class TreeFileSystem implements FuseOperations {
           }
           String pathPrefix = path.equals("/") ? path : path + "/";
           long position = offset;
-          while (fillEntry(directory, pathPrefix, position, filler)) {
-            position++;
+          try (ReaddirReply reply = new ReaddirReply(filler)) {
+            while (fillEntry(directory, pathPrefix, position, reply)) {
+              position++;
+            }
           }
           return 0;
         });
@@ -140,21 +142,17 @@ final class TreeFileSystem implements FuseOperations {
 
   /** Returns false at the end of the listing or of the kernel's buffer. */
   private boolean fillEntry(
-      DirectoryHandle directory, String pathPrefix, long position, DirFiller filler) {
+      DirectoryHandle directory, String pathPrefix, long position, ReaddirReply reply) {
     if (position < DOT_ENTRY_COUNT) {
-      return filler.fill(position == 0 ? "." : "..", StatWriter::writeDotStat, position + 1, 0)
-          == 0;
+      StatWriter.writeDotStat(reply.getStat());
+      return reply.addEntry(position == 0 ? "." : "..", position + 1, 0);
     }
     Entry entry = directory.findEntry(position - DOT_ENTRY_COUNT);
     if (entry == null) {
       return false;
     }
-    return filler.fill(
-            entry.name(),
-            stat -> reportEntry(pathPrefix, entry.name(), entry, stat),
-            position + 1,
-            DirFiller.FUSE_FILL_DIR_PLUS)
-        == 0;
+    reportEntry(pathPrefix, entry.name(), entry, reply.getStat());
+    return reply.addEntry(entry.name(), position + 1, DirFiller.FUSE_FILL_DIR_PLUS);
   }
 
   @Override
@@ -229,7 +227,7 @@ final class TreeFileSystem implements FuseOperations {
         });
   }
 
-  private void reportEntry(String pathPrefix, String name, Entry listed, Stat stat) {
+  private void reportEntry(String pathPrefix, String name, Entry listed, ByteBuffer stat) {
     Entry entry = openedAttributes.resolveEntry(listed);
     reportedEntries.putEntry(pathPrefix, name, entry);
     StatWriter.writeStat(entry, stat);
