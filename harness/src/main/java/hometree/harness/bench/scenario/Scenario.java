@@ -1,6 +1,7 @@
 package hometree.harness.bench.scenario;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import hometree.harness.bench.clients.ClientScenario;
 import hometree.harness.bench.household.BenchContext;
 import java.util.Locale;
 
@@ -22,7 +23,8 @@ public enum Scenario {
   T13,
   T14,
   T15,
-  P4;
+  P4,
+  CLIENTS;
 
   /** Runs all rounds and returns the figures. The household is idle before and after. */
   public ObjectNode runRounds(BenchContext context) {
@@ -44,6 +46,7 @@ public enum Scenario {
       case T14 -> AgeingScenario.measureAgeing(context);
       case T15 -> new ManyHouseholdsScenario(context).runRounds();
       case P4 -> new RestoredPhoneScenario(context).runRounds();
+      case CLIENTS -> new ClientScenario(context).runRounds();
     };
   }
 

@@ -29,13 +29,13 @@ import org.openqa.selenium.logging.LogType;
 import org.openqa.selenium.logging.LoggingPreferences;
 
 /** Headless Chromium. Actions wait for their element, because the page renders asynchronously. */
-final class Browser implements AutoCloseable {
+public final class Browser implements AutoCloseable {
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(25);
 
   private final ChromeDriver driver;
 
-  Browser(Path downloadDirectory) {
+  public Browser(Path downloadDirectory) {
     ChromeOptions options = new ChromeOptions().setBinary(findProgram("chromium"));
     options.addArguments(
         "--headless",
@@ -69,7 +69,7 @@ final class Browser implements AutoCloseable {
   }
 
   /** Signs in as {@code hometree open} does, in a desktop-sized viewport. */
-  void signIn(DeviceProcess device) {
+  public void signIn(DeviceProcess device) {
     setViewport(1360, 900);
     driver.get(
         device
@@ -157,7 +157,7 @@ final class Browser implements AutoCloseable {
     waitUntil(expression, () -> Boolean.TRUE.equals(driver.executeScript("return " + expression)));
   }
 
-  Object evaluateScript(String script, Object... arguments) {
+  public Object evaluateScript(String script, Object... arguments) {
     return Objects.requireNonNull(driver.executeScript(script, arguments), script);
   }
 

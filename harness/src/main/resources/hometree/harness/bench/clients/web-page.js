@@ -1,4 +1,4 @@
-// The body of the function that WebPageBenchmark runs in the page. Times are in
+// The body of the function that OfflineRound runs in the page. Times are in
 // milliseconds, from an action to the first frame in which every cell has its entry.
 const [path, round] = arguments;
 const results = [];
@@ -14,17 +14,17 @@ async function measureAction(action, isDone = () => true) {
   return performance.now() - start;
 }
 
-function recordTimes(name, times) {
+function recordTimes(feature, times) {
   const sorted = times.toSorted((left, right) => left - right);
-  const getPercentile = (fraction) => sorted[Math.floor((sorted.length - 1) * fraction)].toFixed(0);
-  results.push(`${name}: median ${getPercentile(0.5)}, p99 ${getPercentile(0.99)}, max ${getPercentile(1)}`);
+  results.push({ feature: `${feature}_median`, millis: sorted[sorted.length >> 1] });
+  results.push({ feature: `${feature}_max`, millis: sorted.at(-1) });
 }
 
 const openTime = await measureAction(
   () => (location.hash = `#/files?path=${path}`),
   () => find("h1").textContent === path.slice(1),
 );
-results.push(`round ${round + 1}, ${find("#entry-count").textContent}`, `open: ${openTime.toFixed(0)}`);
+results.push({ feature: "open_folder", millis: openTime });
 
 for (const view of ["List", "Grid"]) {
   await measureAction(() => find(`[aria-label=${view}]`).click());
@@ -33,19 +33,17 @@ for (const view of ["List", "Grid"]) {
     const fraction = ((index + 30 * round) * 0.618) % 0.9;
     jumpTimes.push(await measureAction(() => (entries.scrollTop = entries.scrollHeight * fraction)));
   }
-  recordTimes(`${view} jump`, jumpTimes);
+  recordTimes(`${view.toLowerCase()}_jump`, jumpTimes);
 
   const frameTimes = [];
-  let incompleteFrameCount = 0;
   let previousTime = await waitForFrame();
   while (frameTimes.length < 240) {
     entries.scrollTop += 100;
     const time = await waitForFrame();
     frameTimes.push(time - previousTime);
     previousTime = time;
-    if (!isLoaded()) incompleteFrameCount++;
   }
-  recordTimes(`${view} frame at 100 px per frame (${incompleteFrameCount} of 240 incomplete)`, frameTimes);
+  recordTimes(`${view.toLowerCase()}_scroll_frame`, frameTimes);
 }
 
 const sortTimes = [];
@@ -62,5 +60,5 @@ for (const character of ["invoice", "report", "museum"][round % 3]) {
   const typeKey = () => input.dispatchEvent(new Event("input"));
   keyTimes.push(await measureAction(typeKey, () => document.title.startsWith(`${input.value} ·`)));
 }
-recordTimes("search key", keyTimes);
-return results.join("\n  ");
+recordTimes("search_key", keyTimes);
+return results;
