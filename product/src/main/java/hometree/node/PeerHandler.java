@@ -6,7 +6,6 @@ import hometree.model.DeviceId;
 import hometree.replication.PeerSession;
 import hometree.replication.Replica;
 import hometree.replication.SyncEngine;
-import hometree.replication.SyncStatus;
 import hometree.transport.Link;
 import hometree.transport.TransportHandler;
 import org.slf4j.Logger;
@@ -17,9 +16,6 @@ record PeerHandler(
     Replica replica, SyncEngine engine, ContentService content, InvitationService invitations)
     implements TransportHandler {
   private static final Logger LOG = LoggerFactory.getLogger(PeerHandler.class);
-
-  /** About 100 kB, which is as much as content keeps in flight on a link of 20 Mbit/s. */
-  private static final long MIN_BACKLOG_CHANGES = 8192;
 
   @Override
   public Receiver openSession(Link link) {
@@ -40,12 +36,8 @@ record PeerHandler(
   }
 
   @Override
-  public boolean hasBacklog() {
-    SyncStatus status = engine.getStatus();
-    return status.transfer() != null
-        || status.missingChanges() >= MIN_BACKLOG_CHANGES
-        || status.peers().values().stream()
-            .anyMatch(peer -> peer.isConnected() && peer.changesBehind() >= MIN_BACKLOG_CHANGES);
+  public boolean isExchangingBacklog() {
+    return engine.isExchangingBacklog();
   }
 
   @Override

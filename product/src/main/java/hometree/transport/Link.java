@@ -34,7 +34,7 @@ public final class Link implements PeerLink {
   private final Connection connection;
   private final long id;
   private final long runId;
-  private final BacklogDetector detector;
+  private final LinkMeter meter;
   private final BlockingQueue<byte[]> queue = new LinkedBlockingQueue<>();
   private final AtomicLong queuedBytes = new AtomicLong();
   private final AtomicReference<@Nullable String> closeReason = new AtomicReference<>();
@@ -44,8 +44,8 @@ public final class Link implements PeerLink {
   private volatile long echoNanos = startNanos - Duration.ofDays(1).toNanos();
   private volatile boolean awaitsEcho;
 
-  Link(Connection connection, long id, long runId, BacklogDetector detector) {
-    this.detector = detector;
+  Link(Connection connection, long id, long runId, LinkMeter meter) {
+    this.meter = meter;
     this.connection = connection;
     this.id = id;
     this.runId = runId;
@@ -58,7 +58,7 @@ public final class Link implements PeerLink {
   /** Queues {@code frame}, which must not be modified afterwards. Never blocks. */
   @Override
   public void send(byte[] frame) {
-    detector.recordFrame(frame.length);
+    meter.recordFrame(frame.length);
     queueFrame(frame);
   }
 
@@ -71,7 +71,7 @@ public final class Link implements PeerLink {
     }
   }
 
-  /** Times a large frame there and back for the detector, one at a time. Never blocks. */
+  /** Times a large frame there and back for the meter, one at a time. Never blocks. */
   void sendEcho() {
     if (!awaitsEcho) {
       echoNanos = System.nanoTime();
@@ -149,7 +149,7 @@ public final class Link implements PeerLink {
           frame = connection.readFrame(MAX_FRAME_BYTES)) {
         lastReceiveNanos = System.nanoTime();
         if (!handleControlFrame(frame)) {
-          detector.recordFrame(frame.length);
+          meter.recordFrame(frame.length);
           receiver.accept(frame);
         }
       }
@@ -169,7 +169,7 @@ public final class Link implements PeerLink {
     if (frame[0] == PING) {
       queueFrame(createControlFrame(PONG, frame.length));
     } else if (frame[0] == PONG && frame.length == ECHO_BYTES) {
-      detector.recordEcho(getEchoAge());
+      meter.recordEcho(getEchoAge());
       awaitsEcho = false;
     }
     return frame[0] == PING || frame[0] == PONG;

@@ -41,7 +41,7 @@ public final class Transport implements ContentPeers, AutoCloseable {
   private final SocketRegistry sockets = new SocketRegistry();
   private final Map<DeviceId, Peer> peers = new ConcurrentHashMap<>();
   private final Map<DeviceId, Redialer> redialers = new ConcurrentHashMap<>();
-  private final BacklogDetector backlogDetector = new BacklogDetector(System::nanoTime);
+  private final LinkMeter linkMeter = new LinkMeter(System::nanoTime);
   private final TransportStore store;
   private final PeerDirectory directory;
   private final Listener listener;
@@ -200,10 +200,10 @@ public final class Transport implements ContentPeers, AutoCloseable {
 
   @Override
   public boolean isBacklogOnSlowLink(DeviceId contentPeer) {
-    if (!backlogDetector.hasBulkTraffic() || !getHandler().hasBacklog()) {
+    if (!getHandler().isExchangingBacklog()) {
       return false;
     }
-    if (backlogDetector.claimEcho()) {
+    if (linkMeter.claimEcho()) {
       // The content's peer comes first. It may be the slow end, so the others take turns too.
       getPeer(contentPeer).listLinks().stream()
           .filter(link -> link.getEchoAge().compareTo(MIN_ECHO_AGE) >= 0)
@@ -214,12 +214,12 @@ public final class Transport implements ContentPeers, AutoCloseable {
                   .max(Comparator.comparing(Link::getEchoAge)))
           .ifPresent(Link::sendEcho);
     }
-    return !backlogDetector.isLinkFast();
+    return !linkMeter.isLinkFast();
   }
 
   @Override
   public long getMetadataBytes() {
-    return backlogDetector.getFrameBytes();
+    return linkMeter.getFrameBytes();
   }
 
   @Override
@@ -329,7 +329,7 @@ public final class Transport implements ContentPeers, AutoCloseable {
       Hello hello = createHello(Hello.Purpose.SYNC, peer);
       connection.sendFrame(hello.encode());
       Hello reply = Hello.read(connection);
-      Link link = new Link(connection, hello.linkId(), reply.runId(), backlogDetector);
+      Link link = new Link(connection, hello.linkId(), reply.runId(), linkMeter);
       established = peer.arbitrate(link, isArbiter(peer), reply.lostLinkId());
       if (established) {
         threads.execute(() -> runLink(peer, link, reply));
@@ -358,7 +358,7 @@ public final class Transport implements ContentPeers, AutoCloseable {
       getHandler().serveContent(peer.getId(), connection);
       return;
     }
-    Link link = new Link(connection, hello.linkId(), hello.runId(), backlogDetector);
+    Link link = new Link(connection, hello.linkId(), hello.runId(), linkMeter);
     if (peer.arbitrate(link, isArbiter(peer), hello.lostLinkId())) {
       runLink(peer, link, hello);
     }

@@ -15,8 +15,8 @@ public interface TransportHandler {
 
   Receiver openSession(Link link);
 
-  /** Returns whether this device or a connected peer lacks many changes. Never blocks. */
-  boolean hasBacklog();
+  /** Returns whether replication could use all of this device's link. Never blocks. */
+  boolean isExchangingBacklog();
 
   /** Serves a member's content requests until {@code stream} ends. */
   void serveContent(DeviceId device, ContentStream stream);

@@ -81,7 +81,7 @@ final class TestEndpoint implements TransportHandler, AutoCloseable {
   }
 
   @Override
-  public boolean hasBacklog() {
+  public boolean isExchangingBacklog() {
     return hasBacklog;
   }
 

@@ -89,16 +89,17 @@ class TransportTest {
   @Test
   void backlogStartsAnEchoThatReplicationDoesNotSee() {
     connectPair();
-    first.hasBacklog = true;
     assertThat(first.transport.isBacklogOnSlowLink(second.id)).isFalse();
+    first.hasBacklog = true;
+    var _ = first.transport.isBacklogOnSlowLink(second.id);
     waitUntil(
         "the echo returns",
-        () -> {
-          first.openLinks.getFirst().send(new byte[BacklogDetector.BULK_FRAME_BYTES]);
-          var _ = first.transport.isBacklogOnSlowLink(second.id);
-          return first.transport.getPeerState(second.id).receivedBytes() > Link.ECHO_BYTES;
-        });
-    assertThat(first.frames).isEmpty();
+        () -> first.transport.getPeerState(second.id).receivedBytes() > Link.ECHO_BYTES);
+
+    second.openLinks.getFirst().send(new byte[7]);
+    waitUntil("the next frame arrives", () -> !first.frames.isEmpty());
+    assertThat(first.frames).containsExactly(new byte[7]);
+    assertThat(second.frames).isEmpty();
   }
 
   @Test

@@ -5,17 +5,14 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 
 /**
- * Watches all links of this device to tell whether bulk frames are crossing a slow network link.
- * The rate of those frames cannot tell it, since a NAS that feeds a phone sees the phone's rate. So
- * the link counts as slow unless some peer has just echoed a large frame quickly. Thread-safe.
+ * Counts the metadata on all links of this device, and tells whether its network link is fast. The
+ * metadata's rate cannot tell that, since a NAS that feeds a phone sees the phone's rate. So the
+ * link counts as slow unless some peer has just echoed a large frame quickly. Thread-safe.
  */
-final class BacklogDetector {
-  static final int BULK_FRAME_BYTES = 8 << 10;
-
+final class LinkMeter {
   /** An echo within this time proves about 40 Mbit/s; see {@link Link#sendEcho}. */
   static final Duration FAST_ECHO_TIME = Duration.ofMillis(25);
 
-  private static final long BULK_EXPIRY_NANOS = Duration.ofSeconds(2).toNanos();
   private static final long FAST_EXPIRY_NANOS = Duration.ofSeconds(20).toNanos();
 
   /** Echoes then take 3% of a link of 20 Mbit/s. */
@@ -23,23 +20,18 @@ final class BacklogDetector {
 
   private final LongSupplier nanoClock;
   private final AtomicLong frameBytes = new AtomicLong();
-  private volatile long bulkExpiryNanos;
   private volatile long fastExpiryNanos;
   private long nextEchoNanos;
 
-  BacklogDetector(LongSupplier nanoClock) {
+  LinkMeter(LongSupplier nanoClock) {
     this.nanoClock = nanoClock;
-    bulkExpiryNanos = nanoClock.getAsLong();
-    fastExpiryNanos = bulkExpiryNanos;
-    nextEchoNanos = bulkExpiryNanos;
+    fastExpiryNanos = nanoClock.getAsLong();
+    nextEchoNanos = fastExpiryNanos;
   }
 
   /** Records a replication frame, sent or received. */
   void recordFrame(int byteCount) {
     frameBytes.addAndGet(byteCount);
-    if (byteCount >= BULK_FRAME_BYTES) {
-      bulkExpiryNanos = nanoClock.getAsLong() + BULK_EXPIRY_NANOS;
-    }
   }
 
   void recordEcho(Duration roundTrip) {
@@ -50,10 +42,6 @@ final class BacklogDetector {
 
   long getFrameBytes() {
     return frameBytes.get();
-  }
-
-  boolean hasBulkTraffic() {
-    return nanoClock.getAsLong() - bulkExpiryNanos < 0;
   }
 
   boolean isLinkFast() {
