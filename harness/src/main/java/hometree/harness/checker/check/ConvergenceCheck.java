@@ -34,7 +34,7 @@ public final class ConvergenceCheck {
     long stopMicros = stops.stream().mapToLong(Stop::micros).max().orElseThrow();
     states.forEach((device, state) ->
         checkDeadline("final state read", device, state.endMicros() - stopMicros, report));
-    // The synthetic volumes are listed after the deadline, so the tree must not change until then.
+    // The synthetic volumes are listed after the deadline, so the tree must not have changed since.
     for (StatusChange change : history.listEvents(StatusChange.class)) {
       checkDeadline("status changed", change.device(), change.micros() - stopMicros, report);
     }

@@ -47,11 +47,11 @@ public final class FinalStateReader {
   }
 
   /**
-   * Reads the metadata repeatedly until {@code until}, and then the file content.
+   * Reads the metadata repeatedly until {@code until}.
    *
    * @return the last state, with the time since which every reading has shown it
    */
-  static FinalState readLastState(CheckedDevice device, Instant until) {
+  static FinalState readLastMetadata(CheckedDevice device, Instant until) {
     Instant timeout = until.plus(LATE_STATE_TIMEOUT);
     FinalState stable = null;
     while (stable == null || Instant.now().isBefore(until)) {
@@ -67,7 +67,7 @@ public final class FinalStateReader {
       }
       Concurrency.sleep(POLL_INTERVAL);
     }
-    return addContent(device, stable, stable::endMicros);
+    return stable;
   }
 
   private static Optional<FinalState> readMetadata(CheckedDevice device) {
@@ -76,8 +76,8 @@ public final class FinalStateReader {
         .flatMap(Function.identity());
   }
 
-  private static FinalState addContent(
-      CheckedDevice device, FinalState state, LongSupplier endMicros) {
+  /** Reads every content file, and then evaluates {@code endMicros}. */
+  static FinalState addContent(CheckedDevice device, FinalState state, LongSupplier endMicros) {
     return new FinalState(
         state.log(),
         state.tree(),

@@ -5,6 +5,7 @@ import hometree.harness.Json;
 import hometree.harness.checker.history.Event;
 import hometree.harness.checker.history.Event.Attempt;
 import hometree.harness.checker.history.Event.Fault;
+import hometree.harness.checker.history.Event.FinalState;
 import hometree.harness.checker.history.Event.Rollback;
 import hometree.harness.checker.history.Event.Setup;
 import hometree.harness.checker.history.History;
@@ -25,8 +26,11 @@ public final class MachineRun {
   /** The promised 60 s, and 15 s in case another machine was restarted after the load's end. */
   private static final Duration OBSERVATION_TIME = Duration.ofSeconds(75);
 
+  /** After every device's metadata: the first read after a wipe can make a new content version. */
+  private static final Duration CONTENT_TIME = OBSERVATION_TIME.plusSeconds(20);
+
   /** The slower devices are still reading from this one after it has finished. */
-  private static final Duration EXIT_TIME = OBSERVATION_TIME.plusSeconds(30);
+  private static final Duration EXIT_TIME = CONTENT_TIME.plusSeconds(30);
 
   private static final Duration SCAN_TIMEOUT = Duration.ofMinutes(5);
   private static final Duration FREEZE_DELAY = Duration.ofMillis(100);
@@ -109,16 +113,34 @@ public final class MachineRun {
     // Starting the process ends a fault; the time that it needs to recover counts towards P4.
     device.recordStop(Math.max(startMicros, end.getEpochSecond() * 1_000_000));
     Concurrency.sleepUntil(start);
-    new StatusMonitor(device, end)
-        .pollDuring(() -> {
-          load.runClients(earlier.listEvents(Attempt.class), false);
-          device.recorder.recordEvent(
-              FinalStateReader.readLastState(device, end.plus(OBSERVATION_TIME)));
-          if (hasSyntheticFiles) {
-            syntheticFiles.recordListing();
+    StatusMonitor monitor = new StatusMonitor(device, end);
+    Runnable observation =
+        () -> {
+          try {
+            load.runClients(earlier.listEvents(Attempt.class), false);
+            recordFinalState(monitor);
+          } finally {
+            monitor.stopPolling();
           }
-        });
+        };
+    Concurrency.runInParallel(List.of(observation, monitor::pollUntilStopped), Runnable::run);
     Concurrency.sleepUntil(end.plus(EXIT_TIME));
+  }
+
+  /** {@code monitor} runs until the first page has fixed the synthetic listing's snapshot. */
+  private void recordFinalState(StatusMonitor monitor) {
+    FinalState metadata = FinalStateReader.readLastMetadata(device, end.plus(OBSERVATION_TIME));
+    Runnable listing =
+        hasSyntheticFiles
+            ? () -> syntheticFiles.recordListing(monitor::stopPolling)
+            : monitor::stopPolling;
+    Runnable contentReads =
+        () -> {
+          Concurrency.sleepUntil(end.plus(CONTENT_TIME));
+          device.recorder.recordEvent(
+              FinalStateReader.addContent(device, metadata, metadata::endMicros));
+        };
+    Concurrency.runInParallel(List.of(listing, contentReads), Runnable::run);
   }
 
   private void setUpDevice() {

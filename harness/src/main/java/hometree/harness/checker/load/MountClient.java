@@ -142,6 +142,16 @@ public final class MountClient {
     return isComplete;
   }
 
+  /** Returns the API's code for ENOENT and ESTALE. Java exposes the latter only in its message. */
+  private static String getFailureCode(Exception cause) {
+    if (cause instanceof NoSuchFileException) {
+      return "not_found";
+    }
+    return cause.toString().endsWith("Stale file handle")
+        ? "revision_changed"
+        : Failure.MOUNT_ERROR;
+  }
+
   private static boolean isPrefix(byte[] prefix, byte[] bytes) {
     int position = Arrays.mismatch(prefix, bytes);
     return position < 0 || position == prefix.length;
@@ -160,7 +170,7 @@ public final class MountClient {
             device.getIncarnation(),
             operation,
             false,
-            cause instanceof NoSuchFileException ? "not_found" : Failure.MOUNT_ERROR,
+            getFailureCode(cause),
             path + ": " + cause,
             byteCount,
             startMicros,

@@ -27,20 +27,12 @@ final class StatusMonitor {
     this.loadEnd = loadEnd;
   }
 
-  /** Runs {@code task} and polls meanwhile; the last poll starts after {@code task} has ended. */
-  void pollDuring(Runnable task) {
-    Runnable stoppingTask =
-        () -> {
-          try {
-            task.run();
-          } finally {
-            isStopped = true;
-          }
-        };
-    Concurrency.runInParallel(List.of(stoppingTask, this::pollUntilStopped), Runnable::run);
+  /** Makes the next poll the last. Thread-safe. */
+  void stopPolling() {
+    isStopped = true;
   }
 
-  private void pollUntilStopped() {
+  void pollUntilStopped() {
     while (!isStopped) {
       pollStatus();
       Concurrency.sleep(POLL_INTERVAL);

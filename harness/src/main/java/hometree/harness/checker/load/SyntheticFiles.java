@@ -64,23 +64,25 @@ public final class SyntheticFiles {
     volume.applyChurn(volume.getModel().getSpec().fileCount() / CHURN_DIVISOR);
   }
 
-  void recordListing() {
-    LongAdder diskHash = new LongAdder();
-    openVolume()
-        .getExpectedListing(
-            "/Devices/" + Plan.formatDeviceName(device.index) + "/" + Plan.SYNTHETIC_VOLUME_NAME)
-        .forEachFile(file -> diskHash.add(hashFile(file)));
+  /** Lists one snapshot, and runs {@code onFile} for each file that arrives. */
+  void recordListing(Runnable onFile) {
     LongAdder fileCount = new LongAdder();
     LongAdder listedHash = new LongAdder();
     LongAdder identityHash = new LongAdder();
     Listings.ofSearch(device.getProcess().getTimingClient(), "size:>=0")
         .forEachFile(file -> {
+          onFile.run();
           if (file.path().contains("/" + Plan.SYNTHETIC_VOLUME_NAME + "/")) {
             fileCount.increment();
             listedHash.add(hashFile(file));
             identityHash.add(ListingComparison.hashText(file.path() + file.identity()));
           }
         });
+    LongAdder diskHash = new LongAdder();
+    openVolume()
+        .getExpectedListing(
+            "/Devices/" + Plan.formatDeviceName(device.index) + "/" + Plan.SYNTHETIC_VOLUME_NAME)
+        .forEachFile(file -> diskHash.add(hashFile(file)));
     device.recorder.recordEvent(
         new SyntheticListing(
             device.index, fileCount.sum(), diskHash.sum(), listedHash.sum(), identityHash.sum()));
