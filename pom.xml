@@ -65,9 +65,11 @@
         <version>3.6.1</version>
         <configuration>
           <argLine>--enable-native-access=ALL-UNNAMED</argLine>
+          <!-- Most unit tests wait for timers or sockets, so two JVMs fit on 2 cores. -->
+          <forkCount>2</forkCount>
           <runOrder>alphabetical</runOrder>
           <environmentVariables><LC_ALL>C.UTF-8</LC_ALL></environmentVariables>
-          <systemPropertyVariables><jqwik.database>${project.build.directory}/jqwik-database</jqwik.database></systemPropertyVariables>
+          <systemPropertyVariables><jqwik.database>${project.build.directory}/jqwik-database-${surefire.forkNumber}</jqwik.database></systemPropertyVariables>
         </configuration>
       </plugin>
       <plugin>
