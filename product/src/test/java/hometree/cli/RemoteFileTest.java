@@ -1,20 +1,23 @@
 package hometree.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Reads a file of two bytes from a server that ends its first response after one byte. */
 class RemoteFileTest {
@@ -31,44 +34,59 @@ class RemoteFileTest {
   }
 
   @Test
-  void resumesResponseThatBreaksAtOnce(@TempDir Path home) throws IOException {
-    assertThat(readFile(home, Duration.ZERO)).containsExactly(1, 2);
+  void resumesResponseThatBreaks(@TempDir Path home) throws IOException {
+    byte[] bytes = new byte[2];
+    try (RemoteFile file = openFile(home, exchange -> sendOneByte(exchange, 206, 1, 2))) {
+      file.readFully(0, bytes, bytes.length);
+    }
+    assertThat(bytes).containsExactly(1, 2);
   }
 
-  @Test
-  void refusesResponseThatStallsAndBreaksWithoutSecondRequest(@TempDir Path home) {
-    assertThatThrownBy(() -> readFile(home, Duration.ofSeconds(2)))
-        .hasMessageContaining("the transfer stopped at byte 1 of 2");
-    assertThat(requestCount).hasValue(1);
+  @ParameterizedTest
+  @CsvSource({"503, owner_unreachable, false", "409, revision_changed, true"})
+  void reportsTheRefusalOfOneSecondRequest(
+      int status, String code, boolean isStale, @TempDir Path home) throws IOException {
+    byte[] problem = "{\"code\":\"%s\",\"detail\":\"the cause\"}".formatted(code).getBytes(UTF_8);
+    HttpHandler refusal =
+        exchange -> {
+          exchange.getResponseHeaders().set("Content-Type", "application/problem+json");
+          exchange.sendResponseHeaders(status, problem.length);
+          exchange.getResponseBody().write(problem);
+          exchange.close();
+        };
+    try (RemoteFile file = openFile(home, refusal)) {
+      assertThatThrownBy(() -> file.readFully(0, new byte[2], 2)).hasMessageContaining("the cause");
+      assertThat(file.isStale()).isEqualTo(isStale);
+    }
+    assertThat(requestCount).hasValue(2);
   }
 
-  private byte[] readFile(Path home, Duration stall) throws IOException {
-    server.createContext("/", exchange -> sendOneByte(exchange, stall));
+  /** The first response breaks after 1 of 2 bytes; {@code laterHandler} answers the others. */
+  private RemoteFile openFile(Path home, HttpHandler laterHandler) throws IOException {
+    server.createContext(
+        "/",
+        exchange -> {
+          if (requestCount.incrementAndGet() == 1) {
+            sendOneByte(exchange, 200, 2, 1);
+          } else {
+            laterHandler.handle(exchange);
+          }
+        });
     server.start();
     Files.writeString(
         home.resolve("api.json"),
         "{\"url\":\"http://127.0.0.1:%d\",\"token\":\"token\"}"
             .formatted(server.getAddress().getPort()));
-    byte[] bytes = new byte[2];
-    try (RemoteFile file =
-        new RemoteFile(
-            ApiClient.create(home, null, false), ApiRequest.get("/v1/content"), "/file")) {
-      file.readFully(0, bytes, bytes.length);
-    }
-    return bytes;
+    return new RemoteFile(
+        ApiClient.create(home, null, false), ApiRequest.get("/v1/content"), "/file");
   }
 
-  private void sendOneByte(HttpExchange exchange, Duration stall) throws IOException {
-    int requestNumber = requestCount.incrementAndGet();
+  private static void sendOneByte(HttpExchange exchange, int status, int contentLength, int value)
+      throws IOException {
     exchange.getResponseHeaders().set("ETag", "\"version\"");
-    exchange.sendResponseHeaders(requestNumber == 1 ? 200 : 206, requestNumber == 1 ? 2 : 1);
-    exchange.getResponseBody().write(requestNumber);
+    exchange.sendResponseHeaders(status, contentLength);
+    exchange.getResponseBody().write(value);
     exchange.getResponseBody().flush();
-    try {
-      Thread.sleep(stall);
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-    }
     // Throws if the body is incomplete, and the server then closes the connection.
     exchange.getResponseBody().close();
   }
