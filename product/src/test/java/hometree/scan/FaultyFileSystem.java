@@ -25,6 +25,7 @@ class FaultyFileSystem implements VolumeFileSystem {
     volatile Hook beforeListing = _ -> {};
     volatile Hook afterListing = _ -> {};
     volatile Hook beforeOpening = _ -> {};
+    volatile Hook beforeReading = _ -> {};
     volatile UnaryOperator<FileStatus> statusFilter = status -> status;
     volatile boolean isReadOnly;
 
@@ -66,7 +67,7 @@ class FaultyFileSystem implements VolumeFileSystem {
   @Override
   public OpenFile openFile(VolumePath path) throws IOException {
     faults.beforeOpening.run(path);
-    return filterStatus(disk.openFile(path));
+    return wrapFile(disk.openFile(path), path);
   }
 
   @Override
@@ -76,7 +77,7 @@ class FaultyFileSystem implements VolumeFileSystem {
       @Override
       public OpenFile openFile(FileName name) throws IOException {
         faults.beforeOpening.run(path.resolve(name));
-        return filterStatus(directory.openFile(name));
+        return wrapFile(directory.openFile(name), path.resolve(name));
       }
 
       @Override
@@ -86,7 +87,7 @@ class FaultyFileSystem implements VolumeFileSystem {
     };
   }
 
-  private OpenFile filterStatus(OpenFile file) {
+  private OpenFile wrapFile(OpenFile file, VolumePath path) {
     return new OpenFile() {
       @Override
       public FileStatus readStatus() throws IOException {
@@ -95,6 +96,7 @@ class FaultyFileSystem implements VolumeFileSystem {
 
       @Override
       public int read(ByteBuffer target, long position) throws IOException {
+        faults.beforeReading.run(path);
         return file.read(target, position);
       }
 

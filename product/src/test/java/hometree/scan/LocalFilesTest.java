@@ -68,6 +68,15 @@ class LocalFilesTest extends ScanTestBase {
     assertThat(laptop.readText(laptop.findEntry("document"))).isEqualTo(content);
   }
 
+  @Test
+  void changeBetweenTheFirstCheckAndTheReadFailsThatChunk() throws IOException {
+    attachFiles("document");
+    try (LocalFiles.Reader reader = laptop.open(laptop.findEntry("document"))) {
+      laptop.faults.beforeReading = _ -> writeFile("document", "other content");
+      assertFailure(ErrorCode.REVISION_CHANGED, () -> reader.read(ByteBuffer.allocate(4), 0));
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"directory", "directory/file"})
   void symbolicLinkIsNotFollowedEvenToSameInode(String replaced) throws IOException {
