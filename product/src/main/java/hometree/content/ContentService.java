@@ -28,8 +28,12 @@ public final class ContentService implements AutoCloseable {
   private final PinCopier pinCopier;
   private volatile ContentSettings settings;
 
-  private ContentService(
-      Replica replica, LocalFiles localFiles, ContentPeers peers, Path cacheDirectory) {
+  ContentService(
+      Replica replica,
+      LocalFiles localFiles,
+      ContentPeers peers,
+      Path cacheDirectory,
+      RecentRefusals recentRefusals) {
     this.replica = replica;
     settings = ContentSettings.loadFrom(replica.getStore());
     // The directory names carry the version of the cache format.
@@ -39,7 +43,7 @@ public final class ContentService implements AutoCloseable {
     pool = new ConnectionPool(peers, throttle);
     reachability = new Reachability(replica, localFiles, peers, pool);
     ContentProvider provider = new ContentProvider(replica, localFiles, cache, thumbnails);
-    RemoteFiles remoteFiles = new RemoteFiles(pool, cache, reachability);
+    RemoteFiles remoteFiles = new RemoteFiles(pool, cache, reachability, recentRefusals);
     opener = new FileOpener(replica, localFiles, cache, provider, remoteFiles);
     derivations =
         new Derivations(replica, localFiles, provider, pool, remoteFiles, reachability, thumbnails);
@@ -50,7 +54,8 @@ public final class ContentService implements AutoCloseable {
   /** Loads the cache in {@code cacheDirectory}, which is created if needed. Starts no thread. */
   public static ContentService create(
       Replica replica, LocalFiles localFiles, ContentPeers peers, Path cacheDirectory) {
-    return new ContentService(replica, localFiles, peers, cacheDirectory);
+    return new ContentService(
+        replica, localFiles, peers, cacheDirectory, new RecentRefusals(System::nanoTime));
   }
 
   /**

@@ -30,12 +30,17 @@ final class RemoteFiles {
   private final ConnectionPool pool;
   private final ContentCache cache;
   private final Reachability reachability;
-  private final RecentRefusals recentRefusals = new RecentRefusals(System::nanoTime);
+  private final RecentRefusals recentRefusals;
 
-  RemoteFiles(ConnectionPool pool, ContentCache cache, Reachability reachability) {
+  RemoteFiles(
+      ConnectionPool pool,
+      ContentCache cache,
+      Reachability reachability,
+      RecentRefusals recentRefusals) {
     this.pool = pool;
     this.cache = cache;
     this.reachability = reachability;
+    this.recentRefusals = recentRefusals;
   }
 
   /** Opens the owner's current revision or, if the owner is unreachable, the listed one. */

@@ -125,13 +125,13 @@ final class ContentHousehold implements AutoCloseable {
       volume = new MemoryVolume(replica, portable ? "travel" : "disk", portable);
       tree = new Tree(replica);
       cacheDirectory = directory.resolve(name);
-      content = ContentService.create(replica, volume, this, cacheDirectory);
+      content = createService();
       pins = PinManager.start(replica.getStore(), tree::getView, content);
     }
 
     void restart() {
       stop();
-      content = ContentService.create(replica, volume, this, cacheDirectory);
+      content = createService();
       pins = PinManager.start(replica.getStore(), tree::getView, content);
     }
 
@@ -214,6 +214,11 @@ final class ContentHousehold implements AutoCloseable {
     @Override
     public Instant findLastSeen(DeviceId device) {
       return Instant.now().minus(Duration.ofDays(3));
+    }
+
+    /** Its refusals never expire, so that no test depends on how soon it asks again. */
+    private ContentService createService() {
+      return new ContentService(replica, volume, this, cacheDirectory, new RecentRefusals(() -> 0));
     }
 
     private void stop() {

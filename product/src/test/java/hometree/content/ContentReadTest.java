@@ -7,6 +7,7 @@ import static hometree.model.ErrorCode.OWNER_UNREACHABLE;
 import static hometree.model.ErrorCode.REVISION_CHANGED;
 import static hometree.transport.Waiting.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import hometree.content.cache.ChunkRun;
 import hometree.model.Id;
@@ -146,12 +147,14 @@ class ContentReadTest extends ContentTestBase {
   }
 
   @Test
-  void refusedTransferDoesNotAffectReadsOnceTheOwnerIsHeardAgain() {
+  void refusalOfATransferIsRepeatedWithoutWaitingUntilTheOwnerIsHeard() {
     Id file = publishFile("a", OLD_BYTES);
     ContentHandle handle = laptop.openFile(file);
     nas.frozen = true;
     nas.closeStreams();
-    assertFailure(() -> readAll(handle), OWNER_UNREACHABLE, "\"nas\"");
+    Throwable refusal = catchThrowable(() -> readAll(handle));
+    assertThat(refusal).hasMessageContaining("device \"nas\" is unreachable");
+    assertThat(catchThrowable(() -> laptop.readFile(file))).cause().isSameAs(refusal.getCause());
     nas.frozen = false;
     assertThat(laptop.readFile(file)).isEqualTo(OLD_BYTES);
   }
