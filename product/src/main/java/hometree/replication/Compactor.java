@@ -34,7 +34,7 @@ final class Compactor {
   private static final int URGENT_GARBAGE_FACTOR = 2;
 
   /** A suspended compaction occupies memory and disk, so it becomes urgent after this time. */
-  private static final long MAX_COMPACTION_MILLIS = 30_000;
+  private static final long MAX_COMPACTION_MILLIS = 10_000;
 
   /**
    * A cancelled checkpoint is lost work, so each doubles the next one's quiet period up to this.

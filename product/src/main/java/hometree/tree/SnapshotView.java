@@ -9,6 +9,8 @@ import hometree.tree.rule.DirectoryResolver;
 import hometree.tree.rule.Rule;
 import java.util.Iterator;
 import java.util.List;
+import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The view of one {@link TreeState}. */
@@ -17,9 +19,14 @@ final class SnapshotView implements TreeView {
   private final Navigator navigator;
   private final CursorStore<Entry> entryCursors;
   private final CursorStore<Conflict> conflictCursors;
+  private final Semaphore pagePermits;
 
   SnapshotView(
-      TreeState state, CursorStore<Entry> entryCursors, CursorStore<Conflict> conflictCursors) {
+      TreeState state,
+      CursorStore<Entry> entryCursors,
+      CursorStore<Conflict> conflictCursors,
+      Semaphore pagePermits) {
+    this.pagePermits = pagePermits;
     this.state = state;
     this.navigator = new Navigator(state, true);
     this.entryCursors = entryCursors;
@@ -91,27 +98,12 @@ final class SnapshotView implements TreeView {
 
   @Override
   public Page<Entry> list(String path, PageRequest request) {
-    if (request.cursor() != null) {
-      return entryCursors.readNextPage(request.cursor(), request.limit());
-    }
-    return entryCursors.readFirstPage(
-        state,
-        () ->
-            new EntrySource(state, getContents(path), request.sort(), request.descending(), false),
-        request.offset(),
-        request.limit());
+    return readPage(() -> getContents(path), request, false);
   }
 
   @Override
   public Page<Entry> search(String rule, PageRequest request) {
-    if (request.cursor() != null) {
-      return entryCursors.readNextPage(request.cursor(), request.limit());
-    }
-    return entryCursors.readFirstPage(
-        state,
-        () -> new EntrySource(state, getMatches(rule), request.sort(), request.descending(), true),
-        request.offset(),
-        request.limit());
+    return readPage(() -> getMatches(rule), request, true);
   }
 
   @Override
@@ -125,6 +117,23 @@ final class SnapshotView implements TreeView {
     return cursor == null
         ? conflictCursors.readFirstPage(state, () -> new ConflictSource(state), 0, limit)
         : conflictCursors.readNextPage(cursor, limit);
+  }
+
+  private Page<Entry> readPage(Supplier<Contents> contents, PageRequest request, boolean isSearch) {
+    pagePermits.acquireUninterruptibly();
+    try {
+      return request.cursor() != null
+          ? entryCursors.readNextPage(request.cursor(), request.limit())
+          : entryCursors.readFirstPage(
+              state,
+              () ->
+                  new EntrySource(
+                      state, contents.get(), request.sort(), request.descending(), isSearch),
+              request.offset(),
+              request.limit());
+    } finally {
+      pagePermits.release();
+    }
   }
 
   private Location resolveLocation(String id) {

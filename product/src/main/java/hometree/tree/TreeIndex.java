@@ -5,6 +5,7 @@ import hometree.store.index.RowMapping;
 import hometree.tree.column.RowColumns;
 import java.time.InstantSource;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Supplier;
@@ -17,7 +18,16 @@ final class TreeIndex {
   /** Both indexes take memory until the swap. */
   private static final long MAX_PREWARM_MILLIS = 5_000;
 
+  private static final int PAGE_PERMITS_PER_PROCESSOR = 3;
+
   final Maintainer maintainer;
+
+  /**
+   * Bounds the pages being read at once. On a device that is paging, more would evict each other's
+   * memory and take the disk from replication: see {@code journal/phone-paging.md}.
+   */
+  final Semaphore pagePermits =
+      new Semaphore(PAGE_PERMITS_PER_PROCESSOR * Runtime.getRuntime().availableProcessors(), true);
 
   private final Supplier<ReplicaSnapshot> getSnapshot;
   private final Executor workers;
@@ -52,7 +62,7 @@ final class TreeIndex {
   }
 
   TreeView getView() {
-    return new SnapshotView(getState(), entryCursors, conflictCursors);
+    return new SnapshotView(getState(), entryCursors, conflictCursors, pagePermits);
   }
 
   /** Returns a state at least as new as the snapshot at the time of the call. */

@@ -169,6 +169,13 @@ class IndexImageTest {
   }
 
   @Test
+  void rebuildsAnImageWithAnotherPageSize() {
+    restartReplica(anonymousBytes == 0 ? Long.MAX_VALUE : 0);
+    assertThat(getManifest()).doesNotExist();
+    assertThat(replica.verify()).isEmpty();
+  }
+
+  @Test
   void rebuildsAnImageThatIsOlderThanTheCheckpoint() {
     writeDirectory();
     replica.storage.writeCheckpoint(replica.getSnapshot(), 1, () -> {});
@@ -274,6 +281,10 @@ class IndexImageTest {
 
   /** Opens the replica again without closing it, as a start after a crash does. */
   private void restartReplica() {
+    restartReplica(anonymousBytes);
+  }
+
+  private void restartReplica(long anonymousByteCount) {
     replica =
         Replica.open(
             store,
@@ -286,7 +297,7 @@ class IndexImageTest {
                 Runnable::run,
                 new FileImageStore(
                     directory.resolve("index"),
-                    new OffHeapPageAllocator(directory, anonymousBytes)),
+                    new OffHeapPageAllocator(directory, anonymousByteCount)),
                 LIMITS));
   }
 

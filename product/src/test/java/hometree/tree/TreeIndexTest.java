@@ -1,11 +1,13 @@
 package hometree.tree;
 
+import static hometree.transport.Waiting.waitUntil;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import hometree.model.Body;
 import hometree.model.Folder;
+import hometree.model.HometreeException;
 import hometree.model.Id;
 import hometree.model.RecordKey;
 import hometree.model.RecordType;
@@ -122,6 +124,21 @@ class TreeIndexTest {
     Listing photos = new ListingLoader(index.getState(), false).loadListing(PHOTOS);
     assertThat(RowOrder.values()).allMatch(order -> photos.getPendingCount(order) <= 50);
     assertThat(readFirstPages(index)).isEqualTo(expected);
+  }
+
+  @Test
+  void pageWaitsForAPermitThatAFailedRequestHasReleased() {
+    TreeIndex index = createIndex(_ -> {}, LARGE_HEAP_BYTES);
+    int permitCount = index.pagePermits.availablePermits();
+    assertThatThrownBy(() -> index.getView().list("/missing", FIRST_PAGE))
+        .isInstanceOf(HometreeException.class);
+    assertThat(index.pagePermits.drainPermits()).isEqualTo(permitCount);
+
+    CompletableFuture<Page<Entry>> page =
+        CompletableFuture.supplyAsync(() -> index.getView().list("/Photos", FIRST_PAGE));
+    waitUntil("the request waits for a permit", index.pagePermits::hasQueuedThreads);
+    index.pagePermits.release();
+    assertThat(page.join().totalCount()).isEqualTo(FILE_COUNT);
   }
 
   @Test

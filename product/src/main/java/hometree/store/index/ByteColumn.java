@@ -2,7 +2,7 @@ package hometree.store.index;
 
 /** An append-only off-heap byte string. */
 final class ByteColumn extends PagedColumn {
-  private static final int EXTRA_PAGE_SHIFT = 3;
+  private static final int EXTRA_PAGE_SHIFT = 2;
 
   private long length;
 

@@ -22,6 +22,9 @@ final class ImageReader {
     if (!fields.readString().equals(IndexImage.BUILD_ID)) {
       throw new MalformedDataException("another build wrote the image");
     }
+    if (fields.readVarint() != store.getPageShift()) {
+      throw new MalformedDataException("the image has the page size of another heap limit");
+    }
     List<PageEntry> entries =
         fields.readList(entry ->
             new PageEntry(

@@ -36,6 +36,7 @@ final class ImageWriter {
     byte[] manifest =
         new ByteWriter()
             .writeString(IndexImage.BUILD_ID)
+            .writeVarint(store.getPageShift())
             .writeList(
                 pages,
                 (writer, page) ->

@@ -22,20 +22,25 @@ import org.slf4j.LoggerFactory;
  * kernel can evict on a device with little memory.
  *
  * <p>A file holds one page of a column, or several smaller pages. A page fault reads ahead by up to
- * several megabytes, but not beyond the end of the file, so it does not load unused columns.
+ * several megabytes, but not beyond the end of the file. A device without a budget, whose index may
+ * exceed its page cache, therefore gets small files: see {@code journal/phone-paging.md}.
  */
 public final class OffHeapPageAllocator implements PageAllocator {
   private static final Logger LOG = LoggerFactory.getLogger(OffHeapPageAllocator.class);
   private static final Cleaner CLEANER = Cleaner.create();
-  private static final int PAGE_SHIFT = 16;
+  private static final int LARGE_PAGE_SHIFT = 16;
+  private static final int SMALL_PAGE_SHIFT = 14;
   private static final long PHONE_HEAP_BYTES = 256 << 20;
-  private static final int MIN_SLAB_BYTES = Integer.BYTES << PAGE_SHIFT;
 
   /** Creating a file costs more than filling a small page, so many of them share one. */
-  private static final int SHARED_SLAB_BYTES = 1 << 20;
+  private static final int COLUMN_PAGES_PER_SLAB = 4;
 
   private final Path spillFile;
-  private final ByteBuffer zeros = ByteBuffer.allocateDirect(MIN_SLAB_BYTES);
+  private final int pageShift;
+
+  /** As large as the smallest page of a column. */
+  private final ByteBuffer zeros;
+
   private long remainingAnonymousBytes;
   private ByteBuffer slab = ByteBuffer.allocate(0);
   private boolean isSpillFailing;
@@ -48,11 +53,13 @@ public final class OffHeapPageAllocator implements PageAllocator {
   public OffHeapPageAllocator(Path spillDirectory, long anonymousBytes) {
     this.spillFile = spillDirectory.resolve("index.spill");
     this.remainingAnonymousBytes = anonymousBytes;
+    pageShift = anonymousBytes > 0 ? LARGE_PAGE_SHIFT : SMALL_PAGE_SHIFT;
+    zeros = ByteBuffer.allocateDirect(Integer.BYTES << pageShift);
   }
 
   @Override
   public int getPageShift() {
-    return PAGE_SHIFT;
+    return pageShift;
   }
 
   @Override
@@ -60,11 +67,11 @@ public final class OffHeapPageAllocator implements PageAllocator {
     if (remainingAnonymousBytes >= byteCount) {
       return allocateAnonymous(byteCount);
     }
-    if (byteCount >= MIN_SLAB_BYTES) {
+    if (byteCount >= zeros.capacity()) {
       return mapSlab(byteCount);
     }
     if (slab.remaining() < byteCount) {
-      slab = mapSlab(SHARED_SLAB_BYTES);
+      slab = mapSlab(COLUMN_PAGES_PER_SLAB * zeros.capacity());
     }
     ByteBuffer page = slab.slice(slab.position(), byteCount);
     slab.position(slab.position() + byteCount);
@@ -104,7 +111,7 @@ public final class OffHeapPageAllocator implements PageAllocator {
     try (FileChannel channel = FileChannel.open(file, options)) {
       // Writing reserves the blocks. A store into a hole on a full disk would raise SIGBUS.
       for (int remaining = byteCount; remaining > 0; ) {
-        remaining -= channel.write(zeros.clear().limit(Math.min(remaining, MIN_SLAB_BYTES)));
+        remaining -= channel.write(zeros.clear().limit(Math.min(remaining, zeros.capacity())));
       }
       ByteBuffer mapped = channel.map(FileChannel.MapMode.READ_WRITE, 0, byteCount);
       isSpillFailing = false;
