@@ -143,7 +143,7 @@ DISK_FAULTS = {
     "merge-invalid-name-bytes": create_test_fault(
         "tree/column/Names.java", "text.indexOf(REPLACEMENT_CHARACTER) < 0", "true", "NamesTest,TreeViewTest"),
     "ignore-watch-overflow": create_test_fault(
-        "platform/disk/InotifyWatcher.java", "listener.onVolumeOverflow();", "", "WatcherTest"),
+        "platform/disk/InotifyWatcher.java", "listener.onVolumeOverflow();", "", "InotifyWatcherTest"),
     "truncate-position-to-32-bits": create_test_fault(
         "scan/VerifiedFiles.java", "file.readFully(chunk, position)", "file.readFully(chunk, position & 0xffffffffL)",
         "LocalFilesTest"),
