@@ -241,7 +241,9 @@ final class Downloader {
     requested.add(download);
     backlogMonitor.recordBatchRequest(backlog);
     int creditBytes =
-        source.estimate.getCreditBytes() * (recovery.isRecovering() ? RECOVERY_CREDIT_FACTOR : 1);
+        recovery.isRecovering()
+            ? source.estimate.getCreditBytes() * RECOVERY_CREDIT_FACTOR
+            : source.estimate.getLowLatencyCreditBytes();
     source.send(new BatchRequest(first, creditBytes, source.estimate.isFast()));
     return download.request;
   }

@@ -10,6 +10,11 @@ final class LinkEstimate {
   static final int MAX_CREDIT_BYTES = 1 << 20;
 
   private static final long TARGET_RESPONSE_NANOS = 30_000_000;
+  private static final long SHORT_RESPONSE_NANOS = 10_000_000;
+
+  /** A busy peer on a fast link looks slow until its responses have grown. */
+  private static final int SLOW_RESPONSES_BEFORE_SHORT = 4;
+
   private static final long FAST_BYTES_PER_SECOND = 8_000_000;
 
   /** One fast response may be a traffic shaper's initial burst. */
@@ -22,6 +27,19 @@ final class LinkEstimate {
 
   int getCreditBytes() {
     return creditBytes;
+  }
+
+  /**
+   * Returns the credit for a time when small changes matter. On a slow link it shortens the queue
+   * to a third, for a few percent of throughput: see {@code journal/edit-latency.md}.
+   */
+  int getLowLatencyCreditBytes() {
+    if (consecutiveSlowResponses < SLOW_RESPONSES_BEFORE_SHORT) {
+      return creditBytes;
+    }
+    long shortBytes =
+        creditBytes * addRoundTrips(SHORT_RESPONSE_NANOS) / addRoundTrips(TARGET_RESPONSE_NANOS);
+    return (int) Math.max(shortBytes, MIN_CREDIT_BYTES);
   }
 
   boolean isFast() {
@@ -47,12 +65,14 @@ final class LinkEstimate {
     boolean isFast = bytesPerSecond >= FAST_BYTES_PER_SECOND;
     consecutiveFastResponses = isFast ? consecutiveFastResponses + 1 : 0;
     consecutiveSlowResponses = isFast ? 0 : consecutiveSlowResponses + 1;
-    // One request is outstanding per stream, so a response must outlast several round trips.
-    long targetNanos =
-        TARGET_RESPONSE_NANOS
-            + (roundTripNanos == Long.MAX_VALUE ? 0 : 4 * Math.min(roundTripNanos, 100_000_000));
-    long target = bytesPerSecond * (targetNanos / 1000) / 1_000_000;
+    long target = bytesPerSecond * (addRoundTrips(TARGET_RESPONSE_NANOS) / 1000) / 1_000_000;
     creditBytes =
         Math.clamp(Math.min(target, 4L * creditBytes), MIN_CREDIT_BYTES, MAX_CREDIT_BYTES);
+  }
+
+  /** One request is outstanding per stream, so a response must outlast several round trips. */
+  private long addRoundTrips(long responseNanos) {
+    return responseNanos
+        + (roundTripNanos == Long.MAX_VALUE ? 0 : 4 * Math.min(roundTripNanos, 100_000_000));
   }
 }
