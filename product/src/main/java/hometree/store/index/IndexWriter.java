@@ -117,9 +117,7 @@ public final class IndexWriter {
       if (current == NONE) {
         appendRow(appender, block, index, NONE);
       } else if (!block.sources.get(index).areLeavesSeen(seenLocally)) {
-        appender.flushRows();
-        appendState(
-            table.readState(current).merge(block.sources.get(index), seenLocally, seenRemotely));
+        mergeRecord(appender, block, index, current, seenLocally, seenRemotely);
       }
     }
     appender.flushRows();
@@ -182,6 +180,28 @@ public final class IndexWriter {
     } else {
       appender.flushRows();
       appendState(table.readState(current).apply(block.sources.get(index)));
+    }
+  }
+
+  private void mergeRecord(
+      RowAppender appender,
+      RowBlock<RecordState> block,
+      int index,
+      int current,
+      Predicate<Id> seenLocally,
+      Predicate<Id> seenRemotely) {
+    if ((appender.getFlags(current) & RecordTable.HAS_LOSERS) == 0
+        && seenRemotely.test(catalog.unpack(appender.getRevision(current)))) {
+      // The other replica has applied every local change of the record, so its state is the result.
+      // It is the same state if an earlier stage of the transfer has already brought that leaf.
+      if (appender.getRevision(current) != block.revisions[index]
+          || (block.flags[index] & RecordTable.HAS_LOSERS) != 0) {
+        appendRow(appender, block, index, current);
+      }
+    } else {
+      appender.flushRows();
+      appendState(
+          table.readState(current).merge(block.sources.get(index), seenLocally, seenRemotely));
     }
   }
 
