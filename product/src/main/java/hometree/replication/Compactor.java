@@ -49,6 +49,7 @@ final class Compactor {
 
   private final Replica replica;
   private final Environment environment;
+  private final BacklogMonitor backlogMonitor;
   private final UnaryOperator<VersionVector> heldByAll;
 
   private volatile boolean isCheckpointRequested;
@@ -67,9 +68,11 @@ final class Compactor {
   private @Nullable IndexCompaction compaction;
 
   /** {@code heldByAll} returns the part of a full vector that no peer needs from the log. */
-  Compactor(Replica replica, UnaryOperator<VersionVector> heldByAll) {
+  Compactor(
+      Replica replica, BacklogMonitor backlogMonitor, UnaryOperator<VersionVector> heldByAll) {
     this.replica = replica;
     this.environment = replica.environment;
+    this.backlogMonitor = backlogMonitor;
     this.heldByAll = heldByAll;
     batchesSinceCheckpoint = replica.storage.getBatchCountAtStart();
     quietAtMillis = environment.getMonotonicMillis() + QUIET_MILLIS;
@@ -203,7 +206,8 @@ final class Compactor {
   }
 
   private void trimAndReclaim(VersionVector trimmable) {
-    if (replica.storage.trimLog(trimmable) > environment.limits().minCheckpointLogBytes() / 2) {
+    if (replica.storage.trimLog(trimmable, backlogMonitor.isActive())
+        > environment.limits().minCheckpointLogBytes() / 2) {
       replica.storage.store.reclaimSpace();
     }
   }

@@ -179,9 +179,11 @@ final class ReplicaStorage {
    * damaged. If the covered batches that remain cost a peer more than the checkpoint, or exceed a
    * cap, deletes those too.
    *
+   * @param isLogInUse doubles the size limit, because a peer that is fetching a backlog would have
+   *     to continue with a state transfer
    * @return the number of bytes deleted
    */
-  synchronized long trimLog(VersionVector heldByAll) {
+  synchronized long trimLog(VersionVector heldByAll, boolean isLogInUse) {
     Manifest checkpoint = checkpoints.findWholeCheckpoint(VersionVector.EMPTY);
     List<Mutation> confirmed = new ArrayList<>();
     List<Mutation> unconfirmed = new ArrayList<>();
@@ -203,7 +205,8 @@ final class ReplicaStorage {
     long checkpointBytes = checkpoint == null ? 0 : checkpoint.getByteCount();
     long maxBytes =
         Math.min(limits.maxLogBytes(), Math.max(limits.minCheckpointLogBytes(), checkpointBytes));
-    if (byteCounts[1] > maxBytes || unconfirmedStreams.size() > limits.maxLogStreams()) {
+    if (byteCounts[1] > (isLogInUse ? 2 : 1) * maxBytes
+        || unconfirmedStreams.size() > limits.maxLogStreams()) {
       confirmed.addAll(unconfirmed);
       byteCounts[0] += byteCounts[1];
       unconfirmedStreams.clear();

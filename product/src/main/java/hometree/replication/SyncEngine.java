@@ -73,8 +73,10 @@ public final class SyncEngine {
     directory = new StreamDirectory(replica);
     confirmations = new Confirmations(replica, directory);
     recovery = new Recovery(replica);
-    compactor = new Compactor(replica, vector -> confirmations.computeTrimmable(vector, sessions));
     backlogMonitor = new BacklogMonitor(environment);
+    compactor =
+        new Compactor(
+            replica, backlogMonitor, vector -> confirmations.computeTrimmable(vector, sessions));
     uploader = new Uploader(replica, compactor, backlogMonitor);
     transfer = new StateTransfer(replica, sessions);
     downloader = new Downloader(replica, directory, sessions, transfer, recovery, backlogMonitor);

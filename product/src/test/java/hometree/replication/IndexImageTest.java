@@ -179,7 +179,7 @@ class IndexImageTest {
   void rebuildsAnImageThatIsOlderThanTheCheckpoint() {
     writeDirectory();
     replica.storage.writeCheckpoint(replica.getSnapshot(), 1, () -> {});
-    replica.storage.trimLog(replica.getSnapshot().getFullVector());
+    replica.storage.trimLog(replica.getSnapshot().getFullVector(), false);
     assertRestartRebuilds();
   }
 

@@ -45,7 +45,7 @@ class StateTransferTest {
     Device restored = startCopy(2, owner);
     // The backup's stream then ends at a predecessor that the request's vector only implies.
     owner.replica.endStream();
-    editEveryFiftiethFile(owner);
+    editFiles(owner, 50);
     Manifest checkpoint = replaceLogByCheckpoint(owner);
 
     network.connect(restored, owner);
@@ -59,7 +59,7 @@ class StateTransferTest {
   @Test
   void filteredCheckpointIsNotServedToANewDevice() {
     Device restored = startCopy(2, owner);
-    editEveryFiftiethFile(owner);
+    editFiles(owner, 50);
     replaceLogByCheckpoint(owner);
     network.connect(restored, owner);
     network.runFor(1000);
@@ -74,7 +74,7 @@ class StateTransferTest {
   @Test
   void transferResumesOnAnotherPeersNewerCheckpoint() {
     Device other = startCopy(2, owner);
-    editEveryFiftiethFile(other);
+    editFiles(other, 50);
     Manifest checkpoint = replaceLogByCheckpoint(other);
     Device phone = network.start(3);
     Link link = network.connect(owner, phone);
@@ -152,6 +152,33 @@ class StateTransferTest {
     assertThat(List.of(phone, owner)).noneMatch(device -> device.engine.isExchangingBacklog());
   }
 
+  @Test
+  void logAboveItsSizeLimitIsKeptWhileAPeerFetchesIt() {
+    Device phone = startCopy(2, owner);
+    // Edits of the same files make the log larger than 1 MiB and than the checkpoint.
+    Id first = editFiles(owner, 1).getFirst();
+    for (int round = 0; round < 10; round++) {
+      editFiles(owner, 1);
+    }
+    assertThat(TestNetwork.countBytes(owner.replica.getStore(), KeySpace.LOG))
+        .isGreaterThan(LIMITS.minCheckpointLogBytes());
+    owner.nanosPerByte = 4000;
+    // Background jobs start after 5 s without bulk traffic.
+    network.runFor(4900);
+    network.connect(phone, owner);
+
+    while (!findCheckpoint(owner).vector().covers(first)) {
+      network.runFor(100);
+    }
+    assertThat(phone.replica.getSnapshot().covers(owner.replica.getSnapshot().getVector()))
+        .isFalse();
+    network.runFor(1000);
+
+    assertThat(phone.replica.storage.checkpoints.findTransferInProgress()).isNull();
+    assertThat(owner.replica.storage.getTrimmedVector())
+        .isNotEqualTo(findCheckpoint(owner).vector());
+  }
+
   private static void assertSameRecords(Device actual, Device expected) {
     assertThat(actual.replica.getSnapshot().getDigest())
         .isEqualTo(expected.replica.getSnapshot().getDigest());
@@ -167,7 +194,7 @@ class StateTransferTest {
     Manifest checkpoint =
         device.replica.storage.writeCheckpoint(
             device.replica.getSnapshot(), random.nextLong(), () -> {});
-    device.replica.storage.trimLog(checkpoint.vector());
+    device.replica.storage.trimLog(checkpoint.vector(), false);
     assertThat(TestNetwork.countBytes(device.replica.getStore(), KeySpace.LOG)).isZero();
     return checkpoint;
   }
@@ -183,12 +210,13 @@ class StateTransferTest {
             IntStream.range(0, count).mapToObj(_ -> transaction.create(createBody())).toList());
   }
 
-  private void editEveryFiftiethFile(Device device) {
-    write(
+  private List<Id> editFiles(Device device, int stride) {
+    return write(
         device,
         transaction ->
-            IntStream.range(0, FILE_COUNT / 50)
-                .mapToObj(i -> transaction.put(RecordKey.ofEntity(files.get(50 * i)), createBody()))
+            IntStream.range(0, FILE_COUNT / stride)
+                .mapToObj(
+                    i -> transaction.put(RecordKey.ofEntity(files.get(stride * i)), createBody()))
                 .toList());
   }
 
