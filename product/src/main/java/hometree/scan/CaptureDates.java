@@ -1,4 +1,6 @@
 package hometree.scan;
+import hometree.tree.column.Names;
+import java.util.Set;
 
 import hometree.model.Body;
 import hometree.scan.disk.FileName;
@@ -18,15 +20,14 @@ import java.time.ZoneOffset;
  * zone nor an offset in the file changes it.
  */
 final class CaptureDates {
-  private static final IntSet MEDIA_EXTENSIONS =
-      packExtensions(
+  private static final Set<String> MEDIA_EXTENSIONS =
+      Set.of(
           "jpg", "jpeg", "jpe", "heic", "heif", "avif", "png", "tif", "tiff", "dng", "cr2", "cr3",
           "nef", "nrw", "arw", "orf", "rw2", "raf", "pef", "srw", "mp4", "m4v", "mov", "3gp");
 
   /** The layout of a date and time: "0" stands for a digit, and the others for separators. */
   private static final String DATE_TIME_LAYOUT = "0000-00-00T00:00:00";
 
-  private static final int MAX_EXTENSION_BYTES = 4;
 
   /** An unset field reads as the year 0, or in a video as the start of 1904 or 1970. */
   private static final int MIN_PHOTO_YEAR = 1826;
@@ -42,14 +43,7 @@ final class CaptureDates {
   private CaptureDates() {}
 
   static boolean isMediaName(FileName name) {
-    byte[] bytes = name.bytes();
-    int start = bytes.length - 1;
-    while (start > 1 && bytes[start - 1] != '.' && bytes.length - start < MAX_EXTENSION_BYTES) {
-      start--;
-    }
-    return start > 1
-        && bytes[start - 1] == '.'
-        && MEDIA_EXTENSIONS.contains(packExtension(bytes, start));
+    return MEDIA_EXTENSIONS.contains(Names.getExtension(name.toString()));
   }
 
   /**
@@ -70,25 +64,6 @@ final class CaptureDates {
       // An offset or a length in the file leads outside what it holds.
       return Body.NO_DATE;
     }
-  }
-
-  private static IntSet packExtensions(String... extensions) {
-    IntSet packed = new IntOpenHashSet();
-    for (String extension : extensions) {
-      packed.add(packExtension(FileName.of(extension).bytes(), 0));
-    }
-    return packed;
-  }
-
-  /** Packs the bytes from {@code start} on, at most four, with ASCII letters in lower case. */
-  private static int packExtension(byte[] bytes, int start) {
-    int packed = 0;
-    for (int i = start; i < bytes.length; i++) {
-      packed =
-          packed << Byte.SIZE
-              | (bytes[i] >= 'A' && bytes[i] <= 'Z' ? bytes[i] + 'a' - 'A' : bytes[i] & 0xff);
-    }
-    return packed;
   }
 
   private static long readExifDate(ExifDates dates) throws IOException {

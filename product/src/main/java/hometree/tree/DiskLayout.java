@@ -115,7 +115,7 @@ final class DiskLayout {
   /** Returns the volume that is or contains {@code container}, or {@link #LOST}. */
   int findVolume(int container) {
     int record = container;
-    for (int next = container; next != NONE; next = getParentContainer(next)) {
+    for (int next; (next = climbToVolume(record, snapshot.findRow(record))) != record; ) {
       record = next;
     }
     return record;
@@ -136,12 +136,10 @@ final class DiskLayout {
       int keptCount = 0;
       for (int i = 0; i < count; i++) {
         int index = climbing[i];
-        RecordType type = rows[i] == NONE ? null : table.getType(rows[i]);
-        if (type == RecordType.DIRECTORY && !cutRecords.contains(containers[index])) {
-          containers[index] = table.getParentRecord(rows[i]);
+        int next = climbToVolume(containers[index], rows[i]);
+        if (next != containers[index]) {
+          containers[index] = next;
           climbing[keptCount++] = index;
-        } else if (type != RecordType.VOLUME) {
-          containers[index] = LOST;
         }
       }
       count = keptCount;
@@ -187,6 +185,15 @@ final class DiskLayout {
     int row = snapshot.findRow(record);
     RecordType type = row == NONE ? null : table.getType(row);
     return type == RecordType.DIRECTORY || type == RecordType.VOLUME;
+  }
+
+  /** Returns the next record on the way up from {@code record}; a volume and LOST end the way. */
+  private int climbToVolume(int record, int row) {
+    RecordType type = row == NONE ? null : table.getType(row);
+    if (type == RecordType.DIRECTORY && !cutRecords.contains(record)) {
+      return table.getParentRecord(row);
+    }
+    return type == RecordType.VOLUME ? record : LOST;
   }
 
   private void cutCycle(int start) {
