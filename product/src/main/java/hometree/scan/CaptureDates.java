@@ -1,12 +1,9 @@
 package hometree.scan;
-import hometree.tree.column.Names;
-import java.util.Set;
 
 import hometree.model.Body;
 import hometree.scan.disk.FileName;
 import hometree.scan.disk.VolumeFileSystem.OpenFile;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import it.unimi.dsi.fastutil.ints.IntSet;
+import hometree.tree.column.Names;
 import java.io.IOException;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
@@ -14,6 +11,7 @@ import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
+import java.util.Set;
 
 /**
  * Reads the date that a camera wrote into a photo or video, as written: neither this device's time
@@ -27,7 +25,6 @@ final class CaptureDates {
 
   /** The layout of a date and time: "0" stands for a digit, and the others for separators. */
   private static final String DATE_TIME_LAYOUT = "0000-00-00T00:00:00";
-
 
   /** An unset field reads as the year 0, or in a video as the start of 1904 or 1970. */
   private static final int MIN_PHOTO_YEAR = 1826;

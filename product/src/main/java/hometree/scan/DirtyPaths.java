@@ -10,7 +10,6 @@ import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /** Collects change notifications in bounded memory until a pass takes them. Thread-safe. */
 final class DirtyPaths implements VolumeFileSystem.ChangeListener {
@@ -18,7 +17,7 @@ final class DirtyPaths implements VolumeFileSystem.ChangeListener {
   private static final long DELAY_NANOS = Duration.ofMillis(25).toNanos();
 
   /** Replaces that delay once a file is closed: a temporary file is renamed at once, if at all. */
-  private static final long CLOSE_DELAY_NANOS = Duration.ofMillis(1).toNanos();
+  private static final long CLOSE_DELAY_NANOS = 150_000;
 
   /** Each pass writes the marker, so a sustained load gets five passes a second. */
   private static final long PASS_INTERVAL_NANOS = Duration.ofMillis(200).toNanos();
@@ -142,13 +141,15 @@ final class DirtyPaths implements VolumeFileSystem.ChangeListener {
     return isRequested;
   }
 
-  /** Returns the changes and forgets them, or null if none is due. */
-  synchronized @Nullable Changes takeDueChanges() {
+  synchronized boolean hasDueChanges() {
     long now = System.nanoTime();
     backoff.checkDueFiles(now);
-    if (scopes.isEmpty() || getPassDelayNanos(now) > 0) {
-      return null;
-    }
+    return !scopes.isEmpty() && getPassDelayNanos(now) <= 0;
+  }
+
+  /** Returns the changes, due or not, and forgets them. */
+  synchronized Changes takeChanges() {
+    long now = System.nanoTime();
     Changes taken = new Changes(scopes, firstChangeNanos);
     dropScopes();
     nextPassNanos =

@@ -121,10 +121,10 @@ final class PassScheduler {
     if (requestedKind != null && !hasFullPass()) {
       startFullPass(requestedKind);
     }
-    DirtyPaths.Changes changes =
-        countPasses(Pass.Kind.NOTIFIED) < MAX_NOTIFIED_PASSES ? dirtyPaths.takeDueChanges() : null;
-    if (changes != null) {
+    if (countPasses(Pass.Kind.NOTIFIED) < MAX_NOTIFIED_PASSES && dirtyPaths.hasDueChanges()) {
+      // The check comes first, so that the pass includes a rename that follows a close meanwhile.
       context.guard().checkVolume();
+      DirtyPaths.Changes changes = dirtyPaths.takeChanges();
       openPass(Pass.Kind.NOTIFIED).addChanges(changes);
     }
     // The target of a move may be a directory that the crawl has not reached, and so not watched.

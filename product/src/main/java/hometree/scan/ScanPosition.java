@@ -11,6 +11,7 @@ import hometree.store.index.ReplicaSnapshot;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.regex.Pattern;
 
 /**
  * How far a volume has been scanned. The marker gets each position before the replica does, so the
@@ -21,6 +22,8 @@ import java.util.List;
  */
 record ScanPosition(long generation, long rootIdentity) implements Comparable<ScanPosition> {
   static final ScanPosition START = new ScanPosition(0, Long.MIN_VALUE);
+
+  private static final Pattern FORMAT = Pattern.compile("[0-9]{1,18}/[0-9a-f]{1,16}");
 
   static RecordKey createKey(Id volume, DeviceId device) {
     return new RecordKey(volume, Fields.SCAN_POSITION_PREFIX + device);
@@ -43,7 +46,7 @@ record ScanPosition(long generation, long rootIdentity) implements Comparable<Sc
   static ScanPosition findLatest(ReplicaSnapshot snapshot, Id volume) {
     return listRevisions(snapshot, volume).stream()
         .map(revision -> revision.body().decodeText())
-        .filter(text -> text.matches("[0-9]{1,18}/[0-9a-f]{1,16}"))
+        .filter(text -> FORMAT.matcher(text).matches())
         .map(ScanPosition::parse)
         .max(Comparator.naturalOrder())
         .orElse(START);

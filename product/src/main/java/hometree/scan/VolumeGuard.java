@@ -188,7 +188,7 @@ final class VolumeGuard {
   private void checkMarker(ReplicaSnapshot snapshot, Volume volume, FileStatus root) {
     ScanPosition latest = ScanPosition.findLatest(snapshot, attachment.volume());
     Marker marker = readMarker();
-    String remedy = "run `hometree volume accept \"%s\"`".formatted(volume.name());
+    String remedy = "run `hometree volume accept \"" + volume.name() + "\"`";
     if (marker != null && marker.volume().equals(attachment.volume())) {
       if (marker.position().compareTo(latest) < 0) {
         throw new ScanStoppedException(

@@ -32,7 +32,7 @@ import org.slf4j.LoggerFactory;
 final class VolumeScanner implements AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(VolumeScanner.class);
   private static final Duration ACTIVE_POLL_INTERVAL = Duration.ofMillis(5);
-  private static final Duration MIN_POLL_INTERVAL = Duration.ofNanos(200_000);
+  private static final Duration MIN_POLL_INTERVAL = Duration.ofNanos(100_000);
   private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(10);
 
   /** The state, with the reason if the scanner is stopped. */
