@@ -24,6 +24,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,12 +65,14 @@ final class BundleImport implements PeerLink {
 
   @Override
   public void send(byte[] frame) {
-    Message reply = createReply(MessageCodec.decode(frame));
+    Message message = MessageCodec.decode(frame);
+    Message reply = createReply(message);
     if (reply != null && session != null && !result.isDone()) {
       session.receive(MessageCodec.encode(reply));
     }
-    // The engine announces every commit. This runs after it has handled the reply.
-    replica.environment.applyExecutor().execute(this::checkProgress);
+    if (message instanceof Hello) {
+      watchProgress();
+    }
   }
 
   @Override
@@ -82,6 +85,17 @@ final class BundleImport implements PeerLink {
     PeerSession connected = engine.connect(bundle.exporter(), this);
     session = connected;
     var _ = result.whenComplete((_, _) -> connected.close());
+  }
+
+  /**
+   * Every check runs after the engine has handled the hello, which tells it the exporter's vector.
+   */
+  private void watchProgress() {
+    Consumer<ReplicaSnapshot> listener =
+        _ -> replica.environment.applyExecutor().execute(this::checkProgress);
+    replica.addListener(listener);
+    var _ = result.whenComplete((_, _) -> replica.removeListener(listener));
+    listener.accept(replica.getSnapshot());
   }
 
   private void checkProgress() {

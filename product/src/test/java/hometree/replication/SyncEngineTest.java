@@ -250,6 +250,21 @@ class SyncEngineTest {
   }
 
   @Test
+  void bundleImportCompletesWithoutWaitingForATick() {
+    Device exporter = network.start(1);
+    Device importer = network.start(2);
+    Id edit = setNote(exporter, "n", "carried");
+    CompletableFuture<Bundle> bundle = exporter.engine.exportBundle(true);
+    network.runFor(1);
+
+    CompletableFuture<Void> result = importer.engine.importBundle(bundle.resultNow());
+    network.runFor(1);
+
+    assertThat(result).isCompleted();
+    assertThat(importer.replica.getSnapshot().covers(edit)).isTrue();
+  }
+
+  @Test
   void deviceThatWasOnlyAwayKeepsServing() {
     Device away = network.start(1);
     Device home = network.start(2);
