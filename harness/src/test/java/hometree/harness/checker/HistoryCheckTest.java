@@ -151,14 +151,42 @@ class HistoryCheckTest {
   void brokenReadMustFailWithinThreeSecondsOfItsLastBytes() {
     Map.of("read", Failure.MOUNT_ERROR, "transfer", Failure.NO_RESPONSE)
         .forEach((operation, code) -> {
-          events.add(new Failure(1, 0, operation, false, code, "", 100, 0, 5 * SECOND, 8 * SECOND));
+          events.add(
+              new Failure(1, 0, operation, false, code, "", 0, 100, 0, 5 * SECOND, 8 * SECOND));
           assertThat(checkWithFinalMarks()).isEmpty();
           events.set(
               events.size() - 1,
-              new Failure(1, 0, operation, false, code, "", 100, 0, 4 * SECOND, 8 * SECOND));
+              new Failure(1, 0, operation, false, code, "", 0, 100, 0, 4 * SECOND, 8 * SECOND));
           assertThat(checkWithFinalMarks()).containsExactly("P2");
           events.removeLast();
         });
+  }
+
+  @Test
+  void refusalIsDueThreeSecondsAfterTheOwnerIsDisconnected() {
+    events.add(new Failure(1, 0, "read", false, "owner_unreachable", "", 0, 0, 0, 0, 8 * SECOND));
+    events.add(new Event.Disconnection(List.of(1), List.of(2), 5 * SECOND, 9 * SECOND));
+    assertThat(checkWithFinalMarks()).containsExactly("P2");
+    events.add(new Event.Disconnection(List.of(0), List.of(1), 5 * SECOND, 9 * SECOND));
+    assertThat(checkWithFinalMarks()).isEmpty();
+    events.add(new Event.Disconnection(List.of(0), List.of(1), 4 * SECOND, 6 * SECOND));
+    assertThat(checkWithFinalMarks()).containsExactly("P2");
+  }
+
+  @Test
+  void readMustNotOutlastADisconnectionOfOverThreeSeconds() {
+    Event success = new Read(1, 0, 0, "r1", 0, "r1", "e1", 1, 100, "", 0, 9 * SECOND);
+    Event failure =
+        new Failure(1, 0, "read", false, "revision_changed", "", 0, 0, 0, 0, 9 * SECOND);
+    events.add(new Event.Disconnection(List.of(1), List.of(0), SECOND, 4 * SECOND));
+    for (Event read : List.of(success, failure)) {
+      events.add(read);
+      assertThat(checkWithFinalMarks()).isEmpty();
+      events.add(new Event.Disconnection(List.of(1), List.of(0), 4 * SECOND, 8 * SECOND));
+      assertThat(checkWithFinalMarks()).containsExactly("P2");
+      events.removeLast();
+      events.removeLast();
+    }
   }
 
   @Test

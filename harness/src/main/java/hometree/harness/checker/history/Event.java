@@ -19,7 +19,7 @@ import java.util.Map;
   @JsonSubTypes.Type(Event.Failure.class), @JsonSubTypes.Type(Event.Fault.class),
   @JsonSubTypes.Type(Event.Rollback.class), @JsonSubTypes.Type(Event.Stop.class),
   @JsonSubTypes.Type(Event.FinalState.class), @JsonSubTypes.Type(Event.SyntheticListing.class),
-  @JsonSubTypes.Type(Event.StatusChange.class)
+  @JsonSubTypes.Type(Event.StatusChange.class), @JsonSubTypes.Type(Event.Disconnection.class)
 })
 public sealed interface Event {
   /** The incarnation of a request during which the state directory was replaced. */
@@ -96,6 +96,7 @@ public sealed interface Event {
    * A request that failed.
    *
    * @param code the API's, or one of the constants here
+   * @param owner the device that has the file being read, or {@link #NO_OWNER}
    * @param byteCount the bytes of file content that arrived before the failure
    * @param progressMicros when the last of them arrived, or {@code startMicros} if none did
    */
@@ -106,17 +107,19 @@ public sealed interface Event {
       boolean hasForeignToken,
       String code,
       String detail,
+      int owner,
       int byteCount,
       long startMicros,
       long progressMicros,
       long endMicros)
       implements Event {
+    public static final int NO_OWNER = -1;
     public static final String MOUNT_ERROR = "mount_error";
     public static final String TIMEOUT = "timeout";
     public static final String NO_RESPONSE = "no_response";
     public static final String UNEXPECTED_EXIT = "unexpected_exit";
 
-    /** A failure before any content arrived. */
+    /** A failure of a request other than a read. */
     public Failure(
         int device,
         int incarnation,
@@ -133,6 +136,7 @@ public sealed interface Event {
           hasForeignToken,
           code,
           detail,
+          NO_OWNER,
           0,
           startMicros,
           startMicros,
@@ -145,6 +149,17 @@ public sealed interface Event {
       implements Event {
     /** The kind of the time from a wipe until the device has added its volume again. */
     public static final String VOLUME_DETACHED = "VOLUME_DETACHED";
+  }
+
+  /** A fault from outside, during which {@code devices} got no replies from {@code others}. */
+  record Disconnection(
+      List<Integer> devices, List<Integer> others, long startMicros, long endMicros)
+      implements Event {
+    /** Requests fail in both directions, also if packets are lost in only one. */
+    public boolean separatesDevices(int first, int second) {
+      return (devices.contains(first) && others.contains(second))
+          || (devices.contains(second) && others.contains(first));
+    }
   }
 
   /** The end of {@code incarnation}; {@code backupMicros} is the backup's time, or 0 for a wipe. */

@@ -87,7 +87,7 @@ public final class MountClient {
               Event.getCurrentMicros()));
       return true;
     } catch (IOException | UncheckedIOException e) {
-      recordFailure("list", Plan.LOG_FOLDER, e, 0, startMicros, startMicros);
+      recordFailure("list", Plan.LOG_FOLDER, Failure.NO_OWNER, e, 0, startMicros, startMicros);
       return false;
     }
   }
@@ -114,7 +114,7 @@ public final class MountClient {
       }
       isComplete = true;
     } catch (IOException e) {
-      recordFailure("read", path, e, content.size(), startMicros, progressMicros);
+      recordFailure("read", path, file.owner(), e, content.size(), startMicros, progressMicros);
     }
     byte[] bytes = content.toByteArray();
     if (!isComplete && bytes.length < ContentFile.MIN_RANGE_BYTES) {
@@ -160,6 +160,7 @@ public final class MountClient {
   private void recordFailure(
       String operation,
       String path,
+      int owner,
       Exception cause,
       int byteCount,
       long startMicros,
@@ -172,6 +173,7 @@ public final class MountClient {
             false,
             getFailureCode(cause),
             path + ": " + cause,
+            owner,
             byteCount,
             startMicros,
             progressMicros,

@@ -80,6 +80,7 @@ final class ReadClient {
               false,
               code,
               path + ": " + download.describeFailure(),
+              file.owner(),
               download.hasContent() ? download.getBody().length : 0,
               startMicros,
               Math.max(startMicros, download.getProgressMicros()),
