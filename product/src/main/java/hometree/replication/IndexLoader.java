@@ -138,7 +138,10 @@ final class IndexLoader {
       IndexWriter index, List<Batch> batches, BiConsumer<Batch, RowBlock<Change>> consumer) {
     batches.stream().map(Batch::getStreamHeader).filter(Objects::nonNull).forEach(index::addStream);
     Prefetcher.forEachDecoded(
-        batches, batch -> index.prepareChanges(batch.decodeChanges()), consumer, executor);
+        batches,
+        batch -> index.prepareChanges(batch.decodeChanges(), new LazyChangeList(batch)),
+        consumer,
+        executor);
   }
 
   static void applyBatch(IndexWriter index, Batch batch, RowBlock<Change> rows) {

@@ -74,7 +74,15 @@ public final class IndexWriter {
 
   /** Encodes {@code changes}, whose streams must be declared. Thread-safe. */
   public RowBlock<Change> prepareChanges(List<Change> changes) {
-    RowBlock<Change> block = new RowBlock<>(catalog, changes);
+    return prepareChanges(changes, changes);
+  }
+
+  /**
+   * As {@link #prepareChanges(List)}, but the block retains only {@code equalChanges}, and reads it
+   * only for a conflict.
+   */
+  public RowBlock<Change> prepareChanges(List<Change> changes, List<Change> equalChanges) {
+    RowBlock<Change> block = new RowBlock<>(catalog, equalChanges);
     for (Change change : changes) {
       block.addChange(change.revision(), change.parents());
     }

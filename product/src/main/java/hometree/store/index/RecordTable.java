@@ -15,9 +15,9 @@ import java.util.concurrent.atomic.AtomicBoolean;
 /**
  * The append-only rows of a replica. Any thread may read the rows of a snapshot that it holds.
  *
- * <p>A row's <i>details</i> are what listings rarely need: the content version, a property's
- * reference, and optionally the losers and history. A row without that last part has one leaf, and
- * its history is the chain of its previous rows.
+ * <p>A row's <i>details</i> are what listings rarely need: a property's reference, and optionally
+ * the losers and history. A row without that last part has one leaf, and its history is the chain
+ * of its previous rows.
  */
 public final class RecordTable {
   /** No row or record. */
@@ -53,6 +53,10 @@ public final class RecordTable {
 
   final PackedColumn parentRecords;
   private final PackedColumn flags;
+
+  /** Per row: the result of {@link #encodeContentVersion}. */
+  private final PackedColumn contentVersions;
+
   private final PackedColumn timestamps;
   private final PackedColumn sizes;
   private final PackedColumn modifiedTimes;
@@ -77,6 +81,7 @@ public final class RecordTable {
     siblingDistances = new PackedColumn(allocator);
     parentRecords = new PackedColumn(allocator);
     flags = new PackedColumn(allocator);
+    contentVersions = new PackedColumn(allocator);
     timestamps = new PackedColumn(allocator);
     sizes = new PackedColumn(allocator);
     modifiedTimes = new PackedColumn(allocator);
@@ -166,9 +171,14 @@ public final class RecordTable {
 
   /** Returns {@link Revision#contentVersion} of the winners of {@code rows}, given their IDs. */
   public Id[] readContentVersions(int[] rows, Id[] revisionIds) {
-    byte[][] encoded = details.readAll(rows);
+    long[] encoded = contentVersions.getAll(rows);
     Id[] versions = new Id[rows.length];
-    Arrays.setAll(versions, index -> decodeContentVersion(encoded[index], revisionIds[index]));
+    Arrays.setAll(
+        versions,
+        index ->
+            encoded[index] == 0
+                ? revisionIds[index]
+                : decodeContentVersion(rows[index], encoded[index]));
     return versions;
   }
 
@@ -333,6 +343,7 @@ public final class RecordTable {
         siblingDistances,
         parentRecords,
         flags,
+        contentVersions,
         timestamps,
         sizes,
         modifiedTimes,
@@ -344,6 +355,7 @@ public final class RecordTable {
     data.appendAll(block.data, start, end);
     details.appendAll(block.details, start, end);
     flags.appendAll(block.flags, start, end);
+    contentVersions.appendAll(block.contentVersions, start, end);
     revisions.appendAll(block.revisions, start, end);
     timestamps.appendAll(block.timestamps, start, end);
     sizes.appendAll(block.sizes, start, end);
@@ -365,6 +377,7 @@ public final class RecordTable {
       data.copyValue(rows[index], block.data);
     }
     flags.getAll(rows, count, block.flags);
+    contentVersions.getAll(rows, count, block.contentVersions);
     revisions.getAll(rows, count, block.revisions);
     timestamps.getAll(rows, count, block.timestamps);
     sizes.getAll(rows, count, block.sizes);
@@ -381,15 +394,21 @@ public final class RecordTable {
     return seconds == Body.NO_DATE ? 0 : seconds == 0 ? Body.NO_DATE : seconds;
   }
 
-  private Id decodeContentVersion(byte[] rowDetails, Id revision) {
-    Id contentVersion = rowDetails.length == 0 ? Id.NONE : codec.readId(new ByteReader(rowDetails));
-    return contentVersion.isNone() ? revision : contentVersion;
+  /** Returns 0 for no content version, and otherwise a distance between the two packed IDs. */
+  static long encodeContentVersion(long contentVersion, long revision) {
+    long distance = revision - contentVersion;
+    return contentVersion == 0 ? 0 : distance >= 0 ? distance + 1 : distance;
+  }
+
+  private Id decodeContentVersion(int row, long encoded) {
+    return encoded == 0
+        ? Id.NONE
+        : catalog.unpack(revisions.get(row) - (encoded > 0 ? encoded - 1 : encoded));
   }
 
   private Revision decodeWinner(int row, ByteReader reader) {
     int record = getRecord(row);
     RecordType type = getType(row);
-    Id contentVersion = reader.hasRemaining() ? codec.readId(reader) : Id.NONE;
     Id parent =
         type == RecordType.PROPERTY ? codec.readId(reader) : getRecordId(getParentRecord(row));
     Body body =
@@ -401,7 +420,7 @@ public final class RecordTable {
             getSize(row),
             getModifiedMillis(row),
             getTakenSeconds(row),
-            contentVersion);
+            decodeContentVersion(row, contentVersions.get(row)));
     RecordKey key = new RecordKey(getRecordId(record), getField(record));
     return new Revision(key, getRevisionId(row), timestamps.get(row), body);
   }

@@ -28,6 +28,7 @@ public final class RowBlock<T> {
   final long[] modifiedTimes;
   final long[] takenTimes;
   final long[] flags;
+  final long[] contentVersions;
 
   final long[] timestamps;
   final BlobColumn.Buffer data;
@@ -54,6 +55,7 @@ public final class RowBlock<T> {
     modifiedTimes = new long[capacity];
     takenTimes = new long[capacity];
     flags = new long[capacity];
+    contentVersions = new long[capacity];
     timestamps = new long[capacity];
     data = new BlobColumn.Buffer(capacity);
     details = new BlobColumn.Buffer(capacity);
@@ -63,7 +65,7 @@ public final class RowBlock<T> {
   void addChange(Revision revision, List<Id> parentRevisions) {
     supersededRevisions[rowCount] =
         parentRevisions.size() == 1 ? catalog.pack(parentRevisions.getFirst()) : NO_SINGLE_PARENT;
-    addWinner(revision, false);
+    addWinner(revision);
     finishRow();
   }
 
@@ -76,7 +78,7 @@ public final class RowBlock<T> {
     Revision winner = state.winner();
     List<Revision> leaves = state.leaves();
     boolean hasRetained = mayHavePreviousRow || leaves.size() > 1 || !state.history().isEmpty();
-    addWinner(winner, hasRetained);
+    addWinner(winner);
     if (hasRetained) {
       flags[rowCount] |=
           RecordTable.HAS_RETAINED_REVISIONS | (leaves.size() > 1 ? RecordTable.HAS_LOSERS : 0);
@@ -93,7 +95,7 @@ public final class RowBlock<T> {
     rowCount++;
   }
 
-  private void addWinner(Revision winner, boolean hasRetained) {
+  private void addWinner(Revision winner) {
     Body body = winner.body();
     subjects[rowCount] = catalog.pack(winner.key().subject());
     parents[rowCount] = catalog.pack(body.parent());
@@ -107,9 +109,8 @@ public final class RowBlock<T> {
             | body.data().length << RecordTable.DATA_LENGTH_SHIFT;
     timestamps[rowCount] = winner.timestamp();
     data.writer.writeRaw(body.data(), 0, body.data().length);
-    if (hasRetained || body.type() == RecordType.PROPERTY || !body.contentVersion().isNone()) {
-      codec.writeId(details.writer, body.contentVersion());
-    }
+    contentVersions[rowCount] =
+        RecordTable.encodeContentVersion(catalog.pack(body.contentVersion()), revisions[rowCount]);
     if (body.type() == RecordType.PROPERTY) {
       fields[rowCount] = winner.key().field();
       codec.writeId(details.writer, body.parent());

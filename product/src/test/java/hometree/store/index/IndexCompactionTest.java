@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Compares a compacted index with one that received the same changes and was never compacted. */
@@ -83,6 +84,25 @@ class IndexCompactionTest {
     RecordTable table = index.createSnapshot().getTable();
     assertThat(index.replaceTable(new IndexCompaction(reference.createSnapshot()))).isFalse();
     assertThat(index.createSnapshot().getTable()).isSameAs(table);
+  }
+
+  @Test
+  void contentVersionBeforeAtOrAfterItsRevisionIsKept() {
+    List<Id> versions = List.of(Id.NONE, new Id(7, 1), new Id(7, 3), new Id(7, 5));
+    for (Id version : versions) {
+      Id id = new Id(STREAM.stream(), ++sequence);
+      applyChange(
+          RecordKey.ofEntity(id),
+          id,
+          new Body(RecordType.FILE, false, Id.NONE, new byte[1], 0, 0, 0, version));
+    }
+    RecordTable table =
+        new IndexCompaction(index.createSnapshot()).copySnapshot(() -> {}).getTable();
+    int[] rows = {0, 1, 2, 3};
+    assertThat(IntStream.of(rows).mapToObj(row -> table.readWinner(row).body().contentVersion()))
+        .isEqualTo(versions);
+    assertThat(table.readContentVersions(rows, table.readRevisionIds(rows)))
+        .containsExactly(new Id(7, 1), new Id(7, 1), new Id(7, 3), new Id(7, 5));
   }
 
   private void assertEqualsReference() {
