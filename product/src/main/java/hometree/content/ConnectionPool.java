@@ -50,10 +50,10 @@ final class ConnectionPool implements AutoCloseable {
     return SilenceLimit.startWait(peers, device, Protocol.SILENCE_TIMEOUT);
   }
 
-  /** Returns whether {@code device} is connected, but has sent nothing for the refusal timeout. */
-  boolean isSilent(DeviceId device) {
+  /** Returns whether {@code device} is connected and has answered within the refusal timeout. */
+  boolean isResponsive(DeviceId device) {
     return peers.isConnected(device)
-        && peers.getSilence(device).compareTo(Protocol.REFUSAL_TIMEOUT) >= 0;
+        && !SilenceLimit.ofRefusal(peers, device, Deadline.after(Duration.ZERO)).isExceeded();
   }
 
   /**
@@ -89,7 +89,7 @@ final class ConnectionPool implements AutoCloseable {
   Response sendUntilSilent(
       DeviceId device, PeerRequest request, Deadline deadline, BooleanSupplier isNeeded)
       throws IOException {
-    SilenceLimit limit = new SilenceLimit(peers, device, deadline, Protocol.REFUSAL_TIMEOUT);
+    SilenceLimit limit = SilenceLimit.ofRefusal(peers, device, deadline);
     Deadline retryDeadline = Deadline.after(Protocol.BUSY_TIMEOUT);
     while (true) {
       try {

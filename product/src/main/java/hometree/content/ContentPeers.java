@@ -31,6 +31,12 @@ public interface ContentPeers {
    */
   Duration getSilence(DeviceId device);
 
+  /** Returns how long ago the newest ping or request that {@code device} has answered was sent. */
+  Duration getReplyAge(DeviceId device);
+
+  /** Notes an answer to a request that was sent at {@code sentNanos} of {@link System#nanoTime}. */
+  void recordReply(DeviceId device, long sentNanos);
+
   /** Makes {@code device} send something on the metadata link. Rate-limited, and never blocks. */
   void sendPing(DeviceId device);
 

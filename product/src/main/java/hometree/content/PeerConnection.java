@@ -58,6 +58,7 @@ final class PeerConnection implements AutoCloseable {
     requestReads(request.readPosition(), request.readEnd());
     channel.flush();
     Header receipt = channel.readHeader(Protocol.MAX_RESPONSE_BYTES);
+    limit.recordReply(sentNanos);
     roundTrip.addSample(System.nanoTime() - sentNanos);
     Header header = awaitAnswer(receipt, request.busyTimeout());
     if (header.type() != FrameType.RESULT) {
@@ -89,7 +90,9 @@ final class PeerConnection implements AutoCloseable {
         requestReads(getRequestedEnd(), end);
       }
       channel.flush();
+      long sentNanos = pendingReads.getFirst().sentNanos();
       ChunkRun run = receiveRun(key);
+      limit.recordReply(sentNanos);
       sink.accept(run);
       if (run.contains(position)) {
         return run;

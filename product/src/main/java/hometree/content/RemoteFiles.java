@@ -54,7 +54,7 @@ final class RemoteFiles {
             : ChunkRun.alignUp(Math.min(readStart + FIRST_READ_BYTES, key.size()));
     DeviceId owner = file.volume().host();
     HometreeException refusal = recentRefusals.findRefusal(key.file());
-    if (refusal != null && pool.isSilent(owner)) {
+    if (refusal != null && !pool.isResponsive(owner)) {
       throw refusal;
     }
     PeerRequest request = PeerRequest.ofOpenNewest(file.revision(), readStart, readEnd);

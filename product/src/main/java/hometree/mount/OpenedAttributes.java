@@ -55,15 +55,14 @@ public final class OpenedAttributes {
       return listed;
     }
     Entry opened = replacement.opened();
-    if (isSameVersion(listed, opened.size(), opened.modified())) {
-      return listed;
-    }
     if (!isSameVersion(listed, replacement.listed().size(), replacement.listed().modified())
         && nanoClock.getAsLong() - replacement.openedNanos() > MIN_RETENTION.toNanos()) {
       replacementsById.remove(listed.id(), replacement);
       return listed;
     }
-    return new Entry(listed.id(), listed.name(), false, opened.size(), opened.modified());
+    return isSameVersion(listed, opened.size(), opened.modified())
+        ? listed
+        : new Entry(listed.id(), listed.name(), false, opened.size(), opened.modified());
   }
 
   private static boolean isSameVersion(Entry entry, long size, Instant modified) {

@@ -5,7 +5,10 @@ import hometree.replication.PeerLink;
 import java.io.EOFException;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Optional;
+import java.util.Queue;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
@@ -35,16 +38,19 @@ public final class Link implements PeerLink {
   private final long id;
   private final long runId;
   private final LinkMeter meter;
+  private final Traffic traffic;
+  private final Queue<Long> unansweredPingNanos = new ConcurrentLinkedQueue<>();
   private final BlockingQueue<byte[]> queue = new LinkedBlockingQueue<>();
   private final AtomicLong queuedBytes = new AtomicLong();
   private final AtomicReference<@Nullable String> closeReason = new AtomicReference<>();
   private final long startNanos = System.nanoTime();
   private volatile long lastReceiveNanos = startNanos;
-  private volatile long pingNanos = startNanos - PING_INTERVAL_NANOS;
+  private long pingNanos = startNanos - PING_INTERVAL_NANOS;
   private volatile long echoNanos = startNanos - Duration.ofDays(1).toNanos();
   private volatile boolean awaitsEcho;
 
-  Link(Connection connection, long id, long runId, LinkMeter meter) {
+  Link(Connection connection, long id, long runId, LinkMeter meter, Traffic traffic) {
+    this.traffic = traffic;
     this.meter = meter;
     this.connection = connection;
     this.id = id;
@@ -63,10 +69,11 @@ public final class Link implements PeerLink {
   }
 
   /** Makes the peer's transport answer, unless a ping was sent a moment ago. Never blocks. */
-  void sendPing() {
+  synchronized void sendPing() {
     long nowNanos = System.nanoTime();
     if (nowNanos - pingNanos >= PING_INTERVAL_NANOS) {
       pingNanos = nowNanos;
+      unansweredPingNanos.add(nowNanos);
       queueFrame(createControlFrame(PING, 1));
     }
   }
@@ -171,6 +178,8 @@ public final class Link implements PeerLink {
     } else if (frame[0] == PONG && frame.length == ECHO_BYTES) {
       meter.recordEcho(getEchoAge());
       awaitsEcho = false;
+    } else if (frame[0] == PONG) {
+      Optional.ofNullable(unansweredPingNanos.poll()).ifPresent(traffic::recordReply);
     }
     return frame[0] == PING || frame[0] == PONG;
   }

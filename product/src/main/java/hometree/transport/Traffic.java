@@ -3,12 +3,25 @@ package hometree.transport;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * Counters of TCP payload bytes, TLS overhead included.
+ * Counters of TCP payload bytes, TLS overhead included. Both times start as the time of creation.
  *
- * @param arrivalNanos when bytes were last seen to arrive; initially the time of creation
+ * @param arrivalNanos when bytes were last seen to arrive
+ * @param answeredNanos when the newest ping or request that has been answered was sent
  */
-record Traffic(AtomicLong sentBytes, AtomicLong receivedBytes, AtomicLong arrivalNanos) {
+record Traffic(
+    AtomicLong sentBytes,
+    AtomicLong receivedBytes,
+    AtomicLong arrivalNanos,
+    AtomicLong answeredNanos) {
   Traffic() {
-    this(new AtomicLong(), new AtomicLong(), new AtomicLong(System.nanoTime()));
+    this(
+        new AtomicLong(),
+        new AtomicLong(),
+        new AtomicLong(System.nanoTime()),
+        new AtomicLong(System.nanoTime()));
+  }
+
+  void recordReply(long sentNanos) {
+    answeredNanos.updateAndGet(previous -> sentNanos - previous > 0 ? sentNanos : previous);
   }
 }

@@ -194,6 +194,16 @@ public final class Transport implements ContentPeers, AutoCloseable {
   }
 
   @Override
+  public Duration getReplyAge(DeviceId device) {
+    return Duration.ofNanos(System.nanoTime() - getPeer(device).getTraffic().answeredNanos().get());
+  }
+
+  @Override
+  public void recordReply(DeviceId device, long sentNanos) {
+    getPeer(device).getTraffic().recordReply(sentNanos);
+  }
+
+  @Override
   public void sendPing(DeviceId device) {
     getPeer(device).listLinks().forEach(Link::sendPing);
   }
@@ -329,7 +339,7 @@ public final class Transport implements ContentPeers, AutoCloseable {
       Hello hello = createHello(Hello.Purpose.SYNC, peer);
       connection.sendFrame(hello.encode());
       Hello reply = Hello.read(connection);
-      Link link = new Link(connection, hello.linkId(), reply.runId(), linkMeter);
+      Link link = new Link(connection, hello.linkId(), reply.runId(), linkMeter, peer.getTraffic());
       established = peer.arbitrate(link, isArbiter(peer), reply.lostLinkId());
       if (established) {
         threads.execute(() -> runLink(peer, link, reply));
@@ -358,7 +368,7 @@ public final class Transport implements ContentPeers, AutoCloseable {
       getHandler().serveContent(peer.getId(), connection);
       return;
     }
-    Link link = new Link(connection, hello.linkId(), hello.runId(), linkMeter);
+    Link link = new Link(connection, hello.linkId(), hello.runId(), linkMeter, peer.getTraffic());
     if (peer.arbitrate(link, isArbiter(peer), hello.lostLinkId())) {
       runLink(peer, link, hello);
     }

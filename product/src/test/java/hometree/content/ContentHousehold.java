@@ -106,6 +106,9 @@ final class ContentHousehold implements AutoCloseable {
     /** Accepts streams and never answers. Any other device is heard, however slow the machine. */
     volatile boolean frozen;
 
+    /** Like {@link #frozen}, but what it sent earlier keeps arriving. */
+    volatile boolean receivesNothing;
+
     /** How many of the next streams to this device time out at every read, without waiting. */
     final AtomicInteger stalledStreamCount = new AtomicInteger();
 
@@ -175,7 +178,7 @@ final class ContentHousehold implements AutoCloseable {
         streams.add(client);
         target.streams.add(server);
         target.acceptedStreamCount.incrementAndGet();
-        if (!target.frozen && !isStalled) {
+        if (!target.frozen && !target.receivesNothing && !isStalled) {
           Thread.startVirtualThread(
               () -> target.content.serveStream(replica.getDeviceId(), server));
         }
@@ -195,6 +198,16 @@ final class ContentHousehold implements AutoCloseable {
           ? Duration.ofDays(1)
           : Duration.ZERO;
     }
+
+    @Override
+    public Duration getReplyAge(DeviceId device) {
+      return Objects.requireNonNull(devices.get(device)).receivesNothing
+          ? Duration.ofDays(1)
+          : getSilence(device);
+    }
+
+    @Override
+    public void recordReply(DeviceId device, long sentNanos) {}
 
     @Override
     public void sendPing(DeviceId device) {

@@ -119,6 +119,14 @@ class ContentReadTest extends ContentTestBase {
   }
 
   @Test
+  void ownerThatIsHeardButAnswersNothingIsRefused() {
+    Id file = publishFile("a", OLD_BYTES);
+    nas.receivesNothing = true;
+    assertFailure(() -> laptop.readFile(file), OWNER_UNREACHABLE, "\"nas\"");
+    assertThat(nas.acceptedStreamCount).hasValueBetween(1, 2);
+  }
+
+  @Test
   void ownerIsAskedOnANewStreamAfterOneStalls() {
     Id file = publishFile("a", OLD_BYTES);
     nas.stalledStreamCount.set(1);
@@ -155,6 +163,9 @@ class ContentReadTest extends ContentTestBase {
     Throwable refusal = catchThrowable(() -> readAll(handle));
     assertThat(refusal).hasMessageContaining("device \"nas\" is unreachable");
     assertThat(catchThrowable(() -> laptop.readFile(file))).cause().isSameAs(refusal.getCause());
+    nas.setConnected(false);
+    assertThat(catchThrowable(() -> laptop.readFile(file))).cause().isSameAs(refusal.getCause());
+    nas.setConnected(true);
     nas.frozen = false;
     assertThat(laptop.readFile(file)).isEqualTo(OLD_BYTES);
   }

@@ -17,6 +17,8 @@ class OpenedAttributesTest {
     assertThat(attributes.resolveEntry(createEntry("a", 1)).size()).isEqualTo(2);
     assertThat(attributes.resolveEntry(createEntry("b", 1))).isEqualTo(createEntry("b", 1));
     assertThat(attributes.resolveEntry(createEntry("a", 2))).isEqualTo(createEntry("a", 2));
+    // The earlier version has been restored.
+    assertThat(attributes.resolveEntry(createEntry("a", 1))).isEqualTo(createEntry("a", 1));
   }
 
   @Test

@@ -67,7 +67,8 @@ class TransportTest {
         () -> {
           first.transport.sendPing(second.id);
           long elapsedNanos = System.nanoTime() - startNanos;
-          return first.transport.getSilence(second.id).toNanos() < elapsedNanos;
+          return first.transport.getSilence(second.id).toNanos() < elapsedNanos
+              && first.transport.getReplyAge(second.id).toNanos() < elapsedNanos;
         });
     assertThat(first.frames).isEmpty();
     assertThat(second.frames).isEmpty();
