@@ -21,6 +21,8 @@
     <hometree.build.directory>target</hometree.build.directory>
     <errorprone.options>-Xplugin:ErrorProne -XepDisableWarningsInGeneratedCode</errorprone.options>
     <!-- A test named with -Dtest or -Dit.test exists in only one module. -->
+    <!-- Extra JVM options of the unit tests; scripts/test sets them on small machines. -->
+    <hometree.unit.options/>
     <surefire.failIfNoSpecifiedTests>false</surefire.failIfNoSpecifiedTests>
     <failsafe.failIfNoSpecifiedTests>false</failsafe.failIfNoSpecifiedTests>
   </properties>
@@ -64,7 +66,7 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.6.1</version>
         <configuration>
-          <argLine>--enable-native-access=ALL-UNNAMED</argLine>
+          <argLine>--enable-native-access=ALL-UNNAMED ${hometree.unit.options}</argLine>
           <!-- Most unit tests wait for timers or sockets, so two JVMs fit on 2 cores. -->
           <forkCount>2</forkCount>
           <runOrder>alphabetical</runOrder>
