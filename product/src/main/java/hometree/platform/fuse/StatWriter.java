@@ -11,9 +11,6 @@ import org.cryptomator.jfuse.api.Stat;
  * setters lack the inode number and the block count, and are slow until they are compiled.
  */
 final class StatWriter {
-  /** The size on x86-64, where the struct is larger. */
-  static final int STAT_BYTES = 144;
-
   private static final boolean IS_ARM = System.getProperty("os.arch").equals("aarch64");
   private static final int INO_OFFSET = 8;
   private static final int MODE_OFFSET = IS_ARM ? 16 : 24;
@@ -25,6 +22,8 @@ final class StatWriter {
   private static final int ATIME_OFFSET = 72;
   private static final int CTIME_OFFSET = 104;
   private static final int TIMESPEC_BYTES = 16;
+
+  static final int STAT_BYTES = IS_ARM ? 128 : 144;
 
   private static final int BLOCK_BYTES = 512;
 
