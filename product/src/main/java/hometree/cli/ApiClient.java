@@ -16,6 +16,8 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +28,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Uses {@link HttpURLConnection}, which starts 400 ms sooner than {@code java.net.http}.
  */
 final class ApiClient {
-  static final int MAX_PAGE_SIZE = 10_000;
+  /** Small enough that the first lines appear at once and a page dies in the young generation. */
+  private static final int PAGE_SIZE = 2_000;
 
   private static final int CONNECT_TIMEOUT_MILLIS = 2_000;
 
@@ -57,6 +60,10 @@ final class ApiClient {
     return endpoint.url();
   }
 
+  String getToken() {
+    return endpoint.token();
+  }
+
   @Nullable String getSessionToken() {
     return sessionToken;
   }
@@ -80,17 +87,37 @@ final class ApiClient {
     return sendRequest(ApiRequest.get("/v1/stat").withPath(path));
   }
 
-  /** Passes each page, up to {@code maxEntryCount} entries in all, to {@code pageConsumer}. */
+  /**
+   * Passes each page, up to {@code maxEntryCount} entries in all, to {@code pageConsumer}. The next
+   * page is fetched while the consumer runs.
+   */
   void forEachPage(ApiRequest request, long maxEntryCount, Consumer<JsonNode> pageConsumer) {
     long remainingCount = maxEntryCount;
-    String cursor = null;
-    do {
-      request.withParameter("limit", Math.min(remainingCount, MAX_PAGE_SIZE));
-      JsonNode page = sendRequest(request.withParameter("cursor", cursor));
-      pageConsumer.accept(page);
+    JsonNode page = sendRequest(selectPage(request, null, remainingCount));
+    while (true) {
       remainingCount -= page.path("entries").size();
-      cursor = page.path("next_cursor").textValue();
-    } while (cursor != null && remainingCount > 0);
+      String cursor = page.path("next_cursor").textValue();
+      if (cursor == null || remainingCount <= 0) {
+        pageConsumer.accept(page);
+        return;
+      }
+      ApiRequest nextRequest = selectPage(request, cursor, remainingCount);
+      CompletableFuture<JsonNode> nextPage =
+          CompletableFuture.supplyAsync(() -> sendRequest(nextRequest));
+      pageConsumer.accept(page);
+      try {
+        page = nextPage.join();
+      } catch (CompletionException e) {
+        throw e.getCause() instanceof CommandException failure ? failure : e;
+      }
+    }
+  }
+
+  private static ApiRequest selectPage(
+      ApiRequest request, @Nullable String cursor, long remainingCount) {
+    return request
+        .withParameter("limit", Math.min(remainingCount, PAGE_SIZE))
+        .withParameter("cursor", cursor);
   }
 
   /** Passes every entry of a paged listing to {@code entryConsumer}. */

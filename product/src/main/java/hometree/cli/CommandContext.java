@@ -20,6 +20,8 @@ import picocli.CommandLine.ScopeType;
     versionProvider = CommandContext.VersionProvider.class,
     footer = {
       "",
+      "First device:    init, serve, volume add, invite.",
+      "Further devices: join, serve. Then \"open\" shows the web page.",
       "In a checkout, \"./hometree demo\" starts a sample household and \"./hometree bench\" measures one.",
       "Exit status: 0 success, 1 failure, 2 usage error, 3 content unavailable."
     })

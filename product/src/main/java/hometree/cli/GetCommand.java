@@ -68,7 +68,7 @@ final class GetCommand implements Callable<Integer> {
     planDownloads(new Download(Entries.normalizePath(path), entry, target), downloads);
     Runtime.getRuntime().addShutdownHook(new Thread(this::deletePartialFile));
 
-    int exitStatus = 0;
+    int unavailableCount = 0;
     int copiedCount = 0;
     try (ProgressBar progress = new ProgressBar(context.getTerminal())) {
       for (Download download : downloads) {
@@ -86,7 +86,7 @@ final class GetCommand implements Callable<Integer> {
           }
           // The files of other devices are still worth copying.
           context.getTerminal().printError(e.getMessage());
-          exitStatus = e.getExitStatus();
+          unavailableCount++;
         }
       }
     }
@@ -94,11 +94,17 @@ final class GetCommand implements Callable<Integer> {
         Json.createObject()
             .put("destination", target.toString())
             .put("file_count", copiedCount)
-            .put("byte_count", copiedBytes),
-        "Copied %s (%s) to %s"
+            .put("byte_count", copiedBytes)
+            .put("unavailable_count", unavailableCount),
+        "Copied %s (%s) to %s%s"
             .formatted(
-                Formats.formatCount(copiedCount, "file"), Formats.formatSize(copiedBytes), target));
-    return exitStatus;
+                Formats.formatCount(copiedCount, "file"),
+                Formats.formatSize(copiedBytes),
+                target,
+                unavailableCount == 0
+                    ? ""
+                    : "; could not copy " + Formats.formatCount(unavailableCount, "file")));
+    return unavailableCount == 0 ? 0 : CommandException.EXIT_CONTENT_UNAVAILABLE;
   }
 
   /** Lists everything first, so that an existing target is refused before anything is written. */

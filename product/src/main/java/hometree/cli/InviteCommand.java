@@ -17,5 +17,14 @@ final class InviteCommand implements Runnable {
   public void run() {
     JsonNode invitation = context.getClient().sendRequest(ApiRequest.post("/v1/invitations"));
     context.printResult(invitation, invitation.path("code").asText());
+    if (!context.isJson()) {
+      context
+          .getTerminal()
+          .printNotice(
+              "Within %s, run \"hometree join CODE --name NAME\" on the new device. Keep this one running."
+                  .formatted(
+                      Formats.formatCount(
+                          invitation.path("expires_in_seconds").asLong() / 60, "minute")));
+    }
   }
 }

@@ -24,6 +24,7 @@ final class Logging {
 
   // The log manager holds loggers weakly, and would forget the level.
   private static final Logger PRODUCT_LOGGER = Logger.getLogger("hometree");
+  private static final Logger MDNS_LOGGER = Logger.getLogger("javax.jmdns");
 
   private Logging() {}
 
@@ -32,6 +33,8 @@ final class Logging {
     LogManager.getLogManager().reset();
     Logger.getLogger("").setLevel(Level.WARNING);
     PRODUCT_LOGGER.setLevel(level);
+    // JmDNS warns with a stack trace whenever a laptop leaves its network.
+    MDNS_LOGGER.setLevel(level.equals(Level.INFO) ? Level.SEVERE : Level.WARNING);
     addHandler(new ConsoleHandler());
   }
 

@@ -7,6 +7,7 @@ import java.io.StringWriter;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -48,6 +49,7 @@ public final class Main {
           BundleCommand.class,
           VerifyCommand.class,
           OpenCommand.class,
+          WebDavCommand.class,
           LanCommand.class,
           MountCommand.class,
           ServiceCommand.class,
@@ -60,7 +62,9 @@ public final class Main {
   }
 
   /** Runs one command and returns its exit status. */
-  static int runCommand(Terminal terminal, Map<String, String> environment, String... arguments) {
+  static int runCommand(
+      Terminal terminal, Map<String, String> environment, String... typedArguments) {
+    String[] arguments = expandHelpRequest(typedArguments);
     CommandContext context = new CommandContext(terminal, environment);
     StringWriter helpText = new StringWriter();
     CommandLine commandLine =
@@ -78,6 +82,14 @@ public final class Main {
       context.saveSession();
     }
     return exitStatus;
+  }
+
+  /** Treats no arguments as {@code --help}, and {@code help COMMAND} as {@code COMMAND --help}. */
+  private static String[] expandHelpRequest(String[] arguments) {
+    if (arguments.length > 0 && !arguments[0].equals("help")) {
+      return arguments;
+    }
+    return Stream.concat(Stream.of(arguments).skip(1), Stream.of("--help")).toArray(String[]::new);
   }
 
   /** Returns the parser of every command. */

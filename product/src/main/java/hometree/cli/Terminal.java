@@ -109,6 +109,9 @@ final class Terminal {
    * with JSON escapes. Compact JSON therefore keeps its meaning.
    */
   static String escapeControls(String text) {
+    if (isPrintableAscii(text)) {
+      return text;
+    }
     StringBuilder escaped = new StringBuilder(text.length());
     for (int index = 0; index < text.length(); ) {
       int codePoint = text.codePointAt(index);
@@ -123,5 +126,14 @@ final class Terminal {
       }
     }
     return escaped.toString();
+  }
+
+  private static boolean isPrintableAscii(String text) {
+    for (int index = 0; index < text.length(); index++) {
+      if (text.charAt(index) < ' ' || text.charAt(index) > '~') {
+        return false;
+      }
+    }
+    return true;
   }
 }

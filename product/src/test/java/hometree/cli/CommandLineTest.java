@@ -169,6 +169,49 @@ class CommandLineTest {
   }
 
   @Test
+  void helpIsShownWithoutArgumentsAndAsACommand() {
+    assertThat(runCommand()).isEqualTo(runCommand("--help"));
+    assertThat(runCommand("help", "volume", "add").output())
+        .startsWith("Usage: hometree volume add");
+  }
+
+  @Test
+  void webDavShowsTheAddressAndThePassword() {
+    server.createContext("/v1/status", exchange -> sendJson(exchange, 200, "{}"));
+
+    assertThat(runCommand("webdav", "--json").output().strip())
+        .isEqualTo(
+            "{\"url\":\"http://127.0.0.1:%d/dav/\",\"password\":\"t\"}"
+                .formatted(server.getAddress().getPort()));
+  }
+
+  @Test
+  void invitationIsAloneOnStandardOutput() {
+    server.createContext(
+        "/v1/invitations",
+        exchange -> sendJson(exchange, 200, "{\"code\":\"ht1\",\"expires_in_seconds\":900}"));
+
+    Result result = runCommand("invite");
+    assertThat(result.output()).isEqualTo("ht1\n");
+    assertThat(result.errorOutput()).contains("15 minutes", "hometree join");
+  }
+
+  @Test
+  void failureOfALaterPageEndsTheListingWithItsCause() {
+    server.createContext(
+        "/v1/list",
+        exchange -> {
+          if (exchange.getRequestURI().getQuery().contains("cursor=next")) {
+            sendJson(exchange, 410, "{\"code\":\"cursor_expired\",\"detail\":\"expired\"}");
+          } else {
+            sendJson(exchange, 200, "{\"entries\":[{\"name\":\"a\"}],\"next_cursor\":\"next\"}");
+          }
+        });
+
+    assertThat(runCommand("ls")).isEqualTo(new Result(1, "a\n", "hometree: expired\n"));
+  }
+
+  @Test
   void missingOrStoppedDeviceIsNamed() throws IOException {
     server.createContext("/", exchange -> sendJson(exchange, 401, "{}"));
     assertFailure(runCommand("invite"), 1, "is not running");

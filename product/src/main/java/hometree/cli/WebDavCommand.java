@@ -1,0 +1,29 @@
+package hometree.cli;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import picocli.CommandLine.Command;
+
+@Command(
+    name = "webdav",
+    description = "Show the WebDAV address and password for this computer's file manager.")
+final class WebDavCommand implements Runnable {
+  private final CommandContext context;
+
+  WebDavCommand(CommandContext context) {
+    this.context = context;
+  }
+
+  @Override
+  public void run() {
+    ApiClient client = context.getClient();
+    // Reports a stopped device, whose address may be outdated.
+    client.sendRequest(ApiRequest.get("/v1/status"));
+    String url = client.getUrl() + "/dav/";
+    Table table = new Table();
+    table.addRow("WebDAV:", url);
+    table.addRow("Password:", client.getToken() + " (with any user name)");
+    table.addRow("Phones:", "use \"hometree lan pair NAME\"; this password gives full control");
+    ObjectNode share = Json.createObject().put("url", url).put("password", client.getToken());
+    context.printResult(share, () -> table.printRows(context.getTerminal()));
+  }
+}
