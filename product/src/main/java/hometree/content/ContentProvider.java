@@ -81,7 +81,11 @@ final class ContentProvider {
     return thumbnails.getThumbnail(key, () -> ThumbnailRenderer.renderThumbnail(openAttached(key)));
   }
 
-  List<Id> listAbsentVolumes() {
+  VolumeReport reportVolumes() {
+    return new VolumeReport(listAbsentVolumes(), localFiles.listRunningScans());
+  }
+
+  private List<Id> listAbsentVolumes() {
     return replica.getSnapshot().getHousehold().volumes().entrySet().stream()
         .filter(entry -> entry.getValue().host().equals(replica.getDeviceId()))
         .map(Map.Entry::getKey)

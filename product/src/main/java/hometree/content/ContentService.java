@@ -6,9 +6,11 @@ import hometree.model.DeviceId;
 import hometree.model.Id;
 import hometree.replication.Replica;
 import hometree.scan.LocalFiles;
+import hometree.scan.ScanProgress;
 import hometree.tree.Entry;
 import java.nio.file.Path;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The read path of one device. Thread-safe.
@@ -77,6 +79,11 @@ public final class ContentService implements AutoCloseable {
     return availability != Availability.LOCAL && cache.findComplete(entry.contentVersion()) != null
         ? Availability.CACHED
         : availability;
+  }
+
+  /** Returns the scan of {@code volume} that {@code host} has recently reported. Never blocks. */
+  public @Nullable ScanProgress findRemoteScan(Id volume, DeviceId host) {
+    return reachability.findRemoteScan(volume, host);
   }
 
   /**

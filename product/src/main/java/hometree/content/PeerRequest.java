@@ -36,8 +36,8 @@ record PeerRequest(
     return of(FrameType.THUMBNAIL, Protocol.encodeKey(key), Protocol.BUSY_TIMEOUT);
   }
 
-  static PeerRequest ofListAbsentVolumes() {
-    return of(FrameType.LIST_ABSENT_VOLUMES, new ByteWriter(), Protocol.SILENCE_TIMEOUT);
+  static PeerRequest ofReportVolumes() {
+    return of(FrameType.REPORT_VOLUMES, new ByteWriter(), Protocol.SILENCE_TIMEOUT);
   }
 
   private static PeerRequest of(FrameType type, ByteWriter payload, Duration busyTimeout) {

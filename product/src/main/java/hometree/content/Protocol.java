@@ -61,8 +61,8 @@ final class Protocol {
     DIGEST,
     /** A content key. The result is a JPEG image. */
     THUMBNAIL,
-    /** The result is the IDs of the volumes that the server hosts but cannot read now. */
-    LIST_ABSENT_VOLUMES,
+    /** The result is a {@link VolumeReport}. */
+    REPORT_VOLUMES,
     /** Sent on receipt of any request but READ and RELEASE, and periodically while working. */
     HEARTBEAT,
     RESULT,

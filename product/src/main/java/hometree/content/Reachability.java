@@ -8,13 +8,12 @@ import hometree.model.Member;
 import hometree.model.Volume;
 import hometree.replication.Replica;
 import hometree.scan.LocalFiles;
-import hometree.store.ByteReader;
+import hometree.scan.ScanProgress;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -24,12 +23,14 @@ import org.slf4j.LoggerFactory;
 /** Knows which devices and volumes are reachable, and explains those that are not. Thread-safe. */
 final class Reachability {
   private static final Duration REFRESH_INTERVAL = Duration.ofSeconds(2);
+  private static final Duration MAX_PROGRESS_AGE = Duration.ofSeconds(10);
   private static final Logger LOG = LoggerFactory.getLogger(Reachability.class);
 
   /** What a host last said about its volumes. Unplugging a drive writes no record. */
   private static final class HostState {
     final AtomicLong refreshDueNanos = new AtomicLong(System.nanoTime());
-    volatile Set<Id> absentVolumes = Set.of();
+    volatile VolumeReport report = VolumeReport.EMPTY;
+    volatile long reportNanos;
   }
 
   private final Replica replica;
@@ -53,6 +54,28 @@ final class Reachability {
     if (!peers.isConnected(host)) {
       return Availability.OFFLINE;
     }
+    return pollHost(host).report.absentVolumes().contains(volume)
+        ? Availability.OFFLINE
+        : Availability.ONLINE;
+  }
+
+  /** Never blocks, so the first call after a pause returns null. */
+  @Nullable ScanProgress findRemoteScan(Id volume, DeviceId host) {
+    if (!peers.isConnected(host)) {
+      return null;
+    }
+    HostState state = pollHost(host);
+    if (System.nanoTime() - state.reportNanos > MAX_PROGRESS_AGE.toNanos()) {
+      return null;
+    }
+    return state.report.runningScans().stream()
+        .filter(scan -> scan.volume().equals(volume))
+        .findAny()
+        .orElse(null);
+  }
+
+  /** Returns the last known state of {@code host}, and refreshes it in the background if due. */
+  private HostState pollHost(DeviceId host) {
     HostState state = hosts.computeIfAbsent(host, _ -> new HostState());
     long nowNanos = System.nanoTime();
     long dueNanos = state.refreshDueNanos.get();
@@ -60,7 +83,7 @@ final class Reachability {
         && state.refreshDueNanos.compareAndSet(dueNanos, nowNanos + REFRESH_INTERVAL.toNanos())) {
       Thread.startVirtualThread(() -> refreshHost(host, state));
     }
-    return state.absentVolumes.contains(volume) ? Availability.OFFLINE : Availability.ONLINE;
+    return state;
   }
 
   Sources getSources() {
@@ -133,10 +156,10 @@ final class Reachability {
 
   private void refreshHost(DeviceId host, HostState state) {
     try {
-      byte[] result = pool.fetchResult(host, PeerRequest.ofListAbsentVolumes());
-      state.absentVolumes = Set.copyOf(new ByteReader(result).readList(ByteReader::readId));
+      state.report = VolumeReport.decode(pool.fetchResult(host, PeerRequest.ofReportVolumes()));
+      state.reportNanos = System.nanoTime();
     } catch (IOException | HometreeException e) {
-      LOG.debug("cannot list the absent volumes of device {}: {}", host, e.toString());
+      LOG.debug("cannot get the volume report of device {}: {}", host, e.toString());
     }
   }
 }

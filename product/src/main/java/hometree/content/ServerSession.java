@@ -8,7 +8,6 @@ import hometree.model.DeviceId;
 import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
 import hometree.store.ByteReader;
-import hometree.store.ByteWriter;
 import hometree.store.MalformedDataException;
 import java.io.IOException;
 import java.net.ProtocolException;
@@ -119,10 +118,7 @@ final class ServerSession {
       }
       case DIGEST -> provider.computeDigest(Protocol.decodeKey(request));
       case THUMBNAIL -> provider.getThumbnail(Protocol.decodeKey(request));
-      case LIST_ABSENT_VOLUMES ->
-          new ByteWriter()
-              .writeList(provider.listAbsentVolumes(), ByteWriter::writeId)
-              .toByteArray();
+      case REPORT_VOLUMES -> provider.reportVolumes().encode();
       default -> throw new ProtocolException("frame type " + type + " is not a request");
     };
   }

@@ -2,6 +2,7 @@ package hometree.scan;
 
 import hometree.model.Id;
 import java.nio.ByteBuffer;
+import java.util.List;
 
 /**
  * Verified reads of the files on this device's volumes. Thread-safe.
@@ -38,6 +39,9 @@ public interface LocalFiles {
 
   /** Returns whether {@code volume} is attached to this device and present. Does no I/O. */
   boolean isAvailable(Id volume);
+
+  /** Returns the full scans that are running. Does no I/O. */
+  List<ScanProgress> listRunningScans();
 
   /**
    * Opens {@code file} without following any symbolic link. Success proves that the disk holds

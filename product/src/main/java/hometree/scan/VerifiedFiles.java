@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +40,16 @@ final class VerifiedFiles implements LocalFiles {
     return scanner != null
         && scanner.getState() != VolumeStatus.State.UNAVAILABLE
         && scanner.getState() != VolumeStatus.State.OLD_COPY;
+  }
+
+  @Override
+  public List<ScanProgress> listRunningScans() {
+    return scanners.values().stream()
+        .filter(scanner -> scanner.getState() == VolumeStatus.State.SCANNING)
+        .map(VolumeScanner::getStatus)
+        .map(status ->
+            new ScanProgress(status.id(), status.scannedEntryCount(), status.knownEntryCount()))
+        .toList();
   }
 
   @Override

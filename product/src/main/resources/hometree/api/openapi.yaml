@@ -702,7 +702,7 @@ components:
         portable: { type: boolean }
         path: { type: [string, "null"], description: Null unless it is configured on this device }
         state: { enum: [remote, waiting, scanning, reading_dates, idle, unavailable, old_copy, failed] }
-        scanned_count: { type: integer, description: Entries seen by the current or last scan }
+        scanned_count: { type: integer, description: "Entries seen by the current or last scan. A remote volume has this and known_count only while its device reports a running scan, which a request shortly after an earlier one shows" }
         known_count: { type: integer, description: "Entries recorded so far: the expected total of a rescan" }
         pending_capture_date_count: { type: integer }
         ignored_count: { type: integer }

@@ -10,10 +10,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import hometree.content.cache.ChunkRun;
+import hometree.model.DeviceId;
 import hometree.model.Id;
+import hometree.scan.ScanProgress;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Random;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
@@ -253,6 +256,19 @@ class ContentReadTest extends ContentTestBase {
     phone.volume.attached = true;
     laptop.readFile(file);
     assertThat(laptop.getAvailability(file)).isEqualTo(Availability.CACHED);
+  }
+
+  @Test
+  void scanProgressOfAConnectedHostIsReported() {
+    ScanProgress scan = new ScanProgress(nas.volume.volumeId, 300, 1000);
+    DeviceId host = nas.replica.getDeviceId();
+    nas.volume.runningScans = List.of(scan);
+    waitUntil(
+        "the scan is reported",
+        () -> scan.equals(laptop.content.findRemoteScan(scan.volume(), host)));
+
+    nas.setConnected(false);
+    assertThat(laptop.content.findRemoteScan(scan.volume(), host)).isNull();
   }
 
   private void checkRandomRanges(Id file, int seed) {

@@ -11,8 +11,10 @@ import hometree.model.RecordType;
 import hometree.model.Volume;
 import hometree.replication.Replica;
 import hometree.scan.LocalFiles;
+import hometree.scan.ScanProgress;
 import hometree.store.BodyCodec;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
@@ -28,10 +30,11 @@ final class MemoryVolume implements LocalFiles {
   final AtomicInteger successfulOpenCount = new AtomicInteger();
   final AtomicLong readByteCount = new AtomicLong();
   volatile boolean attached = true;
+  volatile List<ScanProgress> runningScans = List.of();
   volatile Runnable beforeRead = () -> {};
 
   private final Replica replica;
-  private final Id volumeId;
+  final Id volumeId;
   private final Map<Id, DiskFile> files = new ConcurrentHashMap<>();
 
   MemoryVolume(Replica replica, String name, boolean portable) {
@@ -66,6 +69,11 @@ final class MemoryVolume implements LocalFiles {
   @Override
   public boolean isAvailable(Id volume) {
     return attached && volume.equals(volumeId);
+  }
+
+  @Override
+  public List<ScanProgress> listRunningScans() {
+    return runningScans;
   }
 
   @Override

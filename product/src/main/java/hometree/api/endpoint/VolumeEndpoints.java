@@ -12,6 +12,7 @@ import hometree.model.HometreeException;
 import hometree.model.Id;
 import hometree.model.Volume;
 import hometree.node.Node;
+import hometree.scan.ScanProgress;
 import hometree.scan.VolumeManager;
 import hometree.scan.VolumeStatus;
 import hometree.store.index.Household;
@@ -123,12 +124,17 @@ public final class VolumeEndpoints implements Endpoints {
     Json.writeStrings(json, "ignored_paths", volume.ignoredPaths());
   }
 
-  private static void writeRemoteVolume(
-      JsonGenerator json, Id id, Volume volume, Household household) throws IOException {
+  private void writeRemoteVolume(JsonGenerator json, Id id, Volume volume, Household household)
+      throws IOException {
     writeIdentity(
         json, id, volume.name(), household.getDeviceName(volume.host()), volume.portable());
     json.writeNullField("path");
     json.writeStringField("state", "remote");
+    ScanProgress scan = node.getContentService().findRemoteScan(id, volume.host());
+    if (scan != null) {
+      json.writeNumberField("scanned_count", scan.scannedEntryCount());
+      json.writeNumberField("known_count", scan.knownEntryCount());
+    }
     Json.writeStrings(json, "errors", List.of());
   }
 

@@ -72,7 +72,7 @@ function createVolumeRow(volume, isOwner) {
       "grow",
       createElement("a", { href: buildPathLink(treePath) }, createUserText(name, "strong")),
       createHint(volume.path && [createUserText(volume.path), " · "], describeState(volume)),
-      state === "scanning" &&
+      isScanning(volume) &&
         createProgressBar(`Scan of ${name}`, volume.scanned_count, volume.known_count),
       volume.errors?.map(createErrorText),
     ),
@@ -83,16 +83,28 @@ function createVolumeRow(volume, isOwner) {
 }
 
 /** @param {Volume} volume */
+function isScanning(volume) {
+  return volume.state === "scanning" || (volume.state === "remote" && "scanned_count" in volume);
+}
+
+/** @param {Volume} volume */
+function describeScan({ scanned_count: scannedCount, known_count: knownCount }) {
+  const total = knownCount > scannedCount ? `of about ${formatInteger(knownCount)}` : "so far";
+  return `${formatCount(scannedCount, "item")} ${total}`;
+}
+
+/** @param {Volume} volume */
 function describeState(volume) {
   switch (volume.state) {
     case "remote":
+      if (isScanning(volume)) return `Scanning on ${volume.device}: ${describeScan(volume)}`;
       return volume.portable
         ? `Portable drive, last attached to ${volume.device}`
         : `On ${volume.device}`;
     case "waiting":
       return "Waiting to scan";
     case "scanning":
-      return `Scanning: ${formatCount(volume.scanned_count, "item")}${volume.known_count > volume.scanned_count ? ` of about ${formatInteger(volume.known_count)}` : " so far"}`;
+      return `Scanning: ${describeScan(volume)}`;
     case "reading_dates":
       return `Reading the dates of ${formatCount(volume.pending_capture_date_count, "photo or video", "photos and videos")}`;
     case "idle":

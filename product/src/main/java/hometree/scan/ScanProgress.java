@@ -1,0 +1,6 @@
+package hometree.scan;
+
+import hometree.model.Id;
+
+/** A running full scan of {@code volume}, with the counts of {@link VolumeStatus}. */
+public record ScanProgress(Id volume, long scannedEntryCount, long knownEntryCount) {}
