@@ -222,6 +222,7 @@ class BrowsingIT extends WebPageFixture {
           .isEqualTo(0L);
     }
     browser.openPath(volume);
+    browser.waitForExactTexts(".entry-size", "4 B");
     browser.clickElement(".entry");
     browser.waitForExactTexts(".text-viewer", "text");
     browser.clickElement(".preview [aria-label=Details]");

@@ -1,7 +1,7 @@
 // Connects the listing of a folder or search with its toolbar, details panel and preview.
 import { getFileType } from "../core/file-types.js";
 import { subscribe } from "../core/live.js";
-import { getBaseName, getParentPath, joinPath } from "../core/paths.js";
+import { DEVICES_PATH, getBaseName, getParentPath, isWithin, joinPath } from "../core/paths.js";
 import { buildPathLink } from "../core/router.js";
 import { createDetailsPanel } from "../details/details-panel.js";
 import { openPreview } from "../preview/preview-dialog.js";
@@ -157,11 +157,14 @@ export function createBrowsePage(signal) {
 }
 
 /**
- * The root and folders of pictures open as a grid. Searches do not, or the view would flip while typing.
+ * Folders of pictures, and virtual folders of folders such as the root, open as a grid. Searches do
+ * not, or the view would flip while typing.
  * @param {Source} source
  * @param {Entry[]} entries
  */
 function prefersGrid({ path }, entries) {
+  if (path === undefined) return false;
+  const hasOnlyFolders = entries.every((entry) => entry.type === "directory");
   const photoCount = entries.filter((entry) => getFileType(entry) === "photo").length;
-  return path === "/" || (path !== undefined && photoCount * 2 > entries.length);
+  return (hasOnlyFolders && !isWithin(path, DEVICES_PATH)) || photoCount * 2 > entries.length;
 }

@@ -1,10 +1,11 @@
 // The panel beside the listing; a sheet on narrow screens.
 import { getJson } from "../core/api.js";
 import { formatError } from "../core/format.js";
-import { subscribe } from "../core/live.js";
+import { liveState, subscribe } from "../core/live.js";
 import { getBaseName } from "../core/paths.js";
 import { coalesceCalls } from "../core/tasks.js";
-import { createHint, createIconButton } from "../ui/controls.js";
+import { openAddVolumeDialog } from "../pages/volumes.js";
+import { createButton, createEmptyState, createHint, createIconButton } from "../ui/controls.js";
 import { createBox, createElement, createUserText, updateChildren } from "../ui/dom.js";
 import { createThumbnail } from "../ui/thumbnails.js";
 import { createAttributeEditor } from "./attribute-editor.js";
@@ -40,7 +41,7 @@ export function createDetailsPanel(pageSignal) {
     // The previous entry stays visible until the new one has loaded, but must not take edits.
     content.inert = target !== null && target.path !== "/";
     if (target && content.inert) showEntry(content, target, lifetime.signal);
-    else content.replaceChildren(createSearchIdeas());
+    else showIntroduction(content, lifetime.signal);
   }
 
   function openSheet() {
@@ -50,6 +51,28 @@ export function createDetailsPanel(pageSignal) {
 
   pageSignal.addEventListener("abort", () => lifetime.abort());
   return { element, showTarget, openSheet, closeSheet };
+}
+
+/**
+ * Keeps `container` showing search examples, or the first step while the household has no files.
+ * @param {HTMLElement} container
+ * @param {AbortSignal} signal
+ */
+function showIntroduction(container, signal) {
+  const searchIdeas = createSearchIdeas();
+  const firstStep = createEmptyState(
+    "drive",
+    "No files yet",
+    createHint("Add a directory or drive. Its files stay where they are and are never changed."),
+    createButton("Add a volume", openAddVolumeDialog, { icon: "plus", variant: "primary" }),
+  );
+  function renderIntroduction() {
+    const isEmpty = liveState.status?.state === "ready" && liveState.status.file_count === 0;
+    const element = isEmpty ? firstStep : searchIdeas;
+    if (!element.isConnected) container.replaceChildren(element);
+  }
+  subscribe("status", renderIntroduction, signal);
+  renderIntroduction();
 }
 
 /**

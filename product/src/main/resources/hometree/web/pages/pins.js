@@ -1,7 +1,7 @@
 // Whether this device is ready to be used without a network.
 import { getJson, sendJson } from "../core/api.js";
 import { formatBytes, formatCount, formatError } from "../core/format.js";
-import { getParentPath } from "../core/paths.js";
+import { getBaseName, getParentPath } from "../core/paths.js";
 import { buildPathLink } from "../core/router.js";
 import {
   createBadge,
@@ -124,7 +124,12 @@ function createPinRow(pin) {
       createBox("avatar", createIcon("pin")),
       createBox(
         "grow",
-        createElement("a", { href: link }, createUserText(pin.path, "strong")),
+        createElement(
+          "a",
+          { href: link, title: pin.path },
+          createUserText(getBaseName(pin.path), "strong"),
+        ),
+        getParentPath(pin.path) !== "/" && createUserText(getParentPath(pin.path), "hint truncate"),
         createHint(
           formatCount(pin.file_count, "file"),
           pin.total_bytes > 0 && ` · ${formatBytes(pin.total_bytes)}`,
