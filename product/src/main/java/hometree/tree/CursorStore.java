@@ -8,6 +8,8 @@ import hometree.tree.PageSource.Slice;
 import java.lang.ref.WeakReference;
 import java.time.Duration;
 import java.time.InstantSource;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.Iterator;
@@ -39,6 +41,9 @@ final class CursorStore<T> {
       Pattern.compile("([0-9a-f]{16})\\.([0-9]{1,9})\\.([0-9]{1,9})");
   private static final long BYTES_PER_CURSOR = 2048;
 
+  /** A backlog causes many collections a second, and reopening a source then takes milliseconds. */
+  private static final int MAX_RECENT_SOURCES = 8;
+
   /** The live set of a snapshot is copied in pages of this size, at most one per changed row. */
   private static final long BYTES_PER_LIVE_PAGE = 2048;
 
@@ -64,6 +69,9 @@ final class CursorStore<T> {
   private final LinkedHashMap<Long, Cursor<T>> cursors = new LinkedHashMap<>();
   private final Map<TreeState, StateCharge> charges = new HashMap<>();
 
+  /** Keeps the sources of the newest first pages from the collector until the next expiry. */
+  private final Deque<PageSource<T>> recentSources = new ArrayDeque<>();
+
   /** Starts at random, so that a cursor from another run or device is never taken for a new one. */
   private long nextNumber = ThreadLocalRandom.current().nextLong();
 
@@ -83,7 +91,7 @@ final class CursorStore<T> {
         source,
         offset,
         source.readSlice(offset, NONE, limit),
-        () -> addCursor(state, retainWeakly(source, openSource)));
+        () -> addCursor(state, source, openSource));
   }
 
   private static <T> Supplier<T> retainWeakly(T value, Supplier<T> recompute) {
@@ -113,6 +121,7 @@ final class CursorStore<T> {
    * Drops the cursors that have been idle for too long, in time linear in the number of cursors.
    */
   synchronized void expireCursors() {
+    recentSources.clear();
     expireEldestCursors();
     long oldestUse = clock.millis() - COMPACTED_IDLE_TIMEOUT.toMillis();
     for (Iterator<Cursor<T>> iterator = cursors.values().iterator(); iterator.hasNext(); ) {
@@ -153,9 +162,15 @@ final class CursorStore<T> {
     return cursor;
   }
 
-  private synchronized long addCursor(TreeState state, Supplier<PageSource<T>> openSource) {
+  private synchronized long addCursor(
+      TreeState state, PageSource<T> source, Supplier<PageSource<T>> openSource) {
     expireEldestCursors();
-    storeCursor(nextNumber, new Cursor<>(state, openSource, null, clock.millis()));
+    recentSources.add(source);
+    if (recentSources.size() > MAX_RECENT_SOURCES) {
+      recentSources.remove();
+    }
+    storeCursor(
+        nextNumber, new Cursor<>(state, retainWeakly(source, openSource), null, clock.millis()));
     return nextNumber++;
   }
 

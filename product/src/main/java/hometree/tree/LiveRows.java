@@ -12,8 +12,8 @@ import org.roaringbitmap.RoaringBitmap;
 
 /** Brings sets of live rows from one snapshot of a table to another. */
 final class LiveRows {
-  /** Following one changed row costs about as much as comparing this many rows by words. */
-  private static final int COMPARED_ROWS_PER_CHANGE = 512;
+  /** Following this many changed rows costs about as much as comparing a container by words. */
+  private static final int CHANGES_PER_CONTAINER = 128;
 
   private static final int WORDS_PER_CONTAINER = (1 << Character.SIZE) / Long.SIZE;
 
@@ -25,7 +25,7 @@ final class LiveRows {
   static RoaringBitmap retainLive(ReplicaSnapshot snapshot, CacheSlot.Membership known) {
     int changeCount = snapshot.getRowCount() - known.rowCount();
     IntArrayList deadRows =
-        changeCount < 0 || changeCount > snapshot.getRowCount() / COMPARED_ROWS_PER_CHANGE
+        changeCount < 0 || changeCount > known.rows().getContainerCount() * CHANGES_PER_CONTAINER
             ? findDeadMembers(snapshot, known.rows())
             : findPredecessors(snapshot.getTable(), known.rowCount(), snapshot.getRowCount());
     return SharedBitmaps.subtract(known.rows(), Bitmaps.createBitmap(deadRows));
