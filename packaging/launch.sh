@@ -32,6 +32,11 @@ has_small_heap() {
   ((heap_mebibytes <= 256))
 }
 
+# Succeeds unless the program $1 is from one of Oracle's builds, which omit that collector.
+has_shenandoah() {
+  [[ $(<"${1%/bin/java}/release") != *'IMPLEMENTOR="Oracle'* ]]
+}
+
 # Usage: exec_jvm JAVA OPTIONS_DIRECTORY AOT_CACHE CLASS_PATH MAIN_CLASS [ARGUMENT...]
 exec_jvm() {
   local java=$1 options_directory=$2 aot_cache=$3 class_path=$4 main_class=$5
@@ -48,8 +53,13 @@ exec_jvm() {
     options+=("@$options_directory/small-heap.options" "-Xms$((heap_mebibytes * 5 / 8))m")
     export MALLOC_ARENA_MAX=${MALLOC_ARENA_MAX:-2} MALLOC_MMAP_THRESHOLD_=${MALLOC_MMAP_THRESHOLD_:-131072}
   fi
+  [[ $jvm_profile != server || $OSTYPE != linux* ]] || options+=("@$options_directory/server-linux.options")
+  local collector_options=$jvm_profile-gc.options
+  if [[ $jvm_profile == server ]] && { has_small_heap || ! has_shenandoah "$java"; }; then
+    collector_options=server-g1.options
+  fi
   # The JVM refuses two collectors, whereas for every other option the last value wins.
-  [[ ${HOMETREE_JAVA_OPTS:-} =~ \+Use[A-Za-z0-9]+GC ]] || options+=("@$options_directory/$jvm_profile-gc.options")
+  [[ ${HOMETREE_JAVA_OPTS:-} =~ \+Use[A-Za-z0-9]+GC ]] || options+=("@$options_directory/$collector_options")
   [[ ! -f $aot_cache || ${HOMETREE_JAVA_OPTS:-} =~ -Xshare|AOT|SharedArchive ]] || options+=("-XX:AOTCache=$aot_cache")
   [[ ! -t 2 || ${TERM:-dumb} == dumb ]] || options+=(-Dhometree.interactive=true)
   set -f

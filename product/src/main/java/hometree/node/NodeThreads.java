@@ -25,6 +25,9 @@ final class NodeThreads implements AutoCloseable {
   private static final long IDLE_SECONDS = 60;
   private static final long SHUTDOWN_SECONDS = 3;
 
+  /** A backlog saturates the processors, and requests must not wait for it. */
+  private static final int BULK_PRIORITY = Thread.MIN_PRIORITY;
+
   // The executors are never shut down: their idle threads end by themselves, and a late task must
   // still run, or a caller of Replica.write would wait forever instead of seeing the closed store.
   private final ScheduledThreadPoolExecutor applyPool = createApplyPool();
@@ -34,7 +37,7 @@ final class NodeThreads implements AutoCloseable {
           Math.clamp(Runtime.getRuntime().availableProcessors(), 2, MAX_BACKGROUND_THREAD_COUNT));
 
   private final ScheduledExecutorService timer =
-      Executors.newSingleThreadScheduledExecutor(createFactory("timer"));
+      Executors.newSingleThreadScheduledExecutor(createFactory("timer", Thread.NORM_PRIORITY));
 
   private final List<Future<?>> repeatedApplyTasks = new CopyOnWriteArrayList<>();
   private volatile boolean closed;
@@ -103,7 +106,8 @@ final class NodeThreads implements AutoCloseable {
   }
 
   private static ScheduledThreadPoolExecutor createApplyPool() {
-    ScheduledThreadPoolExecutor pool = new ScheduledThreadPoolExecutor(1, createFactory("apply"));
+    ScheduledThreadPoolExecutor pool =
+        new ScheduledThreadPoolExecutor(1, createFactory("apply", BULK_PRIORITY));
     pool.setKeepAliveTime(IDLE_SECONDS, TimeUnit.SECONDS);
     pool.allowCoreThreadTimeOut(true);
     return pool;
@@ -117,12 +121,13 @@ final class NodeThreads implements AutoCloseable {
             IDLE_SECONDS,
             TimeUnit.SECONDS,
             new LinkedBlockingQueue<>(),
-            createFactory(name));
+            createFactory(name, BULK_PRIORITY));
     pool.allowCoreThreadTimeOut(true);
     return pool;
   }
 
-  private static ThreadFactory createFactory(String name) {
-    return Thread.ofPlatform().name(name + "-", 0).daemon().factory();
+  @SuppressWarnings("ThreadPriorityCheck") // Only latency depends on the priority.
+  private static ThreadFactory createFactory(String name, int priority) {
+    return Thread.ofPlatform().name(name + "-", 0).daemon().priority(priority).factory();
   }
 }

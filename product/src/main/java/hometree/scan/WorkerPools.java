@@ -14,6 +14,7 @@ final class WorkerPools {
   private WorkerPools() {}
 
   /** Returns a pool that has no threads while it is idle. */
+  @SuppressWarnings("ThreadPriorityCheck") // A crawl yields the processors to requests.
   static ExecutorService createPool(String threadPrefix, BlockingQueue<Runnable> queue) {
     ThreadPoolExecutor pool =
         new ThreadPoolExecutor(
@@ -22,7 +23,11 @@ final class WorkerPools {
             IDLE_TIMEOUT_SECONDS,
             TimeUnit.SECONDS,
             queue,
-            Thread.ofPlatform().name(threadPrefix, 0).daemon().factory());
+            Thread.ofPlatform()
+                .name(threadPrefix, 0)
+                .daemon()
+                .priority(Thread.MIN_PRIORITY)
+                .factory());
     pool.allowCoreThreadTimeOut(true);
     return pool;
   }
