@@ -168,7 +168,10 @@ public sealed interface Event {
   /** The device has no more writes and no more faults. It may still have to recover. */
   record Stop(int device, long micros) implements Event {}
 
-  /** The first status with these values. {@code treeDigest} is empty while the load runs. */
+  /**
+   * A change of the state, digest or session token. {@code treeDigest} is empty while the load
+   * runs.
+   */
   record StatusChange(int device, String state, String treeDigest, long micros) implements Event {}
 
   /**
@@ -193,7 +196,7 @@ public sealed interface Event {
    * @param actualDisk the same, read from the disk
    * @param readVersions the version read from each content file, or -1
    * @param diskVersions the version of each content file on the device's disk
-   * @param endMicros the end of the first reading of this tree; later readings found no change
+   * @param endMicros the time since which the device is known to have shown this metadata
    */
   record FinalState(
       Listing log,
@@ -206,6 +209,11 @@ public sealed interface Event {
       Map<String, Integer> diskVersions,
       long endMicros)
       implements Event {
+    public FinalState withEndMicros(long micros) {
+      return new FinalState(
+          log, tree, conflicts, notes, listedDisk, actualDisk, readVersions, diskVersions, micros);
+    }
+
     /** Compares everything but the times and the file content. */
     public boolean hasSameMetadata(FinalState other) {
       return log.marks().equals(other.log.marks())

@@ -21,7 +21,6 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.function.Function;
-import java.util.function.LongSupplier;
 
 /** Reads everything that a device shows, and its disk, once faults and writes have stopped. */
 public final class FinalStateReader {
@@ -43,21 +42,27 @@ public final class FinalStateReader {
   /** Returns the state of {@code device}, or nothing if a request failed or its tree changed. */
   public static Optional<FinalState> readState(CheckedDevice device) {
     // The tree comes first: a read would make the owner record a change that its scanner missed.
-    return readMetadata(device).map(state -> addContent(device, state, Event::getCurrentMicros));
+    return readMetadata(device)
+        .map(state -> addContent(device, state).withEndMicros(Event.getCurrentMicros()));
   }
 
   /**
    * Reads the metadata repeatedly until {@code until}.
    *
-   * @return the last state, with the time since which every reading has shown it
+   * <p>A reading takes seconds. The first one that follows the last status change therefore dates
+   * from that change; a later one that differs from it dates from its own end.
+   *
+   * @return the last state, with the time since which the device has shown it
    */
-  static FinalState readLastMetadata(CheckedDevice device, Instant until) {
+  static FinalState readLastMetadata(CheckedDevice device, StatusMonitor monitor, Instant until) {
     Instant timeout = until.plus(LATE_STATE_TIMEOUT);
     FinalState stable = null;
+    long previousStartMicros = 0;
     while (stable == null || Instant.now().isBefore(until)) {
       if (Instant.now().isAfter(timeout)) {
         throw new HarnessException("device " + device.index + " had no final state at " + timeout);
       }
+      long startMicros = Event.getCurrentMicros();
       FinalState state = readMetadata(device).orElse(null);
       if (state == null || stable == null || !state.hasSameMetadata(stable)) {
         if (stable != null) {
@@ -65,6 +70,11 @@ public final class FinalStateReader {
         }
         stable = state;
       }
+      long changeMicros = monitor.getLastChangeMicros();
+      if (stable != null && previousStartMicros < changeMicros && changeMicros < startMicros) {
+        stable = stable.withEndMicros(Math.min(stable.endMicros(), changeMicros));
+      }
+      previousStartMicros = startMicros;
       Concurrency.sleep(POLL_INTERVAL);
     }
     return stable;
@@ -76,8 +86,7 @@ public final class FinalStateReader {
         .flatMap(Function.identity());
   }
 
-  /** Reads every content file, and then evaluates {@code endMicros}. */
-  static FinalState addContent(CheckedDevice device, FinalState state, LongSupplier endMicros) {
+  static FinalState addContent(CheckedDevice device, FinalState state) {
     return new FinalState(
         state.log(),
         state.tree(),
@@ -87,7 +96,7 @@ public final class FinalStateReader {
         state.actualDisk(),
         readContentVersions(device),
         readDiskVersions(device),
-        endMicros.getAsLong());
+        state.endMicros());
   }
 
   private Optional<FinalState> requestMetadata() {

@@ -129,7 +129,8 @@ public final class MachineRun {
 
   /** {@code monitor} runs until the first page has fixed the synthetic listing's snapshot. */
   private void recordFinalState(StatusMonitor monitor) {
-    FinalState metadata = FinalStateReader.readLastMetadata(device, end.plus(OBSERVATION_TIME));
+    FinalState metadata =
+        FinalStateReader.readLastMetadata(device, monitor, end.plus(OBSERVATION_TIME));
     Runnable listing =
         hasSyntheticFiles
             ? () -> syntheticFiles.recordListing(monitor::stopPolling)
@@ -137,8 +138,7 @@ public final class MachineRun {
     Runnable contentReads =
         () -> {
           Concurrency.sleepUntil(end.plus(CONTENT_TIME));
-          device.recorder.recordEvent(
-              FinalStateReader.addContent(device, metadata, metadata::endMicros));
+          device.recorder.recordEvent(FinalStateReader.addContent(device, metadata));
         };
     Concurrency.runInParallel(List.of(listing, contentReads), Runnable::run);
   }

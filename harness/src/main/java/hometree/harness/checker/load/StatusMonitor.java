@@ -5,6 +5,7 @@ import hometree.harness.Concurrency;
 import hometree.harness.checker.history.Event;
 import hometree.harness.checker.history.Event.Fault;
 import hometree.harness.checker.history.Event.StatusChange;
+import hometree.harness.client.ApiResponse;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -19,12 +20,18 @@ final class StatusMonitor {
   private final CheckedDevice device;
   private final Instant loadEnd;
   private volatile boolean isStopped;
+  private volatile long lastChangeMicros;
   private boolean wasTransferring;
   private List<String> previousValues = List.of();
 
   StatusMonitor(CheckedDevice device, Instant loadEnd) {
     this.device = device;
     this.loadEnd = loadEnd;
+  }
+
+  /** Returns when the state, tree digest or session token was last seen to change. Thread-safe. */
+  long getLastChangeMicros() {
+    return lastChangeMicros;
   }
 
   /** Makes the next poll the last. Thread-safe. */
@@ -45,14 +52,13 @@ final class StatusMonitor {
       Concurrency.sleep(EXIT_DELAY);
       device.restartIfExited();
     }
-    JsonNode status =
+    ApiResponse response =
         device.tryRequests(
-            "status",
-            false,
-            () -> device.getClient().sendGet("/v1/status").requireSuccess().parseJson());
-    if (status == null) {
+            "status", false, () -> device.getClient().sendGet("/v1/status").requireSuccess());
+    if (response == null) {
       return;
     }
+    JsonNode status = response.parseJson();
     long micros = Event.getCurrentMicros();
     boolean isTransferring = status.hasNonNull("transfer");
     if (isTransferring && !wasTransferring) {
@@ -60,11 +66,14 @@ final class StatusMonitor {
     }
     wasTransferring = isTransferring;
     String state = status.required("state").asText();
-    String treeDigest =
-        Instant.now().isBefore(loadEnd) ? "" : status.required("tree_digest").asText();
-    List<String> values = List.of(state, treeDigest);
+    boolean isUnderLoad = Instant.now().isBefore(loadEnd);
+    String treeDigest = isUnderLoad ? "" : status.required("tree_digest").asText();
+    // The token also moves with conflicts and histories, which the digest leaves out.
+    List<String> values =
+        List.of(state, treeDigest, isUnderLoad ? "" : CheckedDevice.getToken(response));
     if (!values.equals(previousValues)) {
       device.recorder.recordEvent(new StatusChange(device.index, state, treeDigest, micros));
+      lastChangeMicros = micros;
     }
     previousValues = values;
   }
