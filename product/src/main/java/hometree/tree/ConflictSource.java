@@ -3,7 +3,9 @@ package hometree.tree;
 import static hometree.store.index.RecordTable.NONE;
 
 import hometree.model.Id;
+import hometree.model.RecordKey;
 import hometree.model.RecordState;
+import hometree.model.RecordType;
 import hometree.store.index.RecordTable;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
@@ -24,7 +26,7 @@ final class ConflictSource implements PageSource<Conflict> {
     for (int row = state.snapshot.nextConflictedRow(0);
         row != NONE;
         row = state.snapshot.nextConflictedRow(row + 1)) {
-      if (Inspector.isVisibleField(getField(row))) {
+      if (Inspector.isVisibleField(getField(row)) && !isPassedOn(row)) {
         conflicted.add(row);
       }
     }
@@ -71,6 +73,21 @@ final class ConflictSource implements PageSource<Conflict> {
               inspector.describeRevisions(record.conflicts())));
     }
     return new Slice<>(conflicts, NONE);
+  }
+
+  /**
+   * Returns whether {@code row} is an attribute of an alias whose target has that attribute too.
+   * The target's host copies every value to it, so the conflict would be listed twice under one
+   * path.
+   */
+  private boolean isPassedOn(int row) {
+    if (table.getType(row) != RecordType.PROPERTY) {
+      return false;
+    }
+    int entryRow = Identities.findDiskEntry(state, getSubject(row));
+    return entryRow != NONE
+        && !getSubject(entryRow).equals(getSubject(row))
+        && state.snapshot.findWinner(new RecordKey(getSubject(entryRow), getField(row))) != null;
   }
 
   private @Nullable String findPath(Id id, CanonicalPaths paths) {

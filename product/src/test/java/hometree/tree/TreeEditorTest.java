@@ -201,6 +201,24 @@ class TreeEditorTest extends TreeFixture {
   }
 
   @Test
+  void conflictOfAMovedFileIsListedOnce() {
+    Id successor = createFile(volume, "moved.jpg");
+    put(new RecordKey(photo, Fields.NOTE), Body.ofText("first"));
+    putConcurrently(new RecordKey(photo, Fields.NOTE), Body.ofText("second"));
+    put(RecordKey.ofEntity(photo), Body.ofTombstone(RecordType.FILE));
+    put(new RecordKey(photo, Fields.ALIAS), Body.of(RecordType.PROPERTY, successor, new byte[0]));
+    assertThat(tree.getView().listConflicts(10, null).entries())
+        .extracting(Conflict::id)
+        .containsExactly(photo);
+
+    put(new RecordKey(successor, Fields.NOTE), Body.ofText("first"));
+    putConcurrently(new RecordKey(successor, Fields.NOTE), Body.ofText("second"));
+    assertThat(tree.getView().listConflicts(10, null).entries())
+        .extracting(Conflict::id)
+        .containsExactly(successor);
+  }
+
+  @Test
   void resolutionSupersedesOnlyTheRevisionsThatItNames() {
     RecordKey note = new RecordKey(photo, Fields.NOTE);
     Id first = put(note, Body.ofText("first"));
