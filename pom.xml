@@ -20,9 +20,9 @@
     <!-- The launcher and the checks profile each use their own, so no build reuses or overwrites another's classes. -->
     <hometree.build.directory>target</hometree.build.directory>
     <errorprone.options>-Xplugin:ErrorProne -XepDisableWarningsInGeneratedCode</errorprone.options>
-    <!-- A test named with -Dtest or -Dit.test exists in only one module. -->
     <!-- Extra JVM options of the unit tests; scripts/test sets them on small machines. -->
     <hometree.unit.options/>
+    <!-- A test named with -Dtest or -Dit.test exists in only one module. -->
     <surefire.failIfNoSpecifiedTests>false</surefire.failIfNoSpecifiedTests>
     <failsafe.failIfNoSpecifiedTests>false</failsafe.failIfNoSpecifiedTests>
   </properties>
