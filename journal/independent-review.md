@@ -72,3 +72,38 @@ Known and left:
 - `DiskLayout.findVolumes` repeats the walk of `findVolume` for many rows at once, and `CaptureDates.isMediaName` finds an extension in bytes although `Names.getExtension` does so in a string. Both exist for speed.
 - The AOT training, five classes, ships in the product's `cli` package.
 - A bundle import returns up to 350 ms after its changes are visible, because it waits for the engine's next announcement.
+
+## Third review: the changes since `9e3c914`
+
+By a model that wrote none of the changes. It read each commit as it arrived, and the code that relies on RocksDB, inotify, FUSE, HTTP ranges, WebDAV and EXIF,
+from memory of their documentation and by experiment.
+
+The README's steps worked as written in a fresh clone with an empty Maven repository (first build 51 s, 164 MB of downloads), over 4,438 real files.
+
+| Finding | Found by | Fix |
+|---|---|---|
+| A store without its `MANIFEST` file refused to start and told the user to free disk space. RocksDB reports that as an I/O error, unlike a missing or truncated table file | Deleting or truncating each kind of file | It counts as damage, and the store is rebuilt |
+| A 414 closed the connection without `Connection: close` | [A failure of the suite](test-stability.md#failures) | The header is sent |
+| The mount kept an opened version's attributes after the listing had caught up, so a restored older version had the wrong size | Reading | They are dropped |
+| A reader that was cut off from all devices could wait twice for a broken transfer, 3.6 s | Reading | The refusal is repeated also after the link has closed |
+| `struct stat` was sliced to its size on x86-64, which is larger than on AArch64 | Reading | Each has its size |
+
+### Can the tests fail?
+
+[`faults.py`](../experiments/planted-faults/faults.py) now also plants 10 faults in the refusals and 21 in the handling of disks, each against the unit test that
+the documentation names for it. Two were missed, and a third had no test to run:
+
+| Planted fault | Why no test caught it | New test |
+|---|---|---|
+| No check after a chunk is read | The tests changed the file between chunks, which the next chunk's first check finds | `LocalFilesTest` writes between the first check and the read |
+| `IN_Q_OVERFLOW` is ignored | `WatcherTest` calls the listener itself | `InotifyWatcherTest` overflows the kernel's queue |
+| No warning about a clock that is behind | Only the measured skew was tested | `DeviceStatusTest` |
+
+The directory of 1,000,000 entries has no planted fault: its test asserts no time or memory, which a loaded machine could miss.
+
+Known and left:
+
+- `Last-Modified` can be later than `Date`, which RFC 9110 forbids. Clamping it would make it differ from the listing's time.
+- `If-Modified-Since` is ignored, because a file can be rewritten with the same mtime. The entity tag revalidates.
+- A directory that is moved out of a volume keeps its inotify watches until it is deleted or the device restarts. They count against the budget.
+- The 403 for a `PROPFIND` of infinite depth is a problem document, without the `propfind-finite-depth` element that RFC 4918 recommends.

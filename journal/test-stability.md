@@ -57,4 +57,20 @@ The other integration tests did not change. The whole suite then took 661 s on o
 one, so with at most 2 cores `scripts/test` also starts the devices without the optimizing compiler: 560 s on the first
 machine (one run each). Larger machines test the shipped options, in 500 to 580 s on 8 cores.
 
-Test classes still run one at a time, in a fixed order. Several restart a listener on an ephemeral port, which a parallel JVM could take.
+Overlapping steps then gave more margin. Each figure is one run of the whole suite on 2 cores, on one of two similar machines:
+
+| Change | Time |
+|---|---|
+| Before | 631 s |
+| The launcher builds while Maven compiles with Error Prone, and the script linters run during the first downloads | 559 s, 580 s |
+| The unit tests also run in two JVMs, with 50 more tests | 582 s, 521 s |
+| Those JVMs also run without the optimizing compiler | 493 s |
+
+The second JVM gained less than we expected, because on 2 cores the optimizing compiler then competes with the other JVM's tests:
+`mvn test` took 191 s with it and 155 s without (run at the same time, on 2 cores each).
+
+Two Maven 3.8 processes must not download one file, so a first, short Maven run fetches what the launcher's build needs.
+A parallel JVM could take the ephemeral port of a listener that a test restarts. That needs a bind in the few milliseconds
+between the stop and the start, and the same one of about 28,000 ports.
+
+Integration tests still run one at a time: they check deadlines, and their devices already occupy both cores.
