@@ -117,7 +117,9 @@ public record Bundle(
       Manifest manifest = storage.checkpoints.findWholeCheckpoint(VersionVector.EMPTY);
       batches = manifest == null ? null : readBatches(storage, manifest.vector(), vector);
       if (manifest == null || batches == null || !vector.covers(manifest.vector())) {
-        manifest = storage.writeCheckpoint(snapshot, checkpointId, () -> {});
+        manifest =
+            storage.writeCheckpoint(
+                snapshot, checkpointId, replica.environment.backgroundExecutor(), () -> {});
         batches = List.of();
       }
       return new Bundle(

@@ -7,6 +7,7 @@ import hometree.store.index.ReplicaSnapshot;
 import hometree.store.log.Manifest;
 import java.util.Objects;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -87,8 +88,13 @@ final class Compactor {
     batchesSinceCheckpoint++;
     recentChangeCount += changeCount;
     if (recentChangeCount >= environment.limits().bulkChanges()) {
-      quietAtMillis = environment.getMonotonicMillis() + QUIET_MILLIS;
+      postponeJobs();
     }
+  }
+
+  /** Makes the jobs that are not urgent wait, as bulk traffic does. */
+  void postponeJobs() {
+    quietAtMillis = environment.getMonotonicMillis() + QUIET_MILLIS;
   }
 
   /**
@@ -191,9 +197,17 @@ final class Compactor {
     long checkpointId = environment.generateId();
     long batchCount = batchesSinceCheckpoint;
     VersionVector trimmable = heldByAll.apply(snapshot.getFullVector());
+    boolean wasRequested = isCheckpointRequested;
     isCheckpointRequested = false;
+    // One thread suffices unless a peer is waiting.
+    Executor helpers =
+        task -> {
+          if (wasRequested || isCheckpointRequested) {
+            environment.backgroundExecutor().execute(task);
+          }
+        };
     runJob(() -> {
-      replica.storage.writeCheckpoint(snapshot, checkpointId, checkCancelled);
+      replica.storage.writeCheckpoint(snapshot, checkpointId, helpers, checkCancelled);
       // Requests that arrived meanwhile were most likely for this checkpoint; others recur.
       isCheckpointRequested = false;
       trimAndReclaim(trimmable);

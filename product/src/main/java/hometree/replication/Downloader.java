@@ -148,7 +148,9 @@ final class Downloader {
     if (!deferredStreams.isEmpty() && !transfer.isRunning()) {
       resumeDeferredStreams();
     }
-    if (downloads.isEmpty() || isWaitingForStorage()) {
+    if (downloads.isEmpty()
+        || isWaitingForStorage()
+        || (recovery.isRecovering() && transfer.startIfFarBehind())) {
       return;
     }
     requested.removeIf(download -> download.request == null || !isPending(download.request));

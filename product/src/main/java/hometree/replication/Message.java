@@ -62,8 +62,8 @@ sealed interface Message {
   /** A small new batch of the sender's own, which saves the round trip of a request. */
   record Push(Batch batch) implements Message {}
 
-  /** Asks for the manifest of a checkpoint that covers {@code required}. */
-  record ManifestRequest(VersionVector required) implements Message {}
+  /** Asks for the manifest of a checkpoint that covers {@code required} and has enough changes. */
+  record ManifestRequest(VersionVector required, long minChangeCount) implements Message {}
 
   record ManifestResponse(Manifest manifest) implements Message {}
 

@@ -66,7 +66,8 @@ final class MessageCodec {
               .writeVarint(m.outcome().ordinal())
               .writeList(m.batches(), (writer, batch) -> writer.writeBytes(batch.getBytes()));
       case Push m -> out.writeByte(PUSH).writeBytes(m.batch().getBytes());
-      case ManifestRequest m -> out.writeByte(MANIFEST_REQUEST).writeVector(m.required());
+      case ManifestRequest m ->
+          out.writeByte(MANIFEST_REQUEST).writeVector(m.required()).writeVarint(m.minChangeCount());
       case ManifestResponse m -> out.writeByte(MANIFEST_RESPONSE).writeBytes(m.manifest().encode());
       case ChunkRequest m -> writeChunkRequest(out.writeByte(CHUNK_REQUEST), m);
       case ChunkResponse m ->
@@ -97,7 +98,7 @@ final class MessageCodec {
                   Outcome.values()[in.readCount(Outcome.values().length - 1)],
                   in.readList(reader -> new Batch(reader.readBytes())));
           case PUSH -> new Push(new Batch(in.readBytes()));
-          case MANIFEST_REQUEST -> new ManifestRequest(in.readVector());
+          case MANIFEST_REQUEST -> new ManifestRequest(in.readVector(), in.readVarint());
           case MANIFEST_RESPONSE -> new ManifestResponse(Manifest.decode(in.readBytes()));
           case CHUNK_REQUEST -> readChunkRequest(in);
           case CHUNK_RESPONSE -> readChunkResponse(in);

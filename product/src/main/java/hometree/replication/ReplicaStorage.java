@@ -14,14 +14,13 @@ import hometree.store.index.ReplicaSnapshot;
 import hometree.store.log.Batch;
 import hometree.store.log.ChangeLog;
 import hometree.store.log.CheckpointStore;
-import hometree.store.log.ChunkCodec;
 import hometree.store.log.Installation;
 import hometree.store.log.Manifest;
-import hometree.store.log.StreamTable;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -147,29 +146,19 @@ final class ReplicaStorage {
   /**
    * Writes a checkpoint of {@code snapshot} and deletes the checkpoints that it covers.
    *
-   * @param checkCancelled runs between chunks, and may throw to abandon the work
+   * @see CheckpointWriter#writeChunks
    */
   synchronized Manifest writeCheckpoint(
-      ReplicaSnapshot snapshot, long checkpointId, Runnable checkCancelled) {
+      ReplicaSnapshot snapshot, long checkpointId, Executor helpers, Runnable checkCancelled) {
     checkpoints.deleteUnreferenced();
-    VersionVector vector = snapshot.getFullVector();
-    ChunkCodec encoder =
-        new ChunkCodec(
-            checkpointId,
-            StreamTable.of(vector, snapshot.getStreamHeaders()),
-            environment.limits().chunkRevisions(),
-            (index, bytes) -> {
-              checkCancelled.run();
-              store.write(
-                  List.of(CheckpointStore.createChunkInsertion(checkpointId, index, bytes)), false);
-            });
-    snapshot.forEachRowInSubjectOrder(row -> encoder.add(snapshot.getTable().readState(row)));
-    Manifest manifest = encoder.finish();
+    Manifest manifest =
+        new CheckpointWriter(store, snapshot, checkpointId, environment.limits().chunkRevisions())
+            .writeChunks(helpers, checkCancelled);
     checkpoints.save(Installation.ofWholeCheckpoint(manifest), List.of());
     checkpoints.removeIf(item ->
         item.isCommitted()
             && item.id() != checkpointId
-            && vector.covers(item.getLastManifest().vector()));
+            && manifest.vector().covers(item.getLastManifest().vector()));
     checkpoints.deleteUnreferenced();
     return manifest;
   }

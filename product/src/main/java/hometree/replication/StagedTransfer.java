@@ -44,6 +44,11 @@ final class StagedTransfer {
     return checkpoints.findTransferInProgress();
   }
 
+  /** Returns whether a checkpoint of {@code changeCount} changes would be fetched whole. */
+  boolean holdsLittleOf(long changeCount) {
+    return replica.getSnapshot().getChangeCount() * MIN_HELD_CHANGES_DIVISOR < changeCount;
+  }
+
   /** Returns what another checkpoint must cover for the transfer to resume on it. */
   VersionVector getResumeVector() {
     Installation staged = findInstallation();
@@ -70,8 +75,7 @@ final class StagedTransfer {
     long id = staged == null || stages.isEmpty() ? replica.environment.generateId() : staged.id();
     stages.add(new Stage(manifest, 0, new BitSet()));
     ReplicaSnapshot snapshot = replica.getSnapshot();
-    boolean holdsLittle =
-        snapshot.getChangeCount() * MIN_HELD_CHANGES_DIVISOR < manifest.vector().countChanges();
+    boolean holdsLittle = holdsLittleOf(manifest.vector().countChanges());
     Installation updated =
         new Installation(
             id, false, holdsLittle ? VersionVector.EMPTY : snapshot.getVector(), stages);

@@ -30,8 +30,14 @@ import org.slf4j.LoggerFactory;
  */
 final class StateTransfer {
   private static final Logger LOG = LoggerFactory.getLogger(StateTransfer.class);
-  private static final long RETRY_MILLIS = 250;
+  private static final long RETRY_MILLIS = 100;
   private static final long STALL_TIMEOUT_MILLIS = 2000;
+
+  /** A shorter log is replayed in less time than a peer needs to write a checkpoint. */
+  private static final int MAX_REPLAYED_COMMITS = 16;
+
+  /** After this time the log is replayed after all: the peer's disk may be full. */
+  private static final long MAX_CHECKPOINT_WAIT_MILLIS = 8000;
 
   private final Replica replica;
   private final Collection<PeerSession> sessions;
@@ -46,7 +52,10 @@ final class StateTransfer {
   /** Whether every chunk is stored, and the preloader has yet to finish. */
   private boolean isDownloaded;
 
-  private Id missingChange = Id.NONE;
+  /** What any source's checkpoint must hold, whatever is staged. */
+  private ManifestRequest requirement = new ManifestRequest(VersionVector.EMPTY, 0);
+
+  private long replayAtMillis = Long.MAX_VALUE;
   private int nextChunkToRequest;
   private long manifestRequestedAtMillis;
   private long retryAtMillis = Long.MIN_VALUE;
@@ -77,9 +86,41 @@ final class StateTransfer {
    */
   void start(Id missing, List<PeerSession> holders) {
     if (!isRunning() && mayRequestManifest()) {
-      missingChange = missing;
+      requirement = new ManifestRequest(VersionVector.of(List.of(missing)), 0);
       requestManifest(requireNonNull(sources.chooseSource(holders, staging.getResumeVector())));
     }
+  }
+
+  /**
+   * Starts a transfer if this replica is almost empty and peers hold many changes. A checkpoint is
+   * smaller than their log, and takes half the time to load.
+   *
+   * @return whether requests for the log should wait for the manifest
+   */
+  boolean startIfFarBehind() {
+    if (isRunning()) {
+      return false;
+    }
+    long minChangeCount =
+        (long) MAX_REPLAYED_COMMITS * replica.environment.limits().commitChanges();
+    List<PeerSession> holders =
+        sessions.stream()
+            .filter(peer -> !peer.isStalled && !peer.isRecovering)
+            .filter(peer -> peer.vector.getChangeCount() > minChangeCount)
+            .filter(peer -> staging.holdsLittleOf(peer.vector.getChangeCount()))
+            .toList();
+    PeerSession best = sources.chooseSource(holders, staging.getResumeVector());
+    long now = replica.environment.getMonotonicMillis();
+    if (best == null || now >= replayAtMillis) {
+      return false;
+    }
+    replayAtMillis = Math.min(replayAtMillis, now + MAX_CHECKPOINT_WAIT_MILLIS);
+    if (mayRequestManifest()) {
+      // A checkpoint that compaction has kept current has more than this.
+      requirement = new ManifestRequest(VersionVector.EMPTY, best.vector.getChangeCount() * 2 / 3);
+      requestManifest(best);
+    }
+    return true;
   }
 
   void handleManifest(PeerSession peer, Manifest manifest) {
@@ -144,13 +185,14 @@ final class StateTransfer {
   }
 
   private void requestManifest(PeerSession peer) {
-    VersionVector required = VersionVector.of(List.of(missingChange));
+    VersionVector required = requirement.required();
     VersionVector resumeVector = staging.getResumeVector();
     candidate = peer;
     manifestRequestedAtMillis = replica.environment.getMonotonicMillis();
     peer.send(
         new ManifestRequest(
-            peer.vector.covers(resumeVector) ? required.join(resumeVector) : required));
+            peer.vector.covers(resumeVector) ? required.join(resumeVector) : required,
+            requirement.minChangeCount()));
   }
 
   private void dropIfStalled(@Nullable PeerSession peer, long askedAtMillis, long nowMillis) {
@@ -168,8 +210,9 @@ final class StateTransfer {
     VersionVector resumeVector = staging.getResumeVector();
     List<PeerSession> holders =
         sessions.stream()
-            .filter(peer ->
-                !peer.isStalled && peer.covers(missingChange) && peer.vector.covers(resumeVector))
+            .filter(peer -> !peer.isStalled && peer.vector.covers(resumeVector))
+            .filter(peer -> peer.vector.covers(requirement.required()))
+            .filter(peer -> peer.vector.getChangeCount() >= requirement.minChangeCount())
             .toList();
     PeerSession best = sources.chooseSource(holders, resumeVector);
     if (best != null && sources.isMuchFaster(best, current)) {

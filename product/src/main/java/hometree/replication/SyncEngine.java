@@ -347,8 +347,10 @@ public final class SyncEngine {
     salvageIfDue();
     transfer.tick(now);
     downloader.sendAllRequests();
-    if (!transfer.isRunning()) {
-      // The transfer would outdate any checkpoint, image or rebuilt index.
+    if (transfer.isRunning()) {
+      // The transfer would outdate any checkpoint, image or compacted index.
+      compactor.postponeJobs();
+    } else {
       compactor.tick(now);
     }
     statusPublisher.tick(now);
@@ -424,6 +426,9 @@ public final class SyncEngine {
       localBatches.forEach(pacer::recordLocalBatch);
       localBatches.forEach(batch -> compactor.recordBatch(batch.getChangeCount()));
       receivedBatches.forEach(batch -> compactor.recordBatch(batch.getChangeCount()));
+      if (recovery.isRecovering()) {
+        compactor.postponeJobs();
+      }
       statusPublisher.markOutdated();
       updateRecovery();
       downloader.sendRequests();

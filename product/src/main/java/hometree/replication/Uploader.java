@@ -90,10 +90,12 @@ final class Uploader {
 
   Message answer(ManifestRequest request) {
     Manifest manifest = replica.storage.checkpoints.findWholeCheckpoint(request.required());
-    if (manifest != null) {
+    if (manifest != null && manifest.vector().countChanges() >= request.minChangeCount()) {
       return new ManifestResponse(manifest);
     }
-    if (replica.getSnapshot().covers(request.required())) {
+    ReplicaSnapshot snapshot = replica.getSnapshot();
+    if (snapshot.covers(request.required())
+        && snapshot.getChangeCount() >= request.minChangeCount()) {
       compactor.requestCheckpoint();
     }
     return new CheckpointUnavailable();

@@ -128,7 +128,8 @@ class AgedReplicaTest {
   void stateTransferAvoidsARecoveringPeer() {
     Device recovering = startRecovering(2, TestNetwork.copyStore(owner.replica.getStore()));
     // The same records under another checkpoint ID.
-    recovering.replica.storage.writeCheckpoint(recovering.replica.getSnapshot(), 1, () -> {});
+    recovering.replica.storage.writeCheckpoint(
+        recovering.replica.getSnapshot(), 1, Runnable::run, () -> {});
 
     for (int number = 3; number < 7; number++) {
       Device member = startRecovering(number, new MemoryKeyValueStore());

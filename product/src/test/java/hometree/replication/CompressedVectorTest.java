@@ -15,8 +15,9 @@ import hometree.store.MemoryKeyValueStore;
 import hometree.store.index.IndexWriter;
 import hometree.store.index.PageAllocator;
 import hometree.store.index.ReplicaSnapshot;
-import hometree.store.log.ChunkCodec;
+import hometree.store.log.ChunkEncoder;
 import hometree.store.log.Manifest;
+import hometree.store.log.Manifest.ChunkSummary;
 import hometree.store.log.StreamTable;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -85,18 +86,21 @@ class CompressedVectorTest {
     VersionVector full =
         VersionVector.of(
             headers.stream().map(header -> new Id(header.stream(), MAX_SEQUENCE)).toList());
-    ChunkCodec encoder = new ChunkCodec(1, StreamTable.of(full, headers), 1000, (_, _) -> {});
+    StreamTable table = StreamTable.of(full, headers);
+    ChunkEncoder encoder = new ChunkEncoder(table, 1000);
     headers.sort(Comparator.comparingLong(StreamHeader::stream));
     List<Id> entries = new ArrayList<>();
     for (int round = 0; round < 20; round++) {
       entries.addAll(drawEntries(random));
     }
     for (Id id : entries) {
-      encoder.add(
+      encoder.addRecord(
           RecordState.of(new Revision(RecordKey.ofEntity(id), id, 1, Body.ofTombstone(FILE))));
     }
 
-    Manifest manifest = Manifest.decode(encoder.finish().encode());
+    List<ChunkSummary> summaries =
+        encoder.finishChunks().stream().map(chunk -> chunk.createSummary(0)).toList();
+    Manifest manifest = Manifest.decode(new Manifest(1, table, summaries).encode());
 
     assertThat(manifest.vector()).isEqualTo(full);
     assertThat(Set.copyOf(manifest.streams())).isEqualTo(Set.copyOf(headers));

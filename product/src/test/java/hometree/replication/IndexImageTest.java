@@ -178,7 +178,7 @@ class IndexImageTest {
   @Test
   void rebuildsAnImageThatIsOlderThanTheCheckpoint() {
     writeDirectory();
-    replica.storage.writeCheckpoint(replica.getSnapshot(), 1, () -> {});
+    replica.storage.writeCheckpoint(replica.getSnapshot(), 1, Runnable::run, () -> {});
     replica.storage.trimLog(replica.getSnapshot().getFullVector(), false);
     assertRestartRebuilds();
   }
@@ -201,7 +201,7 @@ class IndexImageTest {
 
   @Test
   void anImageDoesNotHideADamagedCheckpoint() {
-    replica.storage.writeCheckpoint(replica.getSnapshot(), 1, () -> {});
+    replica.storage.writeCheckpoint(replica.getSnapshot(), 1, Runnable::run, () -> {});
     assertRestartUsesImage();
     store.putDurably(
         readEntries(KeySpace.CHUNK.startKey().toByteArray()).getLast().key(), new byte[100]);

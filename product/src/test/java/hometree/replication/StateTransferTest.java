@@ -12,6 +12,7 @@ import hometree.replication.TestNetwork.Device;
 import hometree.replication.TestNetwork.Link;
 import hometree.store.KeySpace;
 import hometree.store.KeyValueStore;
+import hometree.store.MemoryKeyValueStore;
 import hometree.store.log.Manifest;
 import java.util.List;
 import java.util.Random;
@@ -27,7 +28,7 @@ class StateTransferTest {
 
   /** Gives a checkpoint of about 80 chunks and 200 KB. */
   private static final Limits LIMITS =
-      new Limits(4096, 16_384, 1024, 256, 1 << 20, 32 << 20, 1024, 100_000, 4, 2000);
+      new Limits(4096, 4096, 1024, 256, 1 << 20, 32 << 20, 1024, 100_000, 4, 2000);
 
   private final TestNetwork network = new TestNetwork(LIMITS);
   private final Random random = new Random(1);
@@ -179,6 +180,21 @@ class StateTransferTest {
         .isNotEqualTo(findCheckpoint(owner).vector());
   }
 
+  @Test
+  void newDeviceAsksForACheckpointInsteadOfReplayingALongLog() {
+    Id last = createFiles(owner, 16 * LIMITS.commitChanges()).getLast();
+    KeyValueStore store = new MemoryKeyValueStore();
+    SyncEngine.markNew(store);
+    Device phone = network.start(2, store);
+
+    network.connect(phone, owner);
+    network.runFor(3000);
+
+    assertSameRecords(phone, owner);
+    assertThat(findCheckpoint(phone).vector().covers(last)).isTrue();
+    assertThat(TestNetwork.countBytes(phone.replica.getStore(), KeySpace.LOG)).isZero();
+  }
+
   private static void assertSameRecords(Device actual, Device expected) {
     assertThat(actual.replica.getSnapshot().getDigest())
         .isEqualTo(expected.replica.getSnapshot().getDigest());
@@ -193,7 +209,7 @@ class StateTransferTest {
   private Manifest replaceLogByCheckpoint(Device device) {
     Manifest checkpoint =
         device.replica.storage.writeCheckpoint(
-            device.replica.getSnapshot(), random.nextLong(), () -> {});
+            device.replica.getSnapshot(), random.nextLong(), Runnable::run, () -> {});
     device.replica.storage.trimLog(checkpoint.vector(), false);
     assertThat(TestNetwork.countBytes(device.replica.getStore(), KeySpace.LOG)).isZero();
     return checkpoint;

@@ -9,7 +9,6 @@ import hometree.store.ByteReader;
 import hometree.store.ByteWriter;
 import hometree.store.MalformedDataException;
 import hometree.store.log.BlockFormat.Role;
-import hometree.store.log.Manifest.ChunkSummary;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -21,47 +20,7 @@ import java.util.function.Predicate;
  * history to the winner, so that an edit is coded against the version that it changed.
  */
 public final class ChunkCodec {
-  private static final int TARGET_UNCOMPRESSED_BYTES = 512 << 10;
-
-  private final long checkpointId;
-  private final StreamTable streams;
-  private final int maxRevisions;
-  private final BiConsumer<Integer, byte[]> chunkConsumer;
-  private final List<ChunkSummary> summaries = new ArrayList<>();
-  private ChunkIdCoder ids;
-  private BlockEncoder block;
-  private Id lastSubject = Id.NONE;
-
-  /** Creates an encoder that passes each finished chunk and its index to {@code chunkConsumer}. */
-  public ChunkCodec(
-      long checkpointId,
-      StreamTable streams,
-      int maxRevisions,
-      BiConsumer<Integer, byte[]> chunkConsumer) {
-    this.checkpointId = checkpointId;
-    this.streams = streams;
-    this.maxRevisions = maxRevisions;
-    this.chunkConsumer = chunkConsumer;
-    startChunk();
-  }
-
-  /** Adds a record; subjects must not descend. */
-  public void add(RecordState state) {
-    addRecord(block, streams, state);
-    lastSubject = state.key().subject();
-    if (block.getRevisionCount() >= maxRevisions
-        || block.getUncompressedBytes() >= TARGET_UNCOMPRESSED_BYTES) {
-      flushChunk();
-    }
-  }
-
-  /** Emits the last chunk and returns the manifest. */
-  public Manifest finish() {
-    if (block.getRevisionCount() > 0) {
-      flushChunk();
-    }
-    return new Manifest(checkpointId, streams, summaries);
-  }
+  private ChunkCodec() {}
 
   /** Checks that {@code bytes} are intact and are the named chunk, and returns its block. */
   public static ByteReader verify(long checkpointId, int index, byte[] bytes) {
@@ -122,42 +81,31 @@ public final class ChunkCodec {
       return bytes;
     }
     BlockEncoder block = new BlockEncoder(new ChunkIdCoder(manifest.streamTable()));
-    states.forEach(state -> addRecord(block, manifest.streamTable(), state));
-    return encodeChunk(manifest.checkpointId(), index, block);
+    for (RecordState state : states) {
+      forEachRevision(state, (revision, role) -> block.add(revision, List.of(), role));
+    }
+    return encode(manifest.checkpointId(), index, encodeBlock(block));
   }
 
-  private static void addRecord(BlockEncoder block, StreamTable streams, RecordState state) {
+  /** Visits the revisions of {@code state} in the order of a chunk. */
+  static void forEachRevision(RecordState state, BiConsumer<Revision, Role> action) {
     for (int index = state.history().size() - 1; index >= 0; index--) {
-      addRevision(block, streams, state.history().get(index), Role.HISTORY);
+      action.accept(state.history().get(index), Role.HISTORY);
     }
     for (int index = state.leaves().size() - 1; index >= 0; index--) {
-      addRevision(block, streams, state.leaves().get(index), index == 0 ? Role.WINNER : Role.LOSER);
+      action.accept(state.leaves().get(index), index == 0 ? Role.WINNER : Role.LOSER);
     }
   }
 
-  private static void addRevision(
-      BlockEncoder block, StreamTable streams, Revision revision, Role role) {
-    streams.initializeBaseTimestamp(revision);
-    block.add(revision, List.of(), role);
-  }
-
-  private static byte[] encodeChunk(long checkpointId, int index, BlockEncoder block) {
-    ByteWriter output = new ByteWriter().writeLong(checkpointId).writeVarint(index);
+  static byte[] encodeBlock(BlockEncoder block) {
+    ByteWriter output = new ByteWriter();
     block.writeTo(output);
+    return output.toByteArray();
+  }
+
+  static byte[] encode(long checkpointId, int index, byte[] block) {
+    ByteWriter output = new ByteWriter().writeLong(checkpointId).writeVarint(index);
+    output.writeRaw(block, 0, block.length);
     return output.toChecksummedArray();
-  }
-
-  private void flushChunk() {
-    byte[] bytes = encodeChunk(checkpointId, summaries.size(), block);
-    chunkConsumer.accept(summaries.size(), bytes);
-    summaries.add(
-        new ChunkSummary(
-            lastSubject, streams.compressVector(ids.getMentionedSequences()), bytes.length));
-    startChunk();
-  }
-
-  private void startChunk() {
-    ids = new ChunkIdCoder(streams);
-    block = new BlockEncoder(ids);
   }
 }

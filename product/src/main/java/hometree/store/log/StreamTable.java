@@ -1,7 +1,6 @@
 package hometree.store.log;
 
 import hometree.model.Id;
-import hometree.model.Revision;
 import hometree.model.StreamHeader;
 import hometree.model.VersionVector;
 import hometree.store.ByteReader;
@@ -143,12 +142,11 @@ public final class StreamTable {
     return baseTimestamps[index];
   }
 
-  /** Makes the timestamp of the first revision that is written of a stream its base. */
-  void initializeBaseTimestamp(Revision revision) {
-    int index = getIndex(revision.id());
+  /** Makes the timestamp of the first revision that is encoded of a stream its base. */
+  synchronized void initializeBaseTimestamp(int index, long timestamp) {
     if (!fixedBaseTimestamps.get(index)) {
       fixedBaseTimestamps.set(index);
-      baseTimestamps[index] = revision.timestamp();
+      baseTimestamps[index] = timestamp;
     }
   }
 

@@ -145,11 +145,15 @@ class BlockCodecTest {
     VersionVector vector =
         VersionVector.of(
             headers.stream().map(header -> new Id(header.stream(), Id.MAX_SEQUENCE)).toList());
-    ChunkCodec encoder =
-        new ChunkCodec(
-            9, StreamTable.of(vector, headers), maxRevisions, (_, bytes) -> chunks.add(bytes));
-    states.forEach(encoder::add);
-    return encoder.finish();
+    StreamTable table = StreamTable.of(vector, headers);
+    ChunkEncoder encoder = new ChunkEncoder(table, maxRevisions);
+    states.forEach(encoder::addRecord);
+    List<Manifest.ChunkSummary> summaries = new ArrayList<>();
+    for (ChunkEncoder.Chunk chunk : encoder.finishChunks()) {
+      chunks.add(chunk.encodeAt(9, summaries.size()));
+      summaries.add(chunk.createSummary(chunks.getLast().length));
+    }
+    return new Manifest(9, table, summaries);
   }
 
   private static List<RecordState> generateStates(Random random) {

@@ -1,0 +1,90 @@
+package hometree.replication;
+
+import hometree.store.KeyValueStore;
+import hometree.store.index.ReplicaSnapshot;
+import hometree.store.log.CheckpointStore;
+import hometree.store.log.ChunkEncoder;
+import hometree.store.log.Manifest;
+import hometree.store.log.Manifest.ChunkSummary;
+import hometree.store.log.StreamTable;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executor;
+
+/** Stores the chunks of one checkpoint. It encodes <i>segments</i> of rows in parallel. */
+final class CheckpointWriter {
+  /** Each segment ends in a partial chunk, which compresses less. */
+  private static final int MIN_CHUNKS_PER_SEGMENT = 8;
+
+  /** Bounds the row numbers on the heap, to 4 MB at the default chunk size. */
+  private static final int MAX_PENDING_SEGMENTS = 16;
+
+  private final KeyValueStore store;
+  private final ReplicaSnapshot snapshot;
+  private final long checkpointId;
+  private final int chunkRevisions;
+  private final StreamTable streams;
+  private final List<ChunkSummary> summaries = new ArrayList<>();
+
+  CheckpointWriter(
+      KeyValueStore store, ReplicaSnapshot snapshot, long checkpointId, int chunkRevisions) {
+    this.store = store;
+    this.snapshot = snapshot;
+    this.checkpointId = checkpointId;
+    this.chunkRevisions = chunkRevisions;
+    streams = StreamTable.of(snapshot.getFullVector(), snapshot.getStreamHeaders());
+  }
+
+  /**
+   * Stores every chunk, without waiting for the disk, and returns their manifest.
+   *
+   * @param helpers may ignore any task, which the calling thread then runs
+   * @param checkCancelled runs between chunks, and may throw to abandon the work
+   */
+  Manifest writeChunks(Executor helpers, Runnable checkCancelled) {
+    int segmentRowCount = MIN_CHUNKS_PER_SEGMENT * chunkRevisions;
+    List<IntList> segments = new ArrayList<>();
+    snapshot.forEachRowInSubjectOrder(row -> {
+      if (segments.isEmpty() || segments.getLast().size() == segmentRowCount) {
+        if (segments.size() == MAX_PENDING_SEGMENTS) {
+          writeSegments(segments, helpers, checkCancelled);
+          segments.clear();
+        }
+        segments.add(new IntArrayList());
+      }
+      segments.getLast().add(row);
+    });
+    writeSegments(segments, helpers, checkCancelled);
+    return new Manifest(checkpointId, streams, summaries);
+  }
+
+  private void writeSegments(List<IntList> segments, Executor helpers, Runnable checkCancelled) {
+    Prefetcher.forEachDecoded(
+        List.copyOf(segments),
+        this::encodeSegment,
+        (_, chunks) -> {
+          for (ChunkEncoder.Chunk chunk : chunks) {
+            checkCancelled.run();
+            writeChunk(chunk);
+          }
+        },
+        helpers);
+  }
+
+  private List<ChunkEncoder.Chunk> encodeSegment(IntList rows) {
+    ChunkEncoder encoder = new ChunkEncoder(streams, chunkRevisions);
+    for (int index = 0; index < rows.size(); index++) {
+      encoder.addRecord(snapshot.getTable().readState(rows.getInt(index)));
+    }
+    return encoder.finishChunks();
+  }
+
+  private void writeChunk(ChunkEncoder.Chunk chunk) {
+    int index = summaries.size();
+    byte[] bytes = chunk.encodeAt(checkpointId, index);
+    store.write(List.of(CheckpointStore.createChunkInsertion(checkpointId, index, bytes)), false);
+    summaries.add(chunk.createSummary(bytes.length));
+  }
+}
