@@ -5,6 +5,9 @@ final class BacklogMonitor {
   /** Bridges the time between two requests on a saturated link. */
   private static final long ACTIVITY_MILLIS = 500;
 
+  /** The least credit of a recovering peer, whose backlog may be a few large changes. */
+  private static final int MIN_BACKLOG_BYTES = 64 << 10;
+
   private final Environment environment;
   private volatile long activeUntilMillis = Long.MIN_VALUE;
 
@@ -16,6 +19,13 @@ final class BacklogMonitor {
   void recordBatchRequest(long changeCount) {
     // A crawl that the link keeps up with stays below one commit.
     if (changeCount >= environment.limits().commitChanges()) {
+      recordActivity();
+    }
+  }
+
+  /** Notes a response of {@code byteCount} bytes that did not reach the end of its stream. */
+  void recordPartialResponse(long byteCount) {
+    if (byteCount >= MIN_BACKLOG_BYTES) {
       recordActivity();
     }
   }

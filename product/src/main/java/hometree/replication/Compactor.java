@@ -207,7 +207,13 @@ final class Compactor {
           }
         };
     runJob(() -> {
-      replica.storage.writeCheckpoint(snapshot, checkpointId, helpers, checkCancelled);
+      long startMillis = environment.getMonotonicMillis();
+      Manifest manifest =
+          replica.storage.writeCheckpoint(snapshot, checkpointId, helpers, checkCancelled);
+      LOG.info(
+          "wrote a checkpoint of {} bytes in {} ms",
+          manifest.getByteCount(),
+          environment.getMonotonicMillis() - startMillis);
       // Requests that arrived meanwhile were most likely for this checkpoint; others recur.
       isCheckpointRequested = false;
       trimAndReclaim(trimmable);

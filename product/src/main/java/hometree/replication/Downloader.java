@@ -276,7 +276,10 @@ final class Downloader {
     // The origin comes last, because its uplink is the only one that the first copy can use.
     return candidates.stream()
         .max(
-            Comparator.<PeerSession>comparingInt(peer -> peer.estimate.getRank())
+            // Streams wait for each other, so one slow holder would leave this device's link idle.
+            Comparator.<PeerSession, Boolean>comparing(
+                    peer -> peer.hasServedCheckpoint && recovery.isRecovering())
+                .thenComparingInt(peer -> peer.estimate.getRank())
                 .thenComparing(peer -> peer.getSequence(first.stream()) >= minSequence)
                 // An origin that was tried and is no faster than a relay is spared a second copy.
                 .thenComparing(peer -> peer.estimate.getRank() == 0 && isRelay.test(peer))

@@ -44,6 +44,9 @@ public final class PeerSession {
   /** As of the peer's latest status. */
   boolean hasFastLink;
 
+  /** Whether a state transfer was completed from the peer, which was therefore not too slow. */
+  boolean hasServedCheckpoint;
+
   long clockSkewMillis;
 
   /** Set when a request went unanswered; cleared by the next message. */

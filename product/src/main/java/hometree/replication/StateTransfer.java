@@ -233,6 +233,7 @@ final class StateTransfer {
     if (requestedChunks.isEmpty()) {
       source = null;
       candidate = null;
+      peer.hasServedCheckpoint = true;
       isDownloaded = true;
       publishIfReady();
     }

@@ -85,6 +85,10 @@ final class Uploader {
     } catch (HometreeException e) {
       reportDamage(e);
     }
+    if (!batches.isEmpty() && batches.getLast().getLast().sequence() < lastSequence) {
+      backlogMonitor.recordPartialResponse(
+          batches.stream().mapToLong(batch -> batch.getBytes().length).sum());
+    }
     return new BatchResponse(first, batches.isEmpty() ? Outcome.TRIMMED : Outcome.SERVED, batches);
   }
 

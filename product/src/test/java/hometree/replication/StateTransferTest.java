@@ -14,6 +14,7 @@ import hometree.store.KeySpace;
 import hometree.store.KeyValueStore;
 import hometree.store.MemoryKeyValueStore;
 import hometree.store.log.Manifest;
+import java.util.Base64;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
@@ -183,9 +184,7 @@ class StateTransferTest {
   @Test
   void newDeviceAsksForACheckpointInsteadOfReplayingALongLog() {
     Id last = createFiles(owner, 16 * LIMITS.commitChanges()).getLast();
-    KeyValueStore store = new MemoryKeyValueStore();
-    SyncEngine.markNew(store);
-    Device phone = network.start(2, store);
+    Device phone = startNewDevice(2);
 
     network.connect(phone, owner);
     network.runFor(3000);
@@ -193,6 +192,35 @@ class StateTransferTest {
     assertSameRecords(phone, owner);
     assertThat(findCheckpoint(phone).vector().covers(last)).isTrue();
     assertThat(TestNetwork.countBytes(phone.replica.getStore(), KeySpace.LOG)).isZero();
+  }
+
+  @Test
+  void recoveringDeviceFetchesTheLogFromTheSourceOfItsCheckpoint() {
+    byte[] value = new byte[20_000];
+    for (int index = 0; index < 80; index++) {
+      random.nextBytes(value);
+      Body body = Body.ofText(Base64.getEncoder().encodeToString(value));
+      write(owner, transaction -> transaction.put(RecordKey.ofHousehold("n"), body));
+    }
+    Device slowRelay = startCopy(2, owner);
+    slowRelay.nanosPerByte = 5000;
+    Device phone = startNewDevice(3);
+    network.connect(phone, owner);
+    network.runFor(30);
+
+    network.connect(phone, slowRelay);
+    network.runFor(650);
+    assertThat(owner.engine.isExchangingBacklog()).as("long after the last chunk").isTrue();
+    network.runFor(500);
+
+    assertSameRecords(phone, owner);
+    assertThat(slowRelay.sentBytes).isLessThan(value.length);
+  }
+
+  private Device startNewDevice(int number) {
+    KeyValueStore store = new MemoryKeyValueStore();
+    SyncEngine.markNew(store);
+    return network.start(number, store);
   }
 
   private static void assertSameRecords(Device actual, Device expected) {
