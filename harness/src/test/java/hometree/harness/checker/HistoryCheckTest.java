@@ -169,6 +169,8 @@ class HistoryCheckTest {
     assertThat(checkWithFinalMarks()).containsExactly("P2");
     events.add(new Event.Disconnection(List.of(0), List.of(1), 5 * SECOND, 9 * SECOND));
     assertThat(checkWithFinalMarks()).isEmpty();
+    events.add(new Event.Disconnection(List.of(0), List.of(1), 0, 2 * SECOND));
+    assertThat(checkWithFinalMarks()).isEmpty();
     events.add(new Event.Disconnection(List.of(0), List.of(1), 4 * SECOND, 6 * SECOND));
     assertThat(checkWithFinalMarks()).containsExactly("P2");
   }

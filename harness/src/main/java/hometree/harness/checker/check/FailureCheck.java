@@ -7,6 +7,8 @@ import hometree.harness.checker.history.Event.Fault;
 import hometree.harness.checker.history.Event.Read;
 import hometree.harness.checker.history.History;
 import hometree.harness.checker.history.WriteKind;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 
 /** P2: a running device always lists, refuses a read within 3 s, and fails in no other way. */
@@ -95,14 +97,24 @@ final class FailureCheck {
     }
   }
 
-  /** The owner counts as unreachable from its last bytes, unless it was disconnected only later. */
+  /**
+   * The owner counts as unreachable from its last bytes, unless it was disconnected only later.
+   * Overlapping disconnections count as one; earlier ones are left to {@link #checkWait}.
+   */
   private long findUnreachableMicros(Failure failure) {
-    return listDisconnections(
-            failure.device(), failure.owner(), failure.progressMicros(), failure.endMicros())
-        .stream()
-        .mapToLong(disconnection -> Math.max(disconnection.startMicros(), failure.progressMicros()))
-        .min()
-        .orElse(failure.progressMicros());
+    List<Disconnection> overlapping =
+        new ArrayList<>(
+            listDisconnections(
+                failure.device(), failure.owner(), failure.progressMicros(), failure.endMicros()));
+    overlapping.sort(Comparator.comparingLong(Disconnection::startMicros));
+    long startMicros = failure.progressMicros();
+    long endMicros = failure.progressMicros();
+    for (Disconnection disconnection : overlapping) {
+      startMicros =
+          disconnection.startMicros() > endMicros ? disconnection.startMicros() : startMicros;
+      endMicros = Math.max(endMicros, disconnection.endMicros());
+    }
+    return startMicros;
   }
 
   private List<Disconnection> listDisconnections(
