@@ -18,9 +18,15 @@ final class PlanOptions {
   @Option(names = "--seconds", description = "Duration of the load (default: 30).")
   int seconds = 30;
 
+  @Option(
+      names = "--note-bytes",
+      description = "Random bytes in each tagged file's note (default: 12000).")
+  int noteBytes = Plan.DEFAULT_NOTE_BYTES;
+
   Plan createPlan(CommandSpec command, int seedOffset, int syntheticFileCount) {
     Options.requireRange(command, "--devices", deviceCount, 3, Plan.MAX_DEVICE_COUNT);
     Options.requireRange(command, "--seconds", seconds, 1, MAX_SECONDS);
-    return new Plan(seed + seedOffset, deviceCount, seconds, syntheticFileCount);
+    Options.requireRange(command, "--note-bytes", noteBytes, 1, Plan.DEFAULT_NOTE_BYTES);
+    return new Plan(seed + seedOffset, deviceCount, seconds, syntheticFileCount, noteBytes);
   }
 }

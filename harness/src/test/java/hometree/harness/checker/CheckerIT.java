@@ -12,7 +12,7 @@ import org.junit.jupiter.api.io.TempDir;
 class CheckerIT {
   @Test
   void promisesHoldUnderLoadAndFaults(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) {
-    Report report = LocalRun.checkPlan(new Plan(1, 3, 20, 0), directory);
+    Report report = LocalRun.checkPlan(new Plan(1, 3, 20, 0, Plan.DEFAULT_NOTE_BYTES), directory);
 
     assertThat(report.getViolatedPromises()).as("%s%n%s", directory, report).isEmpty();
     // A run that observed nothing would pass too.

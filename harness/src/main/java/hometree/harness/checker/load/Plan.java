@@ -8,9 +8,13 @@ import java.util.SplittableRandom;
  * The parameters of a run, and the names that follow from them.
  *
  * @param syntheticFileCount the files in all synthetic volumes, or 0 for no such volumes
+ * @param noteBytes the random bytes in the note of each tagged file
  */
-public record Plan(long seed, int deviceCount, int seconds, int syntheticFileCount) {
+public record Plan(long seed, int deviceCount, int seconds, int syntheticFileCount, int noteBytes) {
   public static final int MAX_DEVICE_COUNT = 32;
+
+  /** Large notes grow the log enough for checkpoints, trimming and state transfers. */
+  public static final int DEFAULT_NOTE_BYTES = 12_000;
 
   static final int CONTENT_FILE_COUNT = 5;
   static final String LOG_FOLDER = "/Log";

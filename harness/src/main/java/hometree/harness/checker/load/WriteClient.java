@@ -25,9 +25,6 @@ import java.util.stream.Stream;
 
 /** Makes one device's writes, one at a time, so that their order is known. */
 final class WriteClient {
-  /** Large notes grow the log enough for checkpoints, trimming and state transfers. */
-  private static final int PADDING_BYTES = 12_000;
-
   private static final Map<WriteKind, WriteKind> ADDITIONS =
       Map.of(
           WriteKind.REMOVE_TAG,
@@ -219,7 +216,7 @@ final class WriteClient {
   }
 
   private String generatePadding() {
-    byte[] bytes = new byte[PADDING_BYTES];
+    byte[] bytes = new byte[device.plan.noteBytes()];
     random.nextBytes(bytes);
     return Base64.getEncoder().encodeToString(bytes);
   }
