@@ -33,6 +33,8 @@ final class AotTrainingPeer {
       waitUntil(() -> !node.getStatus().recovering());
       ApiClient client = ApiClient.create(Path.of(arguments[2]), null, false);
       AotTrainingPeer peer = new AotTrainingPeer(client);
+      AotTrainingReads reads = new AotTrainingReads(node, client);
+      reads.addVolumes(home.resolveSibling("read"));
       peer.writeBacklog(node.getReplica());
       waitUntil(() ->
           node.getSyncStatus().peers().values().stream()
@@ -43,6 +45,7 @@ final class AotTrainingPeer {
         peer.browseTree();
       }
       new AotTrainingEdits(client, home.resolveSibling("saved")).saveAndEditFiles();
+      reads.readFiles();
     }
   }
 
