@@ -145,18 +145,18 @@ final class Compactor {
       writeCheckpoint(snapshot, () -> {});
     } else if (isCompactionUrgent) {
       compactIndex(snapshot, nowMillis, () -> {});
+    } else if (compaction == null && mayReplaceCheckpoint && (isLogLong || isFragmented)) {
+      // This precedes a compaction, so that the two do not need their extra disk space at once.
+      checkpointQuietMillis = Math.min(2 * checkpointQuietMillis, MAX_CHECKPOINT_QUIET_MILLIS);
+      writeCheckpoint(snapshot, this::requireQuiet);
     } else if (isQuiet()
         && (compaction != null || replica.getGarbageRowCount() > maxGarbageRowCount)) {
       compactIndex(snapshot, nowMillis, this::requireQuiet);
     } else if (isQuiet() && replica.storage.images.isWriteDue(snapshot)) {
-      // This precedes a checkpoint, because the previous image may retain a replaced table's files.
       runJob(() -> {
         replica.storage.images.writeImage(snapshot, this::requireQuiet);
         return () -> {};
       });
-    } else if (mayReplaceCheckpoint && (isLogLong || isFragmented)) {
-      checkpointQuietMillis = Math.min(2 * checkpointQuietMillis, MAX_CHECKPOINT_QUIET_MILLIS);
-      writeCheckpoint(snapshot, this::requireQuiet);
     } else if (isQuiet()
         && checkpoint != null
         && nowMillis >= nextTrimAtMillis
@@ -185,7 +185,11 @@ final class Compactor {
       IndexCompaction current = compaction != null ? compaction : new IndexCompaction(snapshot);
       compaction = null;
       try {
-        return replica.prepareReplacement(current, checkCancelled);
+        Runnable replaceTable = replica.prepareReplacement(current, checkCancelled);
+        LOG.info(
+            "compacted the index in {} ms",
+            environment.getMonotonicMillis() - compactionStartMillis);
+        return replaceTable;
       } catch (CancellationException e) {
         compaction = current;
         throw e;
