@@ -99,7 +99,7 @@ the documentation names for it. Two were missed, and a third had no test to run:
 | `IN_Q_OVERFLOW` is ignored | `WatcherTest` calls the listener itself | `InotifyWatcherTest` overflows the kernel's queue |
 | No warning about a clock that is behind | Only the measured skew was tested | `DeviceStatusTest` |
 
-The directory of 1,000,000 entries has no planted fault: its test asserts no time or memory, which a loaded machine could miss.
+The directory of 1,000,000 entries has no planted fault. Its test has a timeout of 300 s, which only quadratic work would exceed.
 
 Known and left:
 
