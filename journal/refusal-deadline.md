@@ -21,3 +21,5 @@ One refusal of 2,281 took 3.38 s, and oversubscribed machines exceeded 3 s. The 
 
 An owner that is busy for over 2.1 s and then cut off is still refused later than 3 s after the request began. It was reachable until
 then, so P2 holds, but the checker counts from the start and would report it. Its rule is unchanged.
+
+The timeouts per stream were later replaced by [the device's silence](saturated-links.md).
