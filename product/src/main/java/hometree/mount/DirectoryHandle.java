@@ -36,11 +36,15 @@ public final class DirectoryHandle {
     this.path = path;
   }
 
+  public String getPath() {
+    return path;
+  }
+
   /** Starts again on the newest snapshot. */
   public synchronized void rewindListing() {
     cancelReadAhead();
     entries.clear();
-    Page firstPage = source.listEntries(path, null, FIRST_PAGE_SIZE);
+    Page firstPage = fetchPage(null, FIRST_PAGE_SIZE);
     pendingPages.add(CompletableFuture.completedFuture(firstPage));
   }
 
@@ -60,7 +64,7 @@ public final class DirectoryHandle {
   /** A page that failed stays pending, so the listing keeps failing and never ends early. */
   private void consumePage() {
     Page page = pendingPages.getFirst().join();
-    page.entries().stream().filter(DirectoryHandle::hasValidNameLength).forEach(entries::add);
+    entries.addAll(page.entries());
     if (page.nextCursor() == null) {
       cancelReadAhead();
       return;
@@ -74,7 +78,14 @@ public final class DirectoryHandle {
 
   private Page fetchNextPage(Page previous) {
     String cursor = previous.nextCursor();
-    return cursor == null ? previous : source.listEntries(path, cursor, PAGE_SIZE);
+    return cursor == null ? previous : fetchPage(cursor, PAGE_SIZE);
+  }
+
+  private Page fetchPage(@Nullable String cursor, int maxEntryCount) {
+    Page page = source.listEntries(path, cursor, maxEntryCount);
+    return new Page(
+        page.entries().stream().filter(DirectoryHandle::hasValidNameLength).toList(),
+        page.nextCursor());
   }
 
   private static boolean hasValidNameLength(Entry entry) {

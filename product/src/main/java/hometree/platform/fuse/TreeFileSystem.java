@@ -5,6 +5,7 @@ import hometree.mount.MountSource;
 import hometree.mount.MountSource.Entry;
 import hometree.mount.MountSource.OpenFile;
 import hometree.mount.OpenedAttributes;
+import hometree.mount.PathLookups;
 import hometree.mount.ReportedEntries;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -37,7 +38,9 @@ import org.slf4j.LoggerFactory;
 final class TreeFileSystem implements FuseOperations {
   private static final Logger logger = LoggerFactory.getLogger(TreeFileSystem.class);
 
-  static final Duration ATTRIBUTE_TIMEOUT = Duration.ofMillis(100);
+  /** With the age of a prefetched lookup, attributes are at most 0.1 s old. */
+  static final Duration ATTRIBUTE_TIMEOUT =
+      Duration.ofMillis(100).minus(PathLookups.MAX_PREFETCH_AGE);
 
   /** The kernel rounds a timeout up to its clock's ticks, which are at most 10 ms long. */
   private static final Duration ATTRIBUTE_EXPIRY = ATTRIBUTE_TIMEOUT.plusMillis(25);
@@ -49,6 +52,7 @@ final class TreeFileSystem implements FuseOperations {
 
   private final MountSource source;
   private final Errno errno;
+  private final PathLookups lookups;
   private final ReportedEntries reportedEntries =
       new ReportedEntries(ATTRIBUTE_TIMEOUT.multipliedBy(10));
   private final OpenedAttributes openedAttributes = new OpenedAttributes(System::nanoTime);
@@ -59,6 +63,7 @@ final class TreeFileSystem implements FuseOperations {
   TreeFileSystem(MountSource source, Errno errno) {
     this.source = source;
     this.errno = errno;
+    this.lookups = new PathLookups(source::findEntry, Thread::startVirtualThread, System::nanoTime);
   }
 
   @Override
@@ -95,7 +100,9 @@ final class TreeFileSystem implements FuseOperations {
     return runOperation(
         path,
         () -> {
-          Entry entry = source.findEntry(path);
+          Entry entry =
+              lookups.findEntry(
+                  path, directories.values().stream().map(DirectoryHandle::getPath).toList());
           if (entry == null) {
             return -errno.enoent();
           }
