@@ -79,3 +79,41 @@ So the second measurement is a real process with a phone's limits and two equal 
 
 The hash table also yields the groups in row order, which saves the reader a cache miss per group. The first report after a start is the slow one, because the JIT compiler takes the second core.
 `du` takes 0.4–0.6 s and `whereis` 0.3–0.4 s there.
+
+## A repeatable benchmark
+
+`./hometree bench clients` replaces the hand-made timings. Its first run at 3 million files showed three gaps between the small and the large tree.
+
+**`hometree ls -l` of 100,000 entries** fetched, parsed and printed pages of 10,000 in turn. It now fetches pages of 2,000 while it prints the previous one, and skips the escaping of printable ASCII.
+Four alternating runs with equal output: 0.90–0.94 s before, 0.43–0.47 s after; a small directory took 0.11 s on both sides. The steps were not measured apart.
+What is left is 0.11 s of start-up, and 0.27 s in which the device's answer and its parsing alternate, because each page needs the previous page's cursor.
+
+**The mount's first listing** is in [the mount's entry](mount.md#counting-the-requests).
+
+**`rclone lsjson` of 100,000 entries** cannot be fixed here. rclone sends an `allprop` request, reads the whole response, and uses more CPU time than wall time. From a server that had the responses ready, twice each:
+
+| Response | MB | Seconds |
+|---|---|---|
+| As sent | 47.4 | 6.2, 6.1 |
+| A default namespace, and `<resourcetype/>` | 41.6 | 6.1, 5.9 |
+| Also without `displayname` | 37.5 | 5.6, 5.3 |
+| Only what rclone needs: type, length and time | 28.8 | 4.6, 4.6 |
+| No WebDAV: a local directory of 100,000 files | | 1.4 |
+
+The smallest response saves a quarter, and RFC 4918 requires `allprop` to return the entity tag and the content type. rclone 1.73 took 6.4 s where 1.60 took 7.9–8.5 s on a loaded machine.
+
+## A new user's walk
+
+The Debian package and the archive ran as two devices in two network namespaces, with real directories: the README, a lost link, new addresses on both sides (mDNS reconnected them in 10 s), the mount, and the web page at desktop and phone widths in both colour schemes.
+
+| Found | Change |
+|---|---|
+| `hometree` alone and `hometree help` were usage errors, and `invite` did not say what to do with the code | Both show the help; `invite` names the next command on standard error |
+| The WebDAV password could only be read from `api.json`, with a documented command that needed `HOMETREE_HOME` | `hometree webdav` |
+| Losing the network logged a stack trace of JmDNS | Only with `--verbose` |
+| A file that left the tree and returned had its conflict listed once more each time | An alias's conflict is left out once its target has the attribute |
+| A laptop could not see the NAS's scan | The report of absent volumes carries the running scans |
+| Narrow lists had no date or size, and cut "Needs desktop" short; a grouped photo folder opened as a list; an empty household offered search examples | A second line; a grid with covers; "Add a volume" |
+
+A default for `volume add --name` was rejected: the name decides whether a marked directory is adopted or is a copy.
+Rules, sizes, invitation codes and `.hometreeignore` gave the same results in their variants of line ending, spacing and encoding. A path with a trailing space or carriage return is refused, and the message shows the character.

@@ -77,3 +77,37 @@ Fetching the ancestors together could save about 0.1 s, but would give the kerne
 The fill code can be warmed only through a real mount, and a process that reads its own mount risks a deadlock when it is killed. Neither was tried.
 
 Without the warm-up, at `34aaf09` on the idle 32-core machine with the directory five levels deep, eight new mounts took 1.85–2.51 s (median 2.16) for the first listing and 1.02–1.46 s for the second.
+
+## Counting the requests
+
+**Method.** One device with 3 million files on 6 cores of a shared machine, a directory of 100,000 entries five levels deep, a new mount for each run, variants alternating.
+The machine's speed varied by half between series, so each row has its own control. *Wait* is the wall time of `ls` minus its CPU time: the mount's share, and much steadier than the total.
+
+The kernel's `fuse_request_send` and `fuse_request_end` tracepoints gave, for one first listing:
+
+| Request | Count | Time in the mount |
+|---|---|---|
+| `READDIRPLUS`, 32 KiB or about 195 entries each | 514 | 523 ms: 74 for the first, 171 for the first tenth, about 38 for each later tenth |
+| `LOOKUP`, all for the five path components | 70 | 120 ms; 217 ms for 95 on a loaded machine |
+| `GETXATTR` | 2 | 1 ms |
+| `GETATTR` | 0 | |
+
+So no request is made per entry, and the pages were already ahead of the kernel. The floor is `ls` and the kernel (0.9 s, more than half of it creating inodes and dentries) plus libfuse's node table (0.16 s).
+
+| Step (cumulative) | Runs | Total, seconds | Wait | Control: total, wait |
+|---|---|---|---|---|
+| One reused native buffer per reply in place of two allocations per entry; `struct stat` written directly; a first page of 200; times parsed without `Instant.parse` | 4 | 1.45 (1.38–1.54) | 0.56 | 1.69, 0.75 (released code) |
+| The client's AOT cache, trained on the mount's API calls, in place of the server's | 4 | 1.46 (1.34–1.52) | 0.50 | 1.45, 0.56 |
+| C1 only, with thresholds scaled by 0.05 | 4 | 1.35 (1.32–1.61) | 0.45 | 1.46, 0.50 |
+| Scaled by 0.01; loaded machine | 8 | 2.05 (1.98–2.22) | 0.81 | 2.18, 0.86; released code 2.57, 1.25 |
+| The path's components looked up in parallel; loaded machine | 8 | 1.72 (1.52–2.02) | 0.57 | 1.96, 0.73; released code 2.21, 1.01 |
+
+The four changes of the first row were not measured apart; the profile had given 110 ms to jfuse's allocations and setters, and 48 ms to the first page, 34 of them in `Instant.parse`.
+The mount's peak resident size fell from 340 to 200 MB.
+
+**Parallel lookups.** The earlier objection was that the kernel gets an answer fetched before it asked. A prefetched answer is now used once, only for a directory and only within 10 ms of its request,
+and the kernel's timeout is 90 ms, so attributes are no older than before.
+
+**Not kept.** On the released code, the serial collector with a 16 MB young generation (wait 0.71 against 0.64), also with the client's cache and C1 only (0.71). On the new code, huge pages (1.03 against 0.86).
+C1 only without the scaled thresholds gained nothing (0.53 against 0.50), which is why it had failed before. A binary listing format was not built: pages are parsed on another thread, and the reader waited about 10 ms for them in all.
+A long `entry_timeout` with a short `attr_timeout` would remove the lookups altogether, but `chdir` and `opendir` would then succeed on a directory that is gone.

@@ -24,3 +24,7 @@ That found two faults:
 - `service install` reported success while the device was still starting, and also if it then exited. It now waits for the API.
 - `serve` crashed at start. An AOT cache that has been moved is still accepted, but its classes' code source has no location once the original jar is gone, and the index image took its build ID from there.
   Tests on the build machine passed, because the original was still in place. `scripts/package` now moves the image and serves a file from it before it packs anything.
+
+## Size
+
+RocksDB's jar holds 15 native libraries and was half of each package. Keeping only the one for the build's system takes the archive and the Debian package from 180 MB to 96 MB.
