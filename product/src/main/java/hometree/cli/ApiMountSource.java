@@ -59,6 +59,12 @@ final class ApiMountSource implements MountSource {
         client, ApiRequest.get("/v1/content").withParameter("id", entry.id()), path);
   }
 
+  @Override
+  public boolean isFileChange(RuntimeException failure) {
+    return failure instanceof CommandException problem
+        && problem.hasCode(ErrorCode.REVISION_CHANGED);
+  }
+
   /** Builds no JSON tree, whose garbage would pause the listing. */
   private static Page parsePage(JsonParser parser) throws IOException {
     List<Entry> entries = new ArrayList<>();

@@ -25,7 +25,6 @@ final class RemoteFile implements MountSource.OpenFile {
   private final @Nullable String revision;
   private @Nullable HttpURLConnection response;
   private long responsePosition;
-  private volatile boolean stale;
 
   /** Sends {@code request}, a content request; {@code path} names the file in messages. */
   RemoteFile(ApiClient client, ApiRequest request, String path) {
@@ -52,11 +51,6 @@ final class RemoteFile implements MountSource.OpenFile {
   @Override
   public Instant getModified() {
     return modified;
-  }
-
-  @Override
-  public boolean isStale() {
-    return stale;
   }
 
   @Nullable String getRevision() {
@@ -86,12 +80,7 @@ final class RemoteFile implements MountSource.OpenFile {
       int count = responsePosition == position + offset ? readResponse(target, offset, length) : -1;
       if (count < 0) {
         // If the response was cut short, this request's refusal names the cause.
-        try {
-          requestRange(position + offset);
-        } catch (CommandException e) {
-          stale = e.hasCode(ErrorCode.REVISION_CHANGED) || e.hasCode(ErrorCode.NOT_FOUND);
-          throw e;
-        }
+        requestRange(position + offset);
         count = readResponse(target, offset, length);
       }
       if (count < 0) {

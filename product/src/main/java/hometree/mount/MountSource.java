@@ -6,7 +6,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The tree that a mount shows. Thread-safe. A method that throws makes the system call fail with
- * {@code EIO}, and the exception's message is logged.
+ * {@code EIO}, or {@code ESTALE} for a {@linkplain #isFileChange change}, and the exception's
+ * message is logged.
  */
 public interface MountSource {
   /** A file or directory; {@code id} determines its inode number. */
@@ -21,9 +22,6 @@ public interface MountSource {
 
     /** Returns the modification time, exact to the second. */
     Instant getModified();
-
-    /** Returns whether a read has failed because this version was replaced or deleted. */
-    boolean isStale();
 
     /** Fills {@code target} from {@code position}; the range must lie within the file. */
     void readFully(long position, byte[] target, int length);
@@ -40,4 +38,7 @@ public interface MountSource {
 
   /** Opens the newest content version of {@code entry}, which was found at {@code path}. */
   OpenFile openFile(String path, Entry entry);
+
+  /** Returns whether {@code failure} means that the file changed while it was opened or read. */
+  boolean isFileChange(RuntimeException failure);
 }

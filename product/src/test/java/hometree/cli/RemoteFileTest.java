@@ -45,7 +45,7 @@ class RemoteFileTest {
   @ParameterizedTest
   @CsvSource({"503, owner_unreachable, false", "409, revision_changed, true"})
   void reportsTheRefusalOfOneSecondRequest(
-      int status, String code, boolean isStale, @TempDir Path home) throws IOException {
+      int status, String code, boolean isFileChange, @TempDir Path home) throws IOException {
     byte[] problem = "{\"code\":\"%s\",\"detail\":\"the cause\"}".formatted(code).getBytes(UTF_8);
     HttpHandler refusal =
         exchange -> {
@@ -55,8 +55,15 @@ class RemoteFileTest {
           exchange.close();
         };
     try (RemoteFile file = openFile(home, refusal)) {
-      assertThatThrownBy(() -> file.readFully(0, new byte[2], 2)).hasMessageContaining("the cause");
-      assertThat(file.isStale()).isEqualTo(isStale);
+      assertThatThrownBy(() -> file.readFully(0, new byte[2], 2))
+          .hasMessageContaining("the cause")
+          .isInstanceOfSatisfying(
+              RuntimeException.class,
+              failure ->
+                  assertThat(
+                          new ApiMountSource(ApiClient.create(home, null, false))
+                              .isFileChange(failure))
+                      .isEqualTo(isFileChange));
     }
     assertThat(requestCount).hasValue(2);
   }

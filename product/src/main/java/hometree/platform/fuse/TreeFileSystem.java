@@ -213,12 +213,7 @@ final class TreeFileSystem implements FuseOperations {
           OpenFile file = Objects.requireNonNull(files.get(info.getFh()));
           int length = Math.clamp(file.getSize() - offset, 0, (int) count);
           byte[] bytes = new byte[length];
-          try {
-            file.readFully(offset, bytes, length);
-          } catch (RuntimeException e) {
-            logger.warn("{}: {}", path, e.getMessage());
-            return file.isStale() ? -ESTALE : -errno.eio();
-          }
+          file.readFully(offset, bytes, length);
           buffer.put(bytes);
           return length;
         });
@@ -246,7 +241,7 @@ final class TreeFileSystem implements FuseOperations {
       return operation.getAsInt();
     } catch (RuntimeException e) {
       logger.warn("{}: {}", path, e.getMessage());
-      return -errno.eio();
+      return source.isFileChange(e) ? -ESTALE : -errno.eio();
     }
   }
 }

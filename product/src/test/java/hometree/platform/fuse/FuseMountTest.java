@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ConcurrentModificationException;
 import java.util.List;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -32,11 +33,6 @@ class FuseMountTest {
     @Override
     public Instant getModified() {
       return Instant.ofEpochSecond(2000);
-    }
-
-    @Override
-    public boolean isStale() {
-      return false;
     }
 
     @Override
@@ -63,9 +59,17 @@ class FuseMountTest {
 
     @Override
     public OpenFile openFile(String path, Entry entry) {
+      if (path.equals("/changing")) {
+        throw new ConcurrentModificationException("the file keeps changing");
+      }
       openCount.incrementAndGet();
       waitUntil("all opens have started", () -> openCount.get() >= concurrentOpenCount);
       return new ServedFile();
+    }
+
+    @Override
+    public boolean isFileChange(RuntimeException failure) {
+      return failure instanceof ConcurrentModificationException;
     }
   }
 
@@ -86,6 +90,12 @@ class FuseMountTest {
             runScript(source, "stat -c %s $1/a; exec 3<$1/a; stat -Lc '%s %Y' /dev/fd/3; cat <&3"))
         .isEqualTo("3\n13 2000\nnewer content");
     assertThat(source.openCount()).hasValue(1);
+  }
+
+  @Test
+  void fileThatKeepsChangingIsStaleAndNotUnavailable() throws IOException, TimeoutException {
+    assertThat(runScript(new LaggingSource(1, new AtomicInteger()), "LC_ALL=C cat $1/changing"))
+        .contains("Stale file handle");
   }
 
   @Test
