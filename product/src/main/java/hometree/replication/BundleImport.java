@@ -121,7 +121,7 @@ final class BundleImport implements PeerLink {
 
   /** A bundle may be old, so it poses as recovering: it never ends a new device's recovery. */
   private Status createStatus() {
-    return new Status(replica.environment.wallClockMillis().getAsLong(), true, false, false);
+    return new Status(replica.environment.wallClockMillis().getAsLong(), true, false, 1, false);
   }
 
   private Message readBatches(BatchRequest request) {

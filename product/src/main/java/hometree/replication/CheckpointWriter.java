@@ -15,6 +15,12 @@ import java.util.concurrent.Executor;
 
 /** Stores the chunks of one checkpoint. It encodes <i>segments</i> of rows in parallel. */
 final class CheckpointWriter {
+  /** The chunks of the first rows of a segment. */
+  private record Prefix(List<ChunkEncoder.Chunk> chunks, IntList remainingRows) {}
+
+  /** Bounds a segment's chunks on the heap. Only rows with large values reach it. */
+  private static final int MAX_PREFIX_BYTES = 2 << 20;
+
   /** Each segment ends in a partial chunk, which compresses less. */
   private static final int MIN_CHUNKS_PER_SEGMENT = 8;
 
@@ -63,22 +69,29 @@ final class CheckpointWriter {
   private void writeSegments(List<IntList> segments, Executor helpers, Runnable checkCancelled) {
     Prefetcher.forEachDecoded(
         List.copyOf(segments),
-        this::encodeSegment,
-        (_, chunks) -> {
-          for (ChunkEncoder.Chunk chunk : chunks) {
-            checkCancelled.run();
-            writeChunk(chunk);
-          }
-        },
+        this::encodePrefix,
+        (_, prefix) -> writeSegment(prefix, checkCancelled),
         helpers);
   }
 
-  private List<ChunkEncoder.Chunk> encodeSegment(IntList rows) {
-    ChunkEncoder encoder = new ChunkEncoder(streams, chunkRevisions);
-    for (int index = 0; index < rows.size(); index++) {
-      encoder.addRecord(snapshot.getTable().readState(rows.getInt(index)));
+  /** Writes the encoded {@code prefix} of a segment, and encodes the rest piece by piece. */
+  private void writeSegment(Prefix prefix, Runnable checkCancelled) {
+    for (Prefix next = prefix; !next.chunks.isEmpty(); next = encodePrefix(next.remainingRows)) {
+      for (ChunkEncoder.Chunk chunk : next.chunks) {
+        checkCancelled.run();
+        writeChunk(chunk);
+      }
     }
-    return encoder.finishChunks();
+  }
+
+  private Prefix encodePrefix(IntList rows) {
+    ChunkEncoder encoder = new ChunkEncoder(streams, chunkRevisions);
+    int rowCount = 0;
+    while (rowCount < rows.size() && encoder.getFinishedByteCount() < MAX_PREFIX_BYTES) {
+      encoder.addRecord(snapshot.getTable().readState(rows.getInt(rowCount++)));
+    }
+    return new Prefix(
+        encoder.finishChunks(), new IntArrayList(rows.subList(rowCount, rows.size())));
   }
 
   private void writeChunk(ChunkEncoder.Chunk chunk) {

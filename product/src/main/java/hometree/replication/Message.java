@@ -23,8 +23,15 @@ sealed interface Message {
    *
    * @param hasFastLink whether any link of the sender has measured as fast. A receiver behind a
    *     slow link cannot measure that itself
+   * @param processorCount tells a computer from a phone, which is slow to write or filter a
+   *     checkpoint
    */
-  record Status(long wallClockMillis, boolean isRecovering, boolean hasFastLink, boolean needsReply)
+  record Status(
+      long wallClockMillis,
+      boolean isRecovering,
+      boolean hasFastLink,
+      int processorCount,
+      boolean needsReply)
       implements Message {}
 
   /** The entries of the sender's compressed vector that advanced since it last announced them. */

@@ -113,11 +113,17 @@ final class MessageCodec {
     out.writeSignedVarint(status.wallClockMillis())
         .writeBoolean(status.isRecovering())
         .writeBoolean(status.hasFastLink())
+        .writeVarint(status.processorCount())
         .writeBoolean(status.needsReply());
   }
 
   private static Status readStatus(ByteReader in) {
-    return new Status(in.readSignedVarint(), in.readBoolean(), in.readBoolean(), in.readBoolean());
+    return new Status(
+        in.readSignedVarint(),
+        in.readBoolean(),
+        in.readBoolean(),
+        in.readCount(Integer.MAX_VALUE),
+        in.readBoolean());
   }
 
   private static ByteWriter writeChunkRequest(ByteWriter out, ChunkRequest request) {

@@ -44,6 +44,8 @@ public final class PeerSession {
   /** As of the peer's latest status. */
   boolean hasFastLink;
 
+  int processorCount;
+
   /** Whether a state transfer was completed from the peer, which was therefore not too slow. */
   boolean hasServedCheckpoint;
 

@@ -43,6 +43,7 @@ public final class SyncEngine {
 
   private static final long PROBE_TIMEOUT_MILLIS = 8000;
   private static final long HEADER_WAIT_MILLIS = 500;
+  private static final int PROCESSOR_COUNT = Runtime.getRuntime().availableProcessors();
 
   private final Replica replica;
   private final Environment environment;
@@ -269,6 +270,7 @@ public final class SyncEngine {
   private void handleStatus(PeerSession peer, Status peerStatus) {
     peer.isRecovering = peerStatus.isRecovering();
     peer.hasFastLink = peerStatus.hasFastLink();
+    peer.processorCount = peerStatus.processorCount();
     peer.clockSkewMillis = peerStatus.wallClockMillis() - environment.wallClockMillis().getAsLong();
     if (recovery.isAwaitingPeer() && !peerStatus.isRecovering()) {
       recovery.catchUpTo(peer.vector.getCompressed(), false);
@@ -416,6 +418,7 @@ public final class SyncEngine {
         environment.wallClockMillis().getAsLong(),
         recovery.isRecovering(),
         uploader.wasUplinkFast() || sessions.stream().anyMatch(peer -> peer.estimate.isFast()),
+        PROCESSOR_COUNT,
         needsReply);
   }
 

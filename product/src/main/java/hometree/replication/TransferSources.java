@@ -25,6 +25,7 @@ final class TransferSources {
   private static final int MAX_TRIED_SOURCES = 4;
 
   private static final int MIN_SPEEDUP = 2;
+  private static final int MAX_PHONE_PROCESSORS = 2;
 
   private final DeviceId deviceId;
   private final long intervalMillis;
@@ -48,6 +49,7 @@ final class TransferSources {
                 .thenComparingLong(this::estimateRate)
                 // The checkpoint of a recovering peer may end before every log begins.
                 .thenComparing(holder -> !holder.isRecovering)
+                .thenComparing(holder -> holder.processorCount > MAX_PHONE_PROCESSORS)
                 .thenComparing(holder -> holder.hasFastLink || holder.estimate.isFast())
                 .thenComparingInt(holder -> holder.estimate.getRank())
                 .thenComparingInt(this::computeTieBreaker))

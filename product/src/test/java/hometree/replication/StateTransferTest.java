@@ -26,6 +26,7 @@ import org.junit.jupiter.api.Test;
 /** Transfers from peers that have trimmed their whole log. */
 class StateTransferTest {
   private static final int FILE_COUNT = 20_000;
+  private static final int LARGE_VALUE_BYTES = 20_000;
 
   /** Gives a checkpoint of about 80 chunks and 200 KB. */
   private static final Limits LIMITS =
@@ -121,6 +122,20 @@ class StateTransferTest {
   }
 
   @Test
+  void computerIsPreferredToAPhoneThatReportsAFastLink() {
+    PeerSession phone = network.connect(network.start(2), owner).receiverSession;
+    PeerSession computer = network.connect(network.start(3), owner).receiverSession;
+    phone.processorCount = 2;
+    phone.hasFastLink = true;
+    computer.processorCount = 8;
+
+    TransferSources sources = new TransferSources(owner.replica.getDeviceId(), LIMITS);
+
+    assertThat(sources.chooseSource(List.of(phone, computer), VersionVector.EMPTY))
+        .isSameAs(computer);
+  }
+
+  @Test
   void slowSourceIsReplacedByAPeerThatConnectsLater() {
     Device other = startCopy(2, owner);
     replaceLogByCheckpoint(other);
@@ -196,12 +211,7 @@ class StateTransferTest {
 
   @Test
   void recoveringDeviceFetchesTheLogFromTheSourceOfItsCheckpoint() {
-    byte[] value = new byte[20_000];
-    for (int index = 0; index < 80; index++) {
-      random.nextBytes(value);
-      Body body = Body.ofText(Base64.getEncoder().encodeToString(value));
-      write(owner, transaction -> transaction.put(RecordKey.ofHousehold("n"), body));
-    }
+    writeLargeValues(80);
     Device slowRelay = startCopy(2, owner);
     slowRelay.nanosPerByte = 5000;
     Device phone = startNewDevice(3);
@@ -214,7 +224,27 @@ class StateTransferTest {
     network.runFor(500);
 
     assertSameRecords(phone, owner);
-    assertThat(slowRelay.sentBytes).isLessThan(value.length);
+    assertThat(slowRelay.sentBytes).isLessThan(LARGE_VALUE_BYTES);
+  }
+
+  @Test
+  void checkpointOfLargeValuesIsWrittenInPiecesAndHoldsThemAll() {
+    // These rows are one segment of 6 MB.
+    writeLargeValues(300);
+
+    replaceLogByCheckpoint(owner);
+
+    assertSameRecords(startCopy(1, owner), owner);
+  }
+
+  private void writeLargeValues(int count) {
+    byte[] value = new byte[LARGE_VALUE_BYTES];
+    for (int index = 0; index < count; index++) {
+      random.nextBytes(value);
+      RecordKey key = RecordKey.ofHousehold("n" + index);
+      Body body = Body.ofText(Base64.getEncoder().encodeToString(value));
+      write(owner, transaction -> transaction.put(key, body));
+    }
   }
 
   private Device startNewDevice(int number) {

@@ -37,6 +37,7 @@ public final class ChunkEncoder {
   private ChunkIdCoder ids;
   private BlockEncoder block;
   private Id lastSubject = Id.NONE;
+  private long finishedByteCount;
 
   public ChunkEncoder(StreamTable streams, int maxRevisions) {
     this.streams = streams;
@@ -63,6 +64,11 @@ public final class ChunkEncoder {
     }
   }
 
+  /** Returns the size of the chunks that are full. */
+  public long getFinishedByteCount() {
+    return finishedByteCount;
+  }
+
   /** Returns the chunks of all added records, in order. */
   public List<Chunk> finishChunks() {
     if (block.getRevisionCount() > 0) {
@@ -77,6 +83,7 @@ public final class ChunkEncoder {
             ChunkCodec.encodeBlock(block),
             lastSubject,
             streams.compressVector(ids.getMentionedSequences())));
+    finishedByteCount += chunks.getLast().block().length;
     startChunk();
   }
 
