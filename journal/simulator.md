@@ -10,13 +10,14 @@ About 3 seeds in 10 now resume a transfer on another checkpoint.
 
 ## Faults found in the product
 
-The first 300 seeds passed, which proved little. All three findings concern clean-up after damage:
+The first 300 seeds passed, which proved little. All findings concern clean-up after damage:
 
 | Seeds | Fault | Fix |
 |---|---|---|
 | 10 of 4,000 | A damaged log entry that a checkpoint covers was never read again, and never deleted | Trimming deletes damaged entries |
 | 2 of 12,000 | After a trim failed on a full disk, the retry waited for the regular interval | A failed job is retried after 5 s |
 | 1 of 6,000 | Salvage ran once; on a full disk it dropped the edits until the next restart | It is retried until it commits |
+| 2 of 6,000, later | After a restart, the first trim waited behind the new index compaction and the image, so `verify` still reported a damaged entry that a checkpoint covers | The trim comes before those jobs |
 
 A wrong guess on the second: that a replica left with only a partial transfer never wrote a checkpoint.
 That was also true and is fixed, but the seed still failed.

@@ -150,6 +150,13 @@ final class Compactor {
       checkpointQuietMillis = Math.min(2 * checkpointQuietMillis, MAX_CHECKPOINT_QUIET_MILLIS);
       writeCheckpoint(snapshot, this::requireQuiet);
     } else if (isQuiet()
+        && checkpoint != null
+        && nowMillis >= nextTrimAtMillis
+        && !checkpointed.equals(replica.storage.getTrimmedVector())) {
+      // This is short, and also deletes damaged entries, so it does not wait for the long jobs.
+      nextTrimAtMillis = nowMillis + TRIM_INTERVAL_MILLIS;
+      trimLog(heldByAll.apply(checkpointed));
+    } else if (isQuiet()
         && (compaction != null || replica.getGarbageRowCount() > maxGarbageRowCount)) {
       compactIndex(snapshot, nowMillis, this::requireQuiet);
     } else if (isQuiet() && replica.storage.images.isWriteDue(snapshot)) {
@@ -157,12 +164,6 @@ final class Compactor {
         replica.storage.images.writeImage(snapshot, this::requireQuiet);
         return () -> {};
       });
-    } else if (isQuiet()
-        && checkpoint != null
-        && nowMillis >= nextTrimAtMillis
-        && !checkpointed.equals(replica.storage.getTrimmedVector())) {
-      nextTrimAtMillis = nowMillis + TRIM_INTERVAL_MILLIS;
-      trimLog(heldByAll.apply(checkpointed));
     }
   }
 
