@@ -50,7 +50,7 @@ PROMISE_FAULTS = {
     "drop-unseen-leaf-in-merge": Fault(
         "model/RecordState.java", "|| !seenRemotely.test(leaf.id())", ""),
     "resume-without-resending": Fault(
-        "replication/StateTransfer.java", "copied = stage.manifest().vector();",
+        "replication/StagedTransfer.java", "copied = stage.manifest().vector();",
         "copied = staged.getLastManifest().vector();"),
     "trust-wall-clock": Fault(
         "replication/Transaction.java", "state.winner().timestamp() + 1", "0"),
