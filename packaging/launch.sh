@@ -55,8 +55,8 @@ exec_jvm() {
   fi
   [[ $jvm_profile != server || $OSTYPE != linux* ]] || options+=("@$options_directory/server-linux.options")
   local collector_options=$jvm_profile-gc.options
-  if [[ $jvm_profile == server ]] && { has_small_heap || ! has_shenandoah "$java"; }; then
-    collector_options=server-g1.options
+  if [[ ${command_name:-} == bench* ]] && ! has_small_heap && has_shenandoah "$java"; then
+    collector_options=low-pause-gc.options
   fi
   # The JVM refuses two collectors, whereas for every other option the last value wins.
   [[ ${HOMETREE_JAVA_OPTS:-} =~ \+Use[A-Za-z0-9]+GC ]] || options+=("@$options_directory/$collector_options")

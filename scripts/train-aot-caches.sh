@@ -30,8 +30,7 @@ train_aot_caches() (
   (exec_training client '' hometree.cli.Main init --name training) || return
   (exec_training client '' hometree.cli.AotTrainingImage "$HOMETREE_HOME") || return
   # The cache marks the methods that were compiled. The low threshold includes those of rare requests.
-  # Shenandoah can load the heap objects of a cache that G1 wrote, and G1 can map them.
-  exec_training server '-XX:+UseG1GC -XX:AOTCacheOutput=server.aot -XX:Tier3InvocationThreshold=60' \
+  exec_training server '-XX:AOTCacheOutput=server.aot -XX:Tier3InvocationThreshold=60' \
     hometree.cli.Main serve --listen 127.0.0.1:0 --no-discovery &
   server_pid=$!
   wait_for_api "$server_pid" || return
