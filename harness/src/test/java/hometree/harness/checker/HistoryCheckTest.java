@@ -163,6 +163,28 @@ class HistoryCheckTest {
   }
 
   @Test
+  void responseOfAConnectedOwnerMayBreakOffLate() {
+    events.add(
+        new Failure(1, 0, "transfer", false, Failure.NO_RESPONSE, "", 0, 100, 0, 0, 8 * SECOND));
+    events.add(new Event.Disconnection(List.of(1), List.of(2), 0, 9 * SECOND));
+    assertThat(checkWithFinalMarks()).isEmpty();
+    events.add(new Event.Disconnection(List.of(1), List.of(0), 4 * SECOND, 9 * SECOND));
+    assertThat(checkWithFinalMarks()).containsExactly("P2");
+  }
+
+  @Test
+  void connectedOwnerMayRefuseLateOnlyWhileItRecovers() {
+    events.add(new Failure(1, 0, "read", false, "owner_unreachable", "", 0, 0, 0, 0, 4 * SECOND));
+    events.add(new Event.Disconnection(List.of(1), List.of(2), 0, 9 * SECOND));
+    events.add(new Event.StatusChange(0, "recovering", "", 0));
+    assertThat(checkWithFinalMarks()).isEmpty();
+    events.add(new Event.StatusChange(0, "ready", "", SECOND));
+    assertThat(checkWithFinalMarks()).containsExactly("P2");
+    events.set(events.size() - 1, new Event.Disconnection(List.of(1), List.of(0), 0, 9 * SECOND));
+    assertThat(checkWithFinalMarks()).containsExactly("P2");
+  }
+
+  @Test
   void refusalIsDueThreeSecondsAfterTheOwnerIsDisconnected() {
     events.add(new Failure(1, 0, "read", false, "owner_unreachable", "", 0, 0, 0, 0, 8 * SECOND));
     events.add(new Event.Disconnection(List.of(1), List.of(2), 5 * SECOND, 9 * SECOND));

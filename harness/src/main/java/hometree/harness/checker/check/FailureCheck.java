@@ -5,6 +5,7 @@ import hometree.harness.checker.history.Event.Disconnection;
 import hometree.harness.checker.history.Event.Failure;
 import hometree.harness.checker.history.Event.Fault;
 import hometree.harness.checker.history.Event.Read;
+import hometree.harness.checker.history.Event.StatusChange;
 import hometree.harness.checker.history.History;
 import hometree.harness.checker.history.WriteKind;
 import java.util.ArrayList;
@@ -17,11 +18,13 @@ final class FailureCheck {
 
   private final List<Fault> suspensions;
   private final List<Disconnection> disconnections;
+  private final List<StatusChange> statusChanges;
   private final Report report;
 
   private FailureCheck(History history, Report report) {
     suspensions = history.listEvents(Fault.class).stream().filter(Fault::suspendsDevice).toList();
     disconnections = history.listEvents(Disconnection.class);
+    statusChanges = history.listEvents(StatusChange.class);
     this.report = report;
   }
 
@@ -62,13 +65,23 @@ final class FailureCheck {
 
   private void checkFailure(Failure failure) {
     report.addCount("failure " + failure.code(), 1);
+    if (isRefusalByRecoveringOwner(failure)) {
+      report.raiseMaximum(
+          "slowest refusal by a recovering owner, ms",
+          measureRunningMicros(failure.device(), failure.startMicros(), failure.endMicros())
+              / 1000);
+      return;
+    }
     long runningMicros =
         measureRunningMicros(failure.device(), findUnreachableMicros(failure), failure.endMicros());
     boolean isAllowed =
         switch (failure.code()) {
-          // A killed device does not respond. A response that breaks off reports a lost owner.
+          // A killed device does not respond. A response breaks off if its owner is lost, or, at
+          // any
+          // time, if its file has changed.
           case Failure.NO_RESPONSE -> {
-            boolean isTransfer = failure.operation().equals("transfer");
+            boolean isTransfer =
+                failure.operation().equals("transfer") && !isKnownConnected(failure);
             report.raiseMaximum(
                 "slowest broken transfer, ms", isTransfer ? runningMicros / 1000 : 0);
             yield !isTransfer || runningMicros <= REFUSAL_DEADLINE_MICROS;
@@ -125,6 +138,27 @@ final class FailureCheck {
                 && startMicros < disconnection.endMicros()
                 && disconnection.separatesDevices(device, owner))
         .toList();
+  }
+
+  /** The owner is reachable, and its answer shares a link with its state transfer. */
+  private boolean isRefusalByRecoveringOwner(Failure failure) {
+    return failure.operation().equals("read")
+        && List.of("owner_unreachable", Failure.MOUNT_ERROR).contains(failure.code())
+        && isKnownConnected(failure)
+        && statusChanges.stream()
+            .filter(change ->
+                change.device() == failure.owner() && change.micros() <= failure.endMicros())
+            .max(Comparator.comparingLong(StatusChange::micros))
+            .filter(change -> change.state().equals("recovering"))
+            .isPresent();
+  }
+
+  /** A history that has any disconnection has all of them. */
+  private boolean isKnownConnected(Failure failure) {
+    return !disconnections.isEmpty()
+        && listDisconnections(
+                failure.device(), failure.owner(), failure.progressMicros(), failure.endMicros())
+            .isEmpty();
   }
 
   private boolean mayBeBehind(Failure failure) {
