@@ -35,3 +35,8 @@ The 25 ms let the steps of one save arrive together. A close now shortens them t
 The limit of five passes a second allows bursts of eight. From the write until the owner's API shows the file, the median of 12 saves fell from 32–34 ms to 6–7 ms.
 Until a peer shows it (`compare.py --cores 2 --files 20000`), it fell from 38.4, 38.6 and 37.9 ms to 8.1, 9.8 and 9.3 ms, in alternating runs.
 The marker's two fsyncs still precede the first commit after a pause. Writing it afterwards would be faster, but a crash in between would leave older copies of the disk unrecognisable.
+
+Timestamps along a save showed 0.9 ms until the close was notified, 1.1 ms of waiting, 0.5–0.8 ms for the volume's check, 0.5 ms for the comparison, and then an edit's 2.5 ms and the poll.
+The wait is now 0.15 ms, and the check runs before the changes are taken, so a rename still has about as long to arrive. A later one costs a short-lived record, as it always did.
+`compare.py --cores 2 --files 20000` then gave medians of 6.4 and 9.0 ms against Syncthing's 5.0 and 4.0, beside a benchmark that loaded the same disk. We are still behind: our two fsyncs
+take 1.2 ms, and the code of a pass is interpreted for the first 32 saves, of which the comparison makes 12.

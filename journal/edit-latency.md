@@ -95,3 +95,19 @@ three simultaneous pairs of runs on a busy machine:
 | 12 ms | 24, 24, 26 | 14, 21, 28 | 69, 89, 147 | 2.68, 1.91, 1.83 |
 
 The median gains 5 ms, but the p99 does not, and the effect on a chain of 13 relays was not measured.
+
+## After the training of edits
+
+The missing part was compilation: see [jit-thresholds.md](jit-thresholds.md). An edit makes two fsyncs, no round trip and no timed wait, and five hand-offs: Jetty's selector to the handler,
+then to the apply thread, the link's writer, the peer's reader and its apply thread. Temporary timestamps, two devices, a Python client, after 200 edits:
+
+| Until | ms from the request |
+|---|---|
+| The handler starts | 0.5–0.6 |
+| The commit starts | 0.8–1.0 |
+| The fsync has ended and the edit is published | 1.5–1.8 |
+| The peer's commit starts | 2.0–2.4 |
+| The peer has published it | 2.7–3.3 |
+| The client's poll has returned it | 3.8–4.7 |
+
+No hand-off was removed: each is worth about 0.1 ms, and writing from the apply thread would let a stalled peer block it. An fsync takes 0.45 ms here, whether it appends or overwrites.

@@ -58,3 +58,22 @@ The pass checks a file's status only after the read: a match with the baseline p
 On a million files it takes 7.35, 7.41 and 9.73 s, of which 2.4 s is the plain rescan. The deciding thread spends 3.5 s in status reads: looking up an absent name costs 10–20 µs, since it misses the kernel's cache.
 Commit `b831622` made those reads on the workers and took 8.53, 6.55 and 9.15 s; with the baselines' lock taken once for each chunk, 8.30 and 6.71 s. The workers waited for that lock and for each other
 about as long as they saved, so it was reverted. Baselines that can be read without a lock would be the next step.
+
+With 120,000 changes among 300,000 files, a real process on 4 cores shows everything 2.1 s after its start. Half of the deciding thread's 1.2 s is status reads: 37% of them for deletions, 37% for the old names of
+moves, and most of the rest for their new names. Only the first kind can run in parallel without a lock, for about a tenth of the time, so we left it.
+
+## Waiting, not only computing
+
+A wall-clock profile showed the listing threads blocked on the watcher's monitor for 426 samples, against 752 in which they ran: its holder was in a system call, or preempted. Watches are now added under a shared lock,
+and the count is 4. The waiting moved to the apply thread, which has one commit in flight. A 500k crawl took 2.21 and 2.17 s afterwards and 2.25 and 2.13 s before, so no gain is shown.
+
+| Tried on 500k; not adopted | Before, s | After, s |
+|---|---|---|
+| A full batch grows up to four times while the previous one commits, first series | 1.90, 1.84, 1.95 | 1.65, 1.53, 1.68 |
+| The same, second series | 1.88, 2.02, 1.79, 2.03, 2.12 | 2.08, 2.09, 1.81, 2.20, 2.01 |
+| Twice the batch and four times the queued listings | 1.90, 1.84, 1.95 | 1.90, 1.89, 2.07 |
+| Three workers | 1.90, 1.84, 1.95 | 1.63, 1.88, 1.85 |
+| A young generation of 100 MB | 2.21, 2.17 | 2.31, 2.21 |
+
+Larger batches would also outrun `WritePacer`. Of about 7 s of CPU time, the kernel takes 2.3, the compilers 2.2, the apply thread 0.9 and the deciding thread 0.7. The first 0.55 s record 32,000 files, and the
+rate is 400,000 files/s after that. The date pass is 70% system calls.
