@@ -39,4 +39,4 @@ The marker's two fsyncs still precede the first commit after a pause. Writing it
 Timestamps along a save showed 0.9 ms until the close was notified, 1.1 ms of waiting, 0.5–0.8 ms for the volume's check, 0.5 ms for the comparison, and then an edit's 2.5 ms and the poll.
 The wait is now 0.15 ms, and the check runs before the changes are taken, so a rename still has about as long to arrive. A later one costs a short-lived record, as it always did.
 `compare.py --cores 2 --files 20000` then gave medians of 6.4 and 9.0 ms against Syncthing's 5.0 and 4.0, beside a benchmark that loaded the same disk. We are still behind: our two fsyncs
-take 1.2 ms, and the code of a pass is interpreted for the first 32 saves, of which the comparison makes 12.
+take 1.2 ms, and the code of a pass is interpreted for the first 128 saves (32 in that run), of which the comparison makes 12.

@@ -33,8 +33,9 @@ Wrong guess: that a first scan would gain as much. It took 2.31 and 2.16 s again
 | The same after 2 calls | 7.9, 8.1 | 4.9, 5.2 | 6.6, 9.1 |
 
 In an earlier series without that training, C1 after 8 calls alone took the median from 8.5 and 8.3 ms to 7.1 and 6.9, and `AOTCompileEagerly` to 6.7 and 6.2, for 1.8 s more of compilation at each start.
-A phone's start took 1.46–1.54 s with 128 calls, 1.49–1.63 with 8 and 1.67–1.84 with 2, and 8 calls cost a scan 0.3 s of CPU time. We chose 32.
-The training runs with a lower tier-3 threshold, so that 100 saves are enough to mark their methods.
+A phone's start took 1.46–1.54 s with 128 calls, 1.49–1.63 with 8 and 1.67–1.84 with 2, and 8 calls cost a scan 0.3 s of CPU time. We first chose 32, with a lower tier-3 threshold in the training.
+A first scan then took 0.7 to 1.7 times as long as the release's beside it (median 1.41 of six pairs), and 1.0 to 2.6 times with the default of 128 calls (median 1.23), so we went back to
+the defaults for both and kept the training. A process's first 128 edits are about 2 ms slower for that.
 
 ## AES-GCM
 

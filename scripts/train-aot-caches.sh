@@ -29,8 +29,7 @@ train_aot_caches() (
   cd "$directory" || return
   (exec_training client '' hometree.cli.Main init --name training) || return
   (exec_training client '' hometree.cli.AotTrainingImage "$HOMETREE_HOME") || return
-  # The cache marks the methods that were compiled. The low threshold includes those of rare requests.
-  exec_training server '-XX:AOTCacheOutput=server.aot -XX:Tier3InvocationThreshold=60' \
+  exec_training server '-XX:AOTCacheOutput=server.aot' \
     hometree.cli.Main serve --listen 127.0.0.1:0 --no-discovery &
   server_pid=$!
   wait_for_api "$server_pid" || return
