@@ -176,13 +176,11 @@ examined had a state directory of 512 MB and 132 HTTP threads, and together they
 
 No backlog left time for a compaction, so the replaced rows outgrew the page cache. The open-loop listings then piled up, presumably each
 evicting the others' pages. Not tried: compacting in spite of bulk traffic once replaced rows pass a bound, and admitting only two row scans
-at a time on a phone.
+at a time on a phone. [phone-paging.md](phone-paging.md) has the actual cause and the remedy.
 
 ## Still open
 
-- A rebuild doubles the index until the cursors of the old one expire, for up to a minute: 186 to 228 bytes per file on disk, and
-  about 850 MB resident without a cap. With the cap the phone pages meanwhile, and a new rule took 0.7 to 1.4 s.
-- Bulk traffic cancels compaction, so backlogs that follow each other keep the replaced rows.
+- Compaction still doubles the index for up to a minute: see [index-compaction.md](index-compaction.md).
 - The index was not made smaller. The sort prefixes (25 MB) could be read from the names, but a sort by name would then touch 50 MB
   instead of 25.
 - About 45 MB of shared files (the JVM, libraries, the AOT cache) are charged to the process that read them first,
