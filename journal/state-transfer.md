@@ -20,4 +20,5 @@ receiver asks for such a checkpoint, and the sender writes one if it has to.
 Start-up is the same merge into an empty index, so there is one code path for loading and for
 transfer, and every restart tests it.
 
-Cost: the merge runs on the apply thread, so local edits wait for it (about as long as a start).
+Cost: the merge ran on the apply thread, so local edits waited for it (about as long as a start).
+[Recovery speed](recovery-speed.md) later added the per-record filter, per chunk, and moved a whole checkpoint's merge off that thread.
