@@ -16,6 +16,7 @@ import java.util.random.RandomGenerator;
  * @param applyExecutor runs tasks one at a time, in order: the apply thread. If a task throws, the
  *     replica is unusable and the process must exit
  * @param backgroundExecutor runs decoding and compaction, on any number of threads
+ * @param processorCount what peers are told, so that they prefer a computer as a source
  */
 public record Environment(
     LongSupplier wallClockMillis,
@@ -24,7 +25,8 @@ public record Environment(
     Executor applyExecutor,
     Executor backgroundExecutor,
     PageAllocator pageAllocator,
-    Limits limits) {
+    Limits limits,
+    int processorCount) {
 
   /** Returns an environment with the system's clocks, secure randomness and default limits. */
   public static Environment ofSystem(
@@ -36,7 +38,8 @@ public record Environment(
         applyExecutor,
         backgroundExecutor,
         pageAllocator,
-        Limits.DEFAULT);
+        Limits.DEFAULT,
+        Runtime.getRuntime().availableProcessors());
   }
 
   long getMonotonicMillis() {

@@ -43,7 +43,6 @@ public final class SyncEngine {
 
   private static final long PROBE_TIMEOUT_MILLIS = 8000;
   private static final long HEADER_WAIT_MILLIS = 500;
-  private static final int PROCESSOR_COUNT = Runtime.getRuntime().availableProcessors();
 
   private final Replica replica;
   private final Environment environment;
@@ -418,7 +417,7 @@ public final class SyncEngine {
         environment.wallClockMillis().getAsLong(),
         recovery.isRecovering(),
         uploader.wasUplinkFast() || sessions.stream().anyMatch(peer -> peer.estimate.isFast()),
-        PROCESSOR_COUNT,
+        environment.processorCount(),
         needsReply);
   }
 

@@ -298,7 +298,8 @@ class IndexImageTest {
                 new FileImageStore(
                     directory.resolve("index"),
                     new OffHeapPageAllocator(directory, anonymousByteCount)),
-                LIMITS));
+                LIMITS,
+                1));
   }
 
   private void writeImage() {

@@ -55,7 +55,8 @@ final class TestNetwork {
               tasks::add,
               tasks::add,
               PageAllocator.HEAP,
-              limits);
+              limits,
+              1);
       replica = Replica.open(store, new DeviceId(0, number), environment);
       engine = new SyncEngine(replica);
       engine.endStartupGrace();

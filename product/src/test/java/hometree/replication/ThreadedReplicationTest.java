@@ -134,7 +134,8 @@ class ThreadedReplicationTest {
             createExecutor(1),
             createExecutor(2),
             PageAllocator.HEAP,
-            LIMITS);
+            LIMITS,
+            1);
     Replica replica =
         Replica.open(new MemoryKeyValueStore(), new DeviceId(0, number + 1), environment);
     Device device = new Device(replica, new SyncEngine(replica));

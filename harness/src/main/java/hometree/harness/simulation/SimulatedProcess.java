@@ -43,7 +43,8 @@ final class SimulatedProcess {
             this::executeOnApplyThread,
             task -> schedule(world.random.nextLong(300 * MILLISECOND), task),
             machine.imageStore,
-            world.limits);
+            world.limits,
+            machine.index % 2 == 0 ? 8 : 2);
     replica = Replica.open(machine.disk, machine.device, environment);
     engine = new SyncEngine(replica);
     engine.setKnownMembers(

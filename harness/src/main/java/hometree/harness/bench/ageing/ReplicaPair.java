@@ -51,7 +51,8 @@ final class ReplicaPair implements AutoCloseable {
             tasks::add,
             Runnable::run,
             new LargeHeapPageAllocator(),
-            Limits.DEFAULT);
+            Limits.DEFAULT,
+            1);
     for (Path home : List.of(firstHome, secondHome)) {
       KeyValueStore store = RocksKeyValueStore.open(home.resolve("store"));
       replicas.add(Replica.open(store, readKey(home).getDeviceId(), environment));
