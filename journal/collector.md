@@ -2,8 +2,7 @@
 
 **Problem.** The [timeline](../experiments/listing-timeline) now joins each request with the safepoints of the device and of the benchmark. In the slowest 2% of a computer's
 pages during T1, 11.8 of 18.8 ms were a pause. With a 2 GB heap G1 grew its eden to 1.2 GB, and each young pause took 35 to 65 ms. The benchmark's own JVM paused for
-20 to 190 ms, which counted against every latency that it measured. [An earlier comparison](listing-latency.md) had concluded that pauses do not set the p99. That was wrong:
-it ran while other waits were as long.
+20 to 190 ms, which counted against every latency that it measured.
 
 ## Three devices on 6 cores
 
@@ -30,12 +29,30 @@ all devices were sorting and compiling, so only the pauses can be compared.
 | G1, 128 MB young, 4 threads (two runs) | 102–106, 9.0–10.2, 1,202–1,316 | 13.4–14.5 | 6.7–7.7 |
 | Shenandoah, 4 threads (three runs) | 66–68, 0.5–0.7, 120–343 | 0.4–2.1 | 1.4–1.5 |
 
+## The comparison that decided
+
+On that evidence, `a954e21` gave computers Shenandoah, with the `compact` heuristics because the default ones fill the heap before they collect. Then
+`bench t5,t8,t6,t1 --seconds 4 --no-verify` ran with 14 devices on 32 cores, at `3803a1d` with the timeline and the AOT cache, alternating, three runs each.
+The second column also has the [thread priorities](thread-priorities.md), and the first does not. Milliseconds; medians and ranges over nine rounds, or ranges over three runs.
+
+| | G1 | Shenandoah |
+|---|---|---|
+| During T1, p99 of the worst class of computer | 27 (22–43) | 28 (16–35) |
+| Its slowest 2%; of which pauses; its own CPU time | 14–21; 4.4–11.0; 3.5–3.9 | 15–19; 0.4–0.8; 5.2–6.6 |
+| During T5, the slowest 2% on computers | 31–33 | 42–79 |
+| Right after T5 and T8, p99 of the worst class of computer | 5.8 (4.7–11.3) | 5.1 (3.7–13.1) |
+| The median full page then | 1.62–1.74 | 1.92–2.07 |
+| An edit reaches a phone during the full-speed crawl, p99 | 72–80 | 58–109 |
+| T1, seconds | 0.71 (0.66–0.79) | 0.80 (0.72–0.82) |
+| CPU time of the whole run, seconds | 985–1,092 | 1,180–1,244 |
+
+The pauses were gone, and the pages were no faster: the barriers slow the code that is not yet optimized, there is more to compile, and on shared cores that
+CPU time comes back as waiting. Our wrong guess was that removing the largest part of the tail would shorten it by as much.
+
 ## Decision
 
-Shenandoah in its single-generation mode, wherever the heap is larger than a phone's. The live heap is mostly arrays of numbers, so marking all of it is cheap.
-The default heuristics collect when the heap is nearly full, and the default heap is a quarter of the memory, so `compact` starts a cycle after each tenth of it instead.
+Devices keep G1. The benchmark's driver uses Shenandoah, so figures from before `a954e21` include the driver's pauses and later ones do not. Oracle's builds omit that collector, so
+the launcher reads the JDK's `release` file first. `packaging/jvm/low-pause-gc.options` says how to give it to a device. It should gain on a computer
+with idle processors, as in the first table; separate machines were not measured.
 
-- Phones keep G1. With Shenandoah their pauses summed to 463 ms instead of 1,287, but the longest was 114 ms and the slowest pages were no faster (32 against 27 ms).
-- Oracle's builds omit Shenandoah. The launcher reads the JDK's `release` file and gives them G1.
-- **Costs.** The barriers add about 0.2 ms to a full page (first table). A first scan of 500,000 files took 1.42–1.73 s against G1's 1.56–2.11, and a laptop's start 0.9–1.2 s against 1.3–1.7,
-  three rounds each with the default heuristics; the machine became quieter between the two, so this shows only that neither cost is large. An idle, empty device uses 0.26% of a core.
+On a phone, Shenandoah's pauses summed to 463 ms instead of 1,287, but the longest was 114 ms and the slowest pages were no faster (32 against 27 ms).

@@ -78,12 +78,48 @@ work alone. T6 ran right after T1, while devices were still merging and compacti
 | T7, phone, p50; worst | 42–82; 133–224 | 27–66; 90–114 | 200 |
 | T1, seconds | 1.81–3.40 | 1.03–1.36 | 3 |
 
+## Reading a page column by column
+
+The slowest idle pages were still those of "All photos" by size: 2.2 to 2.9 ms of CPU time, of which 0.55 ms prefetched the rows, and 0.7 ms decoded names and entries although
+the rows were then cached. We attribute that to TLB misses, since 200 rows of 13 columns touch thousands of pages. Each column is now read once, for all rows, into an array. The clash check
+finds one other row per hash and compares all those names in one batch; only a true collision of hashes searches further.
+
+| Idle computers, 3 devices, milliseconds | Before (`9e3c914`, three runs) | After (two runs on 4 cores) |
+|---|---|---|
+| Prefetch, clashes, names and entries of the median full page | 0.61–0.63 | 0.36–0.44 |
+| The whole page | 1.73–1.83 | 1.09–1.41 |
+
+These runs were not alternated, the later ones used Shenandoah, and the machine's speed drifted: the phases that did not change also became up to a third faster.
+JSON is 0.12 to 0.2 ms of a page, so it still goes through Jackson's generator.
+
+A profile of T1 gave two smaller changes, not measured alone. Half of the samples of a phone's listings (15 of 29) derived a cursor's members again, because a young collection had
+cleared its weak reference; the newest 8 are now held strongly. And each directory followed every changed row (95 of the laptop's 425 maintenance samples), where checking its own members is cheaper.
+
+[The collector](collector.md) and [thread priorities](thread-priorities.md) have the work on the waits.
+
+## Thirty million files
+
+A page of an unsorted listing scans all its members, and at 100 pages a second these scans starved the one thread that sorts. They now run one at a time, and a large sort is a sample sort on half of the processors.
+`bench t6 --devices 2 --files 30000000 --java-option=-Xmx4g --rate 100 --seconds 8 --rounds 6 --no-verify` on 6 cores, straight after the first scan, one run each, the later one with Shenandoah. The worse device:
+
+| | `9e3c914` | `a954e21` |
+|---|---|---|
+| The first 8 s of requests: p50; p99 | 0.16 s; 5.0 s | **23 s; 26 s** |
+| The next six rounds: p50 | 20–47 ms | 2.4–5.0 ms |
+| Their p99 | 1.9–3.8 s | 11–28 ms |
+
+So the overload ends after 30 s instead of continuing, but it is worse while it lasts: the requests that wait to scan hold the permits of all pages, and the benchmark's 64 connections.
+
+A cursor that outlived an index rebuild scanned all rows for each page, because its cache was emptied and maintenance serves only the newest one. A computer now keeps the most recently used half of that cache.
+Where an order is missing, as it always is on a phone, the cursor's request sorts it after 16 scans, which cost about as much.
+
 ## Still open
 
-- **Idle computers** miss 3 ms: see the floor above. Storing what a page shows of a row in one place would remove most misses, and cost about 40 bytes per row.
-- **During T1** the slowest 2% of requests on computers took 27–48 ms, of which only 4–7 ms were their own CPU time (six runs at `af0c687`). They waited 8–19 ms to be
-  read from the socket and 4–15 ms for a listing's members, while 14 devices applied, compiled and collected on the same cores. Phones used 9–14 ms of 63–84 ms.
-  We did not separate run-queue waits from collector pauses and lock waits, and did not measure this on separate machines.
-- A phone's first pages after a start compete with its sorting and its warm-up: p99 213–305 ms in the first 4 s (`af0c687`).
-- A phone cannot hold the sorted orders of two indexes. In one later run on the contended machine its largest folder was unsorted for 2 to 4 s, with its members
-  already known, as after a compaction; those pages took 50–121 ms, and that round's p99 was 68 ms.
+Figures are from the G1 runs of [the comparison of collectors](collector.md), with 14 devices on 32 cores.
+
+- **Computers during T1** miss 10 ms. The slowest 2% take 14–21 ms: 4–11 ms of pauses, 3–4 ms waiting for a processor and 3.5–3.9 ms of their own CPU time.
+- **Computers during T5** miss it too. The slowest 2% take 31–33 ms, including the seconds in which all devices sort and compile before the crawl.
+- **Computers right after a crawl** have a p99 of 5.8 ms: 1.7–2.1 ms of the slowest pages is waiting for a processor. A household that had settled was not measured with 14 devices.
+- **Phones during a full-speed crawl** have a p99 of 57–68 ms. They never merge in a burst, so the slowest pages spend 17–23 ms of CPU time, nearly all on scanning pending rows.
+  Sorting those rows into a second, small array would remove the scans; it was not tried.
+- **At 30 million files** large folders are slow until they are sorted, because sorted orders are not stored with the index.

@@ -169,7 +169,7 @@ T6 hardly depends on the size once the large listings are sorted, and misses 3 m
   unsorted listing scans its rows on all cores, and at a load average of 88 the one thread that sorts hardly ran. Giving it priority was not tried.
 - A cursor that outlives an index rebuild stays on the replaced table, whose cache is retired and never sorted again, so each of its pages scans
   all rows. During G's verification every device held two tables and was selecting pages from unsorted rows. A run shortly before F, with `t10`,
-  was verified in 703 s and looked the same on its restarted laptop. This is not fixed.
+  was verified in 703 s and looked the same on its restarted laptop. [listing-latency.md](listing-latency.md) has the fixes of these two.
 
 **Devices**: 100,000 files and 10,000 changes, all verified.
 

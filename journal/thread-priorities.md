@@ -1,6 +1,6 @@
 # Thread priorities
 
-**Problem.** Once [the pauses](collector.md) were gone, half of the slowest pages' time during T1 was the request's thread waiting for a processor (`/proc/thread-self/schedstat`):
+**Problem.** With a collector that hardly [pauses](collector.md), half of the slowest pages' time during T1 was the request's thread waiting for a processor (`/proc/thread-self/schedstat`):
 18 of 37 ms on computers and 42 of 80 ms on phones, with 14 devices on 32 cores. Applying, decoding and compiling saturate the cores, and a request had no larger share than any of them.
 
 ## Options
@@ -20,6 +20,18 @@ Mean of the slowest 2% of pages during T1 in milliseconds, and its wait for a pr
 - **Nice 19 starves the compilers.** After a start under 60 pages a second, the phone scanned unsorted listings in slow code, which left nothing to compile it with: its p99 was 3.3 s.
 - **Short slices** shorten the wait to be woken, but a page then needs several of them, and its share stays the same. They would also need a native call in each HTTP thread.
 - **Lowering the compilers alone** gains little, because replication takes what they give up.
+
+The chosen values alone, with G1: `bench t6,t1 --devices 3 --seconds 2 --rate 30 --no-verify` on 4 cores, with `-XX:ThreadPriorityPolicy` at 0 and 1 alternating. Two runs each of three rounds;
+a third pair did not start, because its port was taken. Medians and ranges over the rounds.
+
+| | Without | With |
+|---|---|---|
+| p99 during T1, computers, ms | 63 (36–95) | 28 (17–35) |
+| The same, phone | 41 (28–69) | 16 (9–41) |
+| T1, seconds | 1.06 (0.83–1.68) | 1.01 (0.79–1.31) |
+
+With 14 devices on 32 cores, three runs each, the phones' p99 during T1 went from 26 (16–63) to 20 (14–33) ms, and during the full-speed crawl from 57–68 to 51–61 ms.
+There the computers also changed [collectors](collector.md), so G1 with these priorities has not been measured at that size.
 
 ## Decision
 
