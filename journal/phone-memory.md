@@ -98,7 +98,7 @@ address (18 MB of that). The price is time. Uncapped, in parallel runs of four r
 ## What did not help
 
 - **The serial collector** used as little memory (208 MB), but paused for up to 327 ms.
-- **Outliers in packed blocks** (`experiments/packed-outliers`). One edited row widens a whole block, so we stored such
+- **Outliers in packed blocks** (`experiments/packed-outliers`, a patch for `671c38a`). One edited row widens a whole block, so we stored such
   values apart. The packed columns shrank from 123 to 100 MB, but scans took 6.0 to 6.7 ns per row instead of
   4.7 to 5.7 (three runs each) on every device.
 - **Sparse link arrays** were a wrong guess, and were not built. Directories and properties cluster, so the three

@@ -15,13 +15,4 @@ public record Edit(
     Map<String, String> set,
     List<String> addTags,
     List<String> removeTags,
-    Map<String, Id> baseRevisions) {
-
-  public static Edit ofField(Id id, String field, String value) {
-    return new Edit(id, Map.of(field, value), List.of(), List.of(), Map.of());
-  }
-
-  public static Edit ofTags(Id id, List<String> addTags, List<String> removeTags) {
-    return new Edit(id, Map.of(), addTags, removeTags, Map.of());
-  }
-}
+    Map<String, Id> baseRevisions) {}

@@ -12,6 +12,7 @@ import hometree.store.BodyCodec;
 import hometree.store.index.Household;
 import hometree.tree.column.Kind;
 import hometree.tree.column.Names;
+import hometree.tree.column.TestKinds;
 import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
@@ -108,7 +109,7 @@ final class ReferenceTree {
     Predicate<Id> predicate =
         switch (rule) {
           case "" -> _ -> false;
-          case "kind:photo" -> id -> Kind.classifyName(getDiskName(id)) == Kind.PHOTO;
+          case "kind:photo" -> id -> TestKinds.classifyName(getDiskName(id)) == Kind.PHOTO;
           case "tag:red" -> id -> findProperty(id, "tag:red") != null;
           case "path:alpha" -> id -> diskPaths.getOrDefault(id, "").contains("alpha");
           case "taken:2019" -> id -> getTaken(id).getYear() == 2019;
@@ -277,7 +278,7 @@ final class ReferenceTree {
       case "month" -> "%02d".formatted(taken.getMonthValue());
       case "day" ->
           "%04d-%02d-%02d".formatted(taken.getYear(), taken.getMonthValue(), taken.getDayOfMonth());
-      case "kind" -> Kind.classifyName(getDiskName(id)).getWireName();
+      case "kind" -> TestKinds.classifyName(getDiskName(id)).getWireName();
       case "ext" -> extension.isEmpty() ? "(none)" : extension;
       default -> Objects.requireNonNull(deviceNames.get(id));
     };

@@ -29,13 +29,14 @@ class TreeEditorTest extends TreeFixture {
                 List.of(" Tax ", "cafe\u0301"),
                 List.of(),
                 Map.of()),
-            Edit.ofTags(photo, List.of("TAX"), List.of())));
+            createTagEdit(photo, List.of("TAX"), List.of())));
     assertThat(statPhoto().attributes())
         .isEqualTo(Map.of("rating", "5", "note", "two\nlines", "hidden", "false"));
     assertThat(statPhoto().tags()).containsExactly("caf\u00e9", "Tax");
 
     editor.applyEdits(
-        List.of(Edit.ofField(photo, "rating", ""), Edit.ofTags(photo, List.of(), List.of("tax"))));
+        List.of(
+            createFieldEdit(photo, "rating", ""), createTagEdit(photo, List.of(), List.of("tax"))));
     assertThat(statPhoto().attributes()).doesNotContainKey("rating");
     assertThat(statPhoto().tags()).containsExactly("caf\u00e9");
     assertThat(statPhoto().history())
@@ -46,31 +47,34 @@ class TreeEditorTest extends TreeFixture {
 
   @Test
   void oneInvalidEditRefusesTheWholeRequest() {
-    assertEditRefused(ErrorCode.INVALID_REQUEST, "0 to 5", Edit.ofField(photo, "rating", "6"));
+    assertEditRefused(ErrorCode.INVALID_REQUEST, "0 to 5", createFieldEdit(photo, "rating", "6"));
     assertEditRefused(
-        ErrorCode.INVALID_REQUEST, "true or false", Edit.ofField(photo, "hidden", "maybe"));
-    assertEditRefused(ErrorCode.INVALID_REQUEST, "display_name", Edit.ofField(photo, "alias", "x"));
+        ErrorCode.INVALID_REQUEST, "true or false", createFieldEdit(photo, "hidden", "maybe"));
     assertEditRefused(
-        ErrorCode.INVALID_REQUEST, "\"/\"", Edit.ofField(photo, "display_name", "a/b"));
+        ErrorCode.INVALID_REQUEST, "display_name", createFieldEdit(photo, "alias", "x"));
     assertEditRefused(
-        ErrorCode.INVALID_REQUEST, "surrogate", Edit.ofField(photo, "note", "\ud800"));
+        ErrorCode.INVALID_REQUEST, "\"/\"", createFieldEdit(photo, "display_name", "a/b"));
     assertEditRefused(
-        ErrorCode.INVALID_REQUEST, "control", Edit.ofTags(photo, List.of("a\nb"), List.of()));
+        ErrorCode.INVALID_REQUEST, "surrogate", createFieldEdit(photo, "note", "\ud800"));
     assertEditRefused(
-        ErrorCode.INVALID_REQUEST, "both", Edit.ofTags(photo, List.of("a"), List.of("A")));
+        ErrorCode.INVALID_REQUEST, "control", createTagEdit(photo, List.of("a\nb"), List.of()));
     assertEditRefused(
-        ErrorCode.LIMIT_EXCEEDED, "16384", Edit.ofField(photo, "note", "x".repeat(16_385)));
+        ErrorCode.INVALID_REQUEST, "both", createTagEdit(photo, List.of("a"), List.of("A")));
+    assertEditRefused(
+        ErrorCode.LIMIT_EXCEEDED, "16384", createFieldEdit(photo, "note", "x".repeat(16_385)));
     assertEditRefused(
         ErrorCode.LIMIT_EXCEEDED,
         "1000 tags",
-        Edit.ofTags(
+        createTagEdit(
             photo, IntStream.rangeClosed(0, 1000).mapToObj(i -> "t" + i).toList(), List.of()));
-    assertEditRefused(ErrorCode.NOT_FOUND, "no entry", Edit.ofField(new Id(9, 9), "rating", "1"));
-    assertEditRefused(ErrorCode.NOT_A_FILE, "volume", Edit.ofField(volume, "rating", "1"));
+    assertEditRefused(
+        ErrorCode.NOT_FOUND, "no entry", createFieldEdit(new Id(9, 9), "rating", "1"));
+    assertEditRefused(ErrorCode.NOT_A_FILE, "volume", createFieldEdit(volume, "rating", "1"));
     assertRefused(
         ErrorCode.LIMIT_EXCEEDED,
         "split",
-        () -> editor.applyEdits(Collections.nCopies(10_001, Edit.ofField(photo, "rating", "1"))));
+        () ->
+            editor.applyEdits(Collections.nCopies(10_001, createFieldEdit(photo, "rating", "1"))));
   }
 
   @Test
@@ -92,8 +96,8 @@ class TreeEditorTest extends TreeFixture {
     editor.putFolder("/Photos", "kind:photo", List.of());
     editor.applyEdits(
         List.of(
-            Edit.ofField(photo, "display_name", "Sunset.jpg"),
-            Edit.ofField(other, "hidden", "true")));
+            createFieldEdit(photo, "display_name", "Sunset.jpg"),
+            createFieldEdit(other, "hidden", "true")));
     assertThat(listNames("/Photos")).containsExactly("Sunset.jpg");
     assertThat(listNames(MEDIA)).containsExactly("IMG_1.jpg", "IMG_2.jpg");
     assertThat(tree.getView().stat("/Photos/Sunset.jpg").path()).isEqualTo(MEDIA + "/IMG_1.jpg");
@@ -105,13 +109,13 @@ class TreeEditorTest extends TreeFixture {
     Map<String, Edit> editsByRule =
         Map.of(
             "rating:5",
-            Edit.ofField(photo, "rating", "5"),
+            createFieldEdit(photo, "rating", "5"),
             "note:beach",
-            Edit.ofField(photo, "note", "beach"),
+            createFieldEdit(photo, "note", "beach"),
             "sunset",
-            Edit.ofField(photo, "display_name", "Sunset.jpg"),
+            createFieldEdit(photo, "display_name", "Sunset.jpg"),
             "tag:red",
-            Edit.ofTags(photo, List.of("red"), List.of()));
+            createTagEdit(photo, List.of("red"), List.of()));
     editsByRule.forEach((rule, edit) -> {
       editor.putFolder("/Matches", rule, List.of());
       assertThat(listNames("/Matches")).as(rule).isEmpty();
@@ -272,6 +276,6 @@ class TreeEditorTest extends TreeFixture {
     assertRefused(
         code,
         messagePart,
-        () -> editor.applyEdits(List.of(Edit.ofField(photo, "rating", "3"), edit)));
+        () -> editor.applyEdits(List.of(createFieldEdit(photo, "rating", "3"), edit)));
   }
 }

@@ -19,6 +19,7 @@ import hometree.store.BodyCodec;
 import hometree.store.MemoryKeyValueStore;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 
 /**
@@ -84,5 +85,13 @@ abstract class TreeFixture {
             HometreeException.class, e -> assertThat(e.getCode()).isEqualTo(code))
         .hasMessageContaining(messagePart);
     assertThat(replica.getSnapshot().getDigest()).isEqualTo(digest);
+  }
+
+  static Edit createFieldEdit(Id id, String field, String value) {
+    return new Edit(id, Map.of(field, value), List.of(), List.of(), Map.of());
+  }
+
+  static Edit createTagEdit(Id id, List<String> addTags, List<String> removeTags) {
+    return new Edit(id, Map.of(), addTags, removeTags, Map.of());
   }
 }

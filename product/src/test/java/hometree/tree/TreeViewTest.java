@@ -154,7 +154,7 @@ class TreeViewTest extends TreeFixture {
     Id target = createFile(volume, "a.jpg");
     put(RecordKey.ofEntity(old), Body.ofTombstone(RecordType.FILE));
     put(new RecordKey(old, Fields.ALIAS), Body.of(RecordType.PROPERTY, target, new byte[0]));
-    editor.applyEdits(List.of(Edit.ofField(old, "rating", "4")));
+    editor.applyEdits(List.of(createFieldEdit(old, "rating", "4")));
     assertThat(tree.getView().statById(old.toString()).entry().recordId()).isEqualTo(target);
     assertThat(tree.getView().stat(MEDIA + "/a.jpg").attributes()).containsEntry("rating", "4");
 

@@ -26,11 +26,6 @@ public enum Kind {
     this.extensions = extensions;
   }
 
-  /** Returns the kind of a file named {@code name}. */
-  public static Kind classifyName(String name) {
-    return ExtensionCodes.getKind(ExtensionCodes.encodeExtension(Names.getExtension(name)));
-  }
-
   /** Returns the name that rules use, such as {@code photo}. */
   public String getWireName() {
     return name().toLowerCase(Locale.ROOT);

@@ -59,11 +59,11 @@ class NamesTest {
     assertThat(Names.getExtension(".bashrc")).isEmpty();
     assertThat(Names.getExtension("name.")).isEmpty();
     assertThat(Names.getExtension("Mr. Smith goes to Washington")).isEmpty();
-    assertThat(Kind.classifyName("IMG_1.HEIC")).isEqualTo(Kind.PHOTO);
-    assertThat(Kind.classifyName("jpg")).isEqualTo(Kind.OTHER);
+    assertThat(TestKinds.classifyName("IMG_1.HEIC")).isEqualTo(Kind.PHOTO);
+    assertThat(TestKinds.classifyName("jpg")).isEqualTo(Kind.OTHER);
     for (Kind kind : Kind.values()) {
       for (String extension : kind.getExtensions()) {
-        assertThat(Kind.classifyName("a." + extension)).as(extension).isEqualTo(kind);
+        assertThat(TestKinds.classifyName("a." + extension)).as(extension).isEqualTo(kind);
       }
     }
   }

@@ -14,6 +14,7 @@ import hometree.store.index.ReplicaSnapshot;
 import hometree.tree.column.Kind;
 import hometree.tree.column.Names;
 import hometree.tree.column.RowColumns;
+import hometree.tree.column.TestKinds;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
@@ -216,7 +217,7 @@ class RuleEvaluatorTest {
           new Query(
               "volume:" + directory.volume(),
               file -> file.directory().volume().equals(directory.volume()));
-      case 6 -> new Query("kind:" + kind, file -> Kind.classifyName(file.name()) == kind);
+      case 6 -> new Query("kind:" + kind, file -> TestKinds.classifyName(file.name()) == kind);
       case 7 ->
           new Query(
               "ext:zip,\"" + extension + '"',
