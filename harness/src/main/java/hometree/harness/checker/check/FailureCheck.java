@@ -15,6 +15,7 @@ import java.util.List;
 /** P2: a running device always lists, refuses a read within 3 s, and fails in no other way. */
 final class FailureCheck {
   private static final long REFUSAL_DEADLINE_MICROS = 3_000_000;
+  private static final long ANSWER_DEADLINE_MICROS = 60_000_000;
 
   private final List<Fault> suspensions;
   private final List<Disconnection> disconnections;
@@ -65,23 +66,20 @@ final class FailureCheck {
 
   private void checkFailure(Failure failure) {
     report.addCount("failure " + failure.code(), 1);
-    if (isRefusalByRecoveringOwner(failure)) {
-      report.raiseMaximum(
-          "slowest refusal by a recovering owner, ms",
-          measureRunningMicros(failure.device(), failure.startMicros(), failure.endMicros())
-              / 1000);
-      return;
-    }
     long runningMicros =
         measureRunningMicros(failure.device(), findUnreachableMicros(failure), failure.endMicros());
+    if (runningMicros > REFUSAL_DEADLINE_MICROS
+        && runningMicros <= ANSWER_DEADLINE_MICROS
+        && isAnswerOfReachableOwner(failure)) {
+      report.addCount("late answers of reachable owners", 1);
+      report.raiseMaximum("slowest answer of a reachable owner, ms", runningMicros / 1000);
+      return;
+    }
     boolean isAllowed =
         switch (failure.code()) {
-          // A killed device does not respond. A response breaks off if its owner is lost, or, at
-          // any
-          // time, if its file has changed.
+          // A killed device does not respond. A response that breaks off reports a lost owner.
           case Failure.NO_RESPONSE -> {
-            boolean isTransfer =
-                failure.operation().equals("transfer") && !isKnownConnected(failure);
+            boolean isTransfer = failure.operation().equals("transfer");
             report.raiseMaximum(
                 "slowest broken transfer, ms", isTransfer ? runningMicros / 1000 : 0);
             yield !isTransfer || runningMicros <= REFUSAL_DEADLINE_MICROS;
@@ -140,17 +138,27 @@ final class FailureCheck {
         .toList();
   }
 
-  /** The owner is reachable, and its answer shares a link with its state transfer. */
-  private boolean isRefusalByRecoveringOwner(Failure failure) {
-    return failure.operation().equals("read")
-        && List.of("owner_unreachable", Failure.MOUNT_ERROR).contains(failure.code())
-        && isKnownConnected(failure)
-        && statusChanges.stream()
-            .filter(change ->
-                change.device() == failure.owner() && change.micros() <= failure.endMicros())
-            .max(Comparator.comparingLong(StatusChange::micros))
-            .filter(change -> change.state().equals("recovering"))
-            .isPresent();
+  /**
+   * A connected owner ends a response when its file has changed, and refuses reads while it
+   * recovers. Either answer can be late, behind a scan or a state transfer.
+   */
+  private boolean isAnswerOfReachableOwner(Failure failure) {
+    boolean isBrokenResponse =
+        failure.operation().equals("transfer") && failure.code().equals(Failure.NO_RESPONSE);
+    boolean isRefusal =
+        failure.operation().equals("read")
+            && List.of("owner_unreachable", Failure.MOUNT_ERROR).contains(failure.code());
+    return isKnownConnected(failure)
+        && (isBrokenResponse || (isRefusal && isOwnerRecovering(failure)));
+  }
+
+  private boolean isOwnerRecovering(Failure failure) {
+    return statusChanges.stream()
+        .filter(
+            change -> change.device() == failure.owner() && change.micros() <= failure.endMicros())
+        .max(Comparator.comparingLong(StatusChange::micros))
+        .filter(change -> change.state().equals("recovering"))
+        .isPresent();
   }
 
   /** A history that has any disconnection has all of them. */
