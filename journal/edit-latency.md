@@ -111,3 +111,6 @@ then to the apply thread, the link's writer, the peer's reader and its apply thr
 | The client's poll has returned it | 3.8–4.7 |
 
 No hand-off was removed: each is worth about 0.1 ms, and writing from the apply thread would let a stalled peer block it. An fsync takes 0.45 ms here, whether it appends or overwrites.
+
+That trace, and the medians of about 5 ms, had C1 compile after 32 calls or fewer, which we later gave up. `bench t8 --devices 3 --files 50000 --seconds 5 --rounds 2` with the final options shows no clear gain, and both
+versions miss the target, on 6 cores of an overloaded machine. Second rounds of three alternating runs, to the phone: a median of 10.9, 7.2 and 7.8 ms against the release's 7.8, 8.6 and 11.3; a p99 of 21, 13 and 16 against 15, 17 and 26.

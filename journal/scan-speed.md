@@ -77,3 +77,12 @@ and the count is 4. The waiting moved to the apply thread, which has one commit 
 
 Larger batches would also outrun `WritePacer`. Of about 7 s of CPU time, the kernel takes 2.3, the compilers 2.2, the apply thread 0.9 and the deciding thread 0.7. The first 0.55 s record 32,000 files, and the
 rate is 400,000 files/s after that. The date pass is 70% system calls.
+
+The result of all this is not established. Alternating with the release, on a machine that was by then two to three times slower than at its best:
+
+| Crawl, s | Release | Now |
+|---|---|---|
+| 300k, two series | 2.34, 2.43, 2.99; 2.26, 2.10, 2.83 | 2.01, 2.32, 3.10; 1.86, 1.95, 2.35 |
+| 500k | 2.78, 3.35, 2.85, 3.25 | 3.21, 4.37, 3.09, 4.32 |
+
+Without thread priorities, the 300k crawls took 2.16, 1.86, 2.25 and 2.18, 2.92, 2.03 s. In the machine's best period the release took 0.78–1.01 s for them, and 1.14–1.43 s with dates.
