@@ -114,3 +114,33 @@ No hand-off was removed: each is worth about 0.1 ms, and writing from the apply 
 
 That trace, and the medians of about 5 ms, had C1 compile after 32 calls or fewer, which we later gave up. `bench t8 --devices 3 --files 50000 --seconds 5 --rounds 2` with the final options shows no clear gain, and both
 versions miss the target, on 6 cores of an overloaded machine. Second rounds of three alternating runs, to the phone: a median of 10.9, 7.2 and 7.8 ms against the release's 7.8, 8.6 and 11.3; a p99 of 21, 13 and 16 against 15, 17 and 26.
+
+## Shorter responses after all
+
+Timestamps in all processes, three devices on 6 cores, 1.5 million files at full speed; p50 / p99 in ms, one run each:
+
+| Response | Whole edit | Laptop | Link | Phone's commit | Poll | Crawl, s |
+|---|---|---|---|---|---|---|
+| 30 ms | 26 / 77 | 2 / 21 | 20 / 47 | 1 / 35 | 3 / 36 | 10.2 |
+| 10 ms | 24 / 66 | 3 / 29 | 7 / 24 | 6 / 28 | 3 / 46 | 10.8 |
+
+Two later runs with 10 ms had a p99 of 43 ms. Responses become short only after four slow ones, since a busy peer on a fast link looks slow at first.
+The receive path makes 8 to 15% of the allocation on the laptop and the phone, and checkpoints and other background work 59 to 84%, so it was left alone.
+
+**With 14 devices the result was worse.** `bench t5,t12 --seconds 6 --rounds 2 --no-verify` on 32 cores, alternating; p99 in ms:
+
+| | `9e3c914` | `b6f9a6f` |
+|---|---|---|
+| Before the crawl | 103, 54, 72 | 70, 84, 201 |
+| Paced | 51, 25, 34 | 73, 58, 28 |
+| Full speed | 47, 78, 58 | 147, 138, 99 |
+| The NAS's own save, full speed | 493, 444, 583 | 425, 383, 376 |
+| T12's slowest first byte, first round | 41, 27, 23 | 33, 35, 36 |
+| The same, second round | 10, 17, 10 | 18, 14, 19 |
+
+`b6f9a6f` also had Shenandoah on computers, parallel checkpoints, and the apply thread at nice 5. The first phase has no bulk responses and has a longer tail too, which points to those.
+The collector and the apply thread's priority were put back. **Neither was measured alone, and the result was not measured with 14 devices.** With three devices on a host whose
+processors were taken away 13% of the time, a build like `b6f9a6f` had 112 and 249 ms against 116 and 169.
+
+T12's slow first bytes are a process's first few reads, which open a stream and run cold code in three processes, the client included. Training the AOT cache on
+remote reads took the very first from 64 and 84 ms to 58 and 58 on 6 cores; with 14 devices no gain shows.

@@ -44,3 +44,5 @@ Rejected without building:
 - **Serving pages from the last state whose members are ready.** Every acknowledged edit and every `stat` would have to advance that state at once, or a client could see a folder go back.
   At 5 edits a second, over 1% of the pages would still wait.
 - **Updating members before a snapshot is published.** That moves the same wait into each commit, and so into T1.
+
+The apply thread later returned to the normal priority, because every edit waits for it: see [edit latency](edit-latency.md#shorter-responses-after-all).

@@ -25,7 +25,7 @@ final class NodeThreads implements AutoCloseable {
   private static final long IDLE_SECONDS = 60;
   private static final long SHUTDOWN_SECONDS = 3;
 
-  /** A backlog saturates the processors, and requests must not wait for it. */
+  /** For work that no request waits for. That excludes the apply thread, which saves edits. */
   private static final int BULK_PRIORITY = Thread.MIN_PRIORITY;
 
   // The executors are never shut down: their idle threads end by themselves, and a late task must
@@ -107,7 +107,7 @@ final class NodeThreads implements AutoCloseable {
 
   private static ScheduledThreadPoolExecutor createApplyPool() {
     ScheduledThreadPoolExecutor pool =
-        new ScheduledThreadPoolExecutor(1, createFactory("apply", BULK_PRIORITY));
+        new ScheduledThreadPoolExecutor(1, createFactory("apply", Thread.NORM_PRIORITY));
     pool.setKeepAliveTime(IDLE_SECONDS, TimeUnit.SECONDS);
     pool.allowCoreThreadTimeOut(true);
     return pool;
