@@ -59,6 +59,19 @@ The first phone gains nothing on a fast link: it waits 4 to 6 s of those for the
 need not compact afterwards. Writing takes 4.2 s on one thread of that machine, 1.3 s on six, and 2.7 s on six in cold code. Its first parallel version bounded a segment only by rows,
 which with large notes could have filled a phone's heap.
 
+## The final code, on a loaded machine
+
+The figures of 3.0 s and 5.2 s are from `6d61439`. The machine was not quiet again afterwards: at a load average of 17 to 32, that same commit took 8.3 to 10.0 s for a new phone.
+
+| `--devices 3`, at `39e3805` or `5fea338` | Seconds |
+|---|---|
+| New phone, fast link, a checkpoint exists | 5.7 to 10.5, over ten rounds |
+| The same just after the crawl, 3.3 to 4.4 s of it for the checkpoint | 10.9, 11.8, 12.7, 13.8 |
+| New phone at 20 Mbit/s | 15.1, 15.2 |
+| `p4` after four backlogs, with the memory limit | 11.7, 17.4 |
+
+**A new phone in under 6 s just after a crawl is therefore not shown.**
+
 ## Not done
 
 - The manifest is sent only when the checkpoint is complete. Streaming chunks while they are written would hide the first phone's wait.
