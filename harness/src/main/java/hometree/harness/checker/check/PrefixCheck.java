@@ -8,6 +8,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** P3: every listing, with all its pages, shows a prefix of each device's writes. */
@@ -31,44 +32,50 @@ final class PrefixCheck {
 
   /** Returns, for each listing and segment, the last write that the listing proves applied. */
   Map<Listing, Map<WriteLog.Segment, Integer>> checkListings(History history) {
-    Map<Listing, Map<WriteLog.Segment, Integer>> prefixes = new HashMap<>();
     int deviceCount = history.getDeviceCount();
-    for (Listing listing : history.listAllListings()) {
-      report.addCount("listings through " + listing.protocol(), 1);
-      report.addCount("listings with several pages", listing.pageCount() > 1 ? 1 : 0);
-      listing
-          .marks()
-          .anomalies()
-          .forEach(anomaly ->
-              report.addViolation("P3", WriteLog.describeListing(listing) + ": " + anomaly));
-      List<BitSet> visible =
-          IntStream.range(0, deviceCount).mapToObj(listing.marks()::decodeIndexes).toList();
-      Map<WriteLog.Segment, Integer> lastIndexes = new HashMap<>();
-      writes
-          .getAdditions()
-          .forEach((segment, additions) -> {
-            boolean isContinued = lastIndexes.getOrDefault(segment.getNext(), -1) >= 0;
-            int minimum = isContinued ? lastBackedUpIndexes.getOrDefault(segment, -1) : -1;
-            lastIndexes.put(
-                segment,
-                checkSegment(
-                    listing,
-                    visible.get(segment.device()),
-                    listOrderedMarks(listing, segment, additions),
-                    minimum));
-          });
-      writes
-          .getAdditions()
-          .forEach((segment, additions) ->
-              additions.forEach(
-                  addition -> visible.get(segment.device()).clear(addition.id().index())));
-      if (!visible.stream().allMatch(BitSet::isEmpty)) {
-        report.addViolation(
-            "P3", WriteLog.describeListing(listing) + " has marks that no write added: " + visible);
-      }
-      prefixes.put(listing, lastIndexes);
+    // The work is listings times writes, which takes minutes at the reference size.
+    return history.listAllListings().parallelStream()
+        .collect(
+            Collectors.toMap(
+                listing -> listing,
+                listing -> checkListing(listing, deviceCount),
+                (first, _) -> first));
+  }
+
+  private Map<WriteLog.Segment, Integer> checkListing(Listing listing, int deviceCount) {
+    report.addCount("listings through " + listing.protocol(), 1);
+    report.addCount("listings with several pages", listing.pageCount() > 1 ? 1 : 0);
+    listing
+        .marks()
+        .anomalies()
+        .forEach(anomaly ->
+            report.addViolation("P3", WriteLog.describeListing(listing) + ": " + anomaly));
+    List<BitSet> visible =
+        IntStream.range(0, deviceCount).mapToObj(listing.marks()::decodeIndexes).toList();
+    Map<WriteLog.Segment, Integer> lastIndexes = new HashMap<>();
+    writes
+        .getAdditions()
+        .forEach((segment, additions) -> {
+          boolean isContinued = lastIndexes.getOrDefault(segment.getNext(), -1) >= 0;
+          int minimum = isContinued ? lastBackedUpIndexes.getOrDefault(segment, -1) : -1;
+          lastIndexes.put(
+              segment,
+              checkSegment(
+                  listing,
+                  visible.get(segment.device()),
+                  listOrderedMarks(listing, segment, additions),
+                  minimum));
+        });
+    writes
+        .getAdditions()
+        .forEach((segment, additions) ->
+            additions.forEach(
+                addition -> visible.get(segment.device()).clear(addition.id().index())));
+    if (!visible.stream().allMatch(BitSet::isEmpty)) {
+      report.addViolation(
+          "P3", WriteLog.describeListing(listing) + " has marks that no write added: " + visible);
     }
-    return prefixes;
+    return lastIndexes;
   }
 
   /**

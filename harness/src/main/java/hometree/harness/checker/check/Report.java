@@ -34,15 +34,15 @@ public final class Report {
     return report;
   }
 
-  void addViolation(String promise, String description) {
+  synchronized void addViolation(String promise, String description) {
     violations.computeIfAbsent(promise, _ -> new ArrayList<>()).add(description);
   }
 
-  void addCount(String name, long count) {
+  synchronized void addCount(String name, long count) {
     counts.merge(name, count, Long::sum);
   }
 
-  void raiseMaximum(String name, long value) {
+  synchronized void raiseMaximum(String name, long value) {
     counts.merge(name, value, Math::max);
   }
 
