@@ -41,7 +41,7 @@ suits at most about 20 million files.
 - **The content version** was stored in front of each row's history, so listings kept all 35 MB of history in the cache. It now has a packed column.
 - **Decoded changes** lived until their commit, although only a conflict reads them. Each young collection copied them and promoted some, which started marking
   cycles with remark pauses of 9 to 24 ms. A conflict now decodes its batch again. Young pauses during T1 fell from 4–22 ms to 1.3–5.5 ms (one run each; the first under a profiler).
-- **At most three pages per processor** are read at once. Its gain was not measured alone. Six slow searches now delay every other listing on a phone.
+- **At most three pages per processor** are read at once. Its gain was not measured alone. Six slow searches now delay every other listing on a phone. The bound first applied to computers too, where at 30 million files the pages that waited for a large scan held every permit; now only phones have it.
 
 The cap is what slows a phone's listings during T1. At `a74a737`, four rounds had a p99 of 41–314 ms with the cap (and a profiler) and 8–27 ms without. With the
 two changes above and the cap, they had 12–100 ms in one run and 7–23 ms in another, at three times the request rate.

@@ -17,7 +17,7 @@ final class ListingCache {
   private static final double MAX_PROTECTED_FRACTION = 0.95;
 
   /** A smaller budget is that of a phone, with little memory and few processors to spare. */
-  private static final long MIN_UNCONSTRAINED_BYTES = 64 << 20;
+  static final long MIN_UNCONSTRAINED_BYTES = 64 << 20;
 
   /** Serializes large sorts, whose temporary arrays take 12 bytes per row. */
   final ReentrantLock sortLock = new ReentrantLock();

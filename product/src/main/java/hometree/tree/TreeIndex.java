@@ -23,11 +23,11 @@ final class TreeIndex {
   final Maintainer maintainer;
 
   /**
-   * Bounds the pages being read at once. On a device that is paging, more would evict each other's
-   * memory and take the disk from replication: see {@code journal/phone-paging.md}.
+   * Bounds the pages being read at once on a phone, where more would evict each other's memory and
+   * take the disk from replication: see {@code journal/phone-paging.md}. A computer has no bound,
+   * so that pages that wait for a large scan do not delay the others.
    */
-  final Semaphore pagePermits =
-      new Semaphore(PAGE_PERMITS_PER_PROCESSOR * Runtime.getRuntime().availableProcessors(), true);
+  final Semaphore pagePermits;
 
   private final Supplier<ReplicaSnapshot> getSnapshot;
   private final Executor workers;
@@ -56,6 +56,11 @@ final class TreeIndex {
     this.workers = workers;
     this.clock = clock;
     cacheBytes = Math.min(MAX_BUDGET_BYTES, heapBytes / 5);
+    int permitCount =
+        cacheBytes < ListingCache.MIN_UNCONSTRAINED_BYTES
+            ? PAGE_PERMITS_PER_PROCESSOR * Runtime.getRuntime().availableProcessors()
+            : Integer.MAX_VALUE;
+    pagePermits = new Semaphore(permitCount, true);
     entryCursors = new CursorStore<>(clock, cacheBytes / 2);
     conflictCursors = new CursorStore<>(clock, cacheBytes / 16);
     maintainer = new Maintainer(this::getState, background, clock);

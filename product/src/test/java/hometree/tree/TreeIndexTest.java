@@ -127,8 +127,8 @@ class TreeIndexTest {
   }
 
   @Test
-  void pageWaitsForAPermitThatAFailedRequestHasReleased() {
-    TreeIndex index = createIndex(_ -> {}, LARGE_HEAP_BYTES);
+  void pageOnAPhoneWaitsForAPermitThatAFailedRequestHasReleased() {
+    TreeIndex index = createIndex(_ -> {}, 256 << 20);
     int permitCount = index.pagePermits.availablePermits();
     assertThatThrownBy(() -> index.getView().list("/missing", FIRST_PAGE))
         .isInstanceOf(HometreeException.class);
