@@ -139,8 +139,9 @@ The receive path makes 8 to 15% of the allocation on the laptop and the phone, a
 | The same, second round | 10, 17, 10 | 18, 14, 19 |
 
 `b6f9a6f` also had Shenandoah on computers, parallel checkpoints, and the apply thread at nice 5. The first phase has no bulk responses and has a longer tail too, which points to those.
-The collector and the apply thread's priority were put back. **Neither was measured alone, and the result was not measured with 14 devices.** With three devices on a host whose
-processors were taken away 13% of the time, a build like `b6f9a6f` had 112 and 249 ms against 116 and 169.
+The collector and the apply thread's priority were put back. **The result was not measured with 14 devices.** With three devices on a host whose
+processors were taken away 13% of the time, a build like `b6f9a6f` had 112 and 249 ms against 116 and 169. With G1 again, and still on a busy host, nice 5 gave 161 and 152 ms and nice 0 gave 130.
+The final code had 111 and 75 ms against 93 and 98 for `9e3c914`, alternating. **T5 at full speed is not shown to be met.**
 
 T12's slow first bytes are a process's first few reads, which open a stream and run cold code in three processes, the client included. Training the AOT cache on
 remote reads took the very first from 64 and 84 ms to 58 and 58 on 6 cores; with 14 devices no gain shows.
