@@ -12,9 +12,11 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Queue;
 import java.util.SequencedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +24,12 @@ import org.jspecify.annotations.Nullable;
 final class BatchQueue {
   /** By stream, then by first sequence number. Streams that were just served come last. */
   private final SequencedMap<Long, TreeMap<Long, Batch>> streams = new LinkedHashMap<>();
+
+  /**
+   * The last change of each queued batch whose successor is not queued. The end of a run is needed
+   * for every message from a peer, and a run can have thousands of batches.
+   */
+  private final NavigableSet<Id> runEnds = new TreeSet<>();
 
   private long byteCount;
 
@@ -37,7 +45,7 @@ final class BatchQueue {
     for (Batch batch : removedBatches) {
       TreeMap<Long, Batch> batches = streams.get(batch.getFirst().stream());
       if (batches != null && batches.remove(batch.getFirst().sequence(), batch)) {
-        byteCount -= batch.getBytes().length;
+        recordRemoval(batches, batch);
       }
     }
   }
@@ -51,19 +59,19 @@ final class BatchQueue {
         streams.computeIfAbsent(batch.getFirst().stream(), _ -> new TreeMap<>());
     if (batches.putIfAbsent(batch.getFirst().sequence(), batch) == null) {
       byteCount += batch.getBytes().length;
+      runEnds.remove(new Id(batch.getFirst().stream(), batch.getFirst().sequence() - 1));
+      if (!batches.containsKey(batch.getLast().sequence() + 1)) {
+        runEnds.add(batch.getLast());
+      }
     }
   }
 
   /** Returns the last sequence number of the queued batches that continue {@code applied}. */
   long getContiguousEnd(Id applied) {
     TreeMap<Long, Batch> batches = streams.get(applied.stream());
-    long end = applied.sequence();
-    for (Batch next = batches == null ? null : batches.get(end + 1);
-        batches != null && next != null;
-        next = batches.get(end + 1)) {
-      end = next.getLast().sequence();
-    }
-    return end;
+    return batches != null && batches.containsKey(applied.sequence() + 1)
+        ? requireNonNull(runEnds.higher(applied)).sequence()
+        : applied.sequence();
   }
 
   /**
@@ -110,7 +118,16 @@ final class BatchQueue {
   }
 
   private void removeFirst(NavigableMap<Long, Batch> batches) {
-    byteCount -= batches.pollFirstEntry().getValue().getBytes().length;
+    recordRemoval(batches, batches.pollFirstEntry().getValue());
+  }
+
+  private void recordRemoval(NavigableMap<Long, Batch> remaining, Batch removed) {
+    byteCount -= removed.getBytes().length;
+    runEnds.remove(removed.getLast());
+    Map.Entry<Long, Batch> previous = remaining.lowerEntry(removed.getFirst().sequence());
+    if (previous != null && previous.getValue().getLast().next().equals(removed.getFirst())) {
+      runEnds.add(previous.getValue().getLast());
+    }
   }
 
   private static @Nullable Id findMissingDependency(Batch batch, LongUnaryOperator position) {

@@ -114,7 +114,7 @@ final class Downloader {
       peer.estimate.recordResponse(byteCount, receivedAtNanos - request.sentAtNanos());
     }
     switch (response.outcome()) {
-      case SERVED -> acceptBatches(peer, response.batches());
+      case SERVED -> response.batches().forEach(batch -> acceptBatch(peer, batch));
       case BUSY ->
           peer.busyUntilMillis.put(
               first.stream(), environment.getMonotonicMillis() + BUSY_RETRY_MILLIS);
@@ -189,21 +189,6 @@ final class Downloader {
       }
     }
     deferredStreams.clear();
-  }
-
-  private void acceptBatches(PeerSession peer, List<Batch> batches) {
-    Id expected = null;
-    for (Batch batch : batches) {
-      // Finding the first missing change walks the queue, so it is done once per response.
-      if (batch.getFirst().equals(expected)) {
-        replica.receive(batch);
-      } else if (batch.getFirst().equals(findFirstMissing(batch.getFirst().stream()))) {
-        acceptBatch(peer, batch);
-      } else {
-        continue;
-      }
-      expected = batch.getLast().next();
-    }
   }
 
   private @Nullable Request sendRequest(Long stream, boolean allowsBulk) {

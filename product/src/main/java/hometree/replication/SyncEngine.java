@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 
 /**
@@ -44,6 +45,9 @@ public final class SyncEngine {
   private static final long PROBE_TIMEOUT_MILLIS = 8000;
   private static final long HEADER_WAIT_MILLIS = 500;
 
+  /** With more messages waiting, an announcement is only recorded, so that the queue drains. */
+  private static final int MAX_TIMELY_MESSAGES = 64;
+
   private final Replica replica;
   private final Environment environment;
   private final List<PeerSession> sessions = new ArrayList<>();
@@ -60,6 +64,7 @@ public final class SyncEngine {
   private final ForkDetector forkDetector;
   private final StatusPublisher statusPublisher;
   private final AtomicBoolean isTickScheduled = new AtomicBoolean();
+  private final AtomicInteger waitingMessageCount = new AtomicInteger();
 
   private volatile boolean isInStartupGrace = true;
   private long graceDeadlineMillis = Long.MAX_VALUE;
@@ -203,7 +208,10 @@ public final class SyncEngine {
       case BatchRequest request -> peer.send(uploader.answer(peer, request));
       case ManifestRequest request -> peer.send(uploader.answer(request));
       case ChunkRequest request -> peer.send(uploader.answer(request));
-      default -> environment.applyExecutor().execute(() -> handle(peer, message, receivedAtNanos));
+      default -> {
+        waitingMessageCount.incrementAndGet();
+        environment.applyExecutor().execute(() -> handle(peer, message, receivedAtNanos));
+      }
     }
   }
 
@@ -228,6 +236,7 @@ public final class SyncEngine {
   }
 
   private void handle(PeerSession peer, Message message, long receivedAtNanos) {
+    boolean isLagging = waitingMessageCount.decrementAndGet() > MAX_TIMELY_MESSAGES;
     if (!peer.isOpen) {
       return;
     }
@@ -252,7 +261,9 @@ public final class SyncEngine {
       case HeaderRequest _, BatchRequest _, ManifestRequest _, ChunkRequest _ ->
           throw new AssertionError(message);
     }
-    downloader.sendRequests();
+    if (!(isLagging && message instanceof Have)) {
+      downloader.sendRequests();
+    }
     pacer.releaseIfCaughtUp();
   }
 
