@@ -84,9 +84,14 @@ The README's steps worked as written in a fresh clone with an empty Maven reposi
 |---|---|---|
 | A store without its `MANIFEST` file refused to start and told the user to free disk space. RocksDB reports that as an I/O error, unlike a missing or truncated table file | Deleting or truncating each kind of file | It counts as damage, and the store is rebuilt |
 | A 414 closed the connection without `Connection: close` | [A failure of the suite](test-stability.md#failures) | The header is sent |
+| A checkpoint's parallel writer held a whole segment on the heap: 105 MB with large notes, on a phone's 256 MB | Reading | A segment holds at most 2 MB |
+| The first trim after a restart came too late | 6,000 [simulator seeds](simulator.md) | It precedes compaction |
+| `SyncEngine` read the machine's processor count, so a simulator seed could replay differently elsewhere | Reading | The environment passes it |
 | The mount kept an opened version's attributes after the listing had caught up, so a restored older version had the wrong size | Reading | They are dropped |
 | A reader that was cut off from all devices could wait twice for a broken transfer, 3.6 s | Reading | The refusal is repeated also after the link has closed |
 | `struct stat` was sliced to its size on x86-64, which is larger than on AArch64 | Reading | Each has its size |
+
+It missed that every message walked the queue of waiting batches, which [the fault check](final-check.md) then found.
 
 ### Can the tests fail?
 
@@ -98,6 +103,8 @@ the documentation names for it. Two were missed, and a third had no test to run:
 | No check after a chunk is read | The tests changed the file between chunks, which the next chunk's first check finds | `LocalFilesTest` writes between the first check and the read |
 | `IN_Q_OVERFLOW` is ignored | `WatcherTest` calls the listener itself | `InotifyWatcherTest` overflows the kernel's queue |
 | No warning about a clock that is behind | Only the measured skew was tested | `DeviceStatusTest` |
+
+With those tests all 31 are caught. So are the 18 faults for the simulator and the checker, at `f525b87`.
 
 The directory of 1,000,000 entries has no planted fault. Its test has a timeout of 300 s, which only quadratic work would exceed.
 

@@ -64,7 +64,7 @@ Overlapping steps then gave more margin. Each figure is one run of the whole sui
 | Before | 631 s |
 | The launcher builds while Maven compiles with Error Prone, and the script linters run during the first downloads | 559 s, 580 s |
 | The unit tests also run in two JVMs, with 50 more tests | 582 s, 521 s |
-| Those JVMs also run without the optimizing compiler | 493 s |
+| Those JVMs also run without the optimizing compiler | 493 s, 501 s; with later tests and AOT training, 520 to 537 s |
 
 The second JVM gained less than we expected, because on 2 cores the optimizing compiler then competes with the other JVM's tests:
 `mvn test` took 191 s with it and 155 s without (run at the same time, on 2 cores each).
