@@ -111,3 +111,6 @@ and the kernel's timeout is 90 ms, so attributes are no older than before.
 **Not kept.** On the released code, the serial collector with a 16 MB young generation (wait 0.71 against 0.64), also with the client's cache and C1 only (0.71). On the new code, huge pages (1.03 against 0.86).
 C1 only without the scaled thresholds gained nothing (0.53 against 0.50), which is why it had failed before. A binary listing format was not built: pages are parsed on another thread, and the reader waited about 10 ms for them in all.
 A long `entry_timeout` with a short `attr_timeout` would remove the lookups altogether, but `chdir` and `opendir` would then succeed on a directory that is gone.
+
+**At `bfc5489`, on a slow machine, the limit is still missed.** Six alternating pairs: 2.25 s (2.08–2.47), wait 0.92, against the release's 2.74 s (2.54–2.87), wait 1.41. `ls` itself used 1.3 s of CPU, and took 1.1 s
+on a local directory where it had taken 0.77 s. The client benchmark's five new mounts took 1.77–2.38 s. The final code was not timed while the machine was fast.
