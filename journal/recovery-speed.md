@@ -78,3 +78,17 @@ The figures of 3.0 s and 5.2 s are from `6d61439`. The machine was not quiet aga
 - The link is idle while a filtered checkpoint is merged: 2.5 s in the check.
 - A wiped device that changes its source after a sixteenth of the chunks merges on the apply thread.
 - Compaction estimates the log at 12 bytes per change, so large values make the checkpoint older than intended.
+
+## A recovering computer never caught up
+
+With 2 KB notes on 14 machines, a wiped NAS stayed in recovery for the 290 s that it was watched, and a restored computer for 140 s.
+Each used 1.2 cores and received almost nothing, and its peers kept closing their links for want of a reply. All 60 samples of the apply
+thread were in `BatchQueue.getContiguousEnd`.
+
+Batches just over the 2,048 bytes that are pushed make every commit announce itself to every peer. Each announcement made the downloader
+look for the first missing change of each stream, which walked the 8 to 12 MB of one-change batches that waited for a dependency. Messages
+then arrived faster than they were handled, and the responses that would have unblocked the queue waited behind them. The 12 KB notes of the
+earlier runs made a sixth as many batches fill the queue, and the simulator charges no time for work, so neither showed it.
+
+The queue now keeps the ends of its runs in a sorted set. While more than 64 messages wait, an announcement is only recorded. The two
+changes were measured together: with the same seed and schedule the wiped NAS was ready in 6 s, and restored computers in 2 to 4 s.
