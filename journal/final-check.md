@@ -1,9 +1,91 @@
 # The final check
 
-Two independent rounds of the check of [P1 to P4](../docs/promises.md). **The last run, on the code of `3902aad`, was not clean.**
-No run showed wrong bytes or a listing that went back. What remains open is timing, on phones.
+Three independent rounds of the check of [P1 to P4](../docs/promises.md). No run showed a lost write, wrong bytes or a listing that went back.
+**The last three runs, on `bfc5489`, passed.** One did so by only 5 s, because its phones' links were full.
+
+## Third round
+
+Each run had 14 virtual machines, 3 million synthetic files and 200 s of load through the API, WebDAV and the mount. Six devices were phones, with 2 cores,
+a 256 MB heap and, for the first time, a 512 MB cgroup. Each run had 22 power losses (once of all 14), 5 restores, 2 wipes, 3 freezes and 5 partitions
+(halves, one-way, one device, relay-only, total). The schedule ends with a wiped phone and, within about 10 s of the load's end, two restores.
+Some machines took twice as long as others for one simulator seed.
+
+### What is promised, and what checks it
+
+| Promise | Source | On separate machines | Elsewhere only |
+|---|---|---|---|
+| A saved change is never lost, and reaches every device | P1, README | Every acknowledged write, in all 14 final states | Full and damaged disks: simulator, tests |
+| Concurrent edits have one winner, and losers are kept | README | Leaves and history of 101 contended notes | Width and history bounds: simulator |
+| A cut-off device lists everything | P2, README | Every listing during partitions; no unexplained error | The 3 million files while cut off: `TreeIsComplete` |
+| A read returns the named revision, no older than the listed one | P2, `content.md` | Every byte, also of ranges and of broken reads | Pins, thumbnails, damaged caches: tests |
+| An unreachable owner is reported within 3 s, by name | P2, README, `mount.md` | Every read against the fault times; names by a script | |
+| Changes appear in order; a folder never goes back; a cursor is one snapshot | P3, README | Every listing with all its pages | Sessions across devices: single-machine seeds |
+| All agree within 60 s | P4, README | Paths, IDs, revisions, conflicts, notes, disks; 3 million files by hash | Clocks, time zones, locales: simulator, tests |
+| A new or restored device answers `replica_behind` until it has caught up | R9, `operations.md` | Allowed only after a rollback | `accept-stale`, clones: simulator, tests |
+| Files are never modified; strangers and retired devices are refused | README, `security.md` | Not checked | Tests |
+
+### Changes to the checker
+
+Each was read by someone who had not written it.
+
+| Change | Why | Strictness |
+|---|---|---|
+| The 60 s start at the load's end or the last restart | They began after recovery | Stricter |
+| Metadata is read until 75 s; the status must not change after 60 s | One reading could precede another device's recovery | Stricter |
+| A state is dated from the last change of the session token before its reading | A reading takes 6 to 12 s, so only about 45 s were allowed | Looser by one reading; it trusts the token to say that nothing changed |
+| File content is read last, at 95 s | A wiped owner's first read makes a new content version, and reads would hide a change that the scanner missed | Content is read later than before |
+| A failure is timed from its last byte, or from a later disconnection | A reachable owner may be slow | Looser only if the owner was reachable meanwhile |
+| No read may wait out a disconnection; a broken response has the 3 s too; bytes before a mount error are compared; exits are noticed at once | None of these was checked | Stricter |
+| A connected owner may take 60 s to end the response for a changed file, or to refuse while it recovers | Run 5 had three such answers after 3.1 to 6.3 s, which P2 allows | Looser; they are counted |
+| The mount's `ESTALE` is `revision_changed` | It was `EIO` | As for HTTP |
+
+### Runs
+
+| Run | Code | Phones' links | Note bytes | Writes; listings; reads | All agreed after | Result |
+|---|---|---|---|---|---|---|
+| 1 | `253f467` | 20 Mbit/s | 12,000 | 26,664; 42,993; 17,489 | Over 70 s | P4 failed; two errors in the mount after 3.0 and 3.1 s |
+| 2 | `e1622a8` | 20 Mbit/s | 12,000 | 25,762; 43,687; 9,885 | Over 70 s | P2 and P4 failed |
+| 3 | `82dedee` | 20 Mbit/s | 12,000 | 25,577; 43,778; 15,786 | Over 63 s | P2 and P4 failed |
+| 4 | `4c9bd83` | 20 Mbit/s | 12,000 | 25,335; 43,587; 15,612 | 57.4 s by the digests | P2 failed; the final readings ended after 60 s |
+| 5 | `bc1c8c2` | 20 Mbit/s | 12,000 | 24,582; 43,151; 15,999 | 60.2 s | P4 failed; three late answers |
+| 6 | `6e3f13b` | Unlimited | 12,000 | 24,245; 42,899; 30,824 | 15.4 s | Passed |
+| 7 | `5fea338` | 20 Mbit/s | 2,000 | 23,508; 42,034; 15,383 | Never | P4 failed |
+| 8 | `bfc5489` | 20 Mbit/s | 2,000 | 26,280; 44,607; 19,369 | 21.1 s | Passed, with 2 late answers of up to 6.8 s |
+| 9 | `bfc5489` | 20 Mbit/s | 12,000 | 24,886; 43,452; 14,424 | 55.0 s | Passed, with 5 late answers of up to 9.6 s |
+| 10 | `bfc5489` | Unlimited | 12,000 | 25,456; 44,685; 31,302 | 20.4 s | Passed, with no late answer |
+
+Runs 5, 7, 8 and 9 share one seed and schedule. In runs 1 to 3 the schedule overran the load by 17 to 23 s, which the deadline followed.
+In runs 8 to 10 no failed read waited over 2.6 s for a disconnected owner; in run 9 one refusal took 2.996 s. Run 9 passes only because states are dated
+from the session token, and runs 8 and 9 only because late answers are allowed. In run 8 all seven restored or wiped devices made a state transfer.
+
+On `bfc5489`, `simulate 0 100000` passed (11,744,844 changes, 706,106 crashes, 25,021,986 states), and so did 70 seeds of `check`. The 18 planted faults
+of the simulator and the checker were caught. The build without fsync was last run on separate machines in an earlier round, where it was caught.
+
+### Findings
+
+| Promise | Run | Cause | State |
+|---|---|---|---|
+| P4: a wiped and a restored computer stayed at `replica_behind` for 290 s and 142 s | 7 | Small notes left thousands of one-change batches queued, and every message from a peer walked them. The apply thread fell minutes behind, so peers counted as stalled. In a repeat, 60 of 60 stack samples were in `BatchQueue.getContiguousEnd` | Fixed in `bfc5489` |
+| P4: phones at 20 Mbit/s needed 52 to 89 s | 1 to 5 | The load's 8,700 notes of 12,000 random bytes are 105 MB, against 31 MB for the files. The link alone needs 47 s for a restored phone and 57 s for a wiped one. The rest was merging (15 to 33 s at first, then 2.5 s), and compaction beside the replay of the log | Improved: 53 to 63 s from the start of the process in run 9, and 16 to 29 s in run 8. **Still bound by the link** |
+| P2: refusals 3.0 to 3.6 s after a one-way partition began | 2 to 4 | The owner's last packets still arrived and counted as signs of life | Fixed in `529b7fe`: at most 2.6 s since |
+| P2: `EIO` in the mount after 3.7 to 8.9 s (second round) | | Nearly all were files that changed during a slow transfer; see [saturated links](saturated-links.md) | Fixed: now `ESTALE` |
+| P2: a restored phone answered nothing for 32 s (second round) | | Never found | It did not recur. For about 10 s after a power loss of all devices, a phone's rescans and reads still wait up to 11 s for its apply thread |
+| Simulator: a damaged log entry was never trimmed, in 13 of 100,002 seeds of `5531b31` | | Trimming waited for compaction and the index image | Fixed in `d5d424f` |
+
+Wrong guess: the 60 MB that a phone received after its checkpoint looked like duplicates. A histogram of one store's values showed the notes.
+The workload was kept, because it is the one that failed; the runs with 2,000-byte notes are an addition, and found the worse defect.
+One further run was abandoned before its load, because a machine had not finished its build.
+
+### Not covered
+
+- A power loss drops unsynced writes, but tears no block. The memory limit makes a phone write back earlier, and excludes its mount process and pages that the checker touched first.
+- Refusals of a connected, ready owner are a violation only after 3 s. A script found them only within 4 s of a partition or a power loss, in runs 2 to 10.
+- The disconnections of power losses and freezes were taken from the drivers' records, and those of partitions from the fault schedule.
+- No phone was wiped in the last seconds of a load. With 12,000-byte notes and 20 Mbit/s it would need more than 60 s.
 
 ## Second round
+
+The last run, on `3902aad`, was not clean. The states below are those at the end of that round.
 
 Each run had 14 virtual machines of 8 cores and 3 million synthetic files, a tenth of which changed during the load. Six devices
 were phones, with 2 cores and a 256 MB heap. Each run had 21 or 22 power losses (once of all 14), 5 restores, 2 wipes, 3 freezes
