@@ -53,3 +53,23 @@ The same command and machine, all verified. Each cell has the two rounds.
 The warm regressions of T1 and T2 are gone, and a page's median fell from 2.2–3.1 to 1.6–2.2 ms on computers, about 0.5 ms of which is the
 leaner load generator. One figure is worse: the slowest pages on computers in the seconds after four backlogs, when all devices compact and
 store their index at once. That cause is inferred from the timing; an idle household has a p99 of about 4 ms.
+
+## The full comparison
+
+`./hometree bench t1,t2,t6 --rounds 2 --seconds 4` at the baseline, `cbbbee3`, and at `4e52d69`, alternating, three
+verified runs each on a separate machine of the same kind, without the memory cap. Medians, with ranges. Each commit
+used its own harness; the newer one adds about 0.5 ms less to a request.
+
+| | Baseline | `4e52d69` |
+|---|---|---|
+| T1, first round, s | 3.31 (3.28–4.72) | **1.01** (0.88–1.02) |
+| T1, second round, s | 1.18 (1.18–1.67) | 1.21 (1.10–1.25) |
+| T2, first round, s | 0.26 (0.25–0.53) | 0.36 (0.32–0.42) |
+| T2, second round, s | 0.34 (0.24–0.34) | 0.29 (0.24–0.33) |
+| T6 during T1, p99 of the worst class of computer, ms | 500 (55–1,041) | **69** (22–141) |
+| The same on phones | 260 (123–1,875) | **71** (52–136) |
+| T6 right after T1 and T2, p99 of the worst class of computer, ms | **13** (12–14) | 30 (19–42) |
+| The same on phones | 45 (23–56) | 36 (33–42) |
+| A phone's peak resident memory, MiB | 1,483 (1,481–1,487) | **1,051** (1,049–1,073) |
+
+The one loss falls in the seconds after a backlog, when devices compact and store their index.

@@ -117,3 +117,16 @@ The Debian package and the archive ran as two devices in two network namespaces,
 
 A default for `volume add --name` was rejected: the name decides whether a marked directory is adopted or is a copy.
 Rules, sizes, invitation codes and `.hometreeignore` gave the same results in their variants of line ending, spacing and encoding. A path with a trailing space or carriage return is refused, and the message shows the character.
+
+## The machine against the code
+
+On 6 cores of a busy host, `ls` took 359 ms and the mount's first listing 2.23 s. Alternating runs against the release `9e3c914` separate the two:
+
+| Medians | Slow machine: release | `bfc5489` | Faster machine: release | Earlier commits with these changes |
+|---|---|---|---|---|
+| Mount: first `ls -l` of 100,000 entries | 2.74 s | 2.25 s | 1.69 s | 1.35 s |
+| `ls -l` of a small directory | 311 ms | 316 ms | 110 ms | 114 ms |
+| `ls -l` of 100,000 entries | | | 0.91 s | 0.44 s |
+
+On six machines with 8 cores the medians were 292 ms and 1.94 s. The first round, straight after the set-up, was usually the slowest.
+From a shell, against an empty tree, `ls` took 206 to 277 ms on a seventh.

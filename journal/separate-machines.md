@@ -190,6 +190,17 @@ machine with two builds and took 39 and 20 s. So the cold round gained, and the 
 On fixed cores the time is about quadratic, as expected when every device receives every other's edits; the work per
 device is linear. Over nine machines, 32 devices still shared a machine three or four ways.
 
+## Repeated at `bfc5489`
+
+All on machines with 8 cores, and verified.
+
+| Scenario | Result |
+|---|---|
+| T1 on 14 machines | 0.89, 0.76 and 0.98 s; computers 0.39 to 0.69 s. Worst p99 of a round: computers 12.5, 17.1 and 11.4 ms, phones 46, 59 and 68 ms |
+| T15, 40 households | Slowdowns of 0.77 to 1.39, median 1.03 |
+| 30 million files | Set-up 205 s (24 s at 3 million), start 4.5 s (1.5), 4.3 GiB (0.74), verification 330 s (48) |
+| 32 devices | T1 14.2, 9.2 and 8.6 s |
+
 ## The simulator
 
 Seeds 0 to 99,999 passed at 2da47dc, in about four minutes on 88 cores: 1.2 billion events, 11.7 million acknowledged
