@@ -46,3 +46,19 @@ Rejected without building:
 - **Updating members before a snapshot is published.** That moves the same wait into each commit, and so into T1.
 
 The apply thread later returned to the normal priority, because every edit waits for it: see [edit latency](edit-latency.md#shorter-responses-after-all).
+
+## The tail during a first crawl
+
+Against the release, `bfc5489` had a longer T5 tail: 60 to 168 ms against 39 to 56 during the paced crawl. To find the option behind it,
+`bench t5 --seconds 6 --enforce-phone-memory --no-verify` ran with 14 devices on an idle 32-core machine, alternating, three runs each. p99 in ms:
+
+| | Defaults | `-XX:ThreadPriorityPolicy=0` | The JDK's `Tier2` thresholds |
+|---|---|---|---|
+| An edit before the crawl | 39, 131, 221 | 38, 86, 44 | 87, 71, 57 |
+| Paced | 27, 79, 40 | 20, 43, 107 | 89, 105, 50 |
+| At full speed | 319, 78, 239 | 182, 60, 79 | 108, 57, 60 |
+| A computer's page before the crawl | 49, 242, 279 | 30, 57, 52 | 89, 70, 71 |
+
+The medians of an edit hardly differ. The paced loss did not repeat, but all five figures over 200 ms came with the defaults, which combine the
+lower priorities with the late optimization. A thread at nice 5 that holds a lock or delays a safepoint would explain that; it was not traced.
+Each p99 rests on 120 to 300 requests, so this decides nothing. The priorities stay, for their gain during T1, until longer runs compare both effects.
