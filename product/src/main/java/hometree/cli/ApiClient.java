@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.databind.JsonNode;
 import hometree.node.SessionGate;
 import hometree.node.StateDirectory;
+import hometree.replication.Futures;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -17,7 +18,6 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -105,11 +105,7 @@ final class ApiClient {
       CompletableFuture<JsonNode> nextPage =
           CompletableFuture.supplyAsync(() -> sendRequest(nextRequest));
       pageConsumer.accept(page);
-      try {
-        page = nextPage.join();
-      } catch (CompletionException e) {
-        throw e.getCause() instanceof CommandException failure ? failure : e;
-      }
+      page = Futures.awaitResult(nextPage);
     }
   }
 

@@ -2,11 +2,11 @@ package hometree.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import hometree.replication.Futures;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -94,9 +94,8 @@ final class VolumeCommand {
         showScanProgress(progress, active);
       }
       progress.close();
-      printScanResults(response.join(), response.join().path("volumes"));
-    } catch (CompletionException e) {
-      throw e.getCause() instanceof CommandException failure ? failure : e;
+      JsonNode result = Futures.awaitResult(response);
+      printScanResults(result, result.path("volumes"));
     }
   }
 

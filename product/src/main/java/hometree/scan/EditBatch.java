@@ -3,6 +3,7 @@ package hometree.scan;
 import hometree.model.Body;
 import hometree.model.Id;
 import hometree.model.RecordKey;
+import hometree.replication.Futures;
 import hometree.replication.Replica;
 import hometree.replication.Transaction;
 import hometree.scan.disk.FileName;
@@ -11,7 +12,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -209,11 +209,7 @@ final class EditBatch {
   }
 
   private void awaitCommit() {
-    try {
-      commitResult.join();
-    } catch (CompletionException e) {
-      throw e.getCause() instanceof RuntimeException cause ? cause : e;
-    }
+    Futures.awaitResult(commitResult);
     if (!committing.edits.isEmpty()) {
       committing.createdDirectories.forEach(directory -> directory.id = directory.assignedId);
       filling.indexNewDirectories();

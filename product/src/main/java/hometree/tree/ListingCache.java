@@ -17,7 +17,7 @@ final class ListingCache {
   private static final double MAX_PROTECTED_FRACTION = 0.95;
 
   /** A smaller budget is that of a phone, with little memory and few processors to spare. */
-  static final long MIN_UNCONSTRAINED_BYTES = 64 << 20;
+  private static final long MIN_UNCONSTRAINED_BYTES = 64 << 20;
 
   /** Serializes large sorts, whose temporary arrays take 12 bytes per row. */
   final ReentrantLock sortLock = new ReentrantLock();
@@ -103,6 +103,10 @@ final class ListingCache {
   }
 
   synchronized boolean isConstrained() {
+    return isConstrained(budgetBytes);
+  }
+
+  static boolean isConstrained(long budgetBytes) {
     return budgetBytes < MIN_UNCONSTRAINED_BYTES;
   }
 

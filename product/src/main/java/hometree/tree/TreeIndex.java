@@ -57,7 +57,7 @@ final class TreeIndex {
     this.clock = clock;
     cacheBytes = Math.min(MAX_BUDGET_BYTES, heapBytes / 5);
     int permitCount =
-        cacheBytes < ListingCache.MIN_UNCONSTRAINED_BYTES
+        ListingCache.isConstrained(cacheBytes)
             ? PAGE_PERMITS_PER_PROCESSOR * Runtime.getRuntime().availableProcessors()
             : Integer.MAX_VALUE;
     pagePermits = new Semaphore(permitCount, true);

@@ -18,6 +18,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The stored {@link Installation}s with their manifests and chunks. Thread-safe. */
@@ -55,9 +56,7 @@ public final class CheckpointStore {
 
   /** Returns the manifest of the newest whole checkpoint that covers {@code required}. */
   public @Nullable Manifest findWholeCheckpoint(VersionVector required) {
-    return getCommitted().stream()
-        .filter(Installation::isWhole)
-        .map(Installation::getLastManifest)
+    return streamWholeCheckpoints()
         .filter(manifest -> manifest.vector().covers(required))
         .max(Comparator.comparingLong(manifest -> manifest.vector().countChanges()))
         .orElse(null);
@@ -65,9 +64,7 @@ public final class CheckpointStore {
 
   /** Returns the manifest of checkpoint {@code checkpointId} if it is committed and whole. */
   public @Nullable Manifest findWholeCheckpoint(long checkpointId) {
-    return getCommitted().stream()
-        .filter(Installation::isWhole)
-        .map(Installation::getLastManifest)
+    return streamWholeCheckpoints()
         .filter(manifest -> manifest.checkpointId() == checkpointId)
         .findAny()
         .orElse(null);
@@ -187,5 +184,9 @@ public final class CheckpointStore {
 
   private static byte[] createChunkKey(long checkpointId, int index) {
     return KeySpace.CHUNK.startKey().writeLong(checkpointId).writeInt(index).toByteArray();
+  }
+
+  private Stream<Manifest> streamWholeCheckpoints() {
+    return getCommitted().stream().filter(Installation::isWhole).map(Installation::getLastManifest);
   }
 }
