@@ -17,8 +17,6 @@ import hometree.store.log.Manifest;
 import java.util.Base64;
 import java.util.List;
 import java.util.Random;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -243,7 +241,7 @@ class StateTransferTest {
       random.nextBytes(value);
       RecordKey key = RecordKey.ofHousehold("n" + index);
       Body body = Body.ofText(Base64.getEncoder().encodeToString(value));
-      write(owner, transaction -> transaction.put(key, body));
+      network.write(owner, transaction -> transaction.put(key, body));
     }
   }
 
@@ -278,14 +276,14 @@ class StateTransferTest {
   }
 
   private List<Id> createFiles(Device device, int count) {
-    return write(
+    return network.write(
         device,
         transaction ->
             IntStream.range(0, count).mapToObj(_ -> transaction.create(createBody())).toList());
   }
 
   private List<Id> editFiles(Device device, int stride) {
-    return write(
+    return network.write(
         device,
         transaction ->
             IntStream.range(0, FILE_COUNT / stride)
@@ -296,11 +294,5 @@ class StateTransferTest {
 
   private Body createBody() {
     return Body.of(RecordType.FILE, Id.NONE, Long.toHexString(random.nextLong()).getBytes(UTF_8));
-  }
-
-  private <T> T write(Device device, Function<Transaction, T> function) {
-    CompletableFuture<T> result = device.replica.submit(function);
-    network.runFor(1);
-    return result.resultNow();
   }
 }

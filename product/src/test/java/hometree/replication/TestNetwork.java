@@ -1,6 +1,12 @@
 package hometree.replication;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import hometree.model.Body;
 import hometree.model.DeviceId;
+import hometree.model.Id;
+import hometree.model.RecordKey;
+import hometree.model.RecordType;
 import hometree.store.KeySpace;
 import hometree.store.KeyValueStore;
 import hometree.store.MemoryKeyValueStore;
@@ -11,7 +17,11 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.Random;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.IntStream;
 
 /** Replicas on one thread with simulated time, whose uplinks carry 20 Mbit/s by default. */
 final class TestNetwork {
@@ -153,5 +163,53 @@ final class TestNetwork {
           return true;
         });
     return copy;
+  }
+
+  List<Device> startMesh(int count) {
+    List<Device> devices = new ArrayList<>();
+    for (int number = 1; number <= count; number++) {
+      Device device = start(number);
+      devices.forEach(other -> connect(device, other));
+      devices.add(device);
+    }
+    runFor(10);
+    return devices;
+  }
+
+  List<Id> createFiles(Device device, int count) {
+    return write(device, createFileWriter(count));
+  }
+
+  static Function<Transaction, List<Id>> createFileWriter(int count) {
+    Random random = new Random(count);
+    return transaction ->
+        IntStream.range(0, count)
+            .mapToObj(i ->
+                transaction.create(
+                    new Body(
+                        RecordType.FILE,
+                        false,
+                        Id.NONE,
+                        ("file " + random.nextInt()).getBytes(UTF_8),
+                        random.nextInt(1 << 20),
+                        random.nextInt(),
+                        Body.NO_DATE,
+                        Id.NONE)))
+            .toList();
+  }
+
+  static long countFiles(Device device) {
+    return device.replica.getSnapshot().getFileCount();
+  }
+
+  Id setNote(Device device, String field, String text) {
+    return write(
+        device, transaction -> transaction.put(RecordKey.ofHousehold(field), Body.ofText(text)));
+  }
+
+  <T> T write(Device device, Function<Transaction, T> function) {
+    CompletableFuture<T> result = device.replica.submit(function);
+    runFor(1);
+    return result.resultNow();
   }
 }

@@ -1,0 +1,60 @@
+package hometree.replication;
+
+import static hometree.replication.TestNetwork.countFiles;
+import static hometree.replication.TestNetwork.createFileWriter;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import hometree.model.Body;
+import hometree.model.RecordKey;
+import hometree.replication.TestNetwork.Device;
+import hometree.store.index.RecordTable;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class CompactorTest {
+  private final TestNetwork network = new TestNetwork();
+
+  @Test
+  void compactedIndexIsPreparedBeforeItIsPublished() {
+    Device device = network.start(0);
+    List<Boolean> isPublishedAtAdoption = new ArrayList<>();
+    device.replica.setIndexPreparer((compacted, _) -> {
+      var _ = device.replica.submit(createFileWriter(1));
+      return () ->
+          isPublishedAtAdoption.add(
+              device.replica.getSnapshot().getTable().equals(compacted.getTable()));
+    });
+    network.write(
+        device,
+        transaction ->
+            IntStream.rangeClosed(0, Limits.DEFAULT.minGarbageRows() + 1)
+                .mapToObj(i -> transaction.put(RecordKey.ofHousehold("n"), Body.ofText("" + i)))
+                .toList());
+    network.runFor(7000);
+    assertThat(isPublishedAtAdoption).containsExactly(false);
+    assertThat(device.replica.getGarbageRowCount()).isZero();
+    assertThat(countFiles(device)).as("written during the preparation").isEqualTo(1);
+  }
+
+  @Test
+  void indexIsCompactedDuringEndlessBulkTraffic() {
+    Device device = network.start(0);
+    RecordTable initialTable = device.replica.getSnapshot().getTable();
+    int changesPerSecond = Limits.DEFAULT.minGarbageRows() / 10;
+    for (int second = 0; second < 23; second++) {
+      if (second == 19) {
+        assertThat(device.replica.getSnapshot().getTable()).isSameAs(initialTable);
+      }
+      network.write(
+          device,
+          transaction ->
+              IntStream.range(0, changesPerSecond)
+                  .mapToObj(i -> transaction.put(RecordKey.ofHousehold("n"), Body.ofText("" + i)))
+                  .toList());
+      network.runFor(1000);
+    }
+    assertThat(device.replica.getSnapshot().getTable()).isNotSameAs(initialTable);
+  }
+}

@@ -1,0 +1,161 @@
+package hometree.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import hometree.model.DeviceId;
+import hometree.model.Fields;
+import hometree.model.Id;
+import hometree.model.Member;
+import hometree.model.RecordKey;
+import hometree.replication.TestNetwork.Device;
+import hometree.replication.TestNetwork.Link;
+import hometree.store.BodyCodec;
+import hometree.store.KeyValueStore;
+import hometree.store.MemoryKeyValueStore;
+import hometree.store.log.ChangeLog;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class RecoveryTest {
+  private final TestNetwork network = new TestNetwork();
+
+  @Test
+  void restoredDeviceRecoversUntilItHoldsWhatItHadConfirmed() {
+    List<Device> mesh = network.startMesh(2);
+    KeyValueStore backup = TestNetwork.copyStore(mesh.getLast().replica.getStore());
+    network.createFiles(mesh.getFirst(), 50_000);
+    network.runFor(1500);
+    mesh.getLast().isRunning = false;
+    Device restored = network.start(2, backup);
+    network.connect(restored, mesh.getFirst());
+    network.runFor(10);
+    assertThat(restored.engine.isRecovering()).isTrue();
+    restored.isRunning = false;
+
+    Device restarted = network.start(2, TestNetwork.copyStore(backup));
+    network.runFor(500);
+    assertThat(restarted.engine.isRecovering()).as("cut off after a restart").isTrue();
+    network.connect(restarted, mesh.getFirst());
+    network.runFor(2500);
+    assertThat(restarted.engine.isRecovering()).isFalse();
+    assertThat(restarted.replica.getSnapshot().getFileCount()).isEqualTo(50_000);
+  }
+
+  @Test
+  void recoveryEndsOnceNoMemberHoldsItsTarget() {
+    List<Device> mesh = network.startMesh(3);
+    for (Device device : mesh) {
+      Member member = new Member(device.replica.getDeviceId(), "d" + mesh.indexOf(device), "");
+      network.write(
+          device,
+          transaction ->
+              transaction.put(
+                  RecordKey.ofHousehold(Fields.MEMBER_PREFIX + member.id()),
+                  BodyCodec.encodeMember(member)));
+    }
+    network.runFor(500);
+    List<KeyValueStore> backups =
+        mesh.stream().map(device -> TestNetwork.copyStore(device.replica.getStore())).toList();
+    mesh.forEach(device -> device.isRunning = false);
+    Device lostDevice = network.start(2, TestNetwork.copyStore(backups.get(1)));
+    network.createFiles(lostDevice, 50_000);
+    SyncEngine.markNew(backups.getFirst());
+    Device recovering = network.start(1, backups.getFirst());
+    Link link = network.connect(lostDevice, recovering);
+    network.runFor(10);
+    lostDevice.isRunning = false;
+    link.receiverSession.close();
+
+    network.connect(recovering, network.start(2, backups.get(1)));
+    network.runFor(10_000);
+    assertThat(recovering.engine.isRecovering()).as("while a member is away").isTrue();
+    network.connect(recovering, network.start(3, backups.get(2)));
+    network.runFor(6000);
+    assertThat(recovering.engine.isRecovering()).isFalse();
+  }
+
+  @Test
+  void devicesThatAllAwaitAPeerRecoverOnceEveryKnownMemberIsConnected() {
+    List<Device> devices =
+        IntStream.rangeClosed(1, 3)
+            .mapToObj(number -> {
+              KeyValueStore store = new MemoryKeyValueStore();
+              SyncEngine.markNew(store);
+              return network.start(number, store);
+            })
+            .toList();
+    Set<DeviceId> members =
+        devices.stream().map(device -> device.replica.getDeviceId()).collect(Collectors.toSet());
+    devices.forEach(device -> device.engine.setKnownMembers(members));
+
+    network.connect(devices.get(0), devices.get(1));
+    network.runFor(10_000);
+    assertThat(devices)
+        .as("while a member is away")
+        .allMatch(device -> device.engine.isRecovering());
+    network.connect(devices.get(0), devices.get(2));
+    network.runFor(6000);
+    assertThat(devices).noneMatch(device -> device.engine.isRecovering());
+  }
+
+  @Test
+  void deviceThatWasOnlyAwayKeepsServing() {
+    Device away = network.start(1);
+    Device home = network.start(2);
+    network.createFiles(home, 50_000);
+    network.connect(away, home);
+    network.runFor(10);
+    assertThat(away.replica.getSnapshot().getFileCount()).isZero();
+    assertThat(away.engine.isRecovering()).isFalse();
+  }
+
+  @Test
+  void isolatedDeviceServesAfterAcceptStale() {
+    KeyValueStore store = new MemoryKeyValueStore();
+    SyncEngine.markNew(store);
+    Device device = network.start(1, store);
+    network.runFor(2000);
+    assertThat(device.engine.isRecovering()).isTrue();
+    CompletableFuture<Void> accepted = device.engine.submitAcceptStale();
+    network.runFor(1);
+    assertThat(accepted).isCompleted();
+    Device restarted = network.start(1, TestNetwork.copyStore(store));
+    network.runFor(1);
+    assertThat(restarted.engine.isRecovering()).isFalse();
+  }
+
+  @Test
+  void unsyncedEditsAfterADamagedBatchAreSalvaged() {
+    Device device = network.start(1);
+    network.setNote(device, "before", "1");
+    Id damaged = network.setNote(device, "damaged", "2");
+    network.setNote(device, "after", "3");
+    KeyValueStore store = TestNetwork.copyStore(device.replica.getStore());
+    store.putDurably(ChangeLog.createDeletion(damaged).key(), new byte[] {1, 2, 3, 4, 5});
+    Device restarted = network.start(1, store);
+    network.runFor(200);
+    assertThat(restarted.engine.isRecovering()).isTrue();
+    Device peer = network.start(2);
+    network.connect(restarted, peer);
+    network.runFor(3000);
+    assertThat(
+            peer.replica
+                .getSnapshot()
+                .findWinner(RecordKey.ofHousehold("before"))
+                .body()
+                .decodeText())
+        .isEqualTo("1");
+    assertThat(
+            peer.replica
+                .getSnapshot()
+                .findWinner(RecordKey.ofHousehold("after"))
+                .body()
+                .decodeText())
+        .isEqualTo("3");
+    assertThat(restarted.replica.verify()).isEmpty();
+  }
+}
