@@ -32,6 +32,7 @@ class ArchitectureTest {
   private static final List<List<String>> LAYERS =
       List.of(
           List.of("model"),
+          List.of("runtime"),
           List.of("store"),
           List.of("replication"),
           List.of("tree"),

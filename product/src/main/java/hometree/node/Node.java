@@ -10,6 +10,7 @@ import hometree.replication.Futures;
 import hometree.replication.Replica;
 import hometree.replication.SyncEngine;
 import hometree.replication.SyncStatus;
+import hometree.runtime.ResourceBudget;
 import hometree.scan.VolumeManager;
 import hometree.store.KeyValueStore;
 import hometree.store.index.FileImageStore;
@@ -257,7 +258,7 @@ public final class Node implements AutoCloseable {
    * processors: see {@code journal/process-start-up.md}.
    */
   private static Duration estimateFirstPageTime(ReplicaSnapshot snapshot) {
-    return Runtime.getRuntime().availableProcessors() > MAX_CONTENDED_CORE_COUNT
+    return ResourceBudget.PROCESS.getProcessorCount() > MAX_CONTENDED_CORE_COUNT
         ? Duration.ZERO
         : Duration.ofMillis(
             Math.min(

@@ -1,5 +1,6 @@
 package hometree.node;
 
+import hometree.runtime.ResourceBudget;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -34,7 +35,7 @@ final class NodeThreads implements AutoCloseable {
   private final ThreadPoolExecutor backgroundPool =
       createPool(
           "background",
-          Math.clamp(Runtime.getRuntime().availableProcessors(), 2, MAX_BACKGROUND_THREAD_COUNT));
+          Math.clamp(ResourceBudget.PROCESS.getProcessorCount(), 2, MAX_BACKGROUND_THREAD_COUNT));
 
   private final ScheduledExecutorService timer =
       Executors.newSingleThreadScheduledExecutor(createFactory("timer", Thread.NORM_PRIORITY));

@@ -1,5 +1,6 @@
 package hometree.replication;
 
+import hometree.runtime.ResourceBudget;
 import hometree.store.index.PageAllocator;
 import java.security.SecureRandom;
 import java.util.concurrent.Executor;
@@ -39,7 +40,7 @@ public record Environment(
         backgroundExecutor,
         pageAllocator,
         Limits.DEFAULT,
-        Runtime.getRuntime().availableProcessors());
+        ResourceBudget.PROCESS.getProcessorCount());
   }
 
   long getMonotonicMillis() {

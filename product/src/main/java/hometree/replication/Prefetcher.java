@@ -1,5 +1,6 @@
 package hometree.replication;
 
+import hometree.runtime.ResourceBudget;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -16,7 +17,7 @@ final class Prefetcher {
    * collection copies, so a small heap holds fewer.
    */
   private static final int MAX_DECODED_ITEMS =
-      Math.clamp(Runtime.getRuntime().maxMemory() / (80 << 20), 2, 6);
+      Math.clamp(ResourceBudget.PROCESS.getHeapBytes() / (80 << 20), 2, 6);
 
   private Prefetcher() {}
 

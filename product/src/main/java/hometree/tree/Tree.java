@@ -1,6 +1,7 @@
 package hometree.tree;
 
 import hometree.replication.Replica;
+import hometree.runtime.ResourceBudget;
 import hometree.store.index.ReplicaSnapshot;
 import java.time.InstantSource;
 import java.util.concurrent.Executor;
@@ -49,7 +50,11 @@ public final class Tree implements AutoCloseable {
     this.stopBackground = stopBackground;
     index =
         new TreeIndex(
-            replica::getSnapshot, background, workers, clock, Runtime.getRuntime().maxMemory());
+            replica::getSnapshot,
+            background,
+            workers,
+            clock,
+            ResourceBudget.PROCESS.getHeapBytes());
     editor = new ReplicaEditor(replica, index::getState);
     listener =
         snapshot -> {

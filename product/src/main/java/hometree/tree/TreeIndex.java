@@ -1,5 +1,6 @@
 package hometree.tree;
 
+import hometree.runtime.ResourceBudget;
 import hometree.store.index.ReplicaSnapshot;
 import hometree.store.index.RowMapping;
 import hometree.tree.column.RowColumns;
@@ -58,7 +59,7 @@ final class TreeIndex {
     cacheBytes = Math.min(MAX_BUDGET_BYTES, heapBytes / 5);
     int permitCount =
         ListingCache.isConstrained(cacheBytes)
-            ? PAGE_PERMITS_PER_PROCESSOR * Runtime.getRuntime().availableProcessors()
+            ? PAGE_PERMITS_PER_PROCESSOR * ResourceBudget.PROCESS.getProcessorCount()
             : Integer.MAX_VALUE;
     pagePermits = new Semaphore(permitCount, true);
     entryCursors = new CursorStore<>(clock, cacheBytes / 2);

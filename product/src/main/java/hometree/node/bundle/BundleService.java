@@ -7,6 +7,7 @@ import hometree.model.VersionVector;
 import hometree.replication.Bundle;
 import hometree.replication.Replica;
 import hometree.replication.SyncEngine;
+import hometree.runtime.ResourceBudget;
 import hometree.store.MalformedDataException;
 import hometree.store.index.Household;
 import hometree.store.index.ReplicaSnapshot;
@@ -37,7 +38,7 @@ import java.util.stream.Stream;
  */
 public final class BundleService {
   /** 85 MB with a 256 MB heap, about twice a complete bundle of 3 million files. */
-  public static final long MAX_BUNDLE_BYTES = Runtime.getRuntime().maxMemory() / 3;
+  public static final long MAX_BUNDLE_BYTES = ResourceBudget.PROCESS.getHeapBytes() / 3;
 
   private static final Duration OPERATION_TIMEOUT = Duration.ofMinutes(10);
   private static final Duration LOCK_TIMEOUT = Duration.ofMinutes(1);

@@ -7,6 +7,7 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import hometree.runtime.ResourceBudget;
 import java.io.IOException;
 import java.lang.ref.Cleaner;
 import java.nio.ByteBuffer;
@@ -47,7 +48,7 @@ public final class OffHeapPageAllocator implements PageAllocator {
 
   /** Creates an allocator whose anonymous budget is half of the heap limit beyond a phone's. */
   public OffHeapPageAllocator(Path spillDirectory) {
-    this(spillDirectory, (Runtime.getRuntime().maxMemory() - PHONE_HEAP_BYTES) / 2);
+    this(spillDirectory, (ResourceBudget.PROCESS.getHeapBytes() - PHONE_HEAP_BYTES) / 2);
   }
 
   public OffHeapPageAllocator(Path spillDirectory, long anonymousBytes) {

@@ -1,5 +1,6 @@
 package hometree.tree.column;
 
+import hometree.runtime.ResourceBudget;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -18,7 +19,7 @@ public final class ParallelBlocks {
   /** Blocks start at multiples of this, so no two threads share a word of a bitmap. */
   private static final int BLOCK_ROWS = 16_384;
 
-  private static final int MAX_THREADS = Math.min(16, Runtime.getRuntime().availableProcessors());
+  private static final int MAX_THREADS = Math.min(16, ResourceBudget.PROCESS.getProcessorCount());
 
   private final int from;
   private final int to;

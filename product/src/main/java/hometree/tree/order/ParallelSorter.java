@@ -2,6 +2,7 @@ package hometree.tree.order;
 
 import static hometree.store.index.RecordTable.NONE;
 
+import hometree.runtime.ResourceBudget;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -16,7 +17,7 @@ public final class ParallelSorter {
 
   /** Half of the processors are left to requests. */
   private static final int MAX_PARTITION_COUNT =
-      Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 8);
+      Math.clamp(ResourceBudget.PROCESS.getProcessorCount() / 2, 1, 8);
 
   private ParallelSorter() {}
 

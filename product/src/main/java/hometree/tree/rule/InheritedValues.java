@@ -2,6 +2,7 @@ package hometree.tree.rule;
 
 import static hometree.store.index.RecordTable.NONE;
 
+import hometree.runtime.ResourceBudget;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.IntFunction;
@@ -27,7 +28,7 @@ final class InheritedValues<T> {
 
     /** A full cache takes about 2% of the heap. */
     private static final int MAX_SLOTS =
-        Math.clamp(Runtime.getRuntime().maxMemory() / 1024, MIN_SLOTS, 1 << 23);
+        Math.clamp(ResourceBudget.PROCESS.getHeapBytes() / 1024, MIN_SLOTS, 1 << 23);
 
     private final AtomicReferenceArray<@Nullable Slot<T>> slots;
     private final int mask;
