@@ -11,6 +11,7 @@ import hometree.replication.Replica;
 import hometree.replication.SyncEngine;
 import hometree.replication.SyncStatus;
 import hometree.runtime.ResourceBudget;
+import hometree.scan.ScanEnvironment;
 import hometree.scan.VolumeManager;
 import hometree.store.KeyValueStore;
 import hometree.store.index.FileImageStore;
@@ -119,6 +120,7 @@ public final class Node implements AutoCloseable {
         registerForClose(
             VolumeManager.open(
                 replica,
+                ScanEnvironment.SYSTEM,
                 directory.getPath(),
                 engine::isRecovering,
                 drives,

@@ -26,7 +26,6 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -34,6 +33,7 @@ import java.util.function.Function;
 /** The {@link VolumeManager}: one {@link VolumeScanner} for each attachment. */
 final class AttachedVolumes implements VolumeManager {
   private final Replica replica;
+  private final ScanEnvironment environment;
   private final Path stateDirectory;
   private final BooleanSupplier isRecovering;
   private final DriveBundles bundles;
@@ -43,12 +43,14 @@ final class AttachedVolumes implements VolumeManager {
 
   AttachedVolumes(
       Replica replica,
+      ScanEnvironment environment,
       Path stateDirectory,
       BooleanSupplier isRecovering,
       DriveBundles bundles,
       Function<Path, VolumeFileSystem> fileSystems,
       Duration startDelay) {
     this.replica = replica;
+    this.environment = environment;
     this.stateDirectory = resolveLinks(stateDirectory);
     this.isRecovering = isRecovering;
     this.bundles = bundles;
@@ -56,7 +58,8 @@ final class AttachedVolumes implements VolumeManager {
     for (Attachment attachment : Attachment.loadAll(replica.getStore())) {
       startScanner(attachment, fileSystems.apply(attachment.root()), startDelay);
     }
-    inheritance = new InheritanceService(replica, scanners.keySet(), isRecovering, startDelay);
+    inheritance =
+        new InheritanceService(replica, environment, scanners.keySet(), isRecovering, startDelay);
   }
 
   @Override
@@ -173,7 +176,7 @@ final class AttachedVolumes implements VolumeManager {
     targets.stream()
         .map(scanner -> scanner.rescan(acceptsDisk))
         .toList()
-        .forEach(CompletableFuture::join);
+        .forEach(environment::awaitResult);
     for (VolumeScanner scanner : targets) {
       if (scanner.getState() == State.FAILED) {
         throw new HometreeException(
@@ -183,7 +186,7 @@ final class AttachedVolumes implements VolumeManager {
     }
     requireRecovered();
     inheritance.processChanges();
-    targets.stream().map(VolumeScanner::flushBundle).toList().forEach(CompletableFuture::join);
+    targets.stream().map(VolumeScanner::flushBundle).toList().forEach(environment::awaitResult);
   }
 
   private VolumeScanner startScanner(
@@ -195,7 +198,14 @@ final class AttachedVolumes implements VolumeManager {
             : null;
     VolumeScanner scanner =
         new VolumeScanner(
-            replica, attachment, fileSystem, excluded, isRecovering, bundles, startDelay);
+            replica,
+            environment,
+            attachment,
+            fileSystem,
+            excluded,
+            isRecovering,
+            bundles,
+            startDelay);
     scanners.put(attachment.volume(), scanner);
     scanner.start();
     return scanner;
@@ -282,8 +292,8 @@ final class AttachedVolumes implements VolumeManager {
     }
   }
 
-  private static boolean isPresent(VolumeScanner scanner) {
-    return scanner.probe().join();
+  private boolean isPresent(VolumeScanner scanner) {
+    return environment.awaitResult(scanner.probe());
   }
 
   private void requireRecovered() {

@@ -10,7 +10,6 @@ import hometree.store.index.RecordTable;
 import hometree.store.index.ReplicaSnapshot;
 import java.util.List;
 import java.util.concurrent.Executor;
-import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
 
 /**
@@ -26,13 +25,13 @@ final class CaptureDatePass implements AutoCloseable {
 
   private final ScanContext context;
   private final Executor scannerThread;
-  private final ExecutorService workers =
-      WorkerPools.createPool("scan-dates-", new LinkedBlockingQueue<>());
+  private final ScanEnvironment.WorkerPool workers;
   private int openJobCount;
 
   CaptureDatePass(ScanContext context, Executor scannerThread) {
     this.context = context;
     this.scannerThread = scannerThread;
+    workers = context.environment().createWorkerPool("scan-dates-", new LinkedBlockingQueue<>());
   }
 
   boolean isIdle() {
@@ -49,7 +48,7 @@ final class CaptureDatePass implements AutoCloseable {
 
   @Override
   public void close() {
-    workers.shutdownNow();
+    workers.close();
   }
 
   private void runJob(List<Id> files) {

@@ -8,7 +8,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.Executor;
-import java.util.concurrent.ExecutorService;
 import java.util.concurrent.PriorityBlockingQueue;
 import java.util.concurrent.Semaphore;
 
@@ -26,14 +25,14 @@ final class DirectoryLister implements AutoCloseable {
   private final ScanContext context;
   private final Executor scannerThread;
   private final Semaphore entryPermits = new Semaphore(MAX_UNPROCESSED_ENTRIES);
-  private final ExecutorService workers =
-      WorkerPools.createPool("scan-lister-", new PriorityBlockingQueue<>());
+  private final ScanEnvironment.WorkerPool workers;
 
   private long taskCount;
 
   DirectoryLister(ScanContext context, Executor scannerThread) {
     this.context = context;
     this.scannerThread = scannerThread;
+    workers = context.environment().createWorkerPool("scan-lister-", new PriorityBlockingQueue<>());
   }
 
   void submitListing(Pass pass, DirectoryComparison comparison) {
@@ -43,7 +42,7 @@ final class DirectoryLister implements AutoCloseable {
   @Override
   public void close() {
 
-    workers.shutdownNow();
+    workers.close();
   }
 
   private final class Task implements Runnable, Comparable<Task> {

@@ -41,6 +41,7 @@ final class DirtyPaths implements VolumeFileSystem.ChangeListener {
 
   final UnstampedWrites unstampedWrites = new UnstampedWrites();
 
+  private final ScanEnvironment environment;
   private final Runnable onEarlierDeadline;
   private final WriteBackoff backoff = new WriteBackoff(this::addPath);
 
@@ -54,11 +55,13 @@ final class DirtyPaths implements VolumeFileSystem.ChangeListener {
   private boolean hasCompleteSave;
   private long firstChangeNanos;
   private long lastChangeNanos;
-  private long nextPassNanos = System.nanoTime() - MAX_PASS_BURST * PASS_INTERVAL_NANOS;
+  private long nextPassNanos;
 
   /** Calls {@code onEarlierDeadline} when {@link #getDelayNanos} may have become shorter. */
-  DirtyPaths(Runnable onEarlierDeadline) {
+  DirtyPaths(ScanEnvironment environment, Runnable onEarlierDeadline) {
+    this.environment = environment;
     this.onEarlierDeadline = onEarlierDeadline;
+    nextPassNanos = environment.getMonotonicNanos() - MAX_PASS_BURST * PASS_INTERVAL_NANOS;
   }
 
   @Override
@@ -130,26 +133,26 @@ final class DirtyPaths implements VolumeFileSystem.ChangeListener {
 
   /** Returns the time until a change is due, or {@code Long.MAX_VALUE} if there is none. */
   synchronized long getDelayNanos() {
-    long now = System.nanoTime();
+    long now = environment.getMonotonicNanos();
     return Math.min(getPassDelayNanos(now), backoff.getDelayNanos(now));
   }
 
   /** Returns whether a full pass is due, and if so forgets that. */
   synchronized boolean takeFullPassRequest() {
-    boolean isRequested = needsFullPass && getPassDelayNanos(System.nanoTime()) <= 0;
+    boolean isRequested = needsFullPass && getPassDelayNanos(environment.getMonotonicNanos()) <= 0;
     needsFullPass &= !isRequested;
     return isRequested;
   }
 
   synchronized boolean hasDueChanges() {
-    long now = System.nanoTime();
+    long now = environment.getMonotonicNanos();
     backoff.checkDueFiles(now);
     return !scopes.isEmpty() && getPassDelayNanos(now) <= 0;
   }
 
   /** Returns the changes, due or not, and forgets them. */
   synchronized Changes takeChanges() {
-    long now = System.nanoTime();
+    long now = environment.getMonotonicNanos();
     Changes taken = new Changes(scopes, firstChangeNanos);
     dropScopes();
     nextPassNanos =
@@ -166,7 +169,7 @@ final class DirtyPaths implements VolumeFileSystem.ChangeListener {
   }
 
   private boolean addWrite(VolumePath path, boolean isClose) {
-    long now = System.nanoTime();
+    long now = environment.getMonotonicNanos();
     long previousDelayNanos = backoff.getDelayNanos(now);
     boolean isAdded = backoff.addWrite(path, isClose, now);
     if (scopes.isEmpty() && backoff.getDelayNanos(now) < previousDelayNanos) {
@@ -214,7 +217,7 @@ final class DirtyPaths implements VolumeFileSystem.ChangeListener {
   }
 
   private void noteChange() {
-    lastChangeNanos = System.nanoTime();
+    lastChangeNanos = environment.getMonotonicNanos();
     if (isEmpty()) {
       firstChangeNanos = lastChangeNanos;
       hasMove = false;

@@ -32,6 +32,7 @@ final class EditBatch {
   record Content(long modifiedMillis, long takenSeconds, Id contentVersion) {}
 
   private final Replica replica;
+  private final ScanEnvironment environment;
   private final BaselineTable baselines;
   private final VolumeGuard guard;
   private final Set<DirectoryComparison> openComparisons = new HashSet<>();
@@ -39,14 +40,17 @@ final class EditBatch {
   private PendingEdits committing = new PendingEdits();
   private CompletableFuture<?> commitResult = CompletableFuture.completedFuture(0);
   private long firstEditNanos;
-  private long positionNanos = System.nanoTime() - POSITION_INTERVAL_NANOS;
+  private long positionNanos;
   private boolean isPositionBehind;
   private boolean isDiskAbsent;
 
-  EditBatch(Replica replica, BaselineTable baselines, VolumeGuard guard) {
+  EditBatch(
+      Replica replica, ScanEnvironment environment, BaselineTable baselines, VolumeGuard guard) {
     this.replica = replica;
+    this.environment = environment;
     this.baselines = baselines;
     this.guard = guard;
+    positionNanos = environment.getMonotonicNanos() - POSITION_INTERVAL_NANOS;
   }
 
   /** Adds a new record. A new {@code directory} receives its ID at the commit. */
@@ -128,7 +132,8 @@ final class EditBatch {
 
   void commitIfDue() {
     if (filling.edits.size() >= MAX_EDITS
-        || (!filling.edits.isEmpty() && System.nanoTime() - firstEditNanos > MAX_AGE_NANOS)) {
+        || (!filling.edits.isEmpty()
+            && environment.getMonotonicNanos() - firstEditNanos > MAX_AGE_NANOS)) {
       startCommit(isPositionDue());
     } else if (commitResult.isDone()) {
       awaitCommit();
@@ -162,7 +167,7 @@ final class EditBatch {
     commitResult = CompletableFuture.completedFuture(0);
     committing = new PendingEdits();
     filling = new PendingEdits();
-    positionNanos = System.nanoTime() - POSITION_INTERVAL_NANOS;
+    positionNanos = environment.getMonotonicNanos() - POSITION_INTERVAL_NANOS;
   }
 
   /** Commits the edits of {@code repair}, which does not need the disk, without a position. */
@@ -179,7 +184,7 @@ final class EditBatch {
   private boolean isPositionDue() {
     return isPositionBehind
         && !isDiskAbsent
-        && System.nanoTime() - positionNanos > POSITION_INTERVAL_NANOS;
+        && environment.getMonotonicNanos() - positionNanos > POSITION_INTERVAL_NANOS;
   }
 
   private void startCommit(boolean advancesPosition) {
@@ -204,7 +209,7 @@ final class EditBatch {
       // The guard must not see the new position before it knows it as its own.
       awaitCommit();
       isPositionBehind = false;
-      positionNanos = System.nanoTime();
+      positionNanos = environment.getMonotonicNanos();
     }
   }
 
@@ -220,7 +225,7 @@ final class EditBatch {
 
   private void addEdit(Consumer<Transaction> edit) {
     if (filling.edits.isEmpty()) {
-      firstEditNanos = System.nanoTime();
+      firstEditNanos = environment.getMonotonicNanos();
     }
     filling.edits.add(edit);
   }

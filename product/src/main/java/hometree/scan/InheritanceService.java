@@ -6,9 +6,6 @@ import hometree.replication.Replica;
 import hometree.store.index.ReplicaSnapshot;
 import java.time.Duration;
 import java.util.Set;
-import java.util.concurrent.ScheduledThreadPoolExecutor;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -26,19 +23,19 @@ final class InheritanceService implements AutoCloseable {
   private final AttributeInheritor inheritor;
   private final AtomicBoolean isScheduled = new AtomicBoolean();
   private final Consumer<ReplicaSnapshot> listener;
-  private final ScheduledThreadPoolExecutor executor =
-      new ScheduledThreadPoolExecutor(
-          1,
-          Thread.ofPlatform().name("scan-inheritance").daemon().factory(),
-          new ThreadPoolExecutor.DiscardPolicy());
+  private final ScanEnvironment.Scheduler executor;
 
   InheritanceService(
-      Replica replica, Set<Id> attachedVolumes, BooleanSupplier isRecovering, Duration startDelay) {
+      Replica replica,
+      ScanEnvironment environment,
+      Set<Id> attachedVolumes,
+      BooleanSupplier isRecovering,
+      Duration startDelay) {
     this.replica = replica;
     this.attachedVolumes = attachedVolumes;
     this.isRecovering = isRecovering;
     this.inheritor = new AttributeInheritor(replica, this::isHosted);
-    executor.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
+    executor = environment.createScheduler("scan-inheritance");
     listener = _ -> scheduleRun();
     scheduleRun(startDelay.toMillis() + DELAY_MILLIS);
     replica.addListener(listener);
@@ -74,7 +71,7 @@ final class InheritanceService implements AutoCloseable {
 
   private void scheduleRun(long delayMillis) {
     if (!attachedVolumes.isEmpty() && isScheduled.compareAndSet(false, true)) {
-      var _ = executor.schedule(this::run, delayMillis, TimeUnit.MILLISECONDS);
+      executor.schedule(Duration.ofMillis(delayMillis), this::run);
     }
   }
 

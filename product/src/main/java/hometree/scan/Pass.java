@@ -62,8 +62,8 @@ final class Pass {
   private @Nullable StampSweep sweep;
   private int openListingCount;
   private int recheckRoundCount;
-  private long lastSearchNanos = System.nanoTime();
-  private long firstChangeNanos = lastSearchNanos;
+  private long lastSearchNanos;
+  private long firstChangeNanos;
   private @Nullable Long moveDeadlineNanos;
 
   /** What a pass covers. */
@@ -93,6 +93,8 @@ final class Pass {
     this.number = number;
     this.kind = kind;
     this.isFull = kind == Kind.FULL || kind == Kind.ACCEPTING;
+    lastSearchNanos = context.environment().getMonotonicNanos();
+    firstChangeNanos = lastSearchNanos;
     EntryRecorder recorder = new EntryRecorder(context, findings, kind == Kind.ACCEPTING);
     matcher = new EntryMatcher(context, findings, recorder);
     checker = new NameChecker(context, findings, matcher, rules);
@@ -189,7 +191,8 @@ final class Pass {
     if (!findings.hasMissing()) {
       return Progress.FINISHED;
     }
-    if (System.nanoTime() - lastSearchNanos < DELETION_DELAY_NANOS || isAwaitingMoves(pending)) {
+    if (context.environment().getMonotonicNanos() - lastSearchNanos < DELETION_DELAY_NANOS
+        || isAwaitingMoves(pending)) {
       context.batch().commit();
       return Progress.WAITING;
     }
@@ -215,7 +218,7 @@ final class Pass {
   /** Returns whether a change that may be the target of a move must be examined first. */
   private boolean isAwaitingMoves(PendingChanges pending) {
     context.watcher().flushNotifications();
-    long now = System.nanoTime();
+    long now = context.environment().getMonotonicNanos();
     if (moveDeadlineNanos == null) {
       moveDeadlineNanos = now + MOVE_WINDOW_NANOS;
     }
@@ -225,7 +228,7 @@ final class Pass {
   }
 
   private void restartDelays() {
-    lastSearchNanos = System.nanoTime();
+    lastSearchNanos = context.environment().getMonotonicNanos();
     moveDeadlineNanos = null;
   }
 

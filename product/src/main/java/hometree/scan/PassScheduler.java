@@ -175,7 +175,7 @@ final class PassScheduler {
     }
     context.batch().commitWithPosition();
     if (pass.isFull) {
-      context.report().finishFullScan();
+      context.report().finishFullScan(context.environment().getWallClockMillis());
     }
     if (passes.size() == 1 && requestedKind == null && unmatchedMoves.isEmpty()) {
       AbsentDriveRepair.recordCompleteScan(context);

@@ -21,22 +21,31 @@ final class ProbeSchedule {
   /** A longer gap between probes means that the device slept, and its drive may have travelled. */
   private static final Duration MIN_SLEEP_DURATION = Duration.ofSeconds(30);
 
-  private long probeNanos = System.nanoTime();
-  private long retryNanos = probeNanos + RETRY_INTERVAL.toNanos();
-  private long lastProbeMillis = System.currentTimeMillis();
+  private final ScanEnvironment environment;
+  private long probeNanos;
+  private long retryNanos;
+  private long lastProbeMillis;
 
-  static boolean isRescanDue(ScanReport report) {
+  ProbeSchedule(ScanEnvironment environment) {
+    this.environment = environment;
+    probeNanos = environment.getMonotonicNanos();
+    retryNanos = probeNanos + RETRY_INTERVAL.toNanos();
+    lastProbeMillis = environment.getWallClockMillis();
+  }
+
+  boolean isRescanDue(ScanReport report) {
     Duration interval =
         report.isFullyWatched() ? WATCHED_RESCAN_INTERVAL : UNWATCHED_RESCAN_INTERVAL;
-    return Math.abs(System.currentTimeMillis() - report.getLastScanMillis()) > interval.toMillis();
+    return Math.abs(environment.getWallClockMillis() - report.getLastScanMillis())
+        > interval.toMillis();
   }
 
   Duration getDelay() {
-    return Duration.ofNanos(probeNanos - System.nanoTime());
+    return Duration.ofNanos(probeNanos - environment.getMonotonicNanos());
   }
 
   boolean takeDueProbe() {
-    if (System.nanoTime() - probeNanos < 0) {
+    if (environment.getMonotonicNanos() - probeNanos < 0) {
       return false;
     }
     postponeProbe(State.IDLE);
@@ -45,21 +54,21 @@ final class ProbeSchedule {
 
   void postponeProbe(State state) {
     Duration interval = state == State.WAITING ? RECOVERY_PROBE_INTERVAL : PROBE_INTERVAL;
-    probeNanos = System.nanoTime() + interval.toNanos();
+    probeNanos = environment.getMonotonicNanos() + interval.toNanos();
   }
 
   boolean takeDueRetry() {
-    if (System.nanoTime() - retryNanos < 0) {
+    if (environment.getMonotonicNanos() - retryNanos < 0) {
       return false;
     }
-    retryNanos = System.nanoTime() + RETRY_INTERVAL.toNanos();
+    retryNanos = environment.getMonotonicNanos() + RETRY_INTERVAL.toNanos();
     return true;
   }
 
   /** Returns whether the device has slept since the previous call. */
   boolean takeWakeUp() {
     long previousMillis = lastProbeMillis;
-    lastProbeMillis = System.currentTimeMillis();
+    lastProbeMillis = environment.getWallClockMillis();
     return lastProbeMillis - previousMillis > MIN_SLEEP_DURATION.toMillis();
   }
 }

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** What all passes over one volume share. */
 record ScanContext(
     Replica replica,
+    ScanEnvironment environment,
     Id volume,
     VolumeFileSystem fileSystem,
     VolumeGuard guard,

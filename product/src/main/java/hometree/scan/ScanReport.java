@@ -26,8 +26,8 @@ final class ScanReport {
     hasUnwatchedDirectories = false;
   }
 
-  synchronized void finishFullScan() {
-    lastScanMillis = System.currentTimeMillis();
+  synchronized void finishFullScan(long nowMillis) {
+    lastScanMillis = nowMillis;
   }
 
   synchronized void addScanned(int entryCount) {

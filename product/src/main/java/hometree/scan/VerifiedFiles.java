@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -97,7 +98,7 @@ final class VerifiedFiles implements LocalFiles {
       VerifiedReader reader =
           new VerifiedReader(scanner, id, winner.contentVersion(), path, file, status);
       if (!status.hasChangeTime()) {
-        awaitNextMtimeStep(status);
+        awaitNextMtimeStep(scanner.context.environment(), status);
         if (!reader.isUnchanged()) {
           return null;
         }
@@ -116,17 +117,18 @@ final class VerifiedFiles implements LocalFiles {
   }
 
   /** Waits until a further write cannot get the mtime that the file has now. */
-  private static void awaitNextMtimeStep(FileStatus status) throws InterruptedIOException {
+  private static void awaitNextMtimeStep(ScanEnvironment environment, FileStatus status)
+      throws InterruptedIOException {
     long delayMillis =
         status.modifiedMillis()
             + FileStatus.FAT_MTIME_STEP_MILLIS
             + KERNEL_TICK_MILLIS
-            - System.currentTimeMillis();
+            - environment.getWallClockMillis();
     try {
       // A driver may round up by one step. An mtime further ahead is not that of a recent write.
       if (delayMillis > 0
           && delayMillis <= 2 * FileStatus.FAT_MTIME_STEP_MILLIS + KERNEL_TICK_MILLIS) {
-        Thread.sleep(delayMillis);
+        environment.sleep(Duration.ofMillis(delayMillis));
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
@@ -135,7 +137,7 @@ final class VerifiedFiles implements LocalFiles {
   }
 
   private static void refreshFile(VolumeScanner scanner, Id file, VolumePath path) {
-    if (!scanner.refreshFile(file).join()) {
+    if (!scanner.context.environment().awaitResult(scanner.refreshFile(file))) {
       throw createUnavailableFailure(path, String.valueOf(scanner.getMessage()));
     }
   }

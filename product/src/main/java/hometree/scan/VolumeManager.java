@@ -25,6 +25,7 @@ public interface VolumeManager extends AutoCloseable {
    */
   static VolumeManager open(
       Replica replica,
+      ScanEnvironment environment,
       Path stateDirectory,
       BooleanSupplier isRecovering,
       DriveBundles bundles,
@@ -32,6 +33,7 @@ public interface VolumeManager extends AutoCloseable {
       Duration startDelay) {
     return new AttachedVolumes(
         replica,
+        environment,
         stateDirectory,
         isRecovering,
         bundles,

@@ -14,11 +14,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
-import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -33,7 +30,6 @@ final class VolumeScanner implements AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(VolumeScanner.class);
   private static final Duration ACTIVE_POLL_INTERVAL = Duration.ofMillis(5);
   private static final Duration MIN_POLL_INTERVAL = Duration.ofNanos(100_000);
-  private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(10);
 
   /** The state, with the reason if the scanner is stopped. */
   private record Activity(State state, @Nullable String message) {}
@@ -41,23 +37,25 @@ final class VolumeScanner implements AutoCloseable {
   final Attachment attachment;
   final ScanContext context;
 
-  private final BlockingQueue<Runnable> inbox = new LinkedBlockingQueue<>();
-  private final DirtyPaths dirtyPaths = new DirtyPaths(() -> inbox.add(() -> {}));
+  private final DirtyPaths dirtyPaths;
   private final DirectoryLister lister;
   private final PassScheduler scheduler;
   private final CaptureDatePass datePass;
-  private final ProbeSchedule schedule = new ProbeSchedule();
+  private final ProbeSchedule schedule;
   private final List<CompletableFuture<Boolean>> dateWaiters = new ArrayList<>();
   private final Set<CompletableFuture<Boolean>> pendingCommands = ConcurrentHashMap.newKeySet();
   private final Queue<Runnable> outcomes = new ArrayDeque<>();
-  private final Thread thread;
+  private final ScanEnvironment.Scheduler thread;
+  private final Duration startDelay;
   private volatile Activity activity = new Activity(State.SCANNING, null);
   private volatile boolean isClosing;
   private boolean isRunning;
   private boolean areBaselinesLoaded;
+  private @Nullable Long timerDueNanos;
 
   VolumeScanner(
       Replica replica,
+      ScanEnvironment environment,
       Attachment attachment,
       VolumeFileSystem fileSystem,
       @Nullable VolumePath stateDirectory,
@@ -65,12 +63,16 @@ final class VolumeScanner implements AutoCloseable {
       DriveBundles bundles,
       Duration startDelay) {
     this.attachment = attachment;
+    this.startDelay = startDelay;
+    thread = environment.createScheduler("scan-" + attachment.volume());
+    dirtyPaths = new DirtyPaths(environment, () -> post(() -> {}));
     VolumeGuard guard = new VolumeGuard(replica, attachment, fileSystem, isRecovering, bundles);
     BaselineTable baselines = new BaselineTable(replica, attachment.volume());
-    EditBatch batch = new EditBatch(replica, baselines, guard);
+    EditBatch batch = new EditBatch(replica, environment, baselines, guard);
     context =
         new ScanContext(
             replica,
+            environment,
             attachment.volume(),
             fileSystem,
             guard,
@@ -79,18 +81,17 @@ final class VolumeScanner implements AutoCloseable {
             dirtyPaths,
             new VolumeWatcher(fileSystem, dirtyPaths),
             new ScanReport());
-    lister = new DirectoryLister(context, inbox::add);
-    datePass = new CaptureDatePass(context, inbox::add);
+    lister = new DirectoryLister(context, this::post);
+    datePass = new CaptureDatePass(context, this::post);
     scheduler = new PassScheduler(context, lister, attachment, stateDirectory);
-    thread =
-        Thread.ofPlatform()
-            .name("scan-" + attachment.volume())
-            .daemon()
-            .unstarted(() -> run(startDelay));
+    schedule = new ProbeSchedule(environment);
   }
 
+  /** Begins after the start delay or with the first command, whichever comes first. */
   void start() {
-    thread.start();
+    // A portable drive's bundle may show that this device was rolled back.
+    thread.schedule(
+        context.isPortable() ? Duration.ZERO : startDelay, () -> runIteration(() -> {}));
   }
 
   State getState() {
@@ -172,14 +173,8 @@ final class VolumeScanner implements AutoCloseable {
   @Override
   public void close() {
     isClosing = true;
-    inbox.add(() -> {});
-    try {
-      if (!thread.join(CLOSE_TIMEOUT)) {
-        logger.warn("the scanner of {} is blocked by its disk", attachment.root());
-      }
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-    }
+    thread.execute(this::terminate);
+    thread.close();
   }
 
   private CompletableFuture<Boolean> renewContentVersion(Id file) {
@@ -198,7 +193,7 @@ final class VolumeScanner implements AutoCloseable {
     CompletableFuture<Boolean> result = new CompletableFuture<>();
     pendingCommands.add(result);
     var _ = result.whenComplete((_, _) -> pendingCommands.remove(result));
-    inbox.add(() -> {
+    post(() -> {
       try {
         var _ = command.get().thenAccept(finished -> outcomes.add(() -> result.complete(finished)));
       } catch (RuntimeException e) {
@@ -212,32 +207,55 @@ final class VolumeScanner implements AutoCloseable {
     return result;
   }
 
-  /** Begins after {@code startDelay} or with the first command, whichever comes first. */
-  private void run(Duration startDelay) {
-    try (lister;
-        datePass) {
-      // A portable drive's bundle may show that this device was rolled back.
-      long timeoutNanos = context.isPortable() ? 0 : startDelay.toNanos();
-      while (!isClosing) {
-        boolean isBusy = runStep(inbox.poll(timeoutNanos, TimeUnit.NANOSECONDS));
-        // Callers continue only now, when the status reflects their command.
-        while (!outcomes.isEmpty()) {
-          outcomes.remove().run();
-        }
-        timeoutNanos = isBusy ? 0 : getTimeoutNanos();
+  private void post(Runnable task) {
+    thread.execute(() -> runIteration(task));
+  }
+
+  private void runIteration(Runnable task) {
+    if (isClosing) {
+      return;
+    }
+    try {
+      boolean isBusy = runStep(task);
+      // Callers continue only now, when the status reflects their command.
+      while (!outcomes.isEmpty()) {
+        outcomes.remove().run();
       }
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-    } finally {
-      isClosing = true;
-      scheduler.abandonPasses();
-      activity = new Activity(State.FAILED, "its scanner has ended; restart `hometree serve`");
-      pendingCommands.forEach(command -> command.complete(false));
+      startTimer(isBusy ? 0 : Math.max(0, getTimeoutNanos()));
+    } catch (RuntimeException | Error e) {
+      terminate();
+      throw e;
     }
   }
 
+  /** Makes sure that an iteration runs within {@code delayNanos}. */
+  private void startTimer(long delayNanos) {
+    long dueNanos = context.environment().getMonotonicNanos() + delayNanos;
+    if (timerDueNanos == null || dueNanos - timerDueNanos < 0) {
+      timerDueNanos = dueNanos;
+      thread.schedule(Duration.ofNanos(delayNanos), () -> fireTimer(dueNanos));
+    }
+  }
+
+  /** Does nothing if an earlier timer has replaced the one for {@code dueNanos}. */
+  private void fireTimer(long dueNanos) {
+    if (timerDueNanos != null && timerDueNanos == dueNanos) {
+      timerDueNanos = null;
+      runIteration(() -> {});
+    }
+  }
+
+  private void terminate() {
+    isClosing = true;
+    lister.close();
+    datePass.close();
+    activity = new Activity(State.FAILED, "its scanner has ended; restart `hometree serve`");
+    pendingCommands.forEach(command -> command.complete(false));
+    scheduler.abandonPasses();
+  }
+
   /** Returns whether more can be done at once. */
-  private boolean runStep(@Nullable Runnable task) {
+  private boolean runStep(Runnable task) {
     try {
       return tryStep(task);
     } catch (RuntimeException e) {
@@ -249,15 +267,13 @@ final class VolumeScanner implements AutoCloseable {
     }
   }
 
-  private boolean tryStep(@Nullable Runnable task) {
+  private boolean tryStep(Runnable task) {
     try {
       if (!areBaselinesLoaded) {
         context.baselines().load();
         areBaselinesLoaded = true;
       }
-      if (task != null) {
-        task.run();
-      }
+      task.run();
       if (schedule.takeDueProbe()) {
         probeVolume();
       }
@@ -303,7 +319,7 @@ final class VolumeScanner implements AutoCloseable {
       scheduler.requestForkRepair();
     } else if (root == null
         || root.identity() != rootIdentity
-        || ProbeSchedule.isRescanDue(context.report())) {
+        || schedule.isRescanDue(context.report())) {
       var _ = scheduler.requestFullPass(Pass.Kind.FULL);
     } else if (schedule.takeDueRetry()) {
       context.report().listProblemPaths().forEach(dirtyPaths::onEntryChanged);

@@ -68,6 +68,7 @@ final class TestDevice implements AutoCloseable {
     volumes =
         new AttachedVolumes(
             replica,
+            ScanEnvironment.SYSTEM,
             stateDirectory,
             () -> isRecovering,
             DriveBundles.NONE,
