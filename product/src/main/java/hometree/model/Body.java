@@ -32,6 +32,13 @@ public record Body(
 
   private static final byte[] NO_DATA = {};
 
+  /**
+   * The body of a revision that supersedes leaves of an annotation and has no value itself, because
+   * the value is in another record of the component. Unlike a removal, it never wins.
+   */
+  public static final Body MARKER =
+      new Body(RecordType.PROPERTY, true, Id.NONE, NO_DATA, 1, 0, NO_DATE, Id.NONE);
+
   /** Returns a body that has only a parent and data: a volume, virtual folder or property. */
   public static Body of(RecordType type, Id parent, byte[] data) {
     return new Body(type, false, parent, data, 0, 0, NO_DATE, Id.NONE);
@@ -58,6 +65,10 @@ public record Body(
   /** Returns whether this deletes a disk entry and retains nothing, which also ends its history. */
   public boolean isCompactTombstone() {
     return deleted && data.length == 0 && type.isDiskEntry();
+  }
+
+  public boolean isMarker() {
+    return equals(MARKER);
   }
 
   public String decodeText() {

@@ -17,7 +17,22 @@ public final class Fields {
   /** Followed by the ID of a virtual folder, which is also {@link Body#parent}. */
   public static final String LINK_PREFIX = "link:";
 
-  /** On a deleted entry: {@link Body#parent} is the entry that its ID now resolves to. */
+  /**
+   * Followed by the ID of another disk entry, which is also {@link Body#parent}: one half of an
+   * edge. A deletion rejects the edge.
+   */
+  public static final String EDGE_PREFIX = "edge:";
+
+  /**
+   * On an annotated entry: its volume ({@link Body#parent}), raw path in that volume, size, mtime
+   * and content version.
+   */
+  public static final String ANCHOR = "anchor";
+
+  /**
+   * On a deleted entry: {@link Body#parent} is the entry that its ID resolves to. Only version
+   * 0.1.0 wrote it.
+   */
   public static final String ALIAS = "alias";
 
   /** The 32-byte digest of the bytes of {@link Body#contentVersion}. */
@@ -45,4 +60,12 @@ public final class Fields {
   public static final String TIME_ZONE = "time_zone";
 
   private Fields() {}
+
+  /** Returns whether {@code field} is a property of disk entries that only people write. */
+  public static boolean isAnnotation(String field) {
+    return switch (field) {
+      case DISPLAY_NAME, NOTE, RATING, HIDDEN -> true;
+      default -> field.startsWith(TAG_PREFIX) || field.startsWith(LINK_PREFIX);
+    };
+  }
 }

@@ -50,9 +50,11 @@ public record RecordState(List<Revision> leaves, List<Revision> history) {
     return winner().key();
   }
 
-  /** Returns the losing leaves whose body differs from the winner's. */
+  /** Returns the losing leaves whose body differs from the winner's, except markers. */
   public List<Revision> conflicts() {
-    return leaves.stream().filter(leaf -> !leaf.body().equals(winner().body())).toList();
+    return leaves.stream()
+        .filter(leaf -> !leaf.body().equals(winner().body()) && !leaf.body().isMarker())
+        .toList();
   }
 
   /** Returns whether {@code isSeen} accepts every leaf, so that a merge would add nothing. */

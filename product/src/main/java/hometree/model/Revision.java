@@ -1,7 +1,8 @@
 package hometree.model;
 
 /**
- * One value of a record. Revisions are ordered by {@code (timestamp, id)}.
+ * One value of a record. Revisions are ordered by {@code (timestamp, id)}, except that a {@link
+ * Body#MARKER} precedes every other revision.
  *
  * @param timestamp the writer's clock in milliseconds, raised above the winner that it replaced
  */
@@ -14,6 +15,9 @@ public record Revision(RecordKey key, Id id, long timestamp, Body body)
 
   @Override
   public int compareTo(Revision other) {
+    if (body.isMarker() != other.body.isMarker()) {
+      return body.isMarker() ? -1 : 1;
+    }
     int order = Long.compare(timestamp, other.timestamp);
     return order != 0 ? order : id.compareTo(other.id);
   }

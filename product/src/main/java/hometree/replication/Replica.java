@@ -28,6 +28,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -308,7 +309,7 @@ public final class Replica {
         completions.add(request.isBulk() ? () -> completeBulkWrite(completion) : completion);
       }
       mutations.addAll(transaction.getLocalMutations());
-      encodeLocalChanges(stream, transaction.getChanges(), batches);
+      encodeLocalChanges(stream, transaction, batches);
     }
     List<Batch> local = List.copyOf(batches.keySet());
     List<Batch> received = decodeReceivedBatches(maxChanges, batches);
@@ -343,10 +344,13 @@ public final class Replica {
   }
 
   private void encodeLocalChanges(
-      StreamHeader stream, List<Change> changes, Map<Batch, RowBlock<Change>> target) {
+      StreamHeader stream, Transaction transaction, Map<Batch, RowBlock<Change>> target) {
+    List<Change> changes = transaction.getChanges();
     // After a restore this device has several chains of streams, and its changes follow them all.
     List<Id> earlierChanges =
-        getOwnHeads().stream().filter(head -> head.stream() != stream.stream()).toList();
+        Stream.concat(getOwnHeads().stream(), transaction.getDependencies().stream())
+            .filter(id -> id.stream() != stream.stream())
+            .toList();
     int start = 0;
     for (Batch batch :
         Batch.encode(stream, changes, earlierChanges, environment.limits().batchChanges())) {

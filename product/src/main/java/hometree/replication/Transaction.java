@@ -39,6 +39,9 @@ public final class Transaction {
   private final List<Change> changes = new ArrayList<>();
   private final List<Mutation> localMutations = new ArrayList<>();
 
+  /** By stream: the highest sequence number passed to {@link #addDependency}. */
+  private final Map<Long, Long> dependencies = new HashMap<>();
+
   /** The leaves of each record that has uncommitted changes other than its creation. */
   private final Map<RecordKey, RecordState> changedRecords = new HashMap<>();
 
@@ -116,6 +119,20 @@ public final class Transaction {
             .toList());
   }
 
+  /** Writes a revision that supersedes every leaf, and returns its ID. */
+  public Id putResolved(RecordKey key, Body body) {
+    RecordState state = findState(key);
+    List<Id> leaves =
+        state == null ? List.of() : state.leaves().stream().map(Revision::id).toList();
+    return supersede(key, state, body, leaves);
+  }
+
+  /** Makes every replica apply {@code revision} before the changes that are written next. */
+  public void addDependency(Id revision) {
+    requireKnown(revision);
+    dependencies.merge(revision.stream(), revision.sequence(), Math::max);
+  }
+
   /** Changes device-local state atomically with the replicated changes. */
   public void putLocal(Mutation mutation) {
     localMutations.add(mutation);
@@ -123,6 +140,12 @@ public final class Transaction {
 
   List<Change> getChanges() {
     return changes;
+  }
+
+  List<Id> getDependencies() {
+    return dependencies.entrySet().stream()
+        .map(entry -> new Id(entry.getKey(), entry.getValue()))
+        .toList();
   }
 
   List<Mutation> getLocalMutations() {

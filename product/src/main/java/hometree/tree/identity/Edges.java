@@ -1,0 +1,76 @@
+package hometree.tree.identity;
+
+import hometree.model.Body;
+import hometree.model.Fields;
+import hometree.model.Id;
+import hometree.model.RecordKey;
+import hometree.model.RecordType;
+import hometree.model.Revision;
+import hometree.replication.Transaction;
+import hometree.store.index.ReplicaSnapshot;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes edges. An edge has two halves, one property on each endpoint, so that either endpoint
+ * finds the other without an index. It holds while both exist and neither has a deletion as a leaf.
+ */
+public final class Edges {
+  private Edges() {}
+
+  /**
+   * Returns whether a scanner may connect two disk entries. It may not if they are connected
+   * already, a person has detached their components, either is an alias, or the result would exceed
+   * {@link Component#MAX_MEMBERS}.
+   */
+  public static boolean canConnect(ReplicaSnapshot snapshot, Id first, Id second) {
+    Component firstComponent = Component.of(snapshot, first);
+    Component secondComponent = Component.of(snapshot, second);
+    // An entry that the current transaction creates is not in the snapshot yet.
+    int memberCount =
+        Math.max(1, firstComponent.getMemberCount())
+            + Math.max(1, secondComponent.getMemberCount());
+    return !first.equals(second)
+        && !firstComponent.containsMember(second)
+        && !firstComponent.isDetachedFrom(secondComponent)
+        && memberCount <= Component.MAX_MEMBERS
+        && findAliasTarget(snapshot, first) == null
+        && findAliasTarget(snapshot, second) == null;
+  }
+
+  /** Writes an edge for a scanner, if {@link #canConnect}, and returns whether it did. */
+  public static boolean connectEntries(Transaction transaction, Id first, Id second) {
+    if (transaction.findState(createKey(first, second)) != null
+        || transaction.findState(createKey(second, first)) != null
+        || !canConnect(transaction.getSnapshot(), first, second)) {
+      return false;
+    }
+    writeEdge(transaction, first, second);
+    return true;
+  }
+
+  /** Writes an edge for a person. It supersedes an earlier rejection. */
+  public static void writeEdge(Transaction transaction, Id first, Id second) {
+    transaction.putResolved(createKey(first, second), createBody(second));
+    transaction.putResolved(createKey(second, first), createBody(first));
+  }
+
+  /** Removes an edge, and keeps every scanner from connecting the two components again. */
+  public static void rejectEdge(Transaction transaction, Id first, Id second) {
+    transaction.putResolved(createKey(first, second), createBody(second).asDeleted());
+    transaction.putResolved(createKey(second, first), createBody(first).asDeleted());
+  }
+
+  /** Returns the entry to which version 0.1.0 redirected {@code id}, or null. */
+  public static @Nullable Id findAliasTarget(ReplicaSnapshot snapshot, Id id) {
+    Revision alias = snapshot.findWinner(new RecordKey(id, Fields.ALIAS));
+    return alias == null || alias.body().deleted() ? null : alias.body().parent();
+  }
+
+  static RecordKey createKey(Id subject, Id neighbor) {
+    return new RecordKey(subject, Fields.EDGE_PREFIX + neighbor);
+  }
+
+  private static Body createBody(Id neighbor) {
+    return Body.of(RecordType.PROPERTY, neighbor, new byte[0]);
+  }
+}
