@@ -3,6 +3,7 @@ package hometree.cli;
 import com.fasterxml.jackson.databind.JsonNode;
 import hometree.platform.Platform;
 import hometree.platform.UserEnvironment;
+import hometree.transport.Transport;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
@@ -143,7 +144,10 @@ final class CommandContext {
     @Override
     public String[] getVersion() {
       String version = Main.class.getPackage().getImplementationVersion();
-      return new String[] {"hometree " + (version == null ? "(unpackaged)" : version)};
+      return new String[] {
+        "hometree %s (peer protocol %d)"
+            .formatted(version == null ? "unpackaged" : version, Transport.PROTOCOL_VERSION)
+      };
     }
   }
 }

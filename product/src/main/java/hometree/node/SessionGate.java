@@ -142,7 +142,7 @@ public final class SessionGate {
     return new HometreeException(
         ErrorCode.REPLICA_BEHIND,
         (engine.isRecovering()
-                ? "this device is new or was restored and has not caught up with the household"
+                ? "this device is new, restored or repairing damage, and has not caught up with the household"
                 : "this device lacks changes that this session has already seen")
             + ": let it sync and try again, or run \"hometree sync accept-stale\" to use it as it is");
   }

@@ -15,6 +15,7 @@ import hometree.replication.Message.Hello;
 import hometree.replication.Message.ManifestRequest;
 import hometree.replication.Message.ManifestResponse;
 import hometree.replication.Message.Outcome;
+import hometree.replication.Message.Probe;
 import hometree.replication.Message.Status;
 import hometree.store.index.ReplicaSnapshot;
 import hometree.store.log.Batch;
@@ -108,8 +109,8 @@ final class BundleImport implements PeerLink {
   private @Nullable Message createReply(Message message) {
     Manifest checkpoint = bundle.checkpoint();
     return switch (message) {
-      case Hello _ -> new Hello(bundle.vector(), VersionVector.EMPTY, createStatus());
-      case Status status -> status.needsReply() ? createStatus() : null;
+      case Hello _ -> new Hello(bundle.vector(), VersionVector.EMPTY, createStatus(Probe.NONE));
+      case Status status -> status.probe() == Probe.REQUEST ? createStatus(Probe.REPLY) : null;
       case HeaderRequest _ -> new Headers(bundle.streams());
       case BatchRequest request -> readBatches(request);
       case ManifestRequest _ ->
@@ -120,8 +121,9 @@ final class BundleImport implements PeerLink {
   }
 
   /** A bundle may be old, so it poses as recovering: it never ends a new device's recovery. */
-  private Status createStatus() {
-    return new Status(replica.environment.wallClockMillis().getAsLong(), true, false, 1, false);
+  private Status createStatus(Probe probe) {
+    return new Status(
+        replica.environment.wallClockMillis().getAsLong(), true, false, 1, 0, 0, probe);
   }
 
   private Message readBatches(BatchRequest request) {

@@ -1,7 +1,9 @@
 package hometree.replication;
 
+import hometree.model.RecordState;
 import hometree.store.KeyValueStore;
 import hometree.store.index.ReplicaSnapshot;
+import hometree.store.index.RevisionHashes;
 import hometree.store.log.CheckpointStore;
 import hometree.store.log.ChunkEncoder;
 import hometree.store.log.Manifest;
@@ -12,6 +14,7 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** Stores the chunks of one checkpoint. It encodes <i>segments</i> of rows in parallel. */
 final class CheckpointWriter {
@@ -33,6 +36,7 @@ final class CheckpointWriter {
   private final int chunkRevisions;
   private final StreamTable streams;
   private final List<ChunkSummary> summaries = new ArrayList<>();
+  private final AtomicLong leafHashSum = new AtomicLong();
 
   CheckpointWriter(
       KeyValueStore store, ReplicaSnapshot snapshot, long checkpointId, int chunkRevisions) {
@@ -48,6 +52,8 @@ final class CheckpointWriter {
    *
    * @param helpers may ignore any task, which the calling thread then runs
    * @param checkCancelled runs between chunks, and may throw to abandon the work
+   * @throws hometree.store.index.DamagedIndexException if the chunks may differ from what was
+   *     applied
    */
   Manifest writeChunks(Executor helpers, Runnable checkCancelled) {
     int segmentRowCount = MIN_CHUNKS_PER_SEGMENT * chunkRevisions;
@@ -63,6 +69,9 @@ final class CheckpointWriter {
       segments.getLast().add(row);
     });
     writeSegments(segments, helpers, checkCancelled);
+    // The sum detects a missing or outdated record, and the checksums a damaged history.
+    snapshot.verifyLeafHashSum(leafHashSum.get());
+    snapshot.getTable().verifyPages(checkCancelled);
     return new Manifest(checkpointId, streams, summaries);
   }
 
@@ -87,9 +96,13 @@ final class CheckpointWriter {
   private Prefix encodePrefix(IntList rows) {
     ChunkEncoder encoder = new ChunkEncoder(streams, chunkRevisions);
     int rowCount = 0;
+    long hashSum = 0;
     while (rowCount < rows.size() && encoder.getFinishedByteCount() < MAX_PREFIX_BYTES) {
-      encoder.addRecord(snapshot.getTable().readState(rows.getInt(rowCount++)));
+      RecordState state = snapshot.getTable().readState(rows.getInt(rowCount++));
+      hashSum += RevisionHashes.sumLeafHashes(state.leaves());
+      encoder.addRecord(state);
     }
+    leafHashSum.addAndGet(hashSum);
     return new Prefix(
         encoder.finishChunks(), new IntArrayList(rows.subList(rowCount, rows.size())));
   }

@@ -1,6 +1,5 @@
 package hometree.replication;
 
-import hometree.model.HometreeException;
 import hometree.model.VersionVector;
 import hometree.store.index.IndexCompaction;
 import hometree.store.index.ReplicaSnapshot;
@@ -15,9 +14,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Decides when to compact the index, write an image or a checkpoint and trim the log, and runs one
- * such job at a time in the background. Jobs wait for bulk traffic to end and give way to it,
- * unless the log or the replaced rows have outgrown their caps or a peer needs the checkpoint.
+ * Decides when to compact, scrub or rebuild the index, write an image or a checkpoint and trim the
+ * log, and runs one such job at a time in the background. Jobs wait for bulk traffic to end and
+ * give way to it, unless the log or the replaced rows have outgrown their caps or a peer needs the
+ * checkpoint.
  */
 final class Compactor {
   private static final Logger LOG = LoggerFactory.getLogger(Compactor.class);
@@ -25,6 +25,13 @@ final class Compactor {
   private static final long TRIM_INTERVAL_MILLIS = 10_000;
   private static final long JOB_INTERVAL_MILLIS = 1000;
   private static final long RETRY_MILLIS = 5000;
+
+  private static final long MIN_SCRUB_INTERVAL_MILLIS = 10_000;
+
+  /**
+   * Limits scrubbing to about 90 KB/s on average, because a phone may have to read it from flash.
+   */
+  private static final long SCRUB_INTERVAL_MILLIS_PER_ROW = 1;
 
   /** A checkpoint rewrites every record, so the log may first grow by this fraction of them. */
   private static final int CHECKPOINT_GROWTH_DIVISOR = 4;
@@ -61,6 +68,7 @@ final class Compactor {
   private volatile long checkpointInUseUntilMillis = Long.MIN_VALUE;
   private long nextJobAtMillis = Long.MIN_VALUE;
   private long nextTrimAtMillis = Long.MIN_VALUE;
+  private long scrubbedAtMillis;
   private @Nullable VersionVector trimmedThrough;
   private long checkpointQuietMillis = QUIET_MILLIS;
   private long compactionStartMillis;
@@ -76,6 +84,7 @@ final class Compactor {
     this.backlogMonitor = backlogMonitor;
     this.heldByAll = heldByAll;
     batchesSinceCheckpoint = replica.storage.getBatchCountAtStart();
+    scrubbedAtMillis = environment.getMonotonicMillis();
     quietAtMillis = environment.getMonotonicMillis() + QUIET_MILLIS;
   }
 
@@ -107,6 +116,9 @@ final class Compactor {
 
   void tick(long nowMillis) {
     recentChangeCount = 0;
+    if (!isRunning && replica.getSnapshot().getTable().isDamaged()) {
+      rebuildIndex();
+    }
     if (isRunning || (nowMillis < nextJobAtMillis && !isCheckpointRequested)) {
       return;
     }
@@ -160,11 +172,39 @@ final class Compactor {
         && (compaction != null || replica.getGarbageRowCount() > maxGarbageRowCount)) {
       compactIndex(snapshot, nowMillis, this::requireQuiet);
     } else if (isQuiet() && replica.storage.images.isWriteDue(snapshot)) {
-      runJob(() -> {
-        replica.storage.images.writeImage(snapshot, this::requireQuiet);
-        return () -> {};
-      });
+      runJob(
+          "storing the index",
+          () -> {
+            replica.storage.images.writeImage(snapshot, this::requireQuiet);
+            return () -> {};
+          });
+    } else if (isQuiet()
+        && nowMillis - scrubbedAtMillis
+            > Math.max(
+                MIN_SCRUB_INTERVAL_MILLIS,
+                SCRUB_INTERVAL_MILLIS_PER_ROW * snapshot.getRowCount())) {
+      runJob(
+          "scrubbing the index",
+          () -> {
+            snapshot.getTable().verifyPages(this::requireQuiet);
+            return () -> scrubbedAtMillis = nowMillis;
+          });
     }
+  }
+
+  /**
+   * If the store cannot supply the index either, ends the process, whose next start salvages the
+   * store.
+   */
+  private void rebuildIndex() {
+    compaction = null;
+    runJob(
+        "rebuilding the index",
+        replica::prepareRebuiltIndex,
+        () -> {
+          throw new IllegalStateException(
+              "the index is damaged and cannot be rebuilt from the store");
+        });
   }
 
   private boolean isQuiet() {
@@ -182,20 +222,22 @@ final class Compactor {
     if (compaction == null) {
       compactionStartMillis = nowMillis;
     }
-    runJob(() -> {
-      IndexCompaction current = compaction != null ? compaction : new IndexCompaction(snapshot);
-      compaction = null;
-      try {
-        Runnable replaceTable = replica.prepareReplacement(current, checkCancelled);
-        LOG.info(
-            "compacted the index in {} ms",
-            environment.getMonotonicMillis() - compactionStartMillis);
-        return replaceTable;
-      } catch (CancellationException e) {
-        compaction = current;
-        throw e;
-      }
-    });
+    runJob(
+        "compacting the index",
+        () -> {
+          IndexCompaction current = compaction != null ? compaction : new IndexCompaction(snapshot);
+          compaction = null;
+          try {
+            Runnable replaceTable = replica.prepareReplacement(current, checkCancelled);
+            LOG.info(
+                "compacted the index in {} ms",
+                environment.getMonotonicMillis() - compactionStartMillis);
+            return replaceTable;
+          } catch (CancellationException e) {
+            compaction = current;
+            throw e;
+          }
+        });
   }
 
   private void writeCheckpoint(ReplicaSnapshot snapshot, Runnable checkCancelled) {
@@ -211,23 +253,25 @@ final class Compactor {
             environment.backgroundExecutor().execute(task);
           }
         };
-    runJob(() -> {
-      long startMillis = environment.getMonotonicMillis();
-      Manifest manifest =
-          replica.storage.writeCheckpoint(snapshot, checkpointId, helpers, checkCancelled);
-      LOG.info(
-          "wrote a checkpoint of {} bytes in {} ms",
-          manifest.getByteCount(),
-          environment.getMonotonicMillis() - startMillis);
-      // Requests that arrived meanwhile were most likely for this checkpoint; others recur.
-      isCheckpointRequested = false;
-      trimAndReclaim(trimmable);
-      return () -> {
-        batchesSinceCheckpoint -= batchCount;
-        trimmedThrough = trimmable;
-        checkpointQuietMillis = QUIET_MILLIS;
-      };
-    });
+    runJob(
+        "writing a checkpoint",
+        () -> {
+          long startMillis = environment.getMonotonicMillis();
+          Manifest manifest =
+              replica.storage.writeCheckpoint(snapshot, checkpointId, helpers, checkCancelled);
+          LOG.info(
+              "wrote a checkpoint of {} bytes in {} ms",
+              manifest.getByteCount(),
+              environment.getMonotonicMillis() - startMillis);
+          // Requests that arrived meanwhile were most likely for this checkpoint; others recur.
+          isCheckpointRequested = false;
+          trimAndReclaim(trimmable);
+          return () -> {
+            batchesSinceCheckpoint -= batchCount;
+            trimmedThrough = trimmable;
+            checkpointQuietMillis = QUIET_MILLIS;
+          };
+        });
   }
 
   private void trimAndReclaim(VersionVector trimmable) {
@@ -241,43 +285,35 @@ final class Compactor {
     if (Objects.equals(trimmable, trimmedThrough)) {
       return;
     }
-    runJob(() -> {
-      trimAndReclaim(trimmable);
-      return () -> trimmedThrough = trimmable;
-    });
-  }
-
-  /** Runs {@code job} in the background, and the action that it returns on the apply thread. */
-  private void runJob(Supplier<Runnable> job) {
-    isRunning = true;
-    environment
-        .backgroundExecutor()
-        .execute(() -> {
-          Runnable completion = prepare(job);
-          environment.applyExecutor().execute(() -> finishJob(completion));
+    runJob(
+        "trimming the log",
+        () -> {
+          trimAndReclaim(trimmable);
+          return () -> trimmedThrough = trimmable;
         });
   }
 
-  private static Runnable prepare(Supplier<Runnable> job) {
-    try {
-      return job.get();
-    } catch (RuntimeException e) {
-      return () -> {
-        throw e;
-      };
-    }
+  private void runJob(String jobName, Supplier<Runnable> job) {
+    runJob(
+        jobName,
+        job,
+        () -> {
+          nextJobAtMillis = environment.getMonotonicMillis() + RETRY_MILLIS;
+          nextTrimAtMillis = nextJobAtMillis;
+        });
   }
 
-  private void finishJob(Runnable completion) {
-    isRunning = false;
-    try {
-      completion.run();
-    } catch (CancellationException e) {
-      LOG.debug("compaction is postponed: {}", e.getMessage());
-    } catch (HometreeException e) {
-      LOG.warn("compaction failed and will be retried: {}", e.getMessage());
-      nextJobAtMillis = environment.getMonotonicMillis() + RETRY_MILLIS;
-      nextTrimAtMillis = nextJobAtMillis;
-    }
+  private void runJob(String jobName, Supplier<Runnable> job, Runnable onFailure) {
+    isRunning = true;
+    BackgroundJobs.startJob(
+        replica,
+        jobName,
+        job,
+        hasFailed -> {
+          isRunning = false;
+          if (hasFailed) {
+            onFailure.run();
+          }
+        });
   }
 }

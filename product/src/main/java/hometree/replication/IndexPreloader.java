@@ -74,7 +74,7 @@ final class IndexPreloader {
     try {
       replica.storage.loader.mergeChunks(
           index, manifest, IntStream.range(start, end).boxed().toList(), this::checkAbandoned);
-    } catch (RuntimeException e) {
+    } catch (RuntimeException | Error e) {
       // The merge into the live index takes over, and reports a failure that persists.
       LOG.debug("checkpoint {} is not preloaded: {}", manifest.checkpointId(), e.toString());
       isAbandoned = true;

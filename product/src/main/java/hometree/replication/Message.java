@@ -1,6 +1,7 @@
 package hometree.replication;
 
 import hometree.model.Id;
+import hometree.model.Revision;
 import hometree.model.StreamHeader;
 import hometree.model.VersionVector;
 import hometree.store.log.Batch;
@@ -25,13 +26,34 @@ sealed interface Message {
    *     slow link cannot measure that itself
    * @param processorCount tells a computer from a phone, which is slow to write or filter a
    *     checkpoint
+   * @param leafHashSum the digest of the sender's records at the vector that it has announced
+   * @param changeCount the number of changes in that vector
    */
   record Status(
       long wallClockMillis,
       boolean isRecovering,
       boolean hasFastLink,
       int processorCount,
-      boolean needsReply)
+      long leafHashSum,
+      long changeCount,
+      Probe probe)
+      implements Message {}
+
+  /** The role of a {@link Status} in a round trip. Each request gets exactly one reply. */
+  enum Probe {
+    NONE,
+    REQUEST,
+    REPLY
+  }
+
+  /**
+   * Asks for the records in the buckets whose hash sum at {@code vector} differs; see {@link
+   * DivergenceRepair}.
+   */
+  record RecordRequest(VersionVector vector, List<Long> bucketSums) implements Message {}
+
+  /** The leaves of every record in {@code buckets}, which are some of those that differ. */
+  record RecordResponse(VersionVector vector, List<Integer> buckets, List<Revision> leaves)
       implements Message {}
 
   /** The entries of the sender's compressed vector that advanced since it last announced them. */

@@ -1,5 +1,9 @@
 package hometree.replication;
 
+import hometree.model.Body;
+import hometree.model.RecordKey;
+import hometree.model.RecordType;
+import hometree.model.Revision;
 import hometree.replication.Message.BatchRequest;
 import hometree.replication.Message.BatchResponse;
 import hometree.replication.Message.CheckpointUnavailable;
@@ -12,7 +16,10 @@ import hometree.replication.Message.Hello;
 import hometree.replication.Message.ManifestRequest;
 import hometree.replication.Message.ManifestResponse;
 import hometree.replication.Message.Outcome;
+import hometree.replication.Message.Probe;
 import hometree.replication.Message.Push;
+import hometree.replication.Message.RecordRequest;
+import hometree.replication.Message.RecordResponse;
 import hometree.replication.Message.Status;
 import hometree.store.ByteReader;
 import hometree.store.ByteWriter;
@@ -23,7 +30,7 @@ import hometree.store.log.Manifest;
 import hometree.store.log.StreamChains;
 
 /** Converts messages to and from frames: a type byte, then the components in order. */
-@SuppressWarnings("EnumOrdinal") // The order of the constants of Outcome is the format.
+@SuppressWarnings("EnumOrdinal") // The order of the constants of Outcome and Probe is the format.
 final class MessageCodec {
   private static final int HELLO = 1;
   private static final int STATUS = 2;
@@ -38,6 +45,8 @@ final class MessageCodec {
   private static final int CHUNK_REQUEST = 11;
   private static final int CHUNK_RESPONSE = 12;
   private static final int CHECKPOINT_UNAVAILABLE = 13;
+  private static final int RECORD_REQUEST = 14;
+  private static final int RECORD_RESPONSE = 15;
 
   private MessageCodec() {}
 
@@ -73,6 +82,15 @@ final class MessageCodec {
       case ChunkResponse m ->
           writeChunkRequest(out.writeByte(CHUNK_RESPONSE), m.request()).writeBytes(m.bytes());
       case CheckpointUnavailable _ -> out.writeByte(CHECKPOINT_UNAVAILABLE);
+      case RecordRequest m ->
+          out.writeByte(RECORD_REQUEST)
+              .writeVector(m.vector())
+              .writeList(m.bucketSums(), ByteWriter::writeLong);
+      case RecordResponse m ->
+          out.writeByte(RECORD_RESPONSE)
+              .writeVector(m.vector())
+              .writeList(m.buckets(), (writer, bucket) -> writer.writeVarint(bucket))
+              .writeList(m.leaves(), MessageCodec::writeRevision);
     }
     return out.toByteArray();
   }
@@ -103,6 +121,13 @@ final class MessageCodec {
           case CHUNK_REQUEST -> readChunkRequest(in);
           case CHUNK_RESPONSE -> readChunkResponse(in);
           case CHECKPOINT_UNAVAILABLE -> new CheckpointUnavailable();
+          case RECORD_REQUEST ->
+              new RecordRequest(in.readVector(), in.readList(ByteReader::readLong));
+          case RECORD_RESPONSE ->
+              new RecordResponse(
+                  in.readVector(),
+                  in.readList(reader -> reader.readCount(Integer.MAX_VALUE)),
+                  in.readList(MessageCodec::readRevision));
           default -> throw new MalformedDataException("unknown message type " + type);
         };
     in.expectEnd();
@@ -114,7 +139,9 @@ final class MessageCodec {
         .writeBoolean(status.isRecovering())
         .writeBoolean(status.hasFastLink())
         .writeVarint(status.processorCount())
-        .writeBoolean(status.needsReply());
+        .writeLong(status.leafHashSum())
+        .writeVarint(status.changeCount())
+        .writeVarint(status.probe().ordinal());
   }
 
   private static Status readStatus(ByteReader in) {
@@ -123,7 +150,41 @@ final class MessageCodec {
         in.readBoolean(),
         in.readBoolean(),
         in.readCount(Integer.MAX_VALUE),
-        in.readBoolean());
+        in.readLong(),
+        in.readVarint(),
+        Probe.values()[in.readCount(Probe.values().length - 1)]);
+  }
+
+  private static void writeRevision(ByteWriter out, Revision revision) {
+    Body body = revision.body();
+    out.writeId(revision.key().subject())
+        .writeString(revision.key().field())
+        .writeId(revision.id())
+        .writeLong(revision.timestamp())
+        .writeVarint(body.type().getCode())
+        .writeBoolean(body.deleted())
+        .writeId(body.parent())
+        .writeBytes(body.data())
+        .writeLong(body.size())
+        .writeLong(body.modifiedMillis())
+        .writeLong(body.takenSeconds())
+        .writeId(body.contentVersion());
+  }
+
+  private static Revision readRevision(ByteReader in) {
+    return new Revision(
+        new RecordKey(in.readId(), in.readString()),
+        in.readId(),
+        in.readLong(),
+        new Body(
+            RecordType.fromCode(in.readCount(RecordType.PROPERTY.getCode())),
+            in.readBoolean(),
+            in.readId(),
+            in.readBytes(),
+            in.readLong(),
+            in.readLong(),
+            in.readLong(),
+            in.readId()));
   }
 
   private static ByteWriter writeChunkRequest(ByteWriter out, ChunkRequest request) {

@@ -3,10 +3,13 @@ package hometree.replication;
 import hometree.model.DeviceId;
 import hometree.model.Id;
 import hometree.model.VersionVector;
+import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * The receiving half of one connection, and what is known about the peer on it. The two public
@@ -54,8 +57,14 @@ public final class PeerSession {
   /** Set when a request went unanswered; cleared by the next message. */
   boolean isStalled;
 
-  /** When the unanswered liveness probe was sent, if that is after {@link #receivedAtMillis}. */
+  /** When {@link #pendingProbes} last ceased to be empty. */
   long probedAtMillis = Long.MIN_VALUE;
+
+  /**
+   * One future per unanswered probe, oldest first. Each completes with its reply or with the end of
+   * the session.
+   */
+  final Queue<CompletableFuture<Void>> pendingProbes = new ArrayDeque<>();
 
   volatile long receivedAtMillis;
 

@@ -34,6 +34,10 @@ final class Recovery {
   private final Replica replica;
   private boolean isAwaitingPeer;
   private VersionVector target = VersionVector.EMPTY;
+
+  /** The part of {@link #target} that this device is known to have confirmed or written. */
+  private VersionVector required = VersionVector.EMPTY;
+
   private boolean isUnsaved;
   private long abandonTargetAtMillis = Long.MAX_VALUE;
   private volatile boolean isRecovering;
@@ -47,6 +51,7 @@ final class Recovery {
         ByteReader reader = ByteReader.ofChecksummed(saved);
         isAwaitingPeer = reader.readBoolean();
         target = reader.readVector();
+        required = reader.hasRemaining() ? reader.readVector() : target;
       }
     } catch (MalformedDataException e) {
       isAwaitingPeer = true;
@@ -58,7 +63,7 @@ final class Recovery {
 
   /** Durably marks a store, which no replica has open, as awaiting a peer. */
   static void markAwaitingPeer(KeyValueStore store) {
-    store.putDurably(KEY, encode(true, VersionVector.EMPTY));
+    store.putDurably(KEY, encode(true, VersionVector.EMPTY, VersionVector.EMPTY));
   }
 
   /** Thread-safe. */
@@ -75,9 +80,44 @@ final class Recovery {
     return isAwaitingPeer;
   }
 
-  /** Makes the replica recover until it covers {@code vector}, which a connected peer holds. */
-  void catchUpTo(VersionVector vector, boolean isPeerRecovering) {
-    isAwaitingPeer &= isPeerRecovering;
+  /** Makes the replica recover until it covers {@code vector}, which a ready peer holds. */
+  void catchUpTo(VersionVector vector) {
+    isAwaitingPeer = false;
+    raiseTarget(vector);
+  }
+
+  /**
+   * Reacts to a peer with {@code peerVector} that shows that this replica once held {@code lost}.
+   */
+  void handleRollback(VersionVector lost, VersionVector peerVector) {
+    required = required.join(lost);
+    raiseTarget(peerVector.join(lost));
+  }
+
+  /**
+   * Replaces the target with what the ready peers hold if no connected peer can supply it. The
+   * backlog of a peer that has left was never seen here, except for what is {@link #required}.
+   */
+  void replaceUnreachableTarget(List<PeerSession> sessions) {
+    ReplicaSnapshot snapshot = replica.getSnapshot();
+    if (target.getEntries().stream()
+        .allMatch(entry ->
+            snapshot.covers(entry)
+                || required.covers(entry)
+                || sessions.stream().anyMatch(peer -> peer.covers(entry)))) {
+      return;
+    }
+    sessions.stream()
+        .filter(peer -> peer.hasReceivedHello && !peer.isRecovering)
+        .map(peer -> peer.vector.getCompressed())
+        .reduce(VersionVector::join)
+        .ifPresent(vector -> {
+          target = required.join(vector);
+          isUnsaved = true;
+        });
+  }
+
+  private void raiseTarget(VersionVector vector) {
     target = target.join(vector);
     isUnsaved = true;
     update();
@@ -132,10 +172,15 @@ final class Recovery {
       target = VersionVector.EMPTY;
       isUnsaved = true;
     }
+    if (target.getEntries().isEmpty()) {
+      required = VersionVector.EMPTY;
+    }
     isRecovering = isAwaitingPeer || !target.getEntries().isEmpty();
     if (isUnsaved) {
       try {
-        replica.getStore().putDurably(KEY, isRecovering ? encode(isAwaitingPeer, target) : null);
+        replica
+            .getStore()
+            .putDurably(KEY, isRecovering ? encode(isAwaitingPeer, target, required) : null);
         isUnsaved = false;
       } catch (HometreeException e) {
         LOG.debug("cannot save the recovery state yet: {}", e.getMessage());
@@ -143,7 +188,12 @@ final class Recovery {
     }
   }
 
-  private static byte[] encode(boolean isAwaitingPeer, VersionVector target) {
-    return new ByteWriter().writeBoolean(isAwaitingPeer).writeVector(target).toChecksummedArray();
+  private static byte[] encode(
+      boolean isAwaitingPeer, VersionVector target, VersionVector required) {
+    return new ByteWriter()
+        .writeBoolean(isAwaitingPeer)
+        .writeVector(target)
+        .writeVector(required)
+        .toChecksummedArray();
   }
 }

@@ -5,6 +5,7 @@ import hometree.model.DeviceId;
 import hometree.model.HometreeException;
 import hometree.model.Id;
 import hometree.model.StreamHeader;
+import hometree.runtime.JobMonitor;
 import hometree.store.KeyValueStore;
 import hometree.store.KeyValueStore.Mutation;
 import hometree.store.MalformedDataException;
@@ -86,6 +87,7 @@ public final class Replica {
   final BatchQueue receivedBatches;
 
   private final DeviceId deviceId;
+  private final JobMonitor jobMonitor = new JobMonitor();
   private final List<Consumer<ReplicaSnapshot>> listeners = new CopyOnWriteArrayList<>();
   private final Queue<WriteRequest<?>> writeRequests = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean isCommitScheduled = new AtomicBoolean();
@@ -130,6 +132,11 @@ public final class Replica {
   /** Returns the store, for reading device-local state. */
   public KeyValueStore getStore() {
     return storage.store;
+  }
+
+  /** Returns the monitor under which every background job of this device runs. */
+  public JobMonitor getJobMonitor() {
+    return jobMonitor;
   }
 
   /** Returns the newest durable state. Never waits. */
@@ -185,7 +192,7 @@ public final class Replica {
 
   /**
    * Rebuilds a second index from the store, on the calling thread, and compares it with the live
-   * one record by record.
+   * one record by record. A damaged index is then rebuilt in the background.
    *
    * @return one line for each problem; empty if the store and the index agree
    */
@@ -251,17 +258,17 @@ public final class Replica {
       storage.loader.merge(index, transfer);
       storage.checkpoints.save(transfer, List.of());
     } catch (IndexLoader.DamagedInstallationException | HometreeException e) {
-      discardUnpublishedRows();
+      reloadIndex(snapshot);
       throw e;
     }
   }
 
-  private void discardUnpublishedRows() {
+  private void reloadIndex(ReplicaSnapshot state) {
     try {
-      index = storage.loadUpTo(snapshot);
+      index = storage.loadUpTo(state);
     } catch (HometreeException e) {
-      // Callers retry after a HometreeException, and the next commit would publish those rows.
-      throw new IllegalStateException("cannot undo a failed state transfer", e);
+      // Callers retry after a HometreeException, and the next commit would publish that index.
+      throw new IllegalStateException("cannot replace an unusable index", e);
     }
   }
 
@@ -276,6 +283,7 @@ public final class Replica {
         indexPreparer.prepareIndex(
             compaction.copySnapshot(checkCancelled), compaction.getMapping());
     compaction.catchUp(snapshot);
+    compaction.verifySource(checkCancelled);
     return () -> {
       // A state transfer may have replaced the index meanwhile.
       if (index.replaceTable(compaction)) {
@@ -283,6 +291,38 @@ public final class Replica {
         publish(List.of(), List.of());
       }
     };
+  }
+
+  /**
+   * Builds a new index from the store on the calling thread. Returns the action that adds what was
+   * committed since and replaces the index.
+   */
+  Runnable prepareRebuiltIndex() {
+    IndexWriter rebuilt;
+    synchronized (storage) {
+      rebuilt = storage.loadUpTo(snapshot);
+    }
+    return () -> {
+      storage.catchUp(rebuilt, snapshot);
+      index = rebuilt;
+      LOG.warn(
+          "the index was damaged and has been rebuilt from the store: check the disk and memory");
+      publish(List.of(), List.of());
+    };
+  }
+
+  /** Applies durable batches. If damage to the index prevents that, applies them to a new index. */
+  private void applyBatches(Map<Batch, RowBlock<Change>> batches) {
+    try {
+      batches.forEach((batch, rows) -> IndexLoader.applyBatch(index, batch, rows));
+    } catch (RuntimeException e) {
+      LOG.warn("cannot apply a commit; rebuilding the index from the store", e);
+      reloadIndex(snapshot);
+      storage.loader.forEachPrepared(
+          index,
+          List.copyOf(batches.keySet()),
+          (batch, rows) -> IndexLoader.applyBatch(index, batch, rows));
+    }
   }
 
   private void scheduleCommit() {
@@ -325,7 +365,7 @@ public final class Replica {
       return;
     }
     if (!batches.isEmpty()) {
-      batches.forEach((batch, changes) -> IndexLoader.applyBatch(index, batch, changes));
+      applyBatches(batches);
       publish(local, received);
     }
     completions.forEach(Runnable::run);
@@ -396,8 +436,23 @@ public final class Replica {
     }
   }
 
+  /**
+   * The apply thread reads the household everywhere, so it is decoded where damage can be repaired.
+   */
+  private ReplicaSnapshot createReadableSnapshot() {
+    ReplicaSnapshot created = index.createSnapshot();
+    try {
+      created.getHousehold();
+      return created;
+    } catch (RuntimeException e) {
+      LOG.warn("cannot read the household's records; rebuilding the index from the store", e);
+      reloadIndex(created);
+      return index.createSnapshot();
+    }
+  }
+
   private void publish(List<Batch> local, List<Batch> received) {
-    ReplicaSnapshot published = index.createSnapshot();
+    ReplicaSnapshot published = createReadableSnapshot();
     snapshot = published;
     CommitObserver current = observer;
     if (current != null) {

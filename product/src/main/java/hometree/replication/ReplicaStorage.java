@@ -10,6 +10,7 @@ import hometree.store.KeyValueStore;
 import hometree.store.KeyValueStore.Mutation;
 import hometree.store.MalformedDataException;
 import hometree.store.index.IndexWriter;
+import hometree.store.index.RecordTable;
 import hometree.store.index.ReplicaSnapshot;
 import hometree.store.log.Batch;
 import hometree.store.log.ChangeLog;
@@ -34,7 +35,6 @@ final class ReplicaStorage {
   record Loaded(IndexWriter index, BatchQueue orphanedBatches) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(ReplicaStorage.class);
-  private static final int MAX_REPORTED_PROBLEMS = 20;
 
   final KeyValueStore store;
   final ChangeLog log;
@@ -221,21 +221,8 @@ final class ReplicaStorage {
     List<String> problems = new ArrayList<>();
     try {
       log.forEachEntry((last, bytes) -> verifyLogEntry(last, bytes, problems));
-      ReplicaSnapshot stored = loadUpTo(live).createSnapshot();
-      live.forEachRowInSubjectOrder(row -> {
-        RecordState state = live.getTable().readState(row);
-        if (problems.size() < MAX_REPORTED_PROBLEMS
-            && !state.equals(stored.findState(state.key()))) {
-          problems.add("the store and the index differ on " + state.key());
-        }
-      });
-      if (!live.getDigest().equals(stored.getDigest())) {
-        problems.add(
-            "the index has digest "
-                + live.getDigest()
-                + " but the store has "
-                + stored.getDigest());
-      }
+      live.getTable().verifyPages(() -> {});
+      compareIndexes(live, loadUpTo(live).createSnapshot());
     } catch (HometreeException e) {
       problems.add(e.getMessage());
     }
@@ -243,6 +230,20 @@ final class ReplicaStorage {
       images.discardImage();
     }
     return problems;
+  }
+
+  private static void compareIndexes(ReplicaSnapshot live, ReplicaSnapshot stored) {
+    RecordTable table = live.getTable();
+    stored.forEachRowInSubjectOrder(row -> {
+      RecordState state = stored.getTable().readState(row);
+      if (!state.equals(live.findState(state.key()))) {
+        throw table.reportDamage("it differs from the store on " + state.key());
+      }
+    });
+    if (!live.getDigest().equals(stored.getDigest())) {
+      throw table.reportDamage(
+          "its digest is %s and the store's is %s".formatted(live.getDigest(), stored.getDigest()));
+    }
   }
 
   private static boolean isIntact(byte[] batch) {

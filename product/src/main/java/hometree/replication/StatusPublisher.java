@@ -53,6 +53,12 @@ final class StatusPublisher {
     return status;
   }
 
+  /** Recomputes the status now, and returns it. */
+  SyncStatus refreshStatus() {
+    status = computeStatus(transfer.getProgress());
+    return status;
+  }
+
   void markOutdated() {
     isOutdated = true;
   }

@@ -15,10 +15,14 @@ import hometree.replication.Message.Headers;
 import hometree.replication.Message.Hello;
 import hometree.replication.Message.ManifestRequest;
 import hometree.replication.Message.ManifestResponse;
+import hometree.replication.Message.Probe;
 import hometree.replication.Message.Push;
+import hometree.replication.Message.RecordRequest;
+import hometree.replication.Message.RecordResponse;
 import hometree.replication.Message.Status;
 import hometree.store.KeyValueStore;
 import hometree.store.MalformedDataException;
+import hometree.store.index.ReplicaSnapshot;
 import hometree.store.log.Batch;
 import java.util.ArrayList;
 import java.util.List;
@@ -62,6 +66,7 @@ public final class SyncEngine {
   private final Announcer announcer;
   private final WritePacer pacer;
   private final ForkDetector forkDetector;
+  private final DivergenceRepair divergenceRepair;
   private final StatusPublisher statusPublisher;
   private final AtomicBoolean isTickScheduled = new AtomicBoolean();
   private final AtomicInteger waitingMessageCount = new AtomicInteger();
@@ -88,6 +93,7 @@ public final class SyncEngine {
     announcer = new Announcer(replica, sessions);
     pacer = new WritePacer(replica.environment, sessions);
     forkDetector = new ForkDetector(replica, directory);
+    divergenceRepair = new DivergenceRepair(replica);
     statusPublisher = new StatusPublisher(replica, sessions, confirmations, transfer, forkDetector);
     wasRecovering = recovery.isRecovering();
     needsSalvage = replica.storage.wasDamagedAtStart();
@@ -133,9 +139,14 @@ public final class SyncEngine {
         });
   }
 
-  /** Returns whether clients must not be served, because they may have seen a newer state. */
+  /**
+   * Returns whether clients must not be served, because they may have seen a newer state or the
+   * index is being rebuilt.
+   */
   public boolean isRecovering() {
-    return isInStartupGrace || recovery.isRecovering();
+    return isInStartupGrace
+        || recovery.isRecovering()
+        || replica.getSnapshot().getTable().isDamaged();
   }
 
   /** Returns whether a checkpoint or a large backlog is being sent or received. Never waits. */
@@ -193,6 +204,23 @@ public final class SyncEngine {
     return statusPublisher.getStatus();
   }
 
+  /**
+   * Returns a status in which each connected peer has stated its vector after this call. A link
+   * that died unnoticed, as during a suspend, times out first.
+   */
+  public CompletableFuture<SyncStatus> probePeers() {
+    return CompletableFuture.supplyAsync(
+            () -> sessions.stream().map(this::sendProbe).toArray(CompletableFuture<?>[]::new),
+            environment.applyExecutor())
+        .thenCompose(CompletableFuture::allOf)
+        .thenComposeAsync(
+            _ ->
+                sessions.stream().allMatch(peer -> peer.hasReceivedHello)
+                    ? CompletableFuture.completedFuture(statusPublisher.refreshStatus())
+                    : probePeers(),
+            environment.applyExecutor());
+  }
+
   void receive(PeerSession peer, byte[] frame) {
     long receivedAtNanos = environment.monotonicNanos().getAsLong();
     peer.receivedAtMillis = receivedAtNanos / 1_000_000;
@@ -224,6 +252,7 @@ public final class SyncEngine {
           statusPublisher.markOutdated();
           transfer.handleSourceLoss(peer);
           downloader.sendRequests();
+          peer.pendingProbes.forEach(reply -> reply.complete(null));
         });
   }
 
@@ -232,7 +261,7 @@ public final class SyncEngine {
     peer.announced = replica.getSnapshot().getVector();
     // Only what this replica holds counts: the peer's other changes may be lost permanently.
     VersionVector confirmed = confirmations.get(peer.device).intersect(replica.getSnapshot());
-    peer.send(new Hello(peer.announced, confirmed, createStatus(false)));
+    peer.send(new Hello(peer.announced, confirmed, createStatus(Probe.NONE)));
   }
 
   private void handle(PeerSession peer, Message message, long receivedAtNanos) {
@@ -258,6 +287,8 @@ public final class SyncEngine {
         transfer.handleChunk(peer, response);
       }
       case CheckpointUnavailable _ -> transfer.handleSourceLoss(peer);
+      case RecordRequest request -> divergenceRepair.handleRequest(peer, request);
+      case RecordResponse response -> divergenceRepair.handleResponse(peer, response);
       case HeaderRequest _, BatchRequest _, ManifestRequest _, ChunkRequest _ ->
           throw new AssertionError(message);
     }
@@ -271,7 +302,7 @@ public final class SyncEngine {
     peer.hasReceivedHello = true;
     statusPublisher.markOutdated();
     if (!replica.getSnapshot().covers(hello.confirmed())) {
-      recovery.catchUpTo(hello.vector(), true);
+      recovery.handleRollback(hello.confirmed(), hello.vector());
     }
     addPeerEntries(peer, hello.vector().getEntries());
     handleStatus(peer, hello.status());
@@ -283,10 +314,13 @@ public final class SyncEngine {
     peer.processorCount = peerStatus.processorCount();
     peer.clockSkewMillis = peerStatus.wallClockMillis() - environment.wallClockMillis().getAsLong();
     if (recovery.isAwaitingPeer() && !peerStatus.isRecovering()) {
-      recovery.catchUpTo(peer.vector.getCompressed(), false);
+      recovery.catchUpTo(peer.vector.getCompressed());
     }
-    if (peerStatus.needsReply()) {
-      sendStatus(peer, false);
+    divergenceRepair.handleStatus(peer, peerStatus);
+    if (peerStatus.probe() == Probe.REQUEST) {
+      sendStatus(peer, Probe.REPLY);
+    } else if (peerStatus.probe() == Probe.REPLY && !peer.pendingProbes.isEmpty()) {
+      peer.pendingProbes.remove().complete(null);
     }
   }
 
@@ -343,7 +377,7 @@ public final class SyncEngine {
 
   private void checkForFork(PeerSession peer, Id entry) {
     if (forkDetector.revealsRollback(entry)) {
-      recovery.catchUpTo(peer.vector.getCompressed(), true);
+      recovery.handleRollback(VersionVector.of(List.of(entry)), peer.vector.getCompressed());
     }
   }
 
@@ -351,6 +385,7 @@ public final class SyncEngine {
     isTickScheduled.set(false);
     pacer.releaseAll();
     long now = environment.getMonotonicMillis();
+    recovery.replaceUnreachableTarget(sessions);
     recovery.abandonLostTarget(sessions, now);
     updateRecovery();
     announcer.tick(now);
@@ -380,7 +415,7 @@ public final class SyncEngine {
   private void updateRecovery() {
     recovery.update();
     if (wasRecovering && !recovery.isRecovering()) {
-      sessions.forEach(peer -> sendStatus(peer, false));
+      sessions.forEach(peer -> sendStatus(peer, Probe.NONE));
     }
     wasRecovering = recovery.isRecovering();
   }
@@ -403,8 +438,8 @@ public final class SyncEngine {
 
   private void checkLiveness(PeerSession peer, long now) {
     long receivedAt = peer.receivedAtMillis;
-    if (peer.probedAtMillis > receivedAt) {
-      if (now - peer.probedAtMillis > PROBE_TIMEOUT_MILLIS) {
+    if (!peer.pendingProbes.isEmpty()) {
+      if (now - Math.max(peer.probedAtMillis, receivedAt) > PROBE_TIMEOUT_MILLIS) {
         peer.abort("no reply for " + (now - receivedAt) / 1000 + " s");
       }
       return;
@@ -412,24 +447,40 @@ public final class SyncEngine {
     boolean isActive =
         peer.announcedAtMillis > receivedAt || peer.isStalled || !peer.hasReceivedHello;
     if (now - receivedAt > (isActive ? ACTIVE_PROBE_MILLIS : IDLE_PROBE_MILLIS)) {
-      peer.probedAtMillis = now;
-      sendStatus(peer, true);
+      var _ = sendProbe(peer);
     }
   }
 
-  /** A recovering peer takes the vector announced before a status as its target. */
-  private void sendStatus(PeerSession peer, boolean needsReply) {
-    announcer.announceVector(peer);
-    peer.send(createStatus(needsReply));
+  /**
+   * Returns a future that completes once {@code peer} has announced its current vector, or is
+   * disconnected.
+   */
+  private CompletableFuture<Void> sendProbe(PeerSession peer) {
+    if (peer.pendingProbes.isEmpty()) {
+      peer.probedAtMillis = environment.getMonotonicMillis();
+    }
+    CompletableFuture<Void> reply = new CompletableFuture<>();
+    peer.pendingProbes.add(reply);
+    sendStatus(peer, Probe.REQUEST);
+    return reply;
   }
 
-  private Status createStatus(boolean needsReply) {
+  /** A recovering peer takes the vector announced before a status as its target. */
+  private void sendStatus(PeerSession peer, Probe probe) {
+    announcer.announceVector(peer);
+    peer.send(createStatus(probe));
+  }
+
+  private Status createStatus(Probe probe) {
+    ReplicaSnapshot snapshot = replica.getSnapshot();
     return new Status(
         environment.wallClockMillis().getAsLong(),
         recovery.isRecovering(),
         uploader.wasUplinkFast() || sessions.stream().anyMatch(peer -> peer.estimate.isFast()),
         environment.processorCount(),
-        needsReply);
+        snapshot.getLeafHashSum(),
+        snapshot.getChangeCount(),
+        probe);
   }
 
   private final class Observer implements Replica.CommitObserver {

@@ -133,6 +133,15 @@ public final class Transaction {
     dependencies.merge(revision.stream(), revision.sequence(), Math::max);
   }
 
+  /**
+   * Writes a revision that supersedes exactly {@code parents}, which need not be leaves on this
+   * replica.
+   */
+  void putConcurrent(RecordKey key, Body body, List<Id> parents) {
+    parents.forEach(this::requireKnown);
+    addRevision(key, findState(key), body, parents);
+  }
+
   /** Changes device-local state atomically with the replicated changes. */
   public void putLocal(Mutation mutation) {
     localMutations.add(mutation);
@@ -175,6 +184,10 @@ public final class Transaction {
     if (state == null && key.isEntity()) {
       throw new HometreeException(ErrorCode.NOT_FOUND, "no record has the ID " + key.subject());
     }
+    return addRevision(key, state, body, parents);
+  }
+
+  private Id addRevision(RecordKey key, @Nullable RecordState state, Body body, List<Id> parents) {
     requireKnown(key.subject());
     long timestamp =
         state == null ? wallClockMillis : Math.max(wallClockMillis, state.winner().timestamp() + 1);

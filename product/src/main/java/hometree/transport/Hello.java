@@ -39,7 +39,6 @@ record Hello(
   }
 
   static final int MAGIC = 0x484d5452;
-  static final int PROTOCOL_VERSION = 2;
 
   /** Sent by both sides of a join, because it tells a non-member nothing. */
   static final Hello JOIN =
@@ -79,8 +78,9 @@ record Hello(
       if (reader.readInt() != MAGIC) {
         throw new ProtocolException("the other side is not hometree");
       }
-      if (reader.readVarint() != PROTOCOL_VERSION) {
-        throw new RefusedException(Refusal.UNSUPPORTED_VERSION);
+      long version = reader.readVarint();
+      if (version != Transport.PROTOCOL_VERSION) {
+        throw RefusedException.ofVersion(version);
       }
       if (!reader.readBoolean()) {
         throw new RefusedException(Refusal.values()[reader.readCount(Refusal.values().length - 1)]);
@@ -100,6 +100,6 @@ record Hello(
   }
 
   private static ByteWriter startFrame() {
-    return new ByteWriter().writeInt(MAGIC).writeVarint(PROTOCOL_VERSION);
+    return new ByteWriter().writeInt(MAGIC).writeVarint(Transport.PROTOCOL_VERSION);
   }
 }

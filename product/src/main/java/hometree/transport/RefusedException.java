@@ -9,8 +9,22 @@ final class RefusedException extends IOException {
   private final Refusal refusal;
 
   RefusedException(Refusal refusal) {
-    super("refused because " + refusal.getExplanation());
+    this(refusal, refusal.getExplanation());
+  }
+
+  private RefusedException(Refusal refusal, String explanation) {
+    super("refused because " + explanation);
     this.refusal = refusal;
+  }
+
+  static RefusedException ofVersion(long peerVersion) {
+    return new RefusedException(
+        Refusal.UNSUPPORTED_VERSION,
+        "it has peer protocol version %d and this device has version %d: upgrade hometree on %s device"
+            .formatted(
+                peerVersion,
+                Transport.PROTOCOL_VERSION,
+                peerVersion < Transport.PROTOCOL_VERSION ? "that" : "this"));
   }
 
   Refusal getRefusal() {

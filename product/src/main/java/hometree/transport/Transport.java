@@ -22,6 +22,9 @@ import org.slf4j.LoggerFactory;
 
 /** Keeps a link to every reachable member and opens content connections. Thread-safe. */
 public final class Transport implements ContentPeers, AutoCloseable {
+  /** Devices with different values refuse each other. */
+  public static final int PROTOCOL_VERSION = 3;
+
   private static final Logger LOG = LoggerFactory.getLogger(Transport.class);
 
   /** A link that ends sooner does not restart the backoff. */

@@ -57,4 +57,27 @@ class CompactorTest {
     }
     assertThat(device.replica.getSnapshot().getTable()).isNotSameAs(initialTable);
   }
+
+  @Test
+  void aJobThatThrowsAnErrorIsReportedAndRetried() {
+    Device device = network.start(0);
+    device.replica.setIndexPreparer((_, _) -> {
+      throw new StackOverflowError();
+    });
+    network.write(
+        device,
+        transaction ->
+            IntStream.rangeClosed(0, Limits.DEFAULT.minGarbageRows() + 1)
+                .mapToObj(i -> transaction.put(RecordKey.ofHousehold("n"), Body.ofText("" + i)))
+                .toList());
+    network.runFor(7000);
+    assertThat(device.replica.getJobMonitor().listFailures())
+        .containsExactly(
+            "compacting the index failed and will be retried: java.lang.StackOverflowError");
+
+    device.replica.setIndexPreparer((_, _) -> () -> {});
+    network.runFor(7000);
+    assertThat(device.replica.getGarbageRowCount()).isZero();
+    assertThat(device.replica.getJobMonitor().listFailures()).isEmpty();
+  }
 }

@@ -229,8 +229,8 @@ class IndexImageTest {
     writeImage();
     assertThat(listPages())
         .filteredOn(previousPages::contains)
-        .as("the page of record keys, which both tables share")
-        .hasSize(1);
+        .as("the pages of record keys and field names, which both tables share")
+        .hasSize(2);
     assertRestartUsesImage();
   }
 

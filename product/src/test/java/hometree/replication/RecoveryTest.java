@@ -19,6 +19,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RecoveryTest {
   private final TestNetwork network = new TestNetwork();
@@ -62,8 +64,11 @@ class RecoveryTest {
         mesh.stream().map(device -> TestNetwork.copyStore(device.replica.getStore())).toList();
     mesh.forEach(device -> device.isRunning = false);
     Device lostDevice = network.start(2, TestNetwork.copyStore(backups.get(1)));
-    network.createFiles(lostDevice, 50_000);
-    SyncEngine.markNew(backups.getFirst());
+    Device writer = network.start(1, TestNetwork.copyStore(backups.getFirst()));
+    network.connect(writer, lostDevice);
+    network.createFiles(writer, 50_000);
+    network.runFor(1500);
+    writer.isRunning = false;
     Device recovering = network.start(1, backups.getFirst());
     Link link = network.connect(lostDevice, recovering);
     network.runFor(10);
@@ -157,5 +162,35 @@ class RecoveryTest {
                 .decodeText())
         .isEqualTo("3");
     assertThat(restarted.replica.verify()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void restoredDeviceWaitsOnlyForWhatItHadWritten(boolean hasReadyPeerTheEdit) {
+    Device desktop = network.start(1);
+    Device nas = network.start(2);
+    Device laptop = network.start(3);
+    KeyValueStore backup = TestNetwork.copyStore(desktop.replica.getStore());
+    network.connect(desktop, laptop);
+    if (hasReadyPeerTheEdit) {
+      network.connect(desktop, nas);
+    }
+    network.setNote(desktop, "note", "after the backup");
+    network.runFor(1000);
+    desktop.isRunning = false;
+    network.createFiles(laptop, 50_000);
+
+    Device restored = network.start(1, backup);
+    Link link = network.connect(laptop, restored);
+    network.runFor(1);
+    laptop.isRunning = false;
+    network.runFor(10);
+    link.receiverSession.close();
+    network.runFor(1000);
+    assertThat(restored.engine.isRecovering()).as("with no peer").isTrue();
+
+    network.connect(restored, nas);
+    network.runFor(1000);
+    assertThat(restored.engine.isRecovering()).isNotEqualTo(hasReadyPeerTheEdit);
   }
 }

@@ -16,6 +16,7 @@ import hometree.replication.TestNetwork.Device;
 import hometree.store.BodyCodec;
 import hometree.store.KeySpace;
 import hometree.store.KeyValueStore;
+import hometree.store.KeyValueStore.Mutation;
 import hometree.store.MemoryKeyValueStore;
 import java.util.ArrayList;
 import java.util.List;
@@ -264,5 +265,29 @@ class SyncEngineTest {
         throw new HometreeException(ErrorCode.STORAGE_FAILURE, "input/output error");
       }
     }
+  }
+
+  @Test
+  void aProbeReportsOnlyThePeersThatAnswer() {
+    List<Device> mesh = network.startMesh(3);
+    Device device = mesh.getFirst();
+    for (Device peer : mesh) {
+      Member member = new Member(peer.replica.getDeviceId(), "d" + mesh.indexOf(peer), "");
+      network.write(
+          device,
+          transaction ->
+              transaction.put(
+                  RecordKey.ofHousehold(Fields.MEMBER_PREFIX + member.id()),
+                  BodyCodec.encodeMember(member)));
+    }
+    network.runFor(1000);
+    mesh.getLast().isRunning = false;
+    CompletableFuture<SyncStatus> status = device.engine.probePeers();
+    network.runFor(1000);
+    assertThat(status).isNotDone();
+    network.runFor(8000);
+    assertThat(status.resultNow().peers().values())
+        .extracting(SyncStatus.Peer::isConnected)
+        .containsExactly(true, false);
   }
 }

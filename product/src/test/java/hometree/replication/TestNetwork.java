@@ -10,7 +10,9 @@ import hometree.model.RecordType;
 import hometree.store.KeySpace;
 import hometree.store.KeyValueStore;
 import hometree.store.MemoryKeyValueStore;
+import hometree.store.index.Page;
 import hometree.store.index.PageAllocator;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -26,6 +28,24 @@ import java.util.stream.IntStream;
 /** Replicas on one thread with simulated time, whose uplinks carry 20 Mbit/s by default. */
 final class TestNetwork {
   private record Delivery(long timeNanos, long order, Runnable action) {}
+
+  private record RecordingAllocator(List<Page> pages) implements PageAllocator {
+    @Override
+    public int getPageShift() {
+      return HEAP.getPageShift();
+    }
+
+    @Override
+    public ByteBuffer allocatePage(int byteCount) {
+      return HEAP.allocatePage(byteCount);
+    }
+
+    @Override
+    public Page allocateColumnPage(int byteCount) {
+      pages.add(HEAP.allocateColumnPage(byteCount));
+      return pages.getLast();
+    }
+  }
 
   private final Limits limits;
   private final Queue<Runnable> tasks = new ArrayDeque<>();
@@ -48,6 +68,10 @@ final class TestNetwork {
   final class Device {
     final Replica replica;
     final SyncEngine engine;
+
+    /** The pages of the columns of every index that this device has built. */
+    final List<Page> pages = new ArrayList<>();
+
     final List<String> closeReasons = new ArrayList<>();
     long nanosPerByte = 400;
     long sentBytes;
@@ -64,7 +88,7 @@ final class TestNetwork {
               random.split(),
               tasks::add,
               tasks::add,
-              PageAllocator.HEAP,
+              new RecordingAllocator(pages),
               limits,
               1);
       replica = Replica.open(store, new DeviceId(0, number), environment);

@@ -1,6 +1,7 @@
 package hometree.store.index;
 
 import hometree.store.ByteWriter;
+import java.util.stream.Stream;
 
 /** An append-only column of byte strings, stored back to back. */
 final class BlobColumn {
@@ -75,6 +76,10 @@ final class BlobColumn {
     return values;
   }
 
+  void appendValue(byte[] value) {
+    offsets.append(bytes.append(value, 0, value.length));
+  }
+
   /** Appends the values of {@code source} from {@code start} to {@code end}. */
   void appendAll(Buffer source, int start, int end) {
     long shift =
@@ -85,6 +90,10 @@ final class BlobColumn {
       ends[index] = source.offsets[start + index + 1] + shift;
     }
     offsets.appendAll(ends, 0, ends.length);
+  }
+
+  Stream<Page> streamPages() {
+    return Stream.concat(offsets.pageList.streamPages(), bytes.pageList.streamPages());
   }
 
   /** Writes the first {@code count} values. */

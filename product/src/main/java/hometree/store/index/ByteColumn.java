@@ -19,6 +19,7 @@ final class ByteColumn extends PagedColumn {
       length += part;
       next += part;
     }
+    pageList.extendChecksums(length);
     return length;
   }
 

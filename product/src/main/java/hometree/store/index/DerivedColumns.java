@@ -2,6 +2,7 @@ package hometree.store.index;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Append-only columns that a higher layer computes from the rows of one table. They are stored in
@@ -34,8 +35,19 @@ public final class DerivedColumns {
     return rowCount;
   }
 
+  /**
+   * Declares that the values of the first {@code rowCount} rows are final. The count must not
+   * decrease.
+   */
   public void setRowCount(int rowCount) {
+    for (Entry entry : copyEntries()) {
+      entry.column.pageList.extendChecksums((long) rowCount * entry.bitsPerRow / Byte.SIZE);
+    }
     this.rowCount = rowCount;
+  }
+
+  Stream<Page> streamPages() {
+    return copyEntries().stream().flatMap(entry -> entry.column.pageList.streamPages());
   }
 
   void writeTo(ImageWriter image, int maxRowCount) {

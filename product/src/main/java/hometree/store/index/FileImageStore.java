@@ -9,6 +9,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
 import java.io.IOException;
+import java.lang.foreign.Arena;
 import java.lang.ref.Cleaner;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -91,6 +92,15 @@ public final class FileImageStore implements ImageStore {
   public Page readPage(long id, int byteCount) {
     Path file = getPageFile(id);
     try (FileChannel channel = FileChannel.open(file, READ, WRITE)) {
+      // A mapping reports a bad sector, or a hole on a full tmpfs, as SIGBUS. Reading the file
+      // first reports the former as an IOException.
+      boolean isPartial = channel.size() < byteCount;
+      if (isPartial) {
+        return new Page(id, readFully(channel, ByteBuffer.allocateDirect(byteCount)), false);
+      }
+      try (Arena arena = Arena.ofConfined()) {
+        readFully(channel, arena.allocate(byteCount).asByteBuffer());
+      }
       return new Page(id, channel.map(FileChannel.MapMode.PRIVATE, 0, byteCount), false);
     } catch (IOException e) {
       throw createFailure(file, e);
@@ -152,6 +162,14 @@ public final class FileImageStore implements ImageStore {
 
   private Path getPageFile(long id) {
     return directory.resolve(HexFormat.of().toHexDigits(id) + PAGE_SUFFIX);
+  }
+
+  private static ByteBuffer readFully(FileChannel channel, ByteBuffer target) throws IOException {
+    int byteCount = 0;
+    while (target.hasRemaining() && byteCount >= 0) {
+      byteCount = channel.read(target);
+    }
+    return target.clear();
   }
 
   private static void writeBuffer(FileChannel channel, ByteBuffer bytes, boolean sync)

@@ -51,7 +51,7 @@ final class ImageReader {
 
   private static Page readVerifiedPage(ImageStore store, PageEntry entry) {
     Page page = store.readPage(entry.id, entry.byteCount);
-    if (IndexImage.computeChecksum(page, entry.storedLength) != entry.checksum) {
+    if (page.extendChecksum(entry.storedLength) != entry.checksum) {
       throw new MalformedDataException("checksum mismatch in page %016x".formatted(entry.id));
     }
     page.isStored = true;

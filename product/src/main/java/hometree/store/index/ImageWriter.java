@@ -12,10 +12,12 @@ final class ImageWriter {
   final ByteWriter fields = new ByteWriter();
 
   private final ImageStore store;
+  private final RecordTable table;
   private final BooleanSupplier shouldSync;
   private final List<Page> pages = new ArrayList<>();
 
-  ImageWriter(ImageStore store, BooleanSupplier shouldSync) {
+  ImageWriter(ImageStore store, RecordTable table, BooleanSupplier shouldSync) {
+    this.table = table;
     this.store = store;
     this.shouldSync = shouldSync;
   }
@@ -24,7 +26,8 @@ final class ImageWriter {
   void writePage(Page page, int length) {
     if (!page.isStored || length > page.storedLength) {
       store.writePage(page, page.storedLength, length, shouldSync.getAsBoolean());
-      page.storedChecksum = IndexImage.computeChecksum(page, length);
+      page.storedChecksum =
+          page.findPrefixChecksum(length).orElseThrow(() -> table.reportDamage(page));
       page.storedLength = length;
       page.isStored = true;
     }

@@ -52,6 +52,11 @@ public final class IndexCompaction {
     }
   }
 
+  /** Throws {@link DamagedIndexException} if the copy, which has new checksums, may hold damage. */
+  public void verifySource(Runnable checkCancelled) {
+    source.verifyPages(checkCancelled);
+  }
+
   void copyRowsBefore(int endRow, Runnable checkCancelled) {
     while (nextSourceRow < endRow) {
       checkCancelled.run();

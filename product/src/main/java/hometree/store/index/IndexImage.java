@@ -6,7 +6,6 @@ import java.net.JarURLConnection;
 import java.net.URLConnection;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
-import java.util.zip.CRC32C;
 import java.util.zip.ZipEntry;
 import org.jspecify.annotations.Nullable;
 
@@ -31,7 +30,7 @@ public final class IndexImage {
    */
   public static void writeImage(
       ImageStore store, ReplicaSnapshot snapshot, BooleanSupplier shouldSync) {
-    ImageWriter image = new ImageWriter(store, shouldSync);
+    ImageWriter image = new ImageWriter(store, snapshot.getTable(), shouldSync);
     snapshot.writeTo(image);
     image.commit();
   }
@@ -52,12 +51,6 @@ public final class IndexImage {
     index.readFrom(image);
     image.fields.expectEnd();
     return index;
-  }
-
-  static int computeChecksum(Page page, int length) {
-    CRC32C checksum = new CRC32C();
-    checksum.update(page.getBuffer().slice(0, length));
-    return (int) checksum.getValue();
   }
 
   /** Not from the class's code source, which has no location once an AOT cache has been moved. */

@@ -252,7 +252,10 @@ public final class IndexWriter {
       return;
     }
     if ((flags & RecordTable.HAS_LOSERS) == 0) {
-      leafHashSum += sign * TreeDigest.hashId(catalog.unpack(appender.getRevision(row)));
+      leafHashSum +=
+          sign
+              * RevisionHashes.hashLeaf(
+                  catalog.unpack(appender.getRevision(row)), appender.getRevisionHash(row));
     } else {
       appender.flushRows();
       accountForLeaves(row, sign);
@@ -261,9 +264,7 @@ public final class IndexWriter {
 
   private void accountForLeaves(int row, int sign) {
     List<Revision> leaves = table.readLeaves(row);
-    for (Revision leaf : leaves) {
-      leafHashSum += sign * TreeDigest.hashId(leaf.id());
-    }
+    leafHashSum += sign * RevisionHashes.sumLeafHashes(leaves);
     if (!new RecordState(leaves, List.of()).conflicts().isEmpty()) {
       conflictedRows.toggle(row);
     }

@@ -9,11 +9,14 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import hometree.runtime.ResourceBudget;
 import java.io.IOException;
+import java.lang.foreign.Arena;
 import java.lang.ref.Cleaner;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,7 +39,15 @@ public final class OffHeapPageAllocator implements PageAllocator {
   /** Creating a file costs more than filling a small page, so many of them share one. */
   private static final int COLUMN_PAGES_PER_SLAB = 4;
 
+  /**
+   * These allocate a new block for every write, so on a full disk any store into a shared mapping
+   * can raise SIGBUS. On them, new pages stay in anonymous memory.
+   */
+  private static final Set<String> COPY_ON_WRITE_FILE_SYSTEMS =
+      Set.of("apfs", "bcachefs", "btrfs", "nilfs2", "zfs");
+
   private final Path spillFile;
+  private final boolean isCopyOnWrite;
   private final int pageShift;
 
   /** As large as the smallest page of a column. */
@@ -54,6 +65,7 @@ public final class OffHeapPageAllocator implements PageAllocator {
   public OffHeapPageAllocator(Path spillDirectory, long anonymousBytes) {
     this.spillFile = spillDirectory.resolve("index.spill");
     this.remainingAnonymousBytes = anonymousBytes;
+    isCopyOnWrite = isCopyOnWrite(spillDirectory);
     pageShift = anonymousBytes > 0 ? LARGE_PAGE_SHIFT : SMALL_PAGE_SHIFT;
     zeros = ByteBuffer.allocateDirect(Integer.BYTES << pageShift);
   }
@@ -86,7 +98,7 @@ public final class OffHeapPageAllocator implements PageAllocator {
     }
     ByteBuffer mapped = mapFile(file, byteCount, CREATE_NEW, READ, WRITE);
     return mapped == null
-        ? new Page(id, ByteBuffer.allocateDirect(byteCount), false)
+        ? new Page(id, allocateBeyondBudget(byteCount), false)
         : new Page(id, mapped, true);
   }
 
@@ -104,11 +116,17 @@ public final class OffHeapPageAllocator implements PageAllocator {
   private ByteBuffer mapSlab(int byteCount) {
     ByteBuffer mapped =
         mapFile(spillFile, byteCount, CREATE, TRUNCATE_EXISTING, READ, WRITE, DELETE_ON_CLOSE);
-    return mapped == null ? ByteBuffer.allocateDirect(byteCount) : mapped;
+    return mapped == null ? allocateBeyondBudget(byteCount) : mapped;
   }
 
-  /** Returns null if the file cannot be written: listing must keep working on a full disk. */
+  /**
+   * Returns null unless the blocks of the file can be reserved: listing must keep working on a full
+   * disk.
+   */
   private @Nullable ByteBuffer mapFile(Path file, int byteCount, OpenOption... options) {
+    if (isCopyOnWrite) {
+      return null;
+    }
     try (FileChannel channel = FileChannel.open(file, options)) {
       // Writing reserves the blocks. A store into a hole on a full disk would raise SIGBUS.
       for (int remaining = byteCount; remaining > 0; ) {
@@ -123,6 +141,26 @@ public final class OffHeapPageAllocator implements PageAllocator {
       }
       isSpillFailing = true;
       return null;
+    }
+  }
+
+  /** Unlike {@link ByteBuffer#allocateDirect}, this is not limited to the size of the heap. */
+  @SuppressWarnings(
+      "restricted") // The arena is closed only once the returned buffer is unreachable.
+  private static ByteBuffer allocateBeyondBudget(int byteCount) {
+    Arena arena = Arena.ofShared();
+    return arena
+        .allocate(byteCount, Long.BYTES)
+        .reinterpret(Arena.ofAuto(), _ -> arena.close())
+        .asByteBuffer();
+  }
+
+  private static boolean isCopyOnWrite(Path directory) {
+    try {
+      return COPY_ON_WRITE_FILE_SYSTEMS.contains(Files.getFileStore(directory).type());
+    } catch (IOException e) {
+      LOG.debug("cannot identify the file system of {}: {}", directory, e.toString());
+      return true;
     }
   }
 }

@@ -27,7 +27,7 @@ final class PackedColumn {
   /** A read loads eight bytes, and may so pass the end of the last block in a page. */
   private static final int MAX_BLOCK_BYTES = (BLOCK_SIZE + 1) * Long.BYTES;
 
-  private final PageList pageList;
+  final PageList pageList;
   private final int pageBytes;
   private volatile Layout layout =
       new Layout(0, new long[2], new ByteBuffer[0], new long[BLOCK_SIZE]);
@@ -204,6 +204,7 @@ final class PackedColumn {
     if (width > 0) {
       writeBits(values, start, minimum, width, pages[pages.length - 1]);
     }
+    pageList.extendChecksums((pages.length - 1L) * pageBytes + pageOffset);
     layout = new Layout(current.packedCount + BLOCK_SIZE, headers, pages, nextTail);
   }
 

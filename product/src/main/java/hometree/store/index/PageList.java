@@ -4,12 +4,14 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** The equally sized, little-endian pages of one append-only column. Thread-safe. */
 final class PageList {
   private final PageAllocator allocator;
   private final int pageBytes;
   private final List<Page> pages = new ArrayList<>();
+  private int finalPageCount;
 
   PageList(PageAllocator allocator, int pageBytes) {
     this.allocator = allocator;
@@ -22,6 +24,23 @@ final class PageList {
       addPage(allocator.allocateColumnPage(pageBytes));
     }
     return pages.stream().map(Page::getBuffer).toArray(ByteBuffer[]::new);
+  }
+
+  /**
+   * Includes the first {@code byteCount} bytes, which must no longer change, in the pages'
+   * checksums.
+   */
+  synchronized void extendChecksums(long byteCount) {
+    for (; finalPageCount < byteCount / pageBytes; finalPageCount++) {
+      pages.get(finalPageCount).extendChecksum(pageBytes);
+    }
+    if (byteCount % pageBytes > 0) {
+      pages.get(finalPageCount).extendChecksum((int) (byteCount % pageBytes));
+    }
+  }
+
+  synchronized Stream<Page> streamPages() {
+    return List.copyOf(pages).stream();
   }
 
   /** Writes the first {@code byteCount} bytes, which must no longer change. */

@@ -11,7 +11,7 @@ abstract class PagedColumn {
   final int mask;
   volatile ByteBuffer[] pages = {};
 
-  private final PageList pageList;
+  final PageList pageList;
 
   PagedColumn(PageAllocator allocator, int shift, int valueBytes) {
     this.shift = shift;

@@ -5,9 +5,8 @@ import static hometree.store.index.RecordTable.NONE;
 
 import hometree.model.Id;
 import hometree.model.RecordKey;
-import hometree.store.ByteReader;
-import hometree.store.ByteWriter;
 import hometree.store.MalformedDataException;
+import java.util.stream.Stream;
 
 /**
  * Maps streams and record keys to dense local numbers and back. An ID is <i>packed</i> into a long
@@ -20,17 +19,21 @@ final class RecordCatalog {
   final LinkArray firstProperty;
   final LinkArray nextProperty;
 
-  private final Dictionary fields = new Dictionary();
+  private final Dictionary fields;
 
   /** Per record: a packed ID, or the property flag, a field index and the subject's record. */
   final PackedColumn keys;
 
   private int recordCount = 1;
 
+  /** Whether this catalog or a table that shares it has failed a check. */
+  volatile boolean isDamaged;
+
   RecordCatalog(PageAllocator allocator) {
     streams = new StreamCatalog(allocator);
     firstProperty = new LinkArray(allocator);
     nextProperty = new LinkArray(allocator);
+    fields = new Dictionary(allocator);
     keys = new PackedColumn(allocator);
     keys.append(0);
   }
@@ -100,10 +103,10 @@ final class RecordCatalog {
   /** Returns the record of the property {@code name} of the record {@code subject}. */
   int internProperty(int subject, String name) {
     int field = fields.findIndex(name);
+    int record = findProperty(subject, field);
     if (field == NONE) {
       field = fields.add(name);
     }
-    int record = findProperty(subject, field);
     if (record == NONE) {
       record = addRecord(PROPERTY_FLAG | (long) field << 32 | subject);
       linkProperty(subject, record);
@@ -126,15 +129,19 @@ final class RecordCatalog {
     return key < 0 ? fields.get(getFieldIndex(key)) : "";
   }
 
+  Stream<Page> streamPages() {
+    return Stream.concat(keys.pageList.streamPages(), fields.values.streamPages());
+  }
+
   /** Writes the field names and the keys of the first {@code count} records. */
   void writeTo(ImageWriter image, int count) {
-    image.fields.writeList(fields.copyFirst(fields.getSize()), ByteWriter::writeString);
+    fields.writeTo(image);
     keys.writeTo(image, count);
   }
 
   /** Fills this empty catalog. Lookups by key work only after {@link #linkRecord}. */
   void readFrom(ImageReader image, int count) {
-    image.fields.readList(ByteReader::readString).forEach(fields::add);
+    fields.readFrom(image);
     keys.readFrom(image, count);
     recordCount = count;
   }
@@ -154,7 +161,7 @@ final class RecordCatalog {
   }
 
   private int findProperty(int subject, int field) {
-    int record = firstProperty.get(subject);
+    int record = field == NONE ? NONE : firstProperty.get(subject);
     while (record != NONE && getFieldIndex(keys.get(record)) != field) {
       record = nextProperty.get(record);
     }

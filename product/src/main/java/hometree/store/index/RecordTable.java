@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
 
 /**
  * The append-only rows of a replica. Any thread may read the rows of a snapshot that it holds.
@@ -64,6 +65,9 @@ public final class RecordTable {
   /** Per row: the result of {@link #encodeTaken}. */
   private final PackedColumn takenTimes;
 
+  /** Per row: the hash of the winner, computed before it entered the table. */
+  private final PackedColumn revisionHashes;
+
   private final BlobColumn data;
   final BlobColumn details;
   private final DerivedColumns derivedColumns;
@@ -86,6 +90,7 @@ public final class RecordTable {
     sizes = new PackedColumn(allocator);
     modifiedTimes = new PackedColumn(allocator);
     takenTimes = new PackedColumn(allocator);
+    revisionHashes = new PackedColumn(allocator);
     data = new BlobColumn(allocator);
     details = new BlobColumn(allocator);
     derivedColumns = new DerivedColumns(allocator);
@@ -109,6 +114,43 @@ public final class RecordTable {
   /** Returns how many rows the stored derived columns hold. */
   public int getDerivedRowCount() {
     return derivedColumns.getRowCount();
+  }
+
+  /** Returns whether a check has failed, so that the index must be rebuilt from the store. */
+  public boolean isDamaged() {
+    return catalog.isDamaged;
+  }
+
+  /** Makes {@link #isDamaged} true, and returns the exception to throw. */
+  public DamagedIndexException reportDamage(String detail) {
+    catalog.isDamaged = true;
+    return new DamagedIndexException(detail);
+  }
+
+  DamagedIndexException reportDamage(Page page) {
+    return reportDamage("checksum mismatch in page %016x".formatted(page.getId()));
+  }
+
+  /**
+   * Reads every page of every column, and compares it with the checksum of what was appended.
+   *
+   * @param checkCancelled runs between pages, and may throw to abandon the work
+   * @throws DamagedIndexException if one differs
+   */
+  public void verifyPages(Runnable checkCancelled) {
+    Stream.of(
+            catalog.streamPages(),
+            listPackedColumns().stream().flatMap(column -> column.pageList.streamPages()),
+            data.streamPages(),
+            details.streamPages(),
+            derivedColumns.streamPages())
+        .flatMap(pages -> pages)
+        .forEach(page -> {
+          checkCancelled.run();
+          if (!page.isIntact()) {
+            throw reportDamage(page);
+          }
+        });
   }
 
   public int getRecord(int row) {
@@ -347,7 +389,8 @@ public final class RecordTable {
         timestamps,
         sizes,
         modifiedTimes,
-        takenTimes);
+        takenTimes,
+        revisionHashes);
   }
 
   /** Completes the next linked rows with rows {@code start} to {@code end} of {@code block}. */
@@ -361,6 +404,7 @@ public final class RecordTable {
     sizes.appendAll(block.sizes, start, end);
     modifiedTimes.appendAll(block.modifiedTimes, start, end);
     takenTimes.appendAll(block.takenTimes, start, end);
+    revisionHashes.appendAll(block.revisionHashes, start, end);
   }
 
   /** Returns an empty table that shares the catalog, and so the record numbers, of this one. */
@@ -383,6 +427,11 @@ public final class RecordTable {
     sizes.getAll(rows, count, block.sizes);
     modifiedTimes.getAll(rows, count, block.modifiedTimes);
     takenTimes.getAll(rows, count, block.takenTimes);
+    revisionHashes.getAll(rows, count, block.revisionHashes);
+  }
+
+  int getRevisionHash(int row) {
+    return (int) revisionHashes.get(row);
   }
 
   int getFlags(int row) {
@@ -422,6 +471,11 @@ public final class RecordTable {
             getTakenSeconds(row),
             decodeContentVersion(row, contentVersions.get(row)));
     RecordKey key = new RecordKey(getRecordId(record), getField(record));
-    return new Revision(key, getRevisionId(row), timestamps.get(row), body);
+    Revision winner = new Revision(key, getRevisionId(row), timestamps.get(row), body);
+    // Writers copy parts of a winner into new changes, which would replicate the damage.
+    if (RevisionHashes.hashRevision(winner) != getRevisionHash(row)) {
+      throw reportDamage("row " + row + " does not match its hash");
+    }
+    return winner;
   }
 }

@@ -74,7 +74,25 @@ public final class ReplicaSnapshot {
 
   /** Returns a hash that is equal on replicas that show the same tree; see {@link TreeDigest}. */
   public String getDigest() {
-    return TreeDigest.computeDigest(this, totals.leafHashSum());
+    return TreeDigest.computeDigest(this);
+  }
+
+  /**
+   * Returns {@link RevisionHashes#sumLeafHashes} of all records, which is equal on replicas with
+   * equal vectors.
+   */
+  public long getLeafHashSum() {
+    return totals.leafHashSum();
+  }
+
+  /**
+   * Throws {@link DamagedIndexException} unless {@code sum}, computed from every record as read, is
+   * {@link #getLeafHashSum}.
+   */
+  public void verifyLeafHashSum(long sum) {
+    if (sum != totals.leafHashSum()) {
+      throw table.reportDamage("its records do not match its digest");
+    }
   }
 
   public Household getHousehold() {

@@ -57,6 +57,13 @@ final class RowAppender {
     return row < firstPendingRow ? table.revisions.get(row) : block.revisions[toIndex(row)];
   }
 
+  /** Returns the hash of the winner of {@code row}, which may be pending. */
+  int getRevisionHash(int row) {
+    return row < firstPendingRow
+        ? table.getRevisionHash(row)
+        : (int) block.revisionHashes[toIndex(row)];
+  }
+
   /** Returns the flags of {@code row}, which may be pending. */
   int getFlags(int row) {
     return row < firstPendingRow ? table.getFlags(row) : (int) block.flags[toIndex(row)];
@@ -131,7 +138,7 @@ final class RowAppender {
   private void prefetchRows(int[] rows) {
     long sum = 0;
     for (int row : rows) {
-      sum += row == NONE ? 0 : getRevision(row) + getFlags(row);
+      sum += row == NONE ? 0 : getRevision(row) + getFlags(row) + getRevisionHash(row);
     }
     prefetchSink += sum;
   }

@@ -31,6 +31,7 @@ public final class RowBlock<T> {
   final long[] contentVersions;
 
   final long[] timestamps;
+  final long[] revisionHashes;
   final BlobColumn.Buffer data;
   final BlobColumn.Buffer details;
 
@@ -57,6 +58,7 @@ public final class RowBlock<T> {
     flags = new long[capacity];
     contentVersions = new long[capacity];
     timestamps = new long[capacity];
+    revisionHashes = new long[capacity];
     data = new BlobColumn.Buffer(capacity);
     details = new BlobColumn.Buffer(capacity);
   }
@@ -108,6 +110,7 @@ public final class RowBlock<T> {
             | (body.deleted() ? RecordTable.DELETED : 0)
             | body.data().length << RecordTable.DATA_LENGTH_SHIFT;
     timestamps[rowCount] = winner.timestamp();
+    revisionHashes[rowCount] = RevisionHashes.hashRevision(winner);
     data.writer.writeRaw(body.data(), 0, body.data().length);
     contentVersions[rowCount] =
         RecordTable.encodeContentVersion(catalog.pack(body.contentVersion()), revisions[rowCount]);

@@ -8,9 +8,9 @@ import java.util.HexFormat;
 import java.util.Map;
 
 /**
- * A hash of every record's leaves and of the reference date. It leaves out where devices and
- * portable drives are: plugging a drive in changes its host and scan position but not the tree, and
- * two groups that sync through that drive alone can never agree on them.
+ * A hash of the IDs and values of every record's leaves, and of the reference date. It leaves out
+ * where devices and portable drives are: plugging a drive in changes its host and scan position but
+ * not the tree, and two groups that sync through that drive alone can never agree on them.
  */
 final class TreeDigest {
   private final ReplicaSnapshot snapshot;
@@ -23,11 +23,11 @@ final class TreeDigest {
     this.sum = sum;
   }
 
-  /** {@code leafHashSum} is the sum of {@link #hashId} over the leaves of all but presences. */
-  static String computeDigest(ReplicaSnapshot snapshot, long leafHashSum) {
+  static String computeDigest(ReplicaSnapshot snapshot) {
     Household household = snapshot.getHousehold();
     TreeDigest digest =
-        new TreeDigest(snapshot, leafHashSum + household.referenceDate().toEpochDay());
+        new TreeDigest(
+            snapshot, snapshot.getLeafHashSum() + household.referenceDate().toEpochDay());
     for (Map.Entry<Id, Volume> volume : household.volumes().entrySet()) {
       if (volume.getValue().portable()) {
         digest.removeDriveLocation(volume.getKey(), volume.getValue().name());
@@ -36,14 +36,10 @@ final class TreeDigest {
     return HexFormat.of().toHexDigits(digest.sum);
   }
 
-  static long hashId(Id id) {
-    return HashCommon.murmurHash3(id.stream() + HashCommon.murmurHash3(id.sequence()));
-  }
-
   private void removeDriveLocation(Id volume, String name) {
     int record = table.findRecord(volume);
     removeUnlessForked(snapshot.findRow(record));
-    sum += HashCommon.murmurHash3(hashId(volume) + name.hashCode());
+    sum += HashCommon.murmurHash3(RevisionHashes.hashId(volume) + name.hashCode());
     snapshot.forEachProperty(
         record,
         row -> {
@@ -56,7 +52,7 @@ final class TreeDigest {
   /** A record with several leaves may show as a conflict, which is a part of the tree. */
   private void removeUnlessForked(int row) {
     if (!table.hasLosers(row)) {
-      sum -= hashId(table.getRevisionId(row));
+      sum -= RevisionHashes.hashLeaf(table.getRevisionId(row), table.getRevisionHash(row));
     }
   }
 }
