@@ -7,6 +7,7 @@ import hometree.api.access.HostPolicy;
 import hometree.api.access.LoginCodes;
 import hometree.api.access.LoginEndpoints;
 import hometree.api.access.RequestGuard;
+import hometree.api.archive.ArchiveEndpoints;
 import hometree.api.endpoint.BundleEndpoints;
 import hometree.api.endpoint.CacheEndpoints;
 import hometree.api.endpoint.ChangeSignal;
@@ -15,6 +16,7 @@ import hometree.api.endpoint.DeviceEndpoints;
 import hometree.api.endpoint.EditEndpoints;
 import hometree.api.endpoint.EventEndpoints;
 import hometree.api.endpoint.FolderEndpoints;
+import hometree.api.endpoint.LocalDirectoryEndpoints;
 import hometree.api.endpoint.MetricsEndpoints;
 import hometree.api.endpoint.PinEndpoints;
 import hometree.api.endpoint.ReportEndpoints;
@@ -74,6 +76,7 @@ public final class ApiServer implements AutoCloseable {
     routes =
         Stream.<Endpoints>of(
                 new TreeEndpoints(node),
+                new ArchiveEndpoints(node),
                 new EditEndpoints(node),
                 new FolderEndpoints(node),
                 new ConflictEndpoints(node),
@@ -81,6 +84,7 @@ public final class ApiServer implements AutoCloseable {
                 new PinEndpoints(node),
                 new CacheEndpoints(node),
                 new VolumeEndpoints(node),
+                new LocalDirectoryEndpoints(),
                 new DeviceEndpoints(node),
                 new BundleEndpoints(node),
                 new StatusEndpoints(node),

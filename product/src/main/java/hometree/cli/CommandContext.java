@@ -80,9 +80,7 @@ final class CommandContext {
     if (path.isEmpty()) {
       throw CommandException.ofUsage("a local path is empty: name a file or directory");
     }
-    boolean hasTilde = path.equals("~") || path.startsWith("~/");
-    return Path.of(hasTilde ? environment.getUserHome() + path.substring(1) : path)
-        .toAbsolutePath();
+    return environment.expandTilde(path).toAbsolutePath();
   }
 
   boolean isJson() {

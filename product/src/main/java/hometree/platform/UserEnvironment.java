@@ -17,6 +17,14 @@ public record UserEnvironment(Map<String, String> variables) {
     return Path.of(home != null ? home : System.getProperty("user.home"));
   }
 
+  /**
+   * Parses {@code path}, in which a first segment {@code ~} stands for the user's home directory.
+   */
+  public Path expandTilde(String path) {
+    boolean hasTilde = path.equals("~") || path.startsWith("~/");
+    return Path.of(hasTilde ? getUserHome() + path.substring(1) : path);
+  }
+
   /** Returns the absolute path in {@code variable}, or else {@code defaultPath} in the home. */
   public Path getXdgDirectory(String variable, String defaultPath) {
     String value = findVariable(variable);

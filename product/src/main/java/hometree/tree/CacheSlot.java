@@ -30,6 +30,11 @@ final class CacheSlot {
 
   record NameRows(RoaringBitmap entryRows, DisplayNames displayNames, RoaringBitmap nameRows) {}
 
+  /** The directories among {@code entryRows}. */
+  record Directories(RoaringBitmap entryRows, RoaringBitmap directoryRows) {
+    static final Directories EMPTY = new Directories(Bitmaps.EMPTY, Bitmaps.EMPTY);
+  }
+
   private static final long OVERHEAD_BYTES = 1024;
 
   final ListingKey key;
@@ -46,6 +51,7 @@ final class CacheSlot {
   volatile long lastUseMillis = Long.MIN_VALUE;
   volatile @Nullable Membership membership;
   volatile @Nullable NameRows nameRows;
+  volatile Directories directories = Directories.EMPTY;
 
   /** The size that the cache has accounted for; guarded by the cache. */
   long chargedBytes;
@@ -74,6 +80,7 @@ final class CacheSlot {
     NameRows names = nameRows;
     long bytes = OVERHEAD_BYTES + (current == null ? 0 : current.getSizeInBytes());
     bytes += names == null ? 0 : names.nameRows().getLongSizeInBytes();
+    bytes += directories.directoryRows().getLongSizeInBytes();
     for (RowOrder order : RowOrder.values()) {
       bytes += getSortedRows(order).getSizeInBytes();
     }

@@ -19,6 +19,7 @@ import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.function.ToIntFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -84,14 +85,15 @@ final class CursorStore<T> {
   }
 
   /** Reads a page of the source that {@code openSource} derives from {@code state}. */
-  Page<T> readFirstPage(
-      TreeState state, Supplier<PageSource<T>> openSource, int offset, int limit) {
-    PageSource<T> source = openSource.get();
+  <S extends PageSource<T>> Page<T> readFirstPage(
+      TreeState state, Supplier<S> openSource, ToIntFunction<S> getOffset, int limit) {
+    S source = openSource.get();
+    int offset = getOffset.applyAsInt(source);
     return createPage(
         source,
         offset,
         source.readSlice(offset, NONE, limit),
-        () -> addCursor(state, source, openSource));
+        () -> addCursor(state, source, openSource::get));
   }
 
   private static <T> Supplier<T> retainWeakly(T value, Supplier<T> recompute) {
@@ -144,11 +146,14 @@ final class CursorStore<T> {
       PageSource<T> source, int offset, Slice<T> slice, LongSupplier getNumber) {
     int end = offset + slice.elements().size();
     if (end >= source.getSize() || slice.elements().isEmpty()) {
-      return new Page<>(slice.elements(), source.getSize(), null);
+      return new Page<>(slice.elements(), offset, source.getSize(), null);
     }
     String digits = HexFormat.of().toHexDigits(getNumber.getAsLong());
     return new Page<>(
-        slice.elements(), source.getSize(), digits + "." + end + "." + (slice.lastRow() + 1));
+        slice.elements(),
+        offset,
+        source.getSize(),
+        digits + "." + end + "." + (slice.lastRow() + 1));
   }
 
   private synchronized Cursor<T> getCursor(long number) {

@@ -11,8 +11,10 @@ import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The entries of a directory or search in one order: subfolders by name, then disk entries. */
 final class EntrySource implements PageSource<Entry> {
@@ -23,19 +25,17 @@ final class EntrySource implements PageSource<Entry> {
   private final Contents contents;
   private final List<Location> subfolders;
   private final RowOrder order;
-  private final boolean descending;
+  private final @Nullable OrderedListing orderedListing;
 
   /** Search results have paths, and names that need not be unique. */
   private final boolean isSearch;
 
-  EntrySource(
-      TreeState state, Contents contents, SortKey sort, boolean descending, boolean isSearch) {
+  EntrySource(TreeState state, Contents contents, PageRequest request, boolean isSearch) {
     this.state = state;
     this.contents = contents;
-    this.descending = descending;
     this.isSearch = isSearch;
     this.order =
-        switch (sort) {
+        switch (request.sort()) {
           case NAME -> RowOrder.NAME;
           case MODIFIED -> RowOrder.MODIFIED;
           case TAKEN -> RowOrder.TAKEN;
@@ -47,7 +47,12 @@ final class EntrySource implements PageSource<Entry> {
             .sorted(Map.Entry.comparingByKey((Comparator<byte[]>) Arrays::compareUnsigned))
             .map(Map.Entry::getValue)
             .toList();
-    this.subfolders = descending ? sorted.reversed() : sorted;
+    this.subfolders = request.descending() ? sorted.reversed() : sorted;
+    this.orderedListing =
+        contents.listing() == null
+            ? null
+            : new OrderedListing(
+                contents.listing(), order, request.descending(), request.directoriesFirst());
   }
 
   @Override
@@ -75,18 +80,15 @@ final class EntrySource implements PageSource<Entry> {
     }
     Listing listing = contents.listing();
     if (listing == null
+        || orderedListing == null
         || listing.getSize() == 0
         || entries.size() == limit
         || offset >= getSize()) {
       return new Slice<>(entries, NONE);
     }
     int[] rows =
-        listing.readRows(
-            order,
-            descending,
-            Math.max(0, offset - subfolders.size()),
-            previousRow,
-            limit - entries.size());
+        orderedListing.readRows(
+            Math.max(0, offset - subfolders.size()), previousRow, limit - entries.size());
     int[] nameRows = order.isByName() ? rows : listing.getNameRows(rows);
     int[] entryRows = order.isByName() ? getEntryRows(rows) : rows;
     entries.addAll(
@@ -94,6 +96,36 @@ final class EntrySource implements PageSource<Entry> {
             ? createResults(entryRows, nameRows)
             : createChildren(entryRows, contents.getNames(listing).getUniqueNames(nameRows)));
     return new Slice<>(entries, rows.length == 0 ? NONE : rows[rows.length - 1]);
+  }
+
+  /** Returns the offset of {@code request} after applying its {@link PageRequest#anchors}. */
+  int resolveOffset(PageRequest request) {
+    List<Long> shifts = new ArrayList<>();
+    for (PageRequest.Anchor anchor : request.anchors()) {
+      findIndex(anchor.id()).ifPresent(index -> shifts.add((long) index - anchor.index()));
+    }
+    if (shifts.isEmpty()) {
+      return request.offset();
+    }
+    shifts.sort(null);
+    long lower = shifts.get((shifts.size() - 1) / 2);
+    long upper = shifts.get(shifts.size() / 2);
+    long median = Math.abs(lower) <= Math.abs(upper) ? lower : upper;
+    return Math.clamp(request.offset() + median, 0, Integer.MAX_VALUE);
+  }
+
+  private OptionalInt findIndex(String id) {
+    Location location = Identities.findLocation(state, id);
+    if (location instanceof Location.OfRow entry) {
+      Listing listing = contents.listing();
+      return listing != null && orderedListing != null && listing.rows.contains(entry.row())
+          ? OptionalInt.of(subfolders.size() + orderedListing.getIndex(entry.row()))
+          : OptionalInt.empty();
+    }
+    EntryFactory factory = new EntryFactory(state);
+    return IntStream.range(0, subfolders.size())
+        .filter(index -> factory.createEntry(subfolders.get(index)).id().equals(id))
+        .findFirst();
   }
 
   /** Returns the entries from {@code offset} lazily. The order must be ascending by name. */

@@ -2,8 +2,10 @@ package hometree.tree;
 
 import static hometree.store.index.RecordTable.NONE;
 
+import hometree.model.RecordType;
 import hometree.tree.order.Overlay;
 import hometree.tree.order.RowOrder;
+import hometree.tree.order.SharedBitmaps;
 import hometree.tree.order.SortKeys;
 import hometree.tree.order.SortedRows;
 import java.util.Arrays;
@@ -69,6 +71,23 @@ final class Listing {
     int[] nameRows = new int[entryRows.length];
     Arrays.setAll(nameRows, i -> getNameRow(entryRows[i]));
     return nameRows;
+  }
+
+  /** Returns the rows of the directories, in time linear in the number of new members. */
+  RoaringBitmap getDirectoryRows() {
+    CacheSlot slot = state.cache.findSlot(key);
+    CacheSlot.Directories known = slot == null ? CacheSlot.Directories.EMPTY : slot.directories;
+    RoaringBitmap directoryRows = RoaringBitmap.and(known.directoryRows(), rows);
+    SharedBitmaps.subtract(rows, known.entryRows())
+        .forEach((int row) -> {
+          if (state.table.getType(row) == RecordType.DIRECTORY) {
+            directoryRows.add(row);
+          }
+        });
+    if (slot != null) {
+      slot.directories = new CacheSlot.Directories(rows, directoryRows);
+    }
+    return directoryRows;
   }
 
   /** Returns the rows that {@code order} sorts. */

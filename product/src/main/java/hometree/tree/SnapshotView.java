@@ -97,6 +97,12 @@ final class SnapshotView implements TreeView {
   }
 
   @Override
+  public @Nullable EntryDetails findDetails(Entry entry) {
+    Location location = Identities.findLocation(state, entry.recordId());
+    return location == null ? null : new Inspector(state).createDetails(location, entry, "");
+  }
+
+  @Override
   public Page<Entry> list(String path, PageRequest request) {
     return readPage(() -> getContents(path), request, false);
   }
@@ -108,14 +114,19 @@ final class SnapshotView implements TreeView {
 
   @Override
   public Iterator<Entry> iterate(String path, int offset) {
-    return new EntrySource(state, getContents(path), SortKey.NAME, false, false).iterate(offset);
+    return new EntrySource(
+            state,
+            getContents(path),
+            PageRequest.ofFirst(SortKey.NAME, false, PageRequest.MAX_LIMIT),
+            false)
+        .iterate(offset);
   }
 
   @Override
   public Page<Conflict> listConflicts(int limit, @Nullable String cursor) {
     PageRequest.checkLimit(limit);
     return cursor == null
-        ? conflictCursors.readFirstPage(state, () -> new ConflictSource(state), 0, limit)
+        ? conflictCursors.readFirstPage(state, () -> new ConflictSource(state), _ -> 0, limit)
         : conflictCursors.readNextPage(cursor, limit);
   }
 
@@ -126,10 +137,8 @@ final class SnapshotView implements TreeView {
           ? entryCursors.readNextPage(request.cursor(), request.limit())
           : entryCursors.readFirstPage(
               state,
-              () ->
-                  new EntrySource(
-                      state, contents.get(), request.sort(), request.descending(), isSearch),
-              request.offset(),
+              () -> new EntrySource(state, contents.get(), request, isSearch),
+              source -> source.resolveOffset(request),
               request.limit());
     } finally {
       pagePermits.release();

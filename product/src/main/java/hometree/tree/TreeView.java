@@ -44,6 +44,11 @@ public interface TreeView {
 
   EntryDetails statById(String id);
 
+  /**
+   * Returns the details of a listed entry without computing its path, or null if it has no record.
+   */
+  @Nullable EntryDetails findDetails(Entry entry);
+
   /** Returns a page of the directory at {@code path}. Virtual subfolders precede other entries. */
   Page<Entry> list(String path, PageRequest request);
 

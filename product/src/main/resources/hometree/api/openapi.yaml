@@ -35,6 +35,9 @@ paths:
         - $ref: "#/components/parameters/limit"
         - $ref: "#/components/parameters/cursor"
         - $ref: "#/components/parameters/offset"
+        - $ref: "#/components/parameters/anchors"
+        - $ref: "#/components/parameters/directoriesFirst"
+        - $ref: "#/components/parameters/annotations"
       responses:
         "200": { description: The page, content: { application/json: { schema: { $ref: "#/components/schemas/Page" } } } }
         default: { $ref: "#/components/responses/Problem" }
@@ -48,6 +51,9 @@ paths:
         - $ref: "#/components/parameters/limit"
         - $ref: "#/components/parameters/cursor"
         - $ref: "#/components/parameters/offset"
+        - $ref: "#/components/parameters/anchors"
+        - $ref: "#/components/parameters/directoriesFirst"
+        - $ref: "#/components/parameters/annotations"
       responses:
         "200": { description: The page, content: { application/json: { schema: { $ref: "#/components/schemas/Page" } } } }
         default: { $ref: "#/components/responses/Problem" }
@@ -76,6 +82,70 @@ paths:
         "200": { description: The whole file }
         "206": { description: The requested range }
         "304": { description: "`If-None-Match` names the current content version" }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/archive:
+    get:
+      summary: A ZIP archive of what exactly one of `path`, `rule` and `selection` names, without symbolic links
+      description: |
+        It is streamed, and a failure after the first byte closes the connection before the archive's index.
+        The names of all running archives may take an eighth of the heap, at about 1 KB each; beyond that, 413 or 429.
+      parameters:
+        - $ref: "#/components/parameters/path"
+        - { name: rule, in: query, schema: { type: string } }
+        - { name: selection, in: query, description: A result of `POST /v1/archive/selections`, schema: { type: string } }
+        - { name: skip_unavailable, in: query, description: "Name the files that cannot be opened in `Files left out.txt`, instead of failing", schema: { type: boolean, default: false } }
+      responses:
+        "200": { description: The archive, content: { application/zip: {} } }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/archive/summary:
+    get:
+      summary: What the same request to `/v1/archive` would contain
+      parameters:
+        - $ref: "#/components/parameters/path"
+        - { name: rule, in: query, schema: { type: string } }
+        - { name: selection, in: query, description: A result of `POST /v1/archive/selections`, schema: { type: string } }
+      responses:
+        "200":
+          description: "`unavailable` counts the files whose `availability` is `offline`; the totals include them"
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  file_count: { type: integer }
+                  byte_count: { type: integer }
+                  unavailable: { type: array, items: { type: object, properties: { device: { type: string }, file_count: { type: integer } } } }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/archive/selections:
+    post:
+      summary: Name a set of entries for `/v1/archive`. The device keeps the latest 8 until it stops
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: { type: object, required: [ids], properties: { ids: { type: array, maxItems: 10000, items: { type: string } } } }
+      responses:
+        "200": { description: The name, content: { application/json: { schema: { type: object, properties: { selection: { type: string } } } } } }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/directories:
+    get:
+      summary: Up to 1,000 subdirectories of a directory on this device, without those that start with a dot
+      x-always-answers: true
+      x-owner-only: true
+      parameters:
+        - { name: path, in: query, description: "Absolute, or starting with `~` for the home directory", schema: { type: string, default: "~" } }
+      responses:
+        "200":
+          description: The directory and its subdirectories
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  path: { type: string }
+                  parent: { type: [string, "null"] }
+                  truncated: { type: boolean }
+                  directories: { type: array, items: { type: object, properties: { name: { type: string }, path: { type: string } } } }
         default: { $ref: "#/components/responses/Problem" }
   /v1/du:
     get:
@@ -547,6 +617,15 @@ components:
       description: The `next_cursor` of an earlier page. It keeps that page's snapshot; 410 `cursor_expired` past its limits.
       schema: { type: string }
     offset: { name: offset, in: query, description: The index of the first entry, schema: { type: integer, minimum: 0, default: 0 } }
+    anchors:
+      name: anchors
+      in: query
+      description: |
+        Up to 9 pairs `INDEX:ID`, separated by commas: entries and the indexes at which the client expects them. `offset` moves by
+        the median distance that those which are still listed have moved, so a page follows its entries while others arrive.
+      schema: { type: string }
+    directoriesFirst: { name: directories_first, in: query, description: Directories precede files in either order, schema: { type: boolean, default: false } }
+    annotations: { name: annotations, in: query, description: Add `tags` and `rating` to the entries that have them, schema: { type: boolean, default: false } }
   responses:
     Empty: { description: Done and durable, content: { application/json: { schema: { type: object } } } }
     Pins:
@@ -628,6 +707,8 @@ components:
         device: { type: [string, "null"], description: The name of the device or portable drive that holds it }
         availability: { enum: [local, cached, online, offline] }
         path: { type: string, description: In search results and details only }
+        tags: { type: array, items: { type: string }, description: With `annotations=true` and in details }
+        rating: { type: string, description: "With `annotations=true`: a digit from 0 to 5" }
     Page:
       type: object
       required: [entries, total_count, next_cursor]
@@ -635,6 +716,7 @@ components:
         entries: { type: array, items: { $ref: "#/components/schemas/Entry" } }
         total_count: { type: integer }
         next_cursor: { type: [string, "null"] }
+        offset: { type: integer, description: The index of the first of `entries` }
     FieldRevision:
       type: object
       properties:

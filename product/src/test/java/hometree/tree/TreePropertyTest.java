@@ -9,6 +9,7 @@ import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
@@ -114,6 +115,13 @@ class TreePropertyTest {
     assertThat(new HashSet<>(names.stream().map(Names::foldText).toList())).hasSameSizeAs(names);
     assertThat(names).allMatch(EntryNames::isValid);
 
+    assertAnchoredPageMatches(
+        view,
+        path,
+        entries,
+        PageRequest.ofFirst(sort, descending, limit),
+        new Random(names.hashCode() + limit));
+
     int offset = random.nextInt(names.size() + 2);
     Page<Entry> page = view.list(path, new PageRequest(sort, descending, offset, 5, null));
     assertThat(page.totalCount()).isEqualTo(names.size());
@@ -131,6 +139,35 @@ class TreePropertyTest {
         assertThat(view.statById(entry.id()).path()).isEqualTo(expected.canonicalPaths.get(id));
       }
     }
+  }
+
+  private static void assertAnchoredPageMatches(
+      TreeView view, String path, List<Entry> entries, PageRequest order, Random random) {
+    if (entries.isEmpty()) {
+      return;
+    }
+    boolean directoriesFirst = random.nextBoolean();
+    List<Entry> expected =
+        entries.stream()
+            .sorted(Comparator.comparing(entry -> directoriesFirst && !entry.isDirectory()))
+            .toList();
+    int index = random.nextInt(expected.size());
+    List<PageRequest.Anchor> anchors =
+        List.of(new PageRequest.Anchor(expected.get(index).id(), 12));
+    Page<Entry> page =
+        view.list(
+            path,
+            new PageRequest(
+                order.sort(),
+                order.descending(),
+                directoriesFirst,
+                10,
+                anchors,
+                order.limit(),
+                null));
+    assertThat(page.offset()).isEqualTo(Math.max(0, index - 2));
+    assertThat(page.entries())
+        .isEqualTo(expected.stream().skip(page.offset()).limit(order.limit()).toList());
   }
 
   private static List<Entry> readAllPages(

@@ -8,6 +8,7 @@ import hometree.http.Json;
 import hometree.http.Query;
 import hometree.http.Route;
 import hometree.model.ErrorCode;
+import hometree.model.Fields;
 import hometree.model.Folder;
 import hometree.model.HometreeException;
 import hometree.model.Id;
@@ -19,13 +20,18 @@ import hometree.tree.PageRequest;
 import hometree.tree.SortKey;
 import hometree.tree.TreeView;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the tree: listings, searches, details and content. */
 public final class TreeEndpoints implements Endpoints {
   private static final int EXPECTED_BYTES_PER_ENTRY = 280;
+  private static final int MAX_ANCHORS = 9;
+  private static final Pattern ANCHOR = Pattern.compile("([0-9]{1,9}):(.+)", Pattern.DOTALL);
 
   private final Node node;
   private final EntryWriter entryWriter;
@@ -39,9 +45,27 @@ public final class TreeEndpoints implements Endpoints {
   public List<Route> getRoutes() {
     return List.of(
         Route.of("GET", "/v1/list", this::sendListing)
-            .withParameters("path", "sort", "order", "limit", "cursor", "offset"),
+            .withParameters(
+                "path",
+                "sort",
+                "order",
+                "directories_first",
+                "limit",
+                "cursor",
+                "offset",
+                "anchors",
+                "annotations"),
         Route.of("GET", "/v1/search", this::sendMatches)
-            .withParameters("rule", "sort", "order", "limit", "cursor", "offset"),
+            .withParameters(
+                "rule",
+                "sort",
+                "order",
+                "directories_first",
+                "limit",
+                "cursor",
+                "offset",
+                "anchors",
+                "annotations"),
         Route.of("GET", "/v1/stat", this::sendDetails).withParameters("path", "id"),
         Route.of("GET", "/v1/content", this::sendContent)
             .withParameters("path", "id", "revision", "download"));
@@ -61,19 +85,37 @@ public final class TreeEndpoints implements Endpoints {
   private void sendListing(Exchange exchange) throws IOException {
     Query query = exchange.getQuery();
     TreeView view = node.getTree().getView();
-    sendPage(exchange, view.list(query.getString("path", "/"), parsePageRequest(query)));
+    sendPage(exchange, view, view.list(query.getString("path", "/"), parsePageRequest(query)));
   }
 
   private void sendMatches(Exchange exchange) throws IOException {
     Query query = exchange.getQuery();
     TreeView view = node.getTree().getView();
-    sendPage(exchange, view.search(query.getString("rule", ""), parsePageRequest(query)));
+    sendPage(exchange, view, view.search(query.getString("rule", ""), parsePageRequest(query)));
   }
 
-  private void sendPage(Exchange exchange, Page<Entry> page) throws IOException {
+  private void sendPage(Exchange exchange, TreeView view, Page<Entry> page) throws IOException {
+    Json.ItemWriter<Entry> writer =
+        exchange.getQuery().getBoolean("annotations")
+            ? (json, entry) -> writeAnnotatedEntry(json, entry, view.findDetails(entry))
+            : entryWriter;
     exchange.sendJson(
-        json -> EntryWriter.writePage(json, page, entryWriter),
+        json -> {
+          EntryWriter.writePage(json, page, writer);
+          json.writeNumberField("offset", page.offset());
+        },
         (page.entries().size() + 1) * EXPECTED_BYTES_PER_ENTRY);
+  }
+
+  private void writeAnnotatedEntry(JsonGenerator json, Entry entry, @Nullable EntryDetails details)
+      throws IOException {
+    entryWriter.writeMembers(json, entry);
+    if (details != null && !details.tags().isEmpty()) {
+      Json.writeStrings(json, "tags", details.tags());
+    }
+    if (details != null && details.attributes().containsKey(Fields.RATING)) {
+      json.writeStringField("rating", details.attributes().get(Fields.RATING));
+    }
   }
 
   private void sendDetails(Exchange exchange) throws IOException {
@@ -114,9 +156,30 @@ public final class TreeEndpoints implements Endpoints {
     return new PageRequest(
         SortKey.parse(query.getString("sort", "name")),
         query.getChoice("order", "asc", "desc").equals("desc"),
+        query.getBoolean("directories_first"),
         query.getInt("offset", 0, Integer.MAX_VALUE, 0),
+        parseAnchors(query.findString("anchors")),
         parseLimit(query),
         query.findString("cursor"));
+  }
+
+  private static List<PageRequest.Anchor> parseAnchors(@Nullable String text) {
+    if (text == null) {
+      return List.of();
+    }
+    List<PageRequest.Anchor> anchors = new ArrayList<>();
+    // The ID of a group contains its name, which may contain a comma.
+    for (String item : text.split(",(?=[0-9]+:)", -1)) {
+      Matcher matcher = ANCHOR.matcher(item);
+      if (!matcher.matches() || anchors.size() == MAX_ANCHORS) {
+        throw new HometreeException(
+            ErrorCode.INVALID_REQUEST,
+            "query parameter \"anchors\" is \"%s\"; expected up to %d pairs INDEX:ID, separated by commas"
+                .formatted(text, MAX_ANCHORS));
+      }
+      anchors.add(new PageRequest.Anchor(matcher.group(2), Integer.parseInt(matcher.group(1))));
+    }
+    return anchors;
   }
 
   /** Returns the {@code id} parameter, or null if the entry is named by {@code path}. */

@@ -7,8 +7,6 @@ import hometree.http.Json;
 import hometree.http.JsonObject;
 import hometree.http.Route;
 import hometree.http.Timestamps;
-import hometree.model.ErrorCode;
-import hometree.model.HometreeException;
 import hometree.model.Id;
 import hometree.model.Volume;
 import hometree.node.Node;
@@ -17,8 +15,6 @@ import hometree.scan.VolumeManager;
 import hometree.scan.VolumeStatus;
 import hometree.store.index.Household;
 import java.io.IOException;
-import java.nio.file.InvalidPathException;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -93,7 +89,7 @@ public final class VolumeEndpoints implements Endpoints {
     JsonObject body = exchange.readJson("path", "name", "portable", "default_ignores");
     VolumeStatus volume =
         volumes.addVolume(
-            parseAbsolutePath(body.requireString("path")),
+            LocalDirectoryEndpoints.parseAbsolutePath(body.requireString("path")),
             body.requireString("name"),
             body.getBoolean("portable", false),
             body.getBoolean("default_ignores", true));
@@ -145,20 +141,5 @@ public final class VolumeEndpoints implements Endpoints {
     json.writeStringField("name", name);
     json.writeStringField("device", deviceName);
     json.writeBooleanField("portable", portable);
-  }
-
-  /** A relative path would be resolved against the server's directory, not the client's. */
-  private static Path parseAbsolutePath(String text) {
-    try {
-      Path path = Path.of(text);
-      if (path.isAbsolute()) {
-        return path;
-      }
-    } catch (InvalidPathException e) {
-      throw new HometreeException(
-          ErrorCode.INVALID_PATH, "\"" + text + "\" is not a valid path: " + e.getReason());
-    }
-    throw new HometreeException(
-        ErrorCode.INVALID_PATH, "\"" + text + "\" is relative; give the directory's absolute path");
   }
 }

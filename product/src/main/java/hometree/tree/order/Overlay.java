@@ -46,6 +46,21 @@ public final class Overlay {
     return added.getCardinality() + removedCount;
   }
 
+  /** Returns the members that are in {@code subset}, which must have no other rows. */
+  public Overlay restrictTo(RoaringBitmap subset) {
+    // Reading a small part of the base would skip most of its rows.
+    boolean isBaseUseful = subset.getCardinality() >= base.rows.length / 2;
+    return new Overlay(keys, isBaseUseful ? base : SortedRows.EMPTY, subset);
+  }
+
+  /** Returns the position of the member {@code row}. */
+  public int getIndex(int row) {
+    return countBaseRows(row)
+        + RangeScanner.countRows(keys, added, row)
+        - RangeScanner.countRows(keys, getRemovedRows(), row)
+        - 1;
+  }
+
   /** Returns up to {@code limit} rows from position {@code offset}. */
   public int[] readAt(int offset, int limit) {
     Anchor anchor = findAnchor(offset);
@@ -109,6 +124,10 @@ public final class Overlay {
     return new SortedRows(members, result, keys.getZone());
   }
 
+  private RoaringBitmap getRemovedRows() {
+    return removedCount == 0 ? NO_ROWS : SharedBitmaps.subtract(base.members, members);
+  }
+
   private HashLookup createHashLookup() {
     return new HashLookup(keys.getColumns(), base.rows, removedCount == 0 ? null : members, added);
   }
@@ -126,8 +145,7 @@ public final class Overlay {
             ? null
             : RowSorter.sortAll(
                 keys, RowSorter.sampleRows(members, PENDING_ROWS_PER_SKIPPED_ROW).toArray());
-    RoaringBitmap removed =
-        removedCount == 0 ? NO_ROWS : SharedBitmaps.subtract(base.members, members);
+    RoaringBitmap removed = getRemovedRows();
     int lowIndex = -1;
     int highIndex = sample == null ? base.rows.length : sample.length;
     long highPosition = members.getCardinality() + 1L;

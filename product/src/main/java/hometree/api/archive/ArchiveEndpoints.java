@@ -1,0 +1,174 @@
+package hometree.api.archive;
+
+import hometree.content.Availability;
+import hometree.http.Endpoints;
+import hometree.http.Exchange;
+import hometree.http.Json;
+import hometree.http.PercentEncoding;
+import hometree.http.Query;
+import hometree.http.Route;
+import hometree.model.ErrorCode;
+import hometree.model.HometreeException;
+import hometree.node.Node;
+import hometree.runtime.BytePool;
+import hometree.runtime.HeapShare;
+import hometree.runtime.ResourceBudget;
+import hometree.tree.Entry;
+import hometree.tree.Page;
+import hometree.tree.PageRequest;
+import hometree.tree.SortKey;
+import hometree.tree.TreeEditor;
+import hometree.tree.TreeView;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SequencedMap;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.eclipse.jetty.http.HttpStatus;
+
+/** Describes and sends the archive of a folder, of a rule's matches or of selected entries. */
+public final class ArchiveEndpoints implements Endpoints {
+  private static final int MAX_SELECTION_COUNT = 8;
+  private static final String DEFAULT_NAME = "hometree";
+
+  private final Node node;
+
+  /** A download can take hours, so all of them together leave half of the share to other jobs. */
+  private final BytePool archivePool =
+      new BytePool(ResourceBudget.PROCESS.getShareBytes(HeapShare.JOBS) / 2);
+
+  /**
+   * Entry IDs by token, oldest first. A browser downloads by URL, which is too short for the IDs.
+   */
+  private final SequencedMap<String, List<String>> selections = new LinkedHashMap<>();
+
+  public ArchiveEndpoints(Node node) {
+    this.node = node;
+  }
+
+  @Override
+  public List<Route> getRoutes() {
+    return List.of(
+        Route.of("GET", "/v1/archive", this::sendArchive)
+            .withParameters("path", "rule", "selection", "skip_unavailable"),
+        Route.of("GET", "/v1/archive/summary", this::sendSummary)
+            .withParameters("path", "rule", "selection"),
+        Route.of("POST", "/v1/archive/selections", this::createSelection));
+  }
+
+  private void createSelection(Exchange exchange) throws IOException {
+    TreeView view = node.getTree().getView();
+    List<String> ids =
+        exchange.readJson("ids").requireStrings("ids", TreeEditor.MAX_EDITS).stream()
+            .map(id -> view.resolveId(id).id())
+            .distinct()
+            .toList();
+    String token = UUID.randomUUID().toString();
+    synchronized (selections) {
+      selections.put(token, ids);
+      if (selections.size() > MAX_SELECTION_COUNT) {
+        selections.pollFirstEntry();
+      }
+    }
+    exchange.sendJson(json -> json.writeStringField("selection", token));
+  }
+
+  private void sendSummary(Exchange exchange) throws IOException {
+    TreeView view = node.getTree().getView();
+    try (ArchivePlan plan = new ArchivePlan(view, archivePool)) {
+      addMembers(plan, view, exchange.getQuery());
+      exchange.sendJson(json -> {
+        json.writeNumberField("file_count", streamFiles(plan).count());
+        json.writeNumberField("byte_count", streamFiles(plan).mapToLong(Entry::size).sum());
+        Json.writeObjects(
+            json,
+            "unavailable",
+            countOfflineFiles(plan).entrySet(),
+            (item, device) -> {
+              item.writeStringField("device", device.getKey());
+              item.writeNumberField("file_count", device.getValue());
+            });
+      });
+    }
+  }
+
+  private void sendArchive(Exchange exchange) throws IOException {
+    Query query = exchange.getQuery();
+    boolean skipsUnavailable = query.getBoolean("skip_unavailable");
+    TreeView view = node.getTree().getView();
+    try (ArchivePlan plan = new ArchivePlan(view, archivePool)) {
+      addMembers(plan, view, query);
+      String name = view.resolve(query.getString("path", "/")).name();
+      exchange
+          .getResponseHeaders()
+          .put(
+              "Content-Disposition",
+              "attachment; filename*=UTF-8''"
+                  + PercentEncoding.encodeSegment((name.isEmpty() ? DEFAULT_NAME : name) + ".zip"));
+      OutputStream body = exchange.openBody(HttpStatus.OK_200, "application/zip");
+      if (!exchange.isHead()) {
+        ArchiveWriter.writeArchive(plan, node.getContentService(), skipsUnavailable, body);
+      }
+    }
+  }
+
+  private void addMembers(ArchivePlan plan, TreeView view, Query query) {
+    String path = query.findString("path");
+    String rule = query.findString("rule");
+    if (Stream.of(path, rule, query.findString("selection")).filter(Objects::nonNull).count()
+        != 1) {
+      throw new HometreeException(
+          ErrorCode.INVALID_REQUEST,
+          "give exactly one of the query parameters \"path\", \"rule\" and \"selection\"");
+    }
+    if (path != null) {
+      String prefix = path.endsWith("/") ? path : path + "/";
+      view.iterate(path, 0)
+          .forEachRemaining(entry -> plan.addSubtree(prefix + entry.name(), entry));
+    } else if (rule != null) {
+      PageRequest request = PageRequest.ofFirst(SortKey.NAME, false, PageRequest.DEFAULT_LIMIT);
+      do {
+        Page<Entry> page = view.search(rule, request);
+        page.entries().forEach(entry -> addAtCanonicalPath(plan, entry));
+        request = request.withCursor(page.nextCursor());
+      } while (request.cursor() != null);
+    } else {
+      getSelection(query.requireString("selection"))
+          .forEach(id -> addAtCanonicalPath(plan, view.resolveId(id)));
+    }
+  }
+
+  private static void addAtCanonicalPath(ArchivePlan plan, Entry entry) {
+    plan.addSubtree(Objects.requireNonNull(entry.path()), entry);
+  }
+
+  private List<String> getSelection(String token) {
+    synchronized (selections) {
+      List<String> ids = selections.get(token);
+      if (ids == null) {
+        throw new HometreeException(
+            ErrorCode.NOT_FOUND,
+            "selection \"" + token + "\" has expired: start the download again");
+      }
+      return ids;
+    }
+  }
+
+  private Map<String, Long> countOfflineFiles(ArchivePlan plan) {
+    return streamFiles(plan)
+        .filter(entry -> node.getContentService().getAvailability(entry) == Availability.OFFLINE)
+        .collect(Collectors.groupingBy(Entry::device, TreeMap::new, Collectors.counting()));
+  }
+
+  private static Stream<Entry> streamFiles(ArchivePlan plan) {
+    return plan.getMembers().stream()
+        .map(ArchivePlan.Member::entry)
+        .filter(entry -> !entry.isDirectory());
+  }
+}

@@ -1,0 +1,114 @@
+package hometree.api.archive;
+
+import hometree.model.ErrorCode;
+import hometree.model.HometreeException;
+import hometree.runtime.BytePool;
+import hometree.runtime.HeapShare;
+import hometree.runtime.ResourceBudget;
+import hometree.tree.Entry;
+import hometree.tree.EntryType;
+import hometree.tree.TreeView;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+
+/**
+ * The members of one archive, from one snapshot. Closing it releases its share of the heap budget.
+ */
+final class ArchivePlan implements AutoCloseable {
+  /** A ZIP file ends with an index, so all members are retained until then. */
+  private static final int BYTES_PER_MEMBER = 700;
+
+  private static final int BYTES_PER_RESERVATION = 256 * 1024;
+  private static final Duration RESERVATION_TIMEOUT = Duration.ofSeconds(2);
+
+  /**
+   * A file or directory.
+   *
+   * @param name the path in the archive, which ends with a slash for a directory
+   * @param path the path in the tree
+   */
+  record Member(String name, String path, Entry entry) {}
+
+  private final TreeView view;
+  private final BytePool archivePool;
+  private final List<BytePool.Reservation> reservations = new ArrayList<>();
+  private final List<Member> members = new ArrayList<>();
+  private final Map<String, Integer> rootNameCounts = new HashMap<>();
+  private long chargedBytes;
+  private long reservedBytes;
+
+  ArchivePlan(TreeView view, BytePool archivePool) {
+    this.view = view;
+    this.archivePool = archivePool;
+  }
+
+  List<Member> getMembers() {
+    return members;
+  }
+
+  /** Adds {@code entry} at the root of the archive, and its descendants. Skips symbolic links. */
+  void addSubtree(String path, Entry entry) {
+    int index = members.size();
+    addMember("", rootNameCounts, path, entry);
+    for (; index < members.size(); index++) {
+      Member parent = members.get(index);
+      if (parent.entry().isDirectory()) {
+        Map<String, Integer> nameCounts = new HashMap<>();
+        view.iterate(parent.path(), 0)
+            .forEachRemaining(child ->
+                addMember(parent.name(), nameCounts, parent.path() + "/" + child.name(), child));
+      }
+    }
+  }
+
+  /** Returns {@code name}, with a number if a member at the root of the archive has that name. */
+  String reserveRootName(String name) {
+    return reserveName(rootNameCounts, name);
+  }
+
+  @Override
+  public void close() {
+    reservations.forEach(BytePool.Reservation::close);
+  }
+
+  private void addMember(String prefix, Map<String, Integer> nameCounts, String path, Entry entry) {
+    if (entry.type() == EntryType.SYMLINK) {
+      return;
+    }
+    // On Windows, a backslash or a drive prefix could make an extractor leave its target directory.
+    String name =
+        prefix + reserveName(nameCounts, entry.name().replaceAll("\\\\|(?<=^\\p{Alpha}):", "_"));
+    chargeBytes(BYTES_PER_MEMBER + Character.BYTES * (name.length() + path.length()));
+    members.add(new Member(entry.isDirectory() ? name + "/" : name, path, entry));
+  }
+
+  private void chargeBytes(int byteCount) {
+    if (chargedBytes + byteCount > archivePool.getCapacityBytes() - BYTES_PER_RESERVATION) {
+      throw new HometreeException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "this device's memory limits the archive to %d entries: download it in parts, or use \"hometree get\""
+              .formatted(members.size()));
+    }
+    for (; reservedBytes < chargedBytes + byteCount; reservedBytes += BYTES_PER_RESERVATION) {
+      for (BytePool pool : List.of(archivePool, ResourceBudget.PROCESS.getPool(HeapShare.JOBS))) {
+        reservations.add(pool.reserveBytes(BYTES_PER_RESERVATION, RESERVATION_TIMEOUT));
+      }
+    }
+    chargedBytes += byteCount;
+  }
+
+  private static String reserveName(Map<String, Integer> nameCounts, String name) {
+    int count = nameCounts.merge(name.toLowerCase(Locale.ROOT), 1, Integer::sum);
+    if (count == 1) {
+      return name;
+    }
+    int stemLength = name.lastIndexOf('.') > 0 ? name.lastIndexOf('.') : name.length();
+    return reserveName(
+        nameCounts,
+        "%s (%d)%s".formatted(name.substring(0, stemLength), count, name.substring(stemLength)));
+  }
+}
