@@ -86,18 +86,29 @@ public final class Transaction {
    */
   public Id put(RecordKey key, Body body) {
     RecordState state = findState(key);
+    return supersede(
+        key, state, body, state == null ? List.of() : selectParents(state.leaves(), body));
+  }
+
+  /** Returns those of {@code leaves}, winner first, that an edit to {@code body} supersedes. */
+  public List<Id> selectParents(List<Revision> leaves, Body body) {
     List<Id> parents = new ArrayList<>(1);
-    if (state != null) {
-      int ownLosers = 0;
-      for (Revision leaf : state.leaves()) {
-        if (leaf.body().equals(state.winner().body())
-            || leaf.body().equals(body)
-            || (getAuthor(leaf.id()).equals(stream.device()) && ++ownLosers > MAX_OWN_LOSERS)) {
-          parents.add(leaf.id());
-        }
+    int ownLosers = 0;
+    for (Revision leaf : leaves) {
+      if (leaf.body().equals(leaves.getFirst().body())
+          || leaf.body().equals(body)
+          || (getAuthor(leaf.id()).equals(stream.device()) && ++ownLosers > MAX_OWN_LOSERS)) {
+        parents.add(leaf.id());
       }
     }
-    return supersede(key, state, body, parents);
+    return parents;
+  }
+
+  /** Returns those of {@code leaves} that have the body of one of the leaves {@code ids}. */
+  public static List<Revision> selectEqualLeaves(List<Revision> leaves, Collection<Id> ids) {
+    List<Body> bodies =
+        leaves.stream().filter(leaf -> ids.contains(leaf.id())).map(Revision::body).toList();
+    return leaves.stream().filter(leaf -> bodies.contains(leaf.body())).toList();
   }
 
   /**
@@ -107,16 +118,8 @@ public final class Transaction {
   public Id put(RecordKey key, Body body, Collection<Id> parents) {
     RecordState state = findState(key);
     List<Revision> leaves = state == null ? List.of() : state.leaves();
-    List<Body> seenBodies =
-        leaves.stream().filter(leaf -> parents.contains(leaf.id())).map(Revision::body).toList();
     return supersede(
-        key,
-        state,
-        body,
-        leaves.stream()
-            .filter(leaf -> seenBodies.contains(leaf.body()))
-            .map(Revision::id)
-            .toList());
+        key, state, body, selectEqualLeaves(leaves, parents).stream().map(Revision::id).toList());
   }
 
   /** Writes a revision that supersedes every leaf, and returns its ID. */

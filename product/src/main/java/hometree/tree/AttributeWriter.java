@@ -5,13 +5,12 @@ import hometree.model.ErrorCode;
 import hometree.model.Fields;
 import hometree.model.HometreeException;
 import hometree.model.Id;
-import hometree.model.RecordKey;
-import hometree.model.RecordState;
-import hometree.model.RecordType;
+import hometree.model.Revision;
 import hometree.replication.Transaction;
 import hometree.store.index.RecordTable;
-import hometree.store.index.ReplicaSnapshot;
 import hometree.tree.column.Names;
+import hometree.tree.identity.AnnotationWriter;
+import hometree.tree.identity.Component;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -27,7 +26,7 @@ final class AttributeWriter {
 
   private final Transaction transaction;
 
-  /** By entry and folded tag: the spellings that are live, including this writer's changes. */
+  /** By least member and folded tag: the live spellings, including this writer's changes. */
   private final Map<Id, Map<String, List<String>>> liveTags = new HashMap<>();
 
   AttributeWriter(Transaction transaction) {
@@ -59,27 +58,30 @@ final class AttributeWriter {
 
   /** Writes one result of {@link #normalizeEdits}. */
   void writeEdit(Edit edit) {
+    AnnotationWriter writer = new AnnotationWriter(transaction, edit.id());
     edit.baseRevisions()
-        .forEach((field, base) -> checkBaseRevision(new RecordKey(edit.id(), field), base));
+        .forEach(
+            (field, base) -> checkBaseRevision(edit.id(), field, writer.readLeaves(field), base));
     edit.set()
         .forEach((field, value) -> {
-          RecordKey key = new RecordKey(edit.id(), field);
           if (value.isEmpty()) {
-            deleteProperty(transaction, key);
+            writer.removeValue(field);
           } else {
-            transaction.put(key, Body.ofText(value));
+            writer.putValue(field, Body.ofText(value));
           }
         });
-    edit.removeTags().forEach(tag -> removeTag(edit.id(), tag));
-    edit.addTags().forEach(tag -> addTag(edit.id(), tag));
+    edit.removeTags().forEach(tag -> removeTag(writer, tag));
+    edit.addTags().forEach(tag -> addTag(writer, edit.id(), tag));
   }
 
-  /** Deletes a property if it is live. */
-  static void deleteProperty(Transaction transaction, RecordKey key) {
-    RecordState state = transaction.findState(key);
-    if (state != null && !state.winner().body().deleted()) {
-      transaction.put(key, Body.ofTombstone(RecordType.PROPERTY));
-    }
+  /** Returns the failure of an edit whose base revision is no longer the winner. */
+  static HometreeException createChangedError(String field, String subject) {
+    return new HometreeException(
+        ErrorCode.EDIT_CONFLICT,
+        field
+            + " of "
+            + subject
+            + " has changed since it was read: read it again and repeat the edit");
   }
 
   private static Edit normalizeEdit(TreeState state, Edit edit) {
@@ -108,25 +110,19 @@ final class AttributeWriter {
         Identities.resolveDiskEntry(state, edit.id()), values, added, removed, baseRevisions);
   }
 
-  private void checkBaseRevision(RecordKey key, Id base) {
-    RecordState state = transaction.findState(key);
+  private static void checkBaseRevision(Id id, String field, List<Revision> leaves, Id base) {
     boolean isUnchanged =
-        state == null
+        leaves.isEmpty()
             ? base.isNone()
-            : state.winner().id().equals(base)
-                || (base.isNone() && state.winner().body().deleted());
+            : leaves.getFirst().id().equals(base)
+                || (base.isNone() && leaves.getFirst().body().deleted());
     if (!isUnchanged) {
-      throw new HometreeException(
-          ErrorCode.EDIT_CONFLICT,
-          key.field()
-              + " of "
-              + key.subject()
-              + " has changed since it was read: read it again and repeat the edit");
+      throw createChangedError(field, id.toString());
     }
   }
 
-  private void addTag(Id id, String tag) {
-    Map<String, List<String>> tags = getLiveTags(id);
+  private void addTag(AnnotationWriter writer, Id id, String tag) {
+    Map<String, List<String>> tags = getLiveTags(writer.getComponent());
     if (tags.size() >= Attributes.MAX_TAGS_PER_ENTRY && !tags.containsKey(Names.foldText(tag))) {
       throw new HometreeException(
           ErrorCode.LIMIT_EXCEEDED,
@@ -136,34 +132,31 @@ final class AttributeWriter {
               + " tags: remove some first");
     }
     String spelling = tags.computeIfAbsent(Names.foldText(tag), _ -> List.of(tag)).getFirst();
-    transaction.put(new RecordKey(id, Fields.TAG_PREFIX + spelling), Body.ofText(""));
+    writer.putValue(Fields.TAG_PREFIX + spelling, Body.ofText(""));
   }
 
-  private void removeTag(Id id, String tag) {
-    List<String> spellings = getLiveTags(id).remove(Names.foldText(tag));
+  private void removeTag(AnnotationWriter writer, String tag) {
+    List<String> spellings = getLiveTags(writer.getComponent()).remove(Names.foldText(tag));
     // Another request in the same group commit may have added the tag.
-    deleteProperty(transaction, new RecordKey(id, Fields.TAG_PREFIX + tag));
+    writer.removeValue(Fields.TAG_PREFIX + tag);
     for (String spelling : spellings == null ? List.<String>of() : spellings) {
-      deleteProperty(transaction, new RecordKey(id, Fields.TAG_PREFIX + spelling));
+      writer.removeValue(Fields.TAG_PREFIX + spelling);
     }
   }
 
-  private Map<String, List<String>> getLiveTags(Id id) {
-    return liveTags.computeIfAbsent(id, this::readLiveTags);
+  private Map<String, List<String>> getLiveTags(Component component) {
+    return liveTags.computeIfAbsent(
+        component.listMembers().getFirst(), _ -> readLiveTags(component));
   }
 
-  private Map<String, List<String>> readLiveTags(Id id) {
-    ReplicaSnapshot snapshot = transaction.getSnapshot();
-    RecordTable table = snapshot.getTable();
+  private Map<String, List<String>> readLiveTags(Component component) {
+    RecordTable table = transaction.getSnapshot().getTable();
     Map<String, List<String>> tags = new HashMap<>();
-    snapshot.forEachProperty(
-        table.findRecord(id),
+    component.forEachValueRow(
+        field -> field.startsWith(Fields.TAG_PREFIX),
         row -> {
-          String field = table.getField(table.getRecord(row));
-          if (!table.isDeleted(row) && field.startsWith(Fields.TAG_PREFIX)) {
-            String tag = field.substring(Fields.TAG_PREFIX.length());
-            tags.computeIfAbsent(Names.foldText(tag), _ -> new ArrayList<>()).add(tag);
-          }
+          String tag = table.getField(table.getRecord(row)).substring(Fields.TAG_PREFIX.length());
+          tags.computeIfAbsent(Names.foldText(tag), _ -> new ArrayList<>()).add(tag);
         });
     return tags;
   }

@@ -6,10 +6,13 @@ import hometree.model.Fields;
 import hometree.model.RecordType;
 import hometree.store.index.RecordTable;
 import hometree.store.index.ReplicaSnapshot;
+import hometree.tree.identity.AnnotationIndex;
+import hometree.tree.identity.Component;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
 
 /** The records whose new rows can change the structure of the tree, collected in one pass. */
 final class Changes {
@@ -24,8 +27,11 @@ final class Changes {
 
   final IntSet folderRecords = new IntOpenHashSet();
 
-  /** Entities whose display name changed, and changed entities that have a display name. */
-  final IntArrayList renamedRecords = new IntArrayList();
+  /** Entities that may have gained or lost a display name, and changed ones that may have one. */
+  final RoaringBitmap renamedRecords = new RoaringBitmap();
+
+  /** The rows for {@link AnnotationIndex#advance}. */
+  final IntArrayList annotationRows = new IntArrayList();
 
   final IntArrayList linkRows = new IntArrayList();
   boolean hasDeletedVolume;
@@ -53,9 +59,11 @@ final class Changes {
 
   private void classifyProperty(int row) {
     String field = table.getField(table.getRecord(row));
-    if (field.equals(Fields.DISPLAY_NAME)) {
-      renamedRecords.add(table.getParentRecord(row));
-    } else if (field.startsWith(Fields.LINK_PREFIX)) {
+    if (AnnotationIndex.isIndexedField(field)) {
+      annotationRows.add(row);
+      AnnotationIndex.addSubjects(table, row, field, renamedRecords);
+    }
+    if (field.startsWith(Fields.LINK_PREFIX)) {
       linkRows.add(row);
     }
   }
@@ -93,6 +101,9 @@ final class Changes {
     RecordType previousType = table.getType(previous);
     if (type != previousType) {
       hasTypeChange = true;
+      // The annotation index tells hidden directories from hidden files.
+      Component.ofRecord(snapshot, record)
+          .forEachValueRow(Fields.HIDDEN::equals, annotationRows::add);
       parentCandidates.add(record);
     }
     if (type != previousType
@@ -111,7 +122,7 @@ final class Changes {
         && old.layout.isInvalidParent(table.getParentRecord(previous))) {
       parentCandidates.add(table.getParentRecord(previous));
     }
-    if (old.displayNames.isRenamed(previous)) {
+    if (old.annotations.getCandidates(Fields.DISPLAY_NAME).contains(record)) {
       renamedRecords.add(record);
     }
   }

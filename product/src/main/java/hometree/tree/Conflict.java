@@ -9,7 +9,12 @@ import org.jspecify.annotations.Nullable;
  *
  * @param id the entity, or {@link Id#NONE} for a setting of the household
  * @param path the entity's canonical path, or null if it is not in the tree
+ * @param name the entity's last known name, or null if there is none
  * @param losers greatest first
  */
 public record Conflict(
-    Id id, @Nullable String path, RevisionInfo winner, List<RevisionInfo> losers) {}
+    Id id,
+    @Nullable String path,
+    @Nullable String name,
+    RevisionInfo winner,
+    List<RevisionInfo> losers) {}

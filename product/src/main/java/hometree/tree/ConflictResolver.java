@@ -1,16 +1,15 @@
 package hometree.tree;
 
-import static hometree.store.index.RecordTable.NONE;
-
 import hometree.model.Body;
 import hometree.model.ErrorCode;
+import hometree.model.Fields;
 import hometree.model.HometreeException;
 import hometree.model.Id;
 import hometree.model.RecordKey;
 import hometree.model.RecordState;
 import hometree.model.Revision;
 import hometree.replication.Transaction;
-import hometree.store.index.ReplicaSnapshot;
+import hometree.tree.identity.AnnotationWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -20,17 +19,12 @@ final class ConflictResolver {
   private ConflictResolver() {}
 
   /** Returns the conflicted record that has {@code revision} as a leaf. */
-  static RecordKey findRecord(ReplicaSnapshot snapshot, Id revision) {
-    for (int row = snapshot.nextConflictedRow(0);
-        row != NONE;
-        row = snapshot.nextConflictedRow(row + 1)) {
-      for (Revision leaf : snapshot.getTable().readLeaves(row)) {
-        if (leaf.id().equals(revision)) {
-          return leaf.key();
-        }
-      }
+  static RecordKey findRecord(TreeState state, Id revision) {
+    RecordKey key = ConflictSource.findRecord(state, revision);
+    if (key == null) {
+      throw createStaleError(revision);
     }
-    throw createStaleError(revision);
+    return key;
   }
 
   static void writeResolution(Transaction transaction, RecordKey key, Id keep, List<Id> discard) {
@@ -39,10 +33,16 @@ final class ConflictResolver {
           ErrorCode.INVALID_REQUEST,
           "discard must name at least one revision, and not the revision in keep");
     }
+    List<Id> parents = new ArrayList<>(discard);
+    parents.add(keep);
+    if (Fields.isAnnotation(key.field())) {
+      AnnotationWriter writer = new AnnotationWriter(transaction, key.subject());
+      writer.supersedeLeaves(
+          key.field(), getKeptBody(writer.readLeaves(key.field()), keep, discard), parents);
+      return;
+    }
     RecordState state = Objects.requireNonNull(transaction.findState(key));
-    Revision kept = getLeaf(state, keep);
-    discard.forEach(revision -> getLeaf(state, revision));
-    Body body = kept.body();
+    Body body = getKeptBody(state.leaves(), keep, discard);
     if (body.type().isDiskEntry()) {
       if (!body.equals(state.winner().body())) {
         throw new HometreeException(
@@ -57,13 +57,16 @@ final class ConflictResolver {
           withContentVersion(
               body, body.deleted() ? body.contentVersion() : state.winner().contentVersion());
     }
-    List<Id> parents = new ArrayList<>(discard);
-    parents.add(keep);
     transaction.put(key, body, parents);
   }
 
-  private static Revision getLeaf(RecordState state, Id revision) {
-    return state.leaves().stream()
+  private static Body getKeptBody(List<Revision> leaves, Id keep, List<Id> discard) {
+    discard.forEach(revision -> getLeaf(leaves, revision));
+    return getLeaf(leaves, keep).body();
+  }
+
+  private static Revision getLeaf(List<Revision> leaves, Id revision) {
+    return leaves.stream()
         .filter(leaf -> leaf.id().equals(revision))
         .findFirst()
         .orElseThrow(() -> createStaleError(revision));

@@ -2,16 +2,26 @@ package hometree.tree;
 
 import static hometree.store.index.RecordTable.NONE;
 
+import hometree.model.Body;
+import hometree.model.Fields;
 import hometree.model.Id;
 import hometree.model.RecordKey;
 import hometree.model.RecordState;
-import hometree.model.RecordType;
+import hometree.model.Revision;
+import hometree.store.BodyCodec;
 import hometree.store.index.RecordTable;
+import hometree.store.index.ReplicaSnapshot;
+import hometree.tree.PageSource.Slice;
+import hometree.tree.column.Names;
+import hometree.tree.identity.Anchor;
+import hometree.tree.identity.Component;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
 
 /** The records of one state that have open conflicts, ordered by ID and field. */
 final class ConflictSource implements PageSource<Conflict> {
@@ -22,19 +32,23 @@ final class ConflictSource implements PageSource<Conflict> {
   ConflictSource(TreeState state) {
     this.state = state;
     this.table = state.table;
-    IntArrayList conflicted = new IntArrayList();
-    for (int row = state.snapshot.nextConflictedRow(0);
-        row != NONE;
-        row = state.snapshot.nextConflictedRow(row + 1)) {
-      if (Inspector.isVisibleField(getField(row)) && !isPassedOn(row)) {
-        conflicted.add(row);
-      }
-    }
+    IntArrayList conflicted = findConflictedRows(state);
     conflicted.sort((int a, int b) -> {
       int order = getSubject(a).compareTo(getSubject(b));
       return order != 0 ? order : getField(a).compareTo(getField(b));
     });
     this.rows = conflicted.toIntArray();
+  }
+
+  /** Returns the record with the winner of the conflict that has {@code revision} as a leaf. */
+  static @Nullable RecordKey findRecord(TreeState state, Id revision) {
+    return findConflictedRows(state)
+        .intStream()
+        .mapToObj(row -> readConflict(state, row))
+        .filter(record -> record.leaves().stream().anyMatch(leaf -> leaf.id().equals(revision)))
+        .map(RecordState::key)
+        .findFirst()
+        .orElse(null);
   }
 
   @Override
@@ -64,30 +78,76 @@ final class ConflictSource implements PageSource<Conflict> {
     Inspector inspector = new Inspector(state);
     List<Conflict> conflicts = new ArrayList<>();
     for (int row : page) {
-      RecordState record = new RecordState(table.readLeaves(row), List.of());
+      RecordState record = readConflict(state, row);
+      int entryRow = Identities.findDiskEntry(state, getSubject(row));
+      String path = findPath(getSubject(row), paths);
       conflicts.add(
           new Conflict(
-              getSubject(row),
-              findPath(getSubject(row), paths),
+              getSubject(entryRow == NONE || record.key().isEntity() ? row : entryRow),
+              path,
+              path != null
+                  ? path.substring(path.lastIndexOf('/') + 1)
+                  : findLastName(getSubject(row)),
               inspector.describeRevision(record.winner()),
               inspector.describeRevisions(record.conflicts())));
     }
     return new Slice<>(conflicts, NONE);
   }
 
-  /**
-   * Returns whether {@code row} is an attribute of an alias whose target has that attribute too.
-   * The target's host copies every value to it, so the conflict would be listed twice under one
-   * path.
-   */
-  private boolean isPassedOn(int row) {
-    if (table.getType(row) != RecordType.PROPERTY) {
-      return false;
+  /** Returns the row of the winner of each conflict. */
+  private static IntArrayList findConflictedRows(TreeState state) {
+    ReplicaSnapshot snapshot = state.snapshot;
+    IntArrayList conflicted = new IntArrayList();
+    RoaringBitmap entries = state.annotations.getConflictedMembers().clone();
+    for (int row = snapshot.nextConflictedRow(0);
+        row != NONE;
+        row = snapshot.nextConflictedRow(row + 1)) {
+      String field = state.table.getField(state.table.getRecord(row));
+      if (Fields.isAnnotation(field)) {
+        // What an alias has not passed on is listed as missing instead.
+        if (!Identities.isAlias(state, state.table.getParentRecord(row))) {
+          entries.add(state.table.getParentRecord(row));
+        }
+      } else if (Inspector.isVisibleField(field)) {
+        conflicted.add(row);
+      }
     }
-    int entryRow = Identities.findDiskEntry(state, getSubject(row));
-    return entryRow != NONE
-        && !getSubject(entryRow).equals(getSubject(row))
-        && state.snapshot.findWinner(new RecordKey(getSubject(entryRow), getField(row))) != null;
+    Component.forEachComponent(
+        snapshot,
+        entries,
+        component ->
+            component.readAnnotations().values().stream()
+                .filter(annotation -> !annotation.conflicts().isEmpty())
+                .forEach(annotation -> conflicted.add(snapshot.findRow(annotation.key()))));
+    return conflicted;
+  }
+
+  private static RecordState readConflict(TreeState state, int row) {
+    RecordTable table = state.table;
+    String field = table.getField(table.getRecord(row));
+    return Fields.isAnnotation(field)
+        ? Objects.requireNonNull(
+            Component.ofRecord(state.snapshot, table.getParentRecord(row))
+                .readAnnotations()
+                .get(field))
+        : new RecordState(table.readLeaves(row), List.of());
+  }
+
+  /** Returns the name of an entity that the tree does not show, or null if no record retains it. */
+  private @Nullable String findLastName(Id id) {
+    RecordState entity = id.isNone() ? null : state.snapshot.findState(RecordKey.ofEntity(id));
+    for (Revision leaf : entity == null ? List.<Revision>of() : entity.leaves()) {
+      Body body = leaf.body();
+      if (body.data().length > 0) {
+        return switch (body.type()) {
+          case FOLDER -> BodyCodec.decodeFolder(body).name();
+          case VOLUME -> BodyCodec.decodeVolume(body).name();
+          default -> Names.decodeName(body.data());
+        };
+      }
+    }
+    Anchor anchor = Anchor.findStored(state.snapshot, id);
+    return anchor == null ? null : Names.decodeName(anchor.getName());
   }
 
   private @Nullable String findPath(Id id, CanonicalPaths paths) {

@@ -3,6 +3,7 @@ package hometree.tree;
 import static hometree.store.index.RecordTable.NONE;
 
 import hometree.model.HometreeException;
+import hometree.tree.identity.AnnotationIndex;
 import hometree.tree.rule.DirectoryResolver;
 import java.util.List;
 import java.util.Map;
@@ -46,6 +47,11 @@ final class ContainerResolver implements DirectoryResolver {
   @Override
   public boolean showsAllFiles() {
     return state.getFileCount() == state.snapshot.getFileCount();
+  }
+
+  @Override
+  public AnnotationIndex getAnnotationIndex() {
+    return state.annotations;
   }
 
   private int lookUpContainer(String path) {

@@ -3,18 +3,21 @@ package hometree.tree;
 import static hometree.store.index.RecordTable.NONE;
 
 import hometree.model.Fields;
-import hometree.model.RecordKey;
 import hometree.model.RecordType;
 import hometree.store.index.RecordTable;
 import hometree.store.index.ReplicaSnapshot;
+import hometree.tree.identity.Component;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
+import java.util.function.IntPredicate;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
  * The entries of one snapshot that have a display name. Immutable.
  *
  * <p>An entry's <i>name row</i> is the row whose data is the name that folders show: its display
- * name property, or else its own row. Sorting name rows keeps every sort key immutable.
+ * name property, or else its own row. Sorting name rows keeps every sort key immutable. A name row
+ * belongs to one entry, so only the primary member of a component is listed under its display name.
  */
 final class DisplayNames {
   static final DisplayNames EMPTY = new DisplayNames(Bitmaps.EMPTY);
@@ -26,30 +29,47 @@ final class DisplayNames {
     this.renamedRows = renamedRows;
   }
 
-  /** Returns this instance if no display name and no renamed entry has changed. */
-  DisplayNames advance(ReplicaSnapshot snapshot, int oldRowCount, Changes changes) {
-    if (changes.renamedRecords.isEmpty()) {
+  /**
+   * Derives the components of {@code changedRecords} again; returns this instance if it is empty.
+   */
+  DisplayNames advance(
+      ReplicaSnapshot snapshot,
+      int oldRowCount,
+      RoaringBitmap changedRecords,
+      IntPredicate isShown) {
+    if (changedRecords.isEmpty()) {
       return this;
     }
+    RecordTable table = snapshot.getTable();
     IntArrayList removed = new IntArrayList();
     IntArrayList added = new IntArrayList();
-    for (int record : changes.renamedRecords) {
-      int row = snapshot.findRow(record);
-      int oldRow = row;
-      while (oldRow >= oldRowCount) {
-        oldRow = snapshot.getTable().getPreviousRow(oldRow);
-      }
-      if (oldRow != NONE) {
-        removed.add(oldRow);
-      }
-      if (row != NONE && findPropertyRow(snapshot, row) != NONE) {
-        added.add(row);
-      }
-    }
+    Component.forEachComponent(
+        snapshot,
+        changedRecords,
+        component -> {
+          component
+              .streamMemberRows()
+              .forEach(row -> {
+                int oldRow = row;
+                while (oldRow >= oldRowCount) {
+                  oldRow = table.getPreviousRow(oldRow);
+                }
+                if (oldRow != NONE) {
+                  removed.add(oldRow);
+                }
+              });
+          int primaryRow =
+              component.findPrimaryRow(row -> snapshot.isLive(row) && isShown.test(row));
+          // A deleted directory is shown while it has live descendants.
+          int renamedRow = primaryRow != NONE ? primaryRow : component.findPrimaryRow(_ -> true);
+          if (renamedRow != NONE && component.findValueRow(Fields.DISPLAY_NAME) != NONE) {
+            added.add(renamedRow);
+          }
+        });
     return new DisplayNames(Bitmaps.applyChanges(renamedRows, removed, added));
   }
 
-  boolean isRenamed(int row) {
+  private boolean isRenamed(int row) {
     return renamedRows.contains(row);
   }
 
@@ -65,18 +85,22 @@ final class DisplayNames {
     return Bitmaps.applyChanges(rows, renamed, properties);
   }
 
-  static int getEntryRow(ReplicaSnapshot snapshot, int nameRow) {
+  int getEntryRow(ReplicaSnapshot snapshot, int nameRow) {
     RecordTable table = snapshot.getTable();
-    return table.getType(nameRow) == RecordType.PROPERTY
-        ? snapshot.findRow(table.getParentRecord(nameRow))
+    return !renamedRows.isEmpty() && table.getType(nameRow) == RecordType.PROPERTY
+        ? Component.ofRecord(snapshot, table.getParentRecord(nameRow))
+            .findPrimaryRow(this::isRenamed)
         : nameRow;
   }
 
+  int[] getEntryRows(ReplicaSnapshot snapshot, int[] nameRows) {
+    int[] rows = new int[nameRows.length];
+    Arrays.setAll(rows, i -> getEntryRow(snapshot, nameRows[i]));
+    return rows;
+  }
+
   private static int findPropertyRow(ReplicaSnapshot snapshot, int row) {
-    RecordTable table = snapshot.getTable();
-    int property =
-        snapshot.findRow(
-            new RecordKey(table.getRecordId(table.getRecord(row)), Fields.DISPLAY_NAME));
-    return property == NONE || table.isDeleted(property) ? NONE : property;
+    return Component.ofRecord(snapshot, snapshot.getTable().getRecord(row))
+        .findValueRow(Fields.DISPLAY_NAME);
   }
 }

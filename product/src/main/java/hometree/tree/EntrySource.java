@@ -2,6 +2,7 @@ package hometree.tree;
 
 import static hometree.store.index.RecordTable.NONE;
 
+import hometree.tree.PageSource.Slice;
 import hometree.tree.column.Names;
 import hometree.tree.order.RowOrder;
 import hometree.tree.order.SortedRows;
@@ -174,8 +175,6 @@ final class EntrySource implements PageSource<Entry> {
   }
 
   private int[] getEntryRows(int[] nameRows) {
-    int[] rows = new int[nameRows.length];
-    Arrays.setAll(rows, i -> DisplayNames.getEntryRow(state.snapshot, nameRows[i]));
-    return rows;
+    return state.displayNames.getEntryRows(state.snapshot, nameRows);
   }
 }

@@ -12,6 +12,7 @@ import hometree.replication.Transaction;
 import hometree.store.BodyCodec;
 import hometree.tree.FolderTree.Node;
 import hometree.tree.column.Names;
+import hometree.tree.identity.AnnotationWriter;
 import hometree.tree.rule.Rule;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -106,7 +107,8 @@ final class FolderWriter {
     }
     for (FolderRecord record : records.reversed()) {
       for (int link : state.links.getRows(record.id())) {
-        AttributeWriter.deleteProperty(transaction, state.table.readWinner(link).key());
+        RecordKey key = state.table.readWinner(link).key();
+        new AnnotationWriter(transaction, key.subject()).removeValue(key.field());
       }
       Body body = readBody(record);
       if (!body.deleted()) {
@@ -118,15 +120,18 @@ final class FolderWriter {
   void addLinks(String path, List<Id> entries) {
     Id folder = getFolder(path).getDefinition().id();
     for (Id entry : entries) {
-      transaction.put(getLinkKey(entry, folder), Body.of(RecordType.PROPERTY, folder, new byte[0]));
+      new AnnotationWriter(transaction, entry)
+          .putValue(Fields.LINK_PREFIX + folder, Body.of(RecordType.PROPERTY, folder, new byte[0]));
     }
   }
 
   void removeLinks(String path, List<Id> entries) {
     Node folder = getFolder(path);
+    List<String> fields =
+        folder.records.stream().map(record -> Fields.LINK_PREFIX + record.id()).toList();
     for (Id entry : entries) {
-      if (folder.records.stream()
-          .allMatch(record -> transaction.findState(getLinkKey(entry, record.id())) == null)) {
+      AnnotationWriter writer = new AnnotationWriter(transaction, entry);
+      if (fields.stream().allMatch(field -> writer.readLeaves(field).isEmpty())) {
         throw new HometreeException(
             ErrorCode.NOT_FOUND,
             entry
@@ -134,13 +139,8 @@ final class FolderWriter {
                 + folder.getPath()
                 + ": to remove a match, change the rule or hide the file");
       }
-      folder.records.forEach(
-          record -> AttributeWriter.deleteProperty(transaction, getLinkKey(entry, record.id())));
+      fields.forEach(writer::removeValue);
     }
-  }
-
-  private static RecordKey getLinkKey(Id entry, Id folder) {
-    return new RecordKey(entry, Fields.LINK_PREFIX + folder);
   }
 
   private static List<String> splitFolderPath(String path) {

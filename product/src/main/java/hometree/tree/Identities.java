@@ -3,12 +3,11 @@ package hometree.tree;
 import static hometree.store.index.RecordTable.NONE;
 
 import hometree.model.ErrorCode;
-import hometree.model.Fields;
 import hometree.model.HometreeException;
 import hometree.model.Id;
-import hometree.model.RecordKey;
-import hometree.model.Revision;
 import hometree.tree.column.Names;
+import hometree.tree.identity.Component;
+import hometree.tree.identity.Edges;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -61,18 +60,32 @@ final class Identities {
         : new Location.OfRow(Names.decodeName(state.table.readData(row)), row);
   }
 
-  /** Returns the row of the shown disk entry that {@code id} names, following aliases, or NONE. */
+  /**
+   * Returns the row of the shown disk entry that {@code id} names: its own, that of its component's
+   * primary member, or that of its alias's target. Returns NONE if there is none.
+   */
   static int findDiskEntry(TreeState state, Id id) {
     Set<Id> visited = new HashSet<>();
-    for (Id next = id; !next.isNone() && visited.add(next); ) {
+    for (Id next = id;
+        next != null && !next.isNone() && visited.add(next);
+        next = Edges.findAliasTarget(state.snapshot, next)) {
       int row = state.snapshot.findRow(state.table.findRecord(next));
-      if (state.isShown(row)) {
-        return row;
+      int shownRow =
+          state.isShown(row)
+              ? row
+              : Component.of(state.snapshot, next).findPrimaryRow(state::isShown);
+      if (shownRow != NONE) {
+        return shownRow;
       }
-      Revision alias = state.snapshot.findWinner(new RecordKey(next, Fields.ALIAS));
-      next = alias == null || alias.body().deleted() ? Id.NONE : alias.body().parent();
     }
     return NONE;
+  }
+
+  /** Returns whether {@code record} is a deleted entry that version 0.1.0 redirected to another. */
+  static boolean isAlias(TreeState state, int record) {
+    return Edges.findAliasTarget(state.snapshot, state.table.getRecordId(record)) != null
+        && !state.isShown(state.snapshot.findRow(record))
+        && Component.ofRecord(state.snapshot, record).getMemberCount() == 1;
   }
 
   /** Returns the current ID of the disk entry that {@code id} names. */

@@ -12,6 +12,7 @@ import hometree.model.Revision;
 import hometree.model.Volume;
 import hometree.store.BodyCodec;
 import hometree.tree.column.Names;
+import hometree.tree.identity.Component;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -34,10 +35,8 @@ final class Inspector {
   /** Returns whether people write or resolve the records of {@code field}; empty is the entity. */
   static boolean isVisibleField(String field) {
     return field.isEmpty()
-        || Attributes.FIELDS.contains(field)
+        || Fields.isAnnotation(field)
         || field.equals(Fields.TIME_ZONE)
-        || field.startsWith(Fields.TAG_PREFIX)
-        || field.startsWith(Fields.LINK_PREFIX)
         || field.startsWith(Fields.MEMBER_PREFIX);
   }
 
@@ -108,6 +107,11 @@ final class Inspector {
   private List<RecordState> readRecords(Location location, Entry entry) {
     List<RecordState> records = new ArrayList<>();
     if (entry.recordId().isNone()) {
+      return records;
+    }
+    if (location instanceof Location.OfRow diskEntry) {
+      records.add(state.table.readState(diskEntry.row()));
+      records.addAll(Component.of(state.snapshot, entry.recordId()).readAnnotations().values());
       return records;
     }
     List<Id> ids =

@@ -4,9 +4,9 @@ import static hometree.store.index.RecordTable.NONE;
 
 import hometree.model.Fields;
 import hometree.model.Id;
-import hometree.model.RecordKey;
 import hometree.tree.CacheSlot.Membership;
 import hometree.tree.CacheSlot.PlainMembership;
+import hometree.tree.identity.Component;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -126,8 +126,8 @@ final class ListingLoader {
     IntArrayList linked = new IntArrayList();
     for (FolderRecord record : folder.records) {
       for (int link : state.links.getRows(record.id())) {
-        int row = state.snapshot.findRow(state.table.getParentRecord(link));
-        if (state.isShown(row) && !isHidden(row)) {
+        int row = findLinkedRow(link);
+        if (row != NONE && !state.isHidden(row)) {
           linked.add(row);
         }
       }
@@ -139,11 +139,16 @@ final class ListingLoader {
     return rows;
   }
 
-  private boolean isHidden(int row) {
-    Id id = state.table.getRecordId(state.table.getRecord(row));
-    int property = state.snapshot.findRow(new RecordKey(id, Fields.HIDDEN));
-    return property != NONE
-        && state.snapshot.isLive(property)
-        && state.table.readWinner(property).body().decodeText().equals("true");
+  /** Returns the one shown entry that the live link property {@code link} stands for, or NONE. */
+  private int findLinkedRow(int link) {
+    int subject = state.table.getParentRecord(link);
+    if (!state.annotations.getCandidates(Fields.EDGE_PREFIX).contains(subject)) {
+      int row = state.snapshot.findRow(subject);
+      return state.isShown(row) ? row : NONE;
+    }
+    Component component = Component.ofRecord(state.snapshot, subject);
+    return component.findValueRow(state.table.getField(state.table.getRecord(link))) == NONE
+        ? NONE
+        : component.findPrimaryRow(state::isShown);
   }
 }

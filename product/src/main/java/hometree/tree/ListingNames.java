@@ -128,7 +128,7 @@ final class ListingNames {
   }
 
   private String[] makeUnique(int[] nameRows, byte[][] rawNames, boolean[] clashesWithMember) {
-    Id[] ids = table.readRecordIds(nameRows);
+    Id[] ids = table.readRecordIds(state.displayNames.getEntryRows(state.snapshot, nameRows));
     String[] names = new String[nameRows.length];
     for (int i = 0; i < names.length; i++) {
       String name = Names.decodeName(rawNames[i]);

@@ -74,7 +74,7 @@ final class Navigator {
         ? null
         : new Location.OfRow(
             names.getUniqueNames(new int[] {nameRow})[0],
-            DisplayNames.getEntryRow(state.snapshot, nameRow));
+            state.displayNames.getEntryRow(state.snapshot, nameRow));
   }
 
   @Nullable Location findFixedSubfolder(Location parent, String name) {

@@ -84,7 +84,7 @@ final class ReplicaEditor implements TreeEditor {
 
   @Override
   public void resolveConflict(Id keep, List<Id> discard) {
-    RecordKey key = ConflictResolver.findRecord(replica.getSnapshot(), keep);
+    RecordKey key = ConflictResolver.findRecord(getState.get(), keep);
     write(transaction -> ConflictResolver.writeResolution(transaction, key, keep, discard));
   }
 

@@ -5,6 +5,8 @@ import static hometree.store.index.RecordTable.NONE;
 import hometree.model.RecordType;
 import hometree.store.index.Household;
 import hometree.store.index.RecordTable;
+import hometree.tree.identity.AnnotationIndex;
+import hometree.tree.identity.Component;
 import hometree.tree.rule.Dependency;
 import hometree.tree.rule.Rule;
 import hometree.tree.rule.RuleEvaluator;
@@ -29,6 +31,7 @@ record RuleMatches(
     RoaringBitmap rows,
     int placementEpoch,
     Household household,
+    RoaringBitmap hiddenDirectories,
     Map<String, Integer> resolvedPaths)
     implements CacheSlot.Membership {
 
@@ -51,7 +54,12 @@ record RuleMatches(
       rows = BitSetUtil.bitmapOf(createEvaluator(state, rule, resolver).findMatchingRows());
     }
     return new RuleMatches(
-        state.getRowCount(), rows, state.placementEpoch, state.household, resolver.resolvedPaths);
+        state.getRowCount(),
+        rows,
+        state.placementEpoch,
+        state.household,
+        state.annotations.getHiddenDirectories(),
+        resolver.resolvedPaths);
   }
 
   private static RuleEvaluator createEvaluator(
@@ -65,6 +73,7 @@ record RuleMatches(
 
   private boolean isUpdatable(TreeState state, Rule rule, ContainerResolver resolver) {
     return placementEpoch == state.placementEpoch
+        && hiddenDirectories.equals(state.annotations.getHiddenDirectories())
         && Math.abs(rowCount - state.getRowCount()) <= state.getRowCount() / MIN_ROWS_PER_CHANGE
         && !rule.dependsOn(Dependency.OTHER_FILES)
         && (household.timeZone().equals(state.getZone()) || !rule.dependsOn(Dependency.TIME_ZONE))
@@ -99,17 +108,24 @@ record RuleMatches(
     IntArrayList candidates = LiveRows.findReplacedRows(state.snapshot, rowCount);
     IntArrayList movedDirectories = new IntArrayList();
     Predicate<String> isRelevantField = rule.createFieldTest();
-    boolean dependsOnPaths = rule.dependsOn(Dependency.PATHS);
+    boolean dependsOnPaths = rule.dependsOn(Dependency.PATHS) || !hiddenDirectories.isEmpty();
+    RoaringBitmap editedRecords = new RoaringBitmap();
     int end = Math.max(rowCount, state.getRowCount());
     for (int row = Math.min(rowCount, state.getRowCount()); row < end; row++) {
       RecordType type = table.getType(row);
-      if (type == RecordType.PROPERTY
-          && isRelevantField.test(table.getField(table.getRecord(row)))) {
-        candidates.add(state.snapshot.findRow(table.getParentRecord(row)));
+      if (type == RecordType.PROPERTY) {
+        String field = table.getField(table.getRecord(row));
+        if (isRelevantField.test(field)) {
+          AnnotationIndex.addSubjects(table, row, field, editedRecords);
+        }
       } else if (type == RecordType.DIRECTORY && dependsOnPaths && isDirectoryMove(table, row)) {
         movedDirectories.add(table.getRecord(row));
       }
     }
+    Component.forEachComponent(
+        state.snapshot,
+        editedRecords,
+        component -> component.streamMemberRows().forEach(candidates::add));
     return addDescendants(state, movedDirectories, candidates) ? candidates : null;
   }
 

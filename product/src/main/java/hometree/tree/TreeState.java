@@ -2,11 +2,13 @@ package hometree.tree;
 
 import static hometree.store.index.RecordTable.NONE;
 
+import hometree.model.Fields;
 import hometree.model.RecordType;
 import hometree.store.index.Household;
 import hometree.store.index.RecordTable;
 import hometree.store.index.ReplicaSnapshot;
 import hometree.tree.column.RowColumns;
+import hometree.tree.identity.AnnotationIndex;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.time.ZoneId;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +26,7 @@ final class TreeState {
   final ListingCache cache;
   final DiskLayout layout;
   final DeviceNamespace namespace;
+  final AnnotationIndex annotations;
   final DisplayNames displayNames;
   final Links links;
   final FolderTree folders;
@@ -53,12 +56,10 @@ final class TreeState {
             ? old.namespace
             : DeviceNamespace.derive(household);
     if (old == null) {
-      displayNames = DisplayNames.EMPTY.advance(snapshot, 0, changes);
       links = Links.EMPTY.advance(snapshot, changes);
       folders = FolderTree.EMPTY.advance(snapshot, changes, Links.EMPTY, links);
       placementEpoch = 0;
     } else {
-      displayNames = old.displayNames.advance(snapshot, old.getRowCount(), changes);
       links = old.links.advance(snapshot, changes);
       folders = old.folders.advance(snapshot, changes, old.links, links);
       boolean isMoved =
@@ -66,6 +67,10 @@ final class TreeState {
               || layout.hasVolumeChanges(old.layout, changes);
       placementEpoch = old.placementEpoch + (isMoved ? 1 : 0);
     }
+    annotations =
+        (old == null ? AnnotationIndex.EMPTY : old.annotations)
+            .advance(snapshot, changes.annotationRows);
+    displayNames = deriveDisplayNames(old, changes);
     hasDeletedVolume = changes.hasDeletedVolume || (old != null && old.hasDeletedVolume);
     hiddenFileCount =
         countHiddenFiles(old != null && old.placementEpoch == placementEpoch ? old : null);
@@ -114,6 +119,32 @@ final class TreeState {
     return row != NONE
         && layout.isPresent(row)
         && isVolumeShown(layout.findVolume(layout.getContainer(row)));
+  }
+
+  /**
+   * Returns whether the shown entry {@code row} or one of its ancestors is {@link Fields#HIDDEN}.
+   */
+  boolean isHidden(int row) {
+    RoaringBitmap directories = annotations.getHiddenDirectories();
+    int container = directories.isEmpty() ? NONE : layout.getContainer(row);
+    while (container != NONE && !directories.contains(container)) {
+      container = layout.getParentContainer(container);
+    }
+    return container != NONE || annotations.getHiddenRecords().contains(table.getRecord(row));
+  }
+
+  private DisplayNames deriveDisplayNames(@Nullable TreeState old, Changes changes) {
+    RoaringBitmap candidates = annotations.getCandidates(Fields.DISPLAY_NAME);
+    if (old == null) {
+      return DisplayNames.EMPTY.advance(snapshot, 0, candidates, this::isShown);
+    }
+    return old.displayNames.advance(
+        snapshot,
+        old.getRowCount(),
+        old.placementEpoch == placementEpoch
+            ? RoaringBitmap.and(candidates, changes.renamedRecords)
+            : candidates,
+        this::isShown);
   }
 
   private long countHiddenFiles(@Nullable TreeState old) {

@@ -63,6 +63,7 @@ final class RandomHousehold {
   private final List<Id> directories = new ArrayList<>();
   private final List<Id> files = new ArrayList<>();
   private final List<Id> folders = new ArrayList<>();
+  private final List<List<Id>> edges = new ArrayList<>();
 
   RandomHousehold(Random random, int fileCount) {
     this.random = random;
@@ -85,7 +86,7 @@ final class RandomHousehold {
   }
 
   void applyRandomChange() {
-    switch (random.nextInt(24)) {
+    switch (random.nextInt(25)) {
       case 0, 1, 2, 3 -> files.add(log.create(pickDevice(), createFile()));
       case 4, 5, 6 -> putEntity(pick(files), createFile());
       case 7, 8 -> deleteEntity(pick(files));
@@ -102,6 +103,7 @@ final class RandomHousehold {
         Id folder = pick(folders);
         putProperty(Fields.LINK_PREFIX + folder, Body.of(RecordType.PROPERTY, folder, new byte[0]));
       }
+      case 23 -> putEdge();
       default -> applyRareChange();
     }
   }
@@ -149,12 +151,34 @@ final class RandomHousehold {
     putEntity(id, random.nextInt(5) == 0 ? Body.ofTombstone(body.type()) : body.asDeleted());
   }
 
-  /** Annotates one of few entries, so that properties are also replaced and deleted. */
+  /** Returns one of few entries, so that properties are also replaced and deleted. */
+  private Id pickSubject() {
+    return random.nextInt(8) == 0
+        ? pick(directories)
+        : files.get(random.nextInt(Math.min(files.size(), 20)));
+  }
+
+  /** Writes or rejects an edge, sometimes only in one of its halves. */
+  private void putEdge() {
+    List<Id> endpoints = List.of(pickSubject(), pickSubject());
+    boolean isRejection = !edges.isEmpty() && random.nextInt(3) == 0;
+    if (isRejection) {
+      endpoints = pick(edges);
+    }
+    edges.add(endpoints);
+    for (List<Id> half : List.of(endpoints, endpoints.reversed())) {
+      Body body = Body.of(RecordType.PROPERTY, half.getLast(), new byte[0]);
+      if (random.nextInt(8) > 0) {
+        log.put(
+            pickDevice(),
+            new RecordKey(half.getFirst(), Fields.EDGE_PREFIX + half.getLast()),
+            isRejection ? body.asDeleted() : body);
+      }
+    }
+  }
+
   private void putProperty(String field, Body body) {
-    Id subject =
-        random.nextInt(8) == 0
-            ? pick(directories)
-            : files.get(random.nextInt(Math.min(files.size(), 20)));
+    Id subject = pickSubject();
     log.put(
         pickDevice(),
         new RecordKey(subject, field),

@@ -25,10 +25,12 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,8 +50,8 @@ final class ReferenceTree {
           "under:/Devices/nas/media/alpha",
           "size:>=0");
 
-  /** A disk entry in one listing. */
-  record Item(Id id, String baseName, String name) {}
+  /** A disk entry in one listing; {@code nameId} is the entity whose records hold its name. */
+  record Item(Id id, Id nameId, String baseName, String name) {}
 
   /** The names of the subfolders, and the disk entries, of one path. */
   record Directory(List<String> subfolders, List<Item> items) {}
@@ -59,6 +61,8 @@ final class ReferenceTree {
 
   private final Map<RecordKey, Revision> winners;
   private final Map<Id, Body> entities = new TreeMap<>();
+  private final Map<Id, List<Id>> neighbors = new HashMap<>();
+  private final Set<Id> annotatedIds = new HashSet<>();
   private final Household household;
   private final Map<Id, String> diskPaths = new HashMap<>();
   private final Map<Id, String> deviceNames = new HashMap<>();
@@ -71,6 +75,14 @@ final class ReferenceTree {
     winners.forEach((key, winner) -> {
       if (key.isEntity()) {
         entities.put(key.subject(), winner.body());
+      } else if (Fields.isAnnotation(key.field())) {
+        annotatedIds.add(key.subject());
+      } else if (key.field().startsWith(Fields.EDGE_PREFIX)
+          && isLive(key)
+          && isLive(new RecordKey(winner.body().parent(), Fields.EDGE_PREFIX + key.subject()))) {
+        neighbors
+            .computeIfAbsent(key.subject(), _ -> new ArrayList<>())
+            .add(winner.body().parent());
       }
     });
     diskChildren = findChildren(RecordType::isDiskEntry, RecordType.DIRECTORY);
@@ -90,7 +102,7 @@ final class ReferenceTree {
     Comparator<String> byName = Comparator.comparing(Names::foldToBytes, Arrays::compareUnsigned);
     Comparator<Item> order =
         switch (sort) {
-          case NAME -> Comparator.comparing(Item::baseName, byName);
+          case NAME -> Comparator.comparing(Item::baseName, byName).thenComparing(Item::nameId);
           case MODIFIED -> Comparator.comparingLong(item -> getBody(item.id()).modifiedMillis());
           case TAKEN -> Comparator.comparing(item -> getTaken(item.id()));
           case SIZE -> Comparator.comparingLong(item -> getBody(item.id()).size());
@@ -151,7 +163,10 @@ final class ReferenceTree {
     Set<Id> shown = new HashSet<>();
     entities.forEach((id, body) -> {
       if (isChildType.test(body.type())
-          && (!body.deleted() || (body.type() == RecordType.FOLDER && !findLinks(id).isEmpty()))) {
+          && (!body.deleted()
+              || (body.type() == RecordType.FOLDER
+                  && annotatedIds.stream()
+                      .anyMatch(entry -> isLive(new RecordKey(entry, Fields.LINK_PREFIX + id)))))) {
         for (Id next = id;
             !next.isNone() && isChildType.test(getBody(next).type());
             next = getShownParent(next, containerType)) {
@@ -243,7 +258,7 @@ final class ReferenceTree {
     Set<Id> members = new HashSet<>(findMatches(folder.rule()));
     records.forEach(id ->
         findLinks(id).stream()
-            .filter(link -> canonicalPaths.containsKey(link) && !isHidden(link))
+            .filter(link -> isPrimary(link, canonicalPaths::containsKey) && !isHidden(link))
             .forEach(members::add));
     addGroup(path, subfolders, List.copyOf(members), folder.groupBy());
   }
@@ -286,10 +301,15 @@ final class ReferenceTree {
 
   private List<Item> createItems(List<Id> ids, boolean usesDisplayNames, List<String> subfolders) {
     Map<Id, String> names = new HashMap<>();
+    Map<Id, Id> nameIds = new HashMap<>();
     Map<String, Integer> counts = new HashMap<>();
     subfolders.forEach(name -> counts.put(Names.foldText(name), 1));
     for (Id id : ids) {
-      String displayName = usesDisplayNames ? findProperty(id, Fields.DISPLAY_NAME) : null;
+      String displayName =
+          usesDisplayNames && takesDisplayName(id) ? findProperty(id, Fields.DISPLAY_NAME) : null;
+      if (displayName != null) {
+        nameIds.put(id, findWinner(id, Fields.DISPLAY_NAME).orElseThrow().key().subject());
+      }
       String name = displayName == null ? getDiskName(id) : displayName;
       names.put(id, name);
       counts.merge(Names.foldText(name), 1, Integer::sum);
@@ -299,6 +319,7 @@ final class ReferenceTree {
         items.add(
             new Item(
                 id,
+                nameIds.getOrDefault(id, id),
                 name,
                 EntryNames.getUniqueName(
                     name, id, counts.getOrDefault(Names.foldText(name), 0) > 1))));
@@ -311,12 +332,57 @@ final class ReferenceTree {
   }
 
   private boolean isHidden(Id id) {
-    return "true".equals(findProperty(id, Fields.HIDDEN));
+    return !id.isNone()
+        && ("true".equals(findProperty(id, Fields.HIDDEN))
+            || isHidden(getShownParent(id, RecordType.DIRECTORY)));
+  }
+
+  private boolean takesDisplayName(Id id) {
+    Predicate<Id> isLiveAndShown =
+        member -> !getBody(member).deleted() && canonicalPaths.containsKey(member);
+    return isPrimary(
+        id, listMembers(id).stream().anyMatch(isLiveAndShown) ? isLiveAndShown : _ -> true);
+  }
+
+  private boolean isPrimary(Id id, Predicate<Id> isEligible) {
+    return listMembers(id).stream()
+        .filter(isEligible)
+        .max(
+            Comparator.<Id, Boolean>comparing(annotatedIds::contains)
+                .thenComparing(
+                    member -> Objects.requireNonNull(winners.get(RecordKey.ofEntity(member)))))
+        .equals(Optional.of(id));
+  }
+
+  private List<Id> listMembers(Id id) {
+    List<Id> members = new ArrayList<>(List.of(id));
+    for (int index = 0; index < members.size(); index++) {
+      for (Id neighbor : neighbors.getOrDefault(members.get(index), List.of())) {
+        if (!members.contains(neighbor)) {
+          members.add(neighbor);
+        }
+      }
+    }
+    return members;
+  }
+
+  private Optional<Revision> findWinner(Id id, String field) {
+    return listMembers(id).stream()
+        .flatMap(member -> Stream.ofNullable(winners.get(new RecordKey(member, field))))
+        .max(Comparator.naturalOrder());
   }
 
   private @Nullable String findProperty(Id id, String field) {
-    Revision winner = winners.get(new RecordKey(id, field));
-    return winner == null || winner.body().deleted() ? null : winner.body().decodeText();
+    return findWinner(id, field)
+        .map(Revision::body)
+        .filter(body -> !body.deleted())
+        .map(Body::decodeText)
+        .orElse(null);
+  }
+
+  private boolean isLive(RecordKey key) {
+    Revision winner = winners.get(key);
+    return winner != null && !winner.body().deleted();
   }
 
   private Folder getFolder(Id id) {

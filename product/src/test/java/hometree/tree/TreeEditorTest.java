@@ -211,9 +211,7 @@ class TreeEditorTest extends TreeFixture {
     putConcurrently(new RecordKey(photo, Fields.NOTE), Body.ofText("second"));
     put(RecordKey.ofEntity(photo), Body.ofTombstone(RecordType.FILE));
     put(new RecordKey(photo, Fields.ALIAS), Body.of(RecordType.PROPERTY, successor, new byte[0]));
-    assertThat(tree.getView().listConflicts(10, null).entries())
-        .extracting(Conflict::id)
-        .containsExactly(photo);
+    assertThat(tree.getView().listConflicts(10, null).entries()).isEmpty();
 
     put(new RecordKey(successor, Fields.NOTE), Body.ofText("first"));
     putConcurrently(new RecordKey(successor, Fields.NOTE), Body.ofText("second"));

@@ -13,14 +13,18 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.roaringbitmap.RoaringBitmap;
 
 /** The IDs that edges connect in one snapshot, and their shared annotations. Immutable. */
 public final class Component {
@@ -60,6 +64,19 @@ public final class Component {
     return new Component(snapshot, record);
   }
 
+  /** Visits once each component that contains one of {@code records}. */
+  public static void forEachComponent(
+      ReplicaSnapshot snapshot, RoaringBitmap records, Consumer<Component> action) {
+    RoaringBitmap visitedRecords = new RoaringBitmap();
+    for (int record : records) {
+      if (!visitedRecords.contains(record)) {
+        Component component = ofRecord(snapshot, record);
+        component.records.forEach(visitedRecords::add);
+        action.accept(component);
+      }
+    }
+  }
+
   public int getMemberCount() {
     return records.size();
   }
@@ -81,6 +98,19 @@ public final class Component {
   /** Returns the current row of each member, deleted or not, in no order. */
   public IntStream streamMemberRows() {
     return records.intStream().map(snapshot::findRow).filter(row -> row != NONE);
+  }
+
+  /**
+   * Returns the row of the member that stands for the component, or NONE if {@code rowTest} accepts
+   * no member. One that a person has annotated precedes the others, and then the one recorded last
+   * does, so that a moved or restored file precedes its older backup.
+   */
+  public int findPrimaryRow(IntPredicate rowTest) {
+    return streamMemberRows()
+        .filter(rowTest)
+        .boxed()
+        .max(Comparator.comparing(this::holdsAnnotation).thenComparing(table::readWinner))
+        .orElse(NONE);
   }
 
   public boolean containsMember(Id id) {
@@ -161,6 +191,11 @@ public final class Component {
   /** Returns the revisions without which a replica would see a smaller component. */
   List<Id> listEdgeRevisions() {
     return edgeRows.intStream().mapToObj(table::getRevisionId).toList();
+  }
+
+  private boolean holdsAnnotation(int memberRow) {
+    int record = table.getRecord(memberRow);
+    return annotationRows.intStream().anyMatch(row -> table.getParentRecord(row) == record);
   }
 
   private void addProperty(int row, IntSet visitedRecords) {

@@ -2,7 +2,7 @@ package hometree.tree.rule;
 
 /** State outside a file's own row that can change whether the file matches a rule. */
 public enum Dependency {
-  /** The file's own properties: re-evaluate the subject of each new property row. */
+  /** The file's annotations: re-evaluate the component of each new property row. */
   PROPERTIES,
   /** The names and positions of directories, volumes and devices. */
   PATHS,

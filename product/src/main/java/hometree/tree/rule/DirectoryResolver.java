@@ -1,5 +1,6 @@
 package hometree.tree.rule;
 
+import hometree.tree.identity.AnnotationIndex;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,4 +28,6 @@ public interface DirectoryResolver {
 
   /** Returns true only if every live file is on a volume that the tree shows. */
   boolean showsAllFiles();
+
+  AnnotationIndex getAnnotationIndex();
 }

@@ -6,6 +6,7 @@ import hometree.store.index.RecordTable;
 import hometree.store.index.ReplicaSnapshot;
 import hometree.tree.column.LocalTimes;
 import hometree.tree.column.RowColumns;
+import hometree.tree.identity.AnnotationIndex;
 import hometree.tree.rule.Expression.And;
 import hometree.tree.rule.Expression.Literal;
 import hometree.tree.rule.Expression.Not;
@@ -16,16 +17,15 @@ import hometree.tree.rule.Expression.Range;
 import hometree.tree.rule.Expression.Term;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
 
 /** Turns a rule into a filter over one snapshot, cheapest terms first. Thread-safe. */
 final class FilterCompiler {
-  private static final Glob TRUE = new Glob("true");
-
   private final Expression expression;
   private final ReplicaSnapshot snapshot;
   private final RecordTable table;
@@ -34,7 +34,7 @@ final class FilterCompiler {
   private final LocationFilters locations;
   private final LocalTimes times;
   private final boolean isFullScan;
-  private final Map<String, RowFilter> annotatedFilesByField = new HashMap<>();
+  private final IdentityHashMap<RoaringBitmap, RowFilter> recordFilters = new IdentityHashMap<>();
   private final Map<String, Integer> containersByPath = new ConcurrentHashMap<>();
   private byte @Nullable [] extraDeviceCounts;
 
@@ -108,7 +108,7 @@ final class FilterCompiler {
   private RowFilter compileLiteral(Literal term) {
     return switch (term.key()) {
       case HIDDEN -> {
-        RowFilter hidden = createTextFilter(Fields.HIDDEN, TRUE);
+        RowFilter hidden = createHiddenFilter();
         yield Boolean.parseBoolean(term.value()) ? hidden : hidden.negate();
       }
       case UNDER ->
@@ -151,14 +151,29 @@ final class FilterCompiler {
     return extraDeviceCounts;
   }
 
+  private RowFilter createHiddenFilter() {
+    AnnotationIndex annotations = resolver.getAnnotationIndex();
+    RowFilter files = getRecordFilter(annotations.getHiddenRecords());
+    return annotations.getHiddenDirectories().isEmpty()
+        ? files
+        : RowFilter.ofAny(files, locations.createHiddenFilter(annotations.getHiddenDirectories()));
+  }
+
   /**
    * Returns a filter that passes at least the files with a field that starts with {@code prefix}.
    */
-  private synchronized RowFilter getAnnotatedFiles(String prefix) {
+  private RowFilter getAnnotatedFiles(String prefix) {
+    return getRecordFilter(resolver.getAnnotationIndex().getCandidates(prefix));
+  }
+
+  private synchronized RowFilter getRecordFilter(RoaringBitmap records) {
+    if (records.isEmpty()) {
+      return (_, _) -> 0;
+    }
     return isFullScan
-        ? annotatedFilesByField.computeIfAbsent(
-            prefix, _ -> PropertyFilter.findAnnotatedFiles(snapshot, columns, prefix))
-        : (_, candidates) -> candidates;
+        ? recordFilters.computeIfAbsent(
+            records, _ -> PropertyFilter.createRecordFilter(snapshot, records))
+        : RowFilter.ofPredicate(row -> records.contains(table.getRecord(row)));
   }
 
   private RowFilter createTextFilter(String field, Glob glob) {

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
+import org.roaringbitmap.RoaringBitmap;
 
 /**
  * Creates the filters that depend on where a file is in the tree. The filters that different
@@ -24,6 +25,7 @@ import java.util.function.IntPredicate;
 final class LocationFilters {
   private static final byte[] SEPARATOR = {'/'};
   private static final Term SHOWN = new Literal(Key.UNDER, "/");
+  private static final Term HIDDEN = new Literal(Key.HIDDEN, "true");
 
   private final ReplicaSnapshot snapshot;
   private final RecordTable table;
@@ -44,7 +46,12 @@ final class LocationFilters {
 
   /** Matches the files on volumes that the tree shows. */
   RowFilter createShownFilter() {
-    return createContainerFilter(SHOWN, root -> resolver.findVolumePath(root) != null, NONE);
+    return createContainerFilter(SHOWN, root -> resolver.findVolumePath(root) != null, _ -> false);
+  }
+
+  /** Matches the files below one of the records {@code hiddenDirectories}. */
+  RowFilter createHiddenFilter(RoaringBitmap hiddenDirectories) {
+    return createContainerFilter(HIDDEN, _ -> false, hiddenDirectories::contains);
   }
 
   /** Matches by the name under {@code /Devices}: a portable drive is a device of its own. */
@@ -62,7 +69,7 @@ final class LocationFilters {
           Volume volume = household.volumes().get(table.getRecordId(root));
           return volume != null && glob.matchesText(nameFunction.apply(volume));
         },
-        NONE);
+        _ -> false);
   }
 
   RowFilter createUnderFilter(Literal term, int container) {
@@ -70,7 +77,7 @@ final class LocationFilters {
     return createContainerFilter(
         term,
         root -> root == container || Names.foldText(getRootPath(root)).startsWith(path + "/"),
-        container);
+        directory -> directory == container);
   }
 
   /** Matches the volume's path followed by the on-disk names down to the file's. */
@@ -100,14 +107,15 @@ final class LocationFilters {
             row -> states.getValue(table.getParentRecord(row))));
   }
 
-  /** Matches the files below a root that {@code rootTest} accepts, or below {@code directory}. */
-  private RowFilter createContainerFilter(Term term, IntPredicate rootTest, int directory) {
+  /** Matches the files below a root or a directory that the respective test accepts. */
+  private RowFilter createContainerFilter(
+      Term term, IntPredicate rootTest, IntPredicate directoryTest) {
     InheritedValues<Boolean> results =
         new InheritedValues<>(
             getCache(resultCaches, term),
             resolver,
             rootTest::test,
-            (isMatch, record) -> isMatch || record == directory);
+            (isMatch, record) -> isMatch || directoryTest.test(record));
     return createParentFilter(results::getValue);
   }
 

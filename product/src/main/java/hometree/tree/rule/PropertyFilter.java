@@ -4,16 +4,15 @@ import hometree.model.Fields;
 import hometree.store.index.RecordTable;
 import hometree.store.index.ReplicaSnapshot;
 import hometree.tree.column.NameBuffer;
-import hometree.tree.column.ParallelBlocks;
-import hometree.tree.column.RowColumns;
+import hometree.tree.identity.Component;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
+import org.roaringbitmap.RoaringBitmap;
 
-/** Matches files that have a live property with an accepted field and value. */
+/** Matches files whose component has an annotation with an accepted field and value. */
 final class PropertyFilter implements RowFilter, IntConsumer {
   private final ReplicaSnapshot snapshot;
   private final RecordTable table;
@@ -29,33 +28,16 @@ final class PropertyFilter implements RowFilter, IntConsumer {
     this.valueTest = valueTest;
   }
 
-  /**
-   * Returns a thread-safe filter of the files that have a live property whose field starts with
-   * {@code fieldPrefix}: usually very few.
-   */
-  static RowFilter findAnnotatedFiles(
-      ReplicaSnapshot snapshot, RowColumns columns, String fieldPrefix) {
-    RecordTable table = snapshot.getTable();
-    AtomicLongArray words = new AtomicLongArray(Math.ceilDiv(snapshot.getRowCount(), Long.SIZE));
-    ParallelBlocks.Worker worker =
-        (from, to) -> {
-          for (int firstRow = from; firstRow < to; firstRow += Long.SIZE) {
-            int index = firstRow / Long.SIZE;
-            long properties = snapshot.getLiveWord(index) & columns.getPropertyWord(index);
-            for (; properties != 0; properties &= properties - 1) {
-              int property = firstRow + Long.numberOfTrailingZeros(properties);
-              int subject =
-                  table.getField(table.getRecord(property)).startsWith(fieldPrefix)
-                      ? snapshot.findRow(table.getParentRecord(property))
-                      : RecordTable.NONE;
-              if (subject != RecordTable.NONE) {
-                words.accumulateAndGet(subject / Long.SIZE, 1L << subject, (a, b) -> a | b);
-              }
-            }
-          }
-        };
-    ParallelBlocks.processRange(columns.getExecutor(), 0, snapshot.getRowCount(), () -> worker);
-    return (firstRow, candidates) -> candidates & words.get(firstRow / Long.SIZE);
+  /** Returns a thread-safe filter of the files among {@code records}, prepared for a full scan. */
+  static RowFilter createRecordFilter(ReplicaSnapshot snapshot, RoaringBitmap records) {
+    long[] words = new long[Math.ceilDiv(snapshot.getRowCount(), Long.SIZE)];
+    records.forEach((int record) -> {
+      int row = snapshot.findRow(record);
+      if (row != RecordTable.NONE) {
+        words[row / Long.SIZE] |= 1L << row;
+      }
+    });
+    return (firstRow, candidates) -> candidates & words[firstRow / Long.SIZE];
   }
 
   static RowFilter createTagFilter(ReplicaSnapshot snapshot, Glob glob) {
@@ -99,7 +81,8 @@ final class PropertyFilter implements RowFilter, IntConsumer {
     for (long rest = candidates; rest != 0; rest &= rest - 1) {
       int bit = Long.numberOfTrailingZeros(rest);
       isFound = false;
-      snapshot.forEachProperty(table.getRecord(firstRow + bit), this);
+      Component.ofRecord(snapshot, table.getRecord(firstRow + bit))
+          .forEachValueRow(fieldTest, this);
       matches |= (isFound ? 1L : 0L) << bit;
     }
     return matches;
@@ -107,10 +90,6 @@ final class PropertyFilter implements RowFilter, IntConsumer {
 
   @Override
   public void accept(int propertyRow) {
-    isFound =
-        isFound
-            || (!table.isDeleted(propertyRow)
-                && fieldTest.test(table.getField(table.getRecord(propertyRow)))
-                && valueTest.test(propertyRow));
+    isFound = isFound || valueTest.test(propertyRow);
   }
 }

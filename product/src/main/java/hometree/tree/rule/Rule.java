@@ -57,6 +57,7 @@ public final class Rule {
     boolean readsDisplayName = hasKey(Key.NAME);
     return field ->
         field.equals(Fields.HIDDEN)
+            || field.startsWith(Fields.EDGE_PREFIX)
             || (readsTags && field.startsWith(Fields.TAG_PREFIX))
             || (readsRating && field.equals(Fields.RATING))
             || (readsNote && field.equals(Fields.NOTE))

@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
  * Finds the rows of one snapshot that match one rule. Not thread-safe.
  *
  * <p>Only live regular files on volumes that the tree shows can match. Files whose {@code hidden}
- * attribute is true match only rules that have a {@code hidden:} term.
+ * attribute is true, or that of a directory above them, match only rules that have a {@code
+ * hidden:} term.
  */
 public final class RuleEvaluator {
   private final Rule rule;

@@ -21,6 +21,9 @@ import hometree.store.index.PageAllocator;
 import hometree.store.index.RecordTable;
 import hometree.store.index.ReplicaSnapshot;
 import hometree.tree.column.Names;
+import hometree.tree.identity.AnnotationIndex;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.time.LocalDate;
 import java.time.ZoneId;
 import java.util.HashMap;
@@ -97,7 +100,19 @@ final class IndexFixture {
 
   DirectoryResolver createResolver(ReplicaSnapshot snapshot) {
     RecordTable table = snapshot.getTable();
+    IntList annotationRows = new IntArrayList();
+    for (int row = 0; row < snapshot.getRowCount(); row++) {
+      if (AnnotationIndex.isIndexedField(table.getField(table.getRecord(row)))) {
+        annotationRows.add(row);
+      }
+    }
+    AnnotationIndex annotations = AnnotationIndex.EMPTY.advance(snapshot, annotationRows);
     return new DirectoryResolver() {
+      @Override
+      public AnnotationIndex getAnnotationIndex() {
+        return annotations;
+      }
+
       @Override
       public int getParentContainer(int containerRecord) {
         int parent = table.getParentRecord(snapshot.findRow(containerRecord));
