@@ -33,7 +33,7 @@ class ArchitectureTest {
       List.of(
           List.of("model"),
           List.of("runtime"),
-          List.of("store"),
+          List.of("store", "media"),
           List.of("replication"),
           List.of("tree"),
           List.of("scan", "mount"),

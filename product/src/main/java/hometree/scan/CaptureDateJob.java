@@ -1,6 +1,12 @@
 package hometree.scan;
 
+import hometree.media.MediaSource;
+import hometree.media.date.CaptureDate;
+import hometree.media.date.CaptureDateReader;
+import hometree.media.date.Sidecars;
+import hometree.model.Body;
 import hometree.model.Id;
+import hometree.model.RecordType;
 import hometree.model.Revision;
 import hometree.scan.disk.FileName;
 import hometree.scan.disk.FileStatus;
@@ -11,9 +17,12 @@ import hometree.store.index.ReplicaSnapshot;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,11 +31,8 @@ import org.slf4j.LoggerFactory;
 final class CaptureDateJob {
   private static final Logger logger = LoggerFactory.getLogger(CaptureDateJob.class);
 
-  private static final ThreadLocal<ByteBuffer> BLOCK =
-      ThreadLocal.withInitial(() -> ByteBuffer.allocateDirect(MediaFile.BLOCK_BYTES));
-
-  /** A date, and the status that its file had after the read. */
-  record Reading(FileStatus status, long takenSeconds) {}
+  /** A date, or null if the file has none; and the status that the file had after the read. */
+  record Reading(FileStatus status, @Nullable CaptureDate date) {}
 
   /** What was read for {@code revision} in {@code directory}; null if the read failed. */
   record Result(Revision revision, VolumePath directory, @Nullable Reading reading) {}
@@ -35,6 +41,12 @@ final class CaptureDateJob {
 
   /** The files that were not live in the job's snapshot, which may precede their commit. */
   final List<Id> skippedFiles = new ArrayList<>();
+
+  /** The photos and videos that the sidecars among the job's files describe. */
+  final List<Id> describedFiles = new ArrayList<>();
+
+  /** Whether the worker has returned the job. Only the scanner's thread uses this. */
+  boolean isFinished;
 
   private final ScanContext context;
 
@@ -54,7 +66,27 @@ final class CaptureDateJob {
         byDirectory.computeIfAbsent(winner.body().parent(), _ -> new ArrayList<>()).add(winner);
       }
     }
-    byDirectory.forEach(this::readDirectory);
+    byDirectory.forEach((directory, revisions) -> {
+      collectDescribedFiles(snapshot, directory, revisions);
+      readDirectory(directory, revisions);
+    });
+  }
+
+  private void collectDescribedFiles(
+      ReplicaSnapshot snapshot, Id directory, List<Revision> revisions) {
+    Set<String> sidecarNames = new HashSet<>();
+    revisions.forEach(revision -> sidecarNames.add(revision.body().decodeText()));
+    sidecarNames.removeIf(CaptureDates::isMediaName);
+    if (sidecarNames.isEmpty()) {
+      return;
+    }
+    for (int row : Records.listChildRows(snapshot, directory)) {
+      String name = new FileName(snapshot.getTable().readData(row)).toString();
+      if (CaptureDates.isMediaName(name)
+          && !Collections.disjoint(sidecarNames, Sidecars.listNames(name))) {
+        describedFiles.add(Records.getId(snapshot.getTable(), row));
+      }
+    }
   }
 
   private void readDirectory(Id id, List<Revision> revisions) {
@@ -62,9 +94,13 @@ final class CaptureDateJob {
     if (path == null || Thread.currentThread().isInterrupted()) {
       return;
     }
+    CaptureDateReader reader =
+        new CaptureDateReader(
+            context.getSnapshot().getHousehold().timeZone(),
+            name -> readSidecar(path.resolve(FileName.of(name))));
     try (OpenDirectory directory = context.fileSystem().openDirectory(path)) {
       for (Revision revision : revisions) {
-        results.add(new Result(revision, path, readFile(directory, revision)));
+        results.add(new Result(revision, path, readFile(reader, path, directory, revision.body())));
       }
     } catch (IOException e) {
       logger.debug("cannot read the capture dates in {}", path, e);
@@ -72,17 +108,40 @@ final class CaptureDateJob {
     }
   }
 
-  private static @Nullable Reading readFile(OpenDirectory directory, Revision revision) {
-    FileName name = new FileName(revision.body().data());
-    if (!name.isValid()) {
+  private @Nullable Reading readFile(
+      CaptureDateReader reader, VolumePath path, OpenDirectory directory, Body body) {
+    FileName name = new FileName(body.data());
+    FileStatus status = name.isValid() ? context.tryReadStatus(path.resolve(name)) : null;
+    if (status == null) {
       return null;
     }
+    if (status.placeholder() || !CaptureDates.isMediaName(name.toString())) {
+      return new Reading(status, null);
+    }
     try (OpenFile file = directory.openFile(name)) {
-      long takenSeconds = CaptureDates.readTakenSeconds(file, revision.body().size(), BLOCK.get());
-      return new Reading(file.readStatus(), takenSeconds);
+      CaptureDate date =
+          reader.readDate(name.toString(), body.modifiedMillis(), createSource(file, body.size()));
+      return new Reading(file.readStatus(), date);
     } catch (IOException e) {
       logger.debug("cannot read the capture date of {}", name, e);
       return null;
     }
+  }
+
+  private byte @Nullable [] readSidecar(VolumePath path) throws IOException {
+    FileStatus status = context.tryReadStatus(path);
+    if (status == null || status.type() != RecordType.FILE || status.placeholder()) {
+      return null;
+    }
+    try (OpenFile file = context.fileSystem().openFile(path)) {
+      return createSource(file, status.size()).readBytes(0, Sidecars.MAX_BYTES);
+    }
+  }
+
+  private static MediaSource createSource(OpenFile file, long size) {
+    return new MediaSource(
+        size,
+        (position, target, offset, length) ->
+            file.readFully(ByteBuffer.wrap(target, offset, length), position));
   }
 }

@@ -2,15 +2,24 @@ package hometree.scan;
 
 import static hometree.scan.Baseline.NEEDS_CAPTURE_DATE;
 
+import hometree.media.date.CaptureDate;
+import hometree.model.Body;
 import hometree.model.Id;
+import hometree.model.RecordType;
 import hometree.model.Revision;
 import hometree.scan.CaptureDateJob.Reading;
 import hometree.scan.CaptureDateJob.Result;
 import hometree.store.index.RecordTable;
 import hometree.store.index.ReplicaSnapshot;
+import hometree.tree.column.TakenSources;
+import java.time.ZoneOffset;
+import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Objects;
+import java.util.Queue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the capture dates of the files whose baseline asks for it. The flag is cleared in the
@@ -26,23 +35,33 @@ final class CaptureDatePass implements AutoCloseable {
   private final ScanContext context;
   private final Executor scannerThread;
   private final ScanEnvironment.WorkerPool workers;
-  private int openJobCount;
+  private final CaptureDateVersion version;
+
+  /** Recorded in this order, so that a reading never clears the flag that a later sidecar set. */
+  private final Queue<CaptureDateJob> openJobs = new ArrayDeque<>();
 
   CaptureDatePass(ScanContext context, Executor scannerThread) {
     this.context = context;
     this.scannerThread = scannerThread;
+    version = new CaptureDateVersion(context);
     workers = context.environment().createWorkerPool("scan-dates-", new LinkedBlockingQueue<>());
   }
 
   boolean isIdle() {
-    return openJobCount == 0 && !context.baselines().hasQueuedCaptureDates();
+    return openJobs.isEmpty() && !context.baselines().hasQueuedCaptureDates();
   }
 
+  /** Records the results of finished jobs, and starts new ones. */
   void submitJobs() {
-    while (openJobCount < MAX_OPEN_JOBS && context.baselines().hasQueuedCaptureDates()) {
+    while (!openJobs.isEmpty() && openJobs.element().isFinished) {
+      recordResults(openJobs.remove());
+    }
+    version.requestOutdatedDates(this::requestDate);
+    while (openJobs.size() < MAX_OPEN_JOBS && context.baselines().hasQueuedCaptureDates()) {
       List<Id> files = context.baselines().takeCaptureDateRequests(FILES_PER_JOB);
-      openJobCount++;
-      workers.execute(() -> runJob(files));
+      CaptureDateJob job = new CaptureDateJob(context);
+      openJobs.add(job);
+      workers.execute(() -> runJob(job, files));
     }
   }
 
@@ -51,17 +70,26 @@ final class CaptureDatePass implements AutoCloseable {
     workers.close();
   }
 
-  private void runJob(List<Id> files) {
-    CaptureDateJob job = new CaptureDateJob(context);
+  private void runJob(CaptureDateJob job, List<Id> files) {
     try {
       job.readFiles(files);
     } finally {
-      scannerThread.execute(() -> recordResults(job));
+      scannerThread.execute(() -> job.isFinished = true);
+    }
+  }
+
+  private void requestDate(Id file) {
+    if (context.batch().isPending(file)) {
+      context.batch().commit();
+    }
+    Baseline baseline = context.baselines().find(file);
+    if (baseline != null && !baseline.hasFlag(NEEDS_CAPTURE_DATE)) {
+      context.batch().putBaseline(file, baseline.withFlag(NEEDS_CAPTURE_DATE));
+      context.batch().commitIfDue();
     }
   }
 
   private void recordResults(CaptureDateJob job) {
-    openJobCount--;
     if (!job.skippedFiles.isEmpty()) {
       context.batch().commit();
     }
@@ -76,6 +104,10 @@ final class CaptureDatePass implements AutoCloseable {
         context.batch().commit();
       }
       recordResult(file, result);
+    }
+    job.describedFiles.forEach(this::requestDate);
+    if (!job.describedFiles.isEmpty()) {
+      context.batch().commit();
     }
   }
 
@@ -97,15 +129,36 @@ final class CaptureDatePass implements AutoCloseable {
         // The file has changed, or an ancestor has moved.
         context.baselines().requeueCaptureDate(file);
       }
-    } else if (reading.takenSeconds() == winner.body().takenSeconds()) {
-      context.batch().putBaseline(file, baseline.withoutFlag(NEEDS_CAPTURE_DATE));
+    } else {
+      recordDate(winner, reading.date(), baseline.withoutFlag(NEEDS_CAPTURE_DATE));
+    }
+  }
+
+  private void recordDate(Revision winner, @Nullable CaptureDate date, Baseline baseline) {
+    Id file = winner.key().subject();
+    String oldSource = TakenSources.findExternalSource(context.getSnapshot(), file);
+    long takenSeconds = date == null ? Body.NO_DATE : date.time().toEpochSecond(ZoneOffset.UTC);
+    if (date == null && oldSource != null) {
+      // A file that is renamed, or moved away from its sidecar, keeps its date.
+      context.batch().putBaseline(file, baseline);
+      return;
+    }
+    String source =
+        date == null || date.evidence().isEmbedded() ? null : date.evidence().getSourceName();
+    if (!Objects.equals(source, oldSource)) {
+      context
+          .batch()
+          .putProperty(
+              TakenSources.getKey(file),
+              source == null ? Body.ofTombstone(RecordType.PROPERTY) : Body.ofText(source));
+    }
+    if (takenSeconds == winner.body().takenSeconds()) {
+      context.batch().putBaseline(file, baseline);
     } else {
       context
           .batch()
           .reviseRecord(
-              file,
-              Records.carryBody(winner, winner.body().parent(), reading.takenSeconds()),
-              baseline.withoutFlag(NEEDS_CAPTURE_DATE));
+              file, Records.carryBody(winner, winner.body().parent(), takenSeconds), baseline);
     }
   }
 }

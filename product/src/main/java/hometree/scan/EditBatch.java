@@ -97,6 +97,11 @@ final class EditBatch {
     addEdit(transaction -> transaction.put(RecordKey.ofEntity(id), deletion));
   }
 
+  void putProperty(RecordKey key, Body body) {
+    filling.records.add(key.subject());
+    addEdit(transaction -> Records.putResolved(transaction, key, body));
+  }
+
   /** Adds a change that is local to this device. */
   void putBaseline(Id id, Baseline baseline) {
     filling.records.add(id);

@@ -214,6 +214,7 @@ final class EntryRecorder {
             && !baseline.hasFlag(UNVERIFIED);
     boolean needsDate =
         winner.body().takenSeconds() == Body.NO_DATE
+            || !isAt(winner, entry)
             || (baseline != null && baseline.hasFlag(NEEDS_CAPTURE_DATE));
     return (isVerified ? 0 : UNVERIFIED) | (needsDate ? getCaptureDateFlag(entry) : 0);
   }
@@ -224,7 +225,7 @@ final class EntryRecorder {
         status.type() == RecordType.FILE
             && status.size() > 0
             && !status.placeholder()
-            && CaptureDates.isMediaName(entry.name());
+            && CaptureDates.mayHoldDate(entry.name().toString());
     return mayHaveDate ? NEEDS_CAPTURE_DATE : 0;
   }
 

@@ -9,7 +9,12 @@ import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hometree.model.Body;
+import hometree.model.Fields;
+import hometree.model.Id;
+import hometree.model.RecordKey;
 import hometree.model.Revision;
+import hometree.store.KeyValueStore.Mutation;
+import hometree.tree.column.TakenSources;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
@@ -55,6 +60,49 @@ class CaptureDateTest extends ScanTestBase {
           assertThat(entry.contentVersion()).isEqualTo(entry.key().subject());
           laptop.open(entry).close();
         });
+  }
+
+  @Test
+  void sidecarThatArrivesLaterDatesItsPhotoAndDateSurvivesRename() throws IOException {
+    attachFiles("a.jpg", "IMG_20191231_233000.jpg");
+    assertThat(getSource("a.jpg")).isEqualTo("modified");
+    assertThat(getSource("IMG_20191231_233000.jpg")).isEqualTo("name");
+
+    Files.writeString(
+        disk.resolve("a.jpg.json"), "{\"photoTakenTime\": {\"timestamp\": \"" + SECONDS + "\"}}");
+    Files.move(disk.resolve("IMG_20191231_233000.jpg"), disk.resolve("party.jpg"));
+    laptop.rescan();
+
+    assertThat(laptop.findEntry("a.jpg").body().takenSeconds()).isEqualTo(SECONDS);
+    assertThat(getSource("a.jpg")).isEqualTo("sidecar");
+    assertThat(laptop.findEntry("party.jpg").body().takenSeconds()).isEqualTo(SECONDS);
+  }
+
+  @Test
+  void volumeOfEarlierReaderOrZoneIsReadAgain() throws IOException {
+    Files.write(disk.resolve("video.mp4"), createMp4(DATE, 10));
+    Id volume = attachFiles().id();
+    laptop.replica.write(transaction ->
+        transaction.put(RecordKey.ofHousehold(Fields.TIME_ZONE), Body.ofText("Europe/Rome")));
+    laptop.rescan();
+    assertThat(laptop.findEntry("video.mp4").body().takenSeconds()).isEqualTo(SECONDS + 3600);
+    assertThat(getSource("video.mp4")).isEqualTo("metadata");
+
+    laptop
+        .replica
+        .getStore()
+        .write(List.of(new Mutation(CaptureDateVersion.getKey(volume), null)), true);
+    laptop.close();
+    List<String> opened = new CopyOnWriteArrayList<>();
+    laptop.faults.beforeOpening = path -> opened.add(path.toString());
+    laptop.start();
+    laptop.rescan();
+    assertThat(opened).containsExactly("video.mp4");
+  }
+
+  private String getSource(String name) {
+    return TakenSources.getSource(
+        laptop.replica.getSnapshot(), laptop.findEntry(name).key().subject());
   }
 
   @Test

@@ -1,0 +1,85 @@
+package hometree.media;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The bytes of one file. Parsers report a failed read as a damaged file, so this class retains the
+ * failure for {@link #rethrowReadFailure}. Not thread-safe.
+ */
+public final class MediaSource {
+  /** Reads from an open file. */
+  @FunctionalInterface
+  public interface Reader {
+    /** Returns the byte count, which is less than {@code length} only at the end of the file. */
+    int read(long position, byte[] target, int offset, int length) throws IOException;
+  }
+
+  private final long size;
+  private final Reader reader;
+  private @Nullable Exception readFailure;
+
+  public MediaSource(long size, Reader reader) {
+    this.size = size;
+    this.reader = reader;
+  }
+
+  public static MediaSource of(byte[] bytes) {
+    return new MediaSource(
+        bytes.length,
+        (position, target, offset, length) -> {
+          System.arraycopy(bytes, (int) position, target, offset, length);
+          return length;
+        });
+  }
+
+  /** Returns the bytes from {@code start} up to {@code end}. */
+  public MediaSource slice(long start, long end) {
+    return new MediaSource(
+        end - start,
+        (position, target, offset, length) -> read(start + position, target, offset, length));
+  }
+
+  public long getSize() {
+    return size;
+  }
+
+  /** As {@link Reader#read}; returns 0 for a {@code position} outside the file. */
+  public int read(long position, byte[] target, int offset, int length) throws IOException {
+    int count = countAvailable(position, length);
+    try {
+      return count == 0 ? 0 : reader.read(position, target, offset, count);
+    } catch (IOException | RuntimeException e) {
+      readFailure = e;
+      throw e;
+    }
+  }
+
+  /** Returns {@code length} bytes from {@code position}, or fewer at the end of the file. */
+  public byte[] readBytes(long position, int length) throws IOException {
+    byte[] bytes = new byte[countAvailable(position, length)];
+    int count = read(position, bytes, 0, bytes.length);
+    return count == bytes.length ? bytes : Arrays.copyOf(bytes, count);
+  }
+
+  /** Returns {@link #readBytes} with one character per byte. */
+  public String readLatin1(long position, int length) throws IOException {
+    return new String(readBytes(position, length), StandardCharsets.ISO_8859_1);
+  }
+
+  /** Throws the exception of the last failed read, if there was one. */
+  public void rethrowReadFailure() throws IOException {
+    if (readFailure instanceof IOException e) {
+      throw e;
+    }
+    if (readFailure instanceof RuntimeException e) {
+      throw e;
+    }
+  }
+
+  private int countAvailable(long position, int length) {
+    return position < 0 ? 0 : Math.clamp(size - position, 0, length);
+  }
+}

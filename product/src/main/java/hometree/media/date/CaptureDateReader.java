@@ -1,0 +1,81 @@
+package hometree.media.date;
+
+import com.drew.imaging.FileType;
+import hometree.media.MediaMetadata;
+import hometree.media.MediaSource;
+import java.io.IOException;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.ZoneId;
+import org.jspecify.annotations.Nullable;
+
+/** Chooses the capture date of a file among those in its bytes, its sidecars and its name. */
+public final class CaptureDateReader {
+  /** The directory that contains the files. */
+  @FunctionalInterface
+  public interface SidecarLookup {
+    /** Returns the content of the regular file {@code name}, or null if there is none. */
+    byte @Nullable [] findSidecar(String name) throws IOException;
+  }
+
+  private interface Parser {
+    void parse() throws IOException;
+  }
+
+  private final ZoneId zone;
+  private final SidecarLookup sidecars;
+
+  /** Converts UTC times to local time in {@code zone}; local times stay as written. */
+  public CaptureDateReader(ZoneId zone, SidecarLookup sidecars) {
+    this.zone = zone;
+    this.sidecars = sidecars;
+  }
+
+  /**
+   * Returns the capture date of the file {@code name}, or null if {@code modifiedMillis} is the
+   * best estimate.
+   *
+   * @throws IOException only if a read fails; damaged metadata holds no date
+   */
+  public @Nullable CaptureDate readDate(String name, long modifiedMillis, MediaSource source)
+      throws IOException {
+    DateCollector dates = new DateCollector(zone);
+    parseLeniently(() -> collectEmbeddedDates(source, dates));
+    source.rethrowReadFailure();
+    for (String sidecarName : Sidecars.listNames(name)) {
+      if (dates.accepts(Sidecars.getEvidence(sidecarName))
+          && sidecars.findSidecar(sidecarName) instanceof byte[] sidecar) {
+        parseLeniently(() -> Sidecars.collectDates(sidecarName, sidecar, dates));
+      }
+    }
+    if (dates.accepts(Evidence.NAME_TIME)) {
+      NameDates.collectDates(name, dates);
+    }
+    CaptureDate date = dates.findBest();
+    LocalDate modifiedDay = LocalDate.ofInstant(Instant.ofEpochMilli(modifiedMillis), zone);
+    boolean isMtimeMorePrecise =
+        date != null
+            && date.evidence() == Evidence.NAME_DAY
+            && date.time().toLocalDate().equals(modifiedDay);
+    return isMtimeMorePrecise ? null : date;
+  }
+
+  private static void collectEmbeddedDates(MediaSource source, DateCollector dates)
+      throws IOException {
+    FileType type = MediaMetadata.detectType(source);
+    switch (type) {
+      case Mp4, QuickTime -> MovieDates.collectDates(source, dates);
+      case Avi, Asf, Unknown -> VideoDates.collectDates(source, dates);
+      default -> ImageDates.collectDates(MediaMetadata.readMetadata(source, type), dates);
+    }
+  }
+
+  /** Runs {@code parser} until it meets damage; the dates found so far count. */
+  private static void parseLeniently(Parser parser) {
+    try {
+      parser.parse();
+    } catch (IOException | RuntimeException | StackOverflowError _) {
+      // MediaSource retains a failure of the disk.
+    }
+  }
+}

@@ -1,0 +1,51 @@
+package hometree.media.date;
+
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Reads the dates that cameras, messengers and screenshot tools put into file names. */
+final class NameDates {
+  /**
+   * A year, month and day with one separator throughout, then optionally a word such as "at" and a
+   * time. It starts a word or follows a word of letters, so it is never the middle of a hash.
+   */
+  private static final Pattern DATE =
+      Pattern.compile(
+          "(?<![\\p{L}\\d])\\p{L}*+(?<year>(?:19|20)\\d\\d)(?<separator>[-_. ]?)(?<month>\\d\\d)"
+              + "\\k<separator>(?<day>\\d\\d)"
+              + "(?:(?:[-_T ,]{0,3}|(?: \\p{L}{1,5}\\.?){1,2} )"
+              + "(?<hour>[01]\\d|2[0-3]|\\d(?=[-.:]))[-_.:h ]?(?<minute>[0-5]\\d)[-_.:m ]?"
+              + "(?<second>[0-5]\\d)\\d{0,3}(?!\\d)(?:\\h?(?<meridiem>[AaPp])\\.?[Mm](?!\\p{Alnum}))?"
+              + "|(?![\\p{L}\\d]))");
+
+  private static final Pattern EPOCH_MILLIS =
+      Pattern.compile("(?<![\\p{L}\\d])\\p{L}*+(1[3-9]\\d{8})\\d{3}(?![\\p{L}\\d])");
+
+  private static final Pattern UUID =
+      Pattern.compile("\\p{XDigit}{8}(?:-\\p{XDigit}{4}){3}-\\p{XDigit}{12}");
+
+  /** Google's Pixel camera names files in UTC. */
+  private static final String UTC_PREFIX = "PXL_";
+
+  private NameDates() {}
+
+  static void collectDates(String name, DateCollector dates) {
+    String text = UUID.matcher(name).replaceAll("");
+    Matcher date = DATE.matcher(text);
+    while (date.find()) {
+      int hour = DateCollector.parseField(date, "hour", 0);
+      String meridiem = date.group("meridiem");
+      if (meridiem != null) {
+        hour = hour % 12 + (meridiem.equalsIgnoreCase("p") ? 12 : 0);
+      }
+      boolean hasTime = date.group("hour") != null;
+      Evidence evidence = hasTime ? Evidence.NAME_TIME : Evidence.NAME_DAY;
+      dates.addMatch(evidence, date, hour, hasTime && name.startsWith(UTC_PREFIX));
+    }
+    Matcher millis = EPOCH_MILLIS.matcher(text);
+    if (millis.find()) {
+      // Messengers name a file after the time of its download, which is weak evidence.
+      dates.addUtcTime(Evidence.NAME_DAY, Long.parseLong(millis.group(1)));
+    }
+  }
+}

@@ -1,0 +1,68 @@
+package hometree.scan;
+
+import hometree.model.Id;
+import hometree.model.RecordType;
+import hometree.scan.disk.FileName;
+import hometree.store.KeySpace;
+import hometree.store.KeyValueStore.Mutation;
+import hometree.store.index.RecordTable;
+import hometree.store.index.ReplicaSnapshot;
+import java.nio.charset.StandardCharsets;
+import java.time.ZoneId;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Remembers the reader version and the time zone with which one volume's dates were read. */
+final class CaptureDateVersion {
+  /** Increment this when the reader finds a different date in an unchanged file. */
+  private static final int READER_VERSION = 2;
+
+  private final ScanContext context;
+  private final byte[] key;
+  private @Nullable ZoneId checkedZone;
+
+  CaptureDateVersion(ScanContext context) {
+    this.context = context;
+    key = getKey(context.volume());
+  }
+
+  static byte[] getKey(Id volume) {
+    return KeySpace.SCAN.startKey().writeByte('d').writeId(volume).toByteArray();
+  }
+
+  /** Passes every photo and video to {@code requestDate} if the version or zone has changed. */
+  void requestOutdatedDates(Consumer<Id> requestDate) {
+    ZoneId zone = context.getSnapshot().getHousehold().timeZone();
+    if (zone.equals(checkedZone)) {
+      return;
+    }
+    byte[] version = (READER_VERSION + " " + zone).getBytes(StandardCharsets.UTF_8);
+    if (!Arrays.equals(version, context.replica().getStore().get(key))) {
+      context.batch().commit();
+      forEachMediaFile(context.getSnapshot(), requestDate);
+      context.batch().commit();
+      // If a power loss drops this write, the dates are only read once more.
+      context.replica().getStore().write(List.of(new Mutation(key, version)), false);
+    }
+    checkedZone = zone;
+  }
+
+  private void forEachMediaFile(ReplicaSnapshot snapshot, Consumer<Id> action) {
+    RecordTable table = snapshot.getTable();
+    Deque<Id> directories = new ArrayDeque<>(List.of(context.volume()));
+    while (!directories.isEmpty()) {
+      for (int row : Records.listChildRows(snapshot, directories.pop())) {
+        if (table.getType(row) == RecordType.DIRECTORY) {
+          directories.push(Records.getId(table, row));
+        } else if (table.getType(row) == RecordType.FILE
+            && CaptureDates.isMediaName(new FileName(table.readData(row)).toString())) {
+          action.accept(Records.getId(table, row));
+        }
+      }
+    }
+  }
+}
