@@ -47,6 +47,14 @@ final class StatusCommand implements Runnable {
       terminal.printLine("");
       PinCommand.printReport(terminal, status.path("offline"));
     }
+    for (JsonNode program : status.path("missing_programs")) {
+      terminal.printLine(
+          "For %s, install %s (package %s)."
+              .formatted(
+                  program.path("purpose").asText(),
+                  program.path("name").asText(),
+                  program.path("package").asText()));
+    }
     status.path("errors").forEach(error -> terminal.printLine("Warning: " + error.asText()));
   }
 

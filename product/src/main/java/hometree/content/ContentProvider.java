@@ -4,6 +4,7 @@ import hometree.content.cache.CacheLease;
 import hometree.content.cache.ChunkRun;
 import hometree.content.cache.ContentCache;
 import hometree.content.cache.ContentKey;
+import hometree.media.thumbnail.ThumbnailSize;
 import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
 import hometree.model.Id;
@@ -77,8 +78,9 @@ final class ContentProvider {
   }
 
   /** Returns the thumbnail of {@code key}, a file on an attached volume. */
-  byte[] getThumbnail(ContentKey key) {
-    return thumbnails.getThumbnail(key, () -> ThumbnailRenderer.renderThumbnail(openAttached(key)));
+  byte[] getThumbnail(ContentKey key, ThumbnailSize size) {
+    return thumbnails.getThumbnail(
+        key, size, () -> thumbnails.renderThumbnail(openAttached(key), size));
   }
 
   VolumeReport reportVolumes() {

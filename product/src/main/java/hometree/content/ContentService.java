@@ -2,6 +2,10 @@ package hometree.content;
 
 import hometree.content.cache.ContentCache;
 import hometree.content.cache.ContentKey;
+import hometree.media.thumbnail.MediaProgram;
+import hometree.media.thumbnail.ProgramRunner;
+import hometree.media.thumbnail.ThumbnailRenderer;
+import hometree.media.thumbnail.ThumbnailSize;
 import hometree.model.DeviceId;
 import hometree.model.Id;
 import hometree.replication.Replica;
@@ -9,6 +13,7 @@ import hometree.scan.LocalFiles;
 import hometree.scan.ScanProgress;
 import hometree.tree.Entry;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +31,7 @@ public final class ContentService implements AutoCloseable {
   private final Reachability reachability;
   private final FileOpener opener;
   private final Derivations derivations;
+  private final ThumbnailRenderer renderer;
   private final ContentServer server;
   private final PinCopier pinCopier;
   private volatile ContentSettings settings;
@@ -35,12 +41,14 @@ public final class ContentService implements AutoCloseable {
       LocalFiles localFiles,
       ContentPeers peers,
       Path cacheDirectory,
+      ProgramRunner programRunner,
       RecentRefusals recentRefusals) {
     this.replica = replica;
     settings = ContentSettings.loadFrom(replica.getStore());
     // The directory names carry the version of the cache format.
     cache = new ContentCache(cacheDirectory.resolve("files-1"), settings.cacheBytes());
-    ThumbnailCache thumbnails = new ThumbnailCache(cacheDirectory.resolve("thumbnails-1"));
+    renderer = new ThumbnailRenderer(programRunner, cacheDirectory.resolve("rendering"));
+    ThumbnailCache thumbnails = new ThumbnailCache(cacheDirectory, renderer);
     ContentThrottle throttle = new ContentThrottle(peers, System::nanoTime);
     pool = new ConnectionPool(peers, throttle);
     reachability = new Reachability(replica, localFiles, peers, pool);
@@ -55,9 +63,18 @@ public final class ContentService implements AutoCloseable {
 
   /** Loads the cache in {@code cacheDirectory}, which is created if needed. Starts no thread. */
   public static ContentService create(
-      Replica replica, LocalFiles localFiles, ContentPeers peers, Path cacheDirectory) {
+      Replica replica,
+      LocalFiles localFiles,
+      ContentPeers peers,
+      Path cacheDirectory,
+      ProgramRunner programRunner) {
     return new ContentService(
-        replica, localFiles, peers, cacheDirectory, new RecentRefusals(System::nanoTime));
+        replica,
+        localFiles,
+        peers,
+        cacheDirectory,
+        programRunner,
+        new RecentRefusals(System::nanoTime));
   }
 
   /**
@@ -98,10 +115,15 @@ public final class ContentService implements AutoCloseable {
 
   /**
    * Returns a JPEG thumbnail of the listed content version of {@code file}, and keeps it for
-   * offline use. Fails with {@code UNSUPPORTED_MEDIA} if the file is not a decodable image.
+   * offline use. Fails with {@code UNSUPPORTED_MEDIA} if the file is not a decodable photo or
+   * video.
    */
-  public DerivedData getThumbnail(Id file, String path) {
-    return derivations.getThumbnail(file, path);
+  public DerivedData getThumbnail(Id file, String path, ThumbnailSize size) {
+    return derivations.getThumbnail(file, path, size);
+  }
+
+  public List<MediaProgram> listMissingPrograms() {
+    return renderer.listMissingPrograms();
   }
 
   /** Answers the requests of {@code device} until {@code stream} ends, and closes it. */

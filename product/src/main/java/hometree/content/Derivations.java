@@ -1,6 +1,7 @@
 package hometree.content;
 
 import hometree.content.cache.ContentKey;
+import hometree.media.thumbnail.ThumbnailSize;
 import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
 import hometree.model.Id;
@@ -41,14 +42,15 @@ final class Derivations {
     return derive(file, path, this::loadDigest);
   }
 
-  DerivedData getThumbnail(Id file, String path) {
+  DerivedData getThumbnail(Id file, String path, ThumbnailSize size) {
     return derive(
         file,
         path,
         listed ->
             localFiles.isAvailable(listed.volumeId())
-                ? provider.getThumbnail(listed.getKey())
-                : thumbnails.getThumbnail(listed.getKey(), () -> loadRemoteThumbnail(listed)));
+                ? provider.getThumbnail(listed.getKey(), size)
+                : thumbnails.getThumbnail(
+                    listed.getKey(), size, () -> loadRemoteThumbnail(listed, size)));
   }
 
   private DerivedData derive(Id file, String path, Function<ListedFile, byte[]> loader) {
@@ -75,11 +77,11 @@ final class Derivations {
         : askOwner(file, PeerRequest.ofDigest(key));
   }
 
-  private byte[] loadRemoteThumbnail(ListedFile file) {
+  private byte[] loadRemoteThumbnail(ListedFile file, ThumbnailSize size) {
     OpenedFile cached = remoteFiles.openCached(file);
     return cached != null
-        ? ThumbnailRenderer.renderThumbnail(cached)
-        : askOwner(file, PeerRequest.ofThumbnail(file.getKey()));
+        ? thumbnails.renderThumbnail(cached, size)
+        : askOwner(file, PeerRequest.ofThumbnail(file.getKey(), size));
   }
 
   private byte[] askOwner(ListedFile file, PeerRequest request) {

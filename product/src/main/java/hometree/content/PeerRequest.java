@@ -2,6 +2,7 @@ package hometree.content;
 
 import hometree.content.Protocol.FrameType;
 import hometree.content.cache.ContentKey;
+import hometree.media.thumbnail.ThumbnailSize;
 import hometree.model.Revision;
 import hometree.store.ByteWriter;
 import java.time.Duration;
@@ -32,8 +33,11 @@ record PeerRequest(
     return of(FrameType.DIGEST, Protocol.encodeKey(key), timeout);
   }
 
-  static PeerRequest ofThumbnail(ContentKey key) {
-    return of(FrameType.THUMBNAIL, Protocol.encodeKey(key), Protocol.BUSY_TIMEOUT);
+  static PeerRequest ofThumbnail(ContentKey key, ThumbnailSize size) {
+    return of(
+        FrameType.THUMBNAIL,
+        Protocol.encodeKey(key).writeByte(size == ThumbnailSize.THUMBNAIL ? 0 : 1),
+        Protocol.BUSY_TIMEOUT);
   }
 
   static PeerRequest ofReportVolumes() {

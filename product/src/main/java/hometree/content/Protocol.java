@@ -40,7 +40,7 @@ final class Protocol {
   static final Duration IDLE_TIMEOUT = Duration.ofMinutes(2);
 
   static final int MAX_REQUEST_BYTES = 256;
-  static final int MAX_RESPONSE_BYTES = 1 << 20;
+  static final int MAX_RESPONSE_BYTES = 4 << 20;
 
   /** 16 TiB, which keeps chunk indexes within an {@code int}. */
   static final long MAX_FILE_BYTES = 1L << 44;

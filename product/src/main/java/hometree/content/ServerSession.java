@@ -4,6 +4,7 @@ import hometree.content.FrameChannel.Header;
 import hometree.content.Protocol.FrameType;
 import hometree.content.cache.ChunkRun;
 import hometree.content.cache.ContentKey;
+import hometree.media.thumbnail.ThumbnailSize;
 import hometree.model.DeviceId;
 import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
@@ -117,7 +118,10 @@ final class ServerSession {
         yield new byte[0];
       }
       case DIGEST -> provider.computeDigest(Protocol.decodeKey(request));
-      case THUMBNAIL -> provider.getThumbnail(Protocol.decodeKey(request));
+      case THUMBNAIL ->
+          provider.getThumbnail(
+              Protocol.decodeKey(request),
+              request.readByte() == 0 ? ThumbnailSize.THUMBNAIL : ThumbnailSize.PREVIEW);
       case REPORT_VOLUMES -> provider.reportVolumes().encode();
       default -> throw new ProtocolException("frame type " + type + " is not a request");
     };

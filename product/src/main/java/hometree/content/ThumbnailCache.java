@@ -4,23 +4,46 @@ import hometree.content.cache.CacheLease;
 import hometree.content.cache.ChunkRun;
 import hometree.content.cache.ContentCache;
 import hometree.content.cache.ContentKey;
+import hometree.media.MediaSource;
+import hometree.media.thumbnail.ThumbnailRenderer;
+import hometree.media.thumbnail.ThumbnailSize;
+import hometree.store.DirectoryTrees;
+import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.Map;
+import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
-/** Thumbnails by content version, in a cache of their own so that no download displaces them. */
+/** Thumbnails by content version, in one cache per size so that no download displaces them. */
 final class ThumbnailCache {
   private static final long CAPACITY_BYTES = 1L << 30;
 
-  private final ContentCache cache;
+  private final Map<ThumbnailSize, ContentCache> caches;
+  private final ThumbnailRenderer renderer;
 
-  ThumbnailCache(Path directory) {
-    this.cache = new ContentCache(directory, CAPACITY_BYTES);
+  /** The directory names carry a version, which changes when earlier renderings were wrong. */
+  ThumbnailCache(Path cacheDirectory, ThumbnailRenderer renderer) {
+    this.renderer = renderer;
+    try {
+      DirectoryTrees.deleteRecursively(cacheDirectory.resolve("thumbnails-1"));
+    } catch (IOException e) {
+      LoggerFactory.getLogger(ThumbnailCache.class).warn("cannot delete outdated thumbnails", e);
+    }
+    caches =
+        Map.of(
+            ThumbnailSize.THUMBNAIL,
+            new ContentCache(cacheDirectory.resolve("thumbnails-2"), CAPACITY_BYTES),
+            ThumbnailSize.PREVIEW,
+            new ContentCache(cacheDirectory.resolve("previews-1"), CAPACITY_BYTES / 4));
   }
 
   /** Returns the cached thumbnail of {@code source}, or caches the one from {@code loader}. */
-  byte[] getThumbnail(ContentKey source, Supplier<byte[]> loader) {
-    byte[] cached = findThumbnail(source);
+  byte[] getThumbnail(ContentKey source, ThumbnailSize size, Supplier<byte[]> loader) {
+    ContentCache cache = Objects.requireNonNull(caches.get(size));
+    byte[] cached = findThumbnail(cache, source);
     if (cached != null) {
       return cached;
     }
@@ -35,15 +58,29 @@ final class ThumbnailCache {
     return jpeg;
   }
 
-  private byte @Nullable [] findThumbnail(ContentKey source) {
+  /** Returns a new thumbnail of {@code file}, and closes it. */
+  byte[] renderThumbnail(OpenedFile file, ThumbnailSize size) {
+    try (ContentHandle handle = new BufferedHandle(file, null)) {
+      return renderer.renderThumbnail(new MediaSource(handle.getSize(), handle::read), size);
+    }
+  }
+
+  private static byte @Nullable [] findThumbnail(ContentCache cache, ContentKey source) {
     ContentKey key = cache.findComplete(source.version());
     CacheLease lease = key == null ? null : cache.acquireCompleteLease(key);
     if (lease == null) {
       return null;
     }
     try (lease) {
-      ChunkRun run = lease.read(0, ChunkRun.MAX_BYTES);
-      return run != null && run.getEnd() == lease.getKey().size() ? run.data() : null;
+      ByteBuffer jpeg = ByteBuffer.allocate(Math.toIntExact(lease.getKey().size()));
+      while (jpeg.hasRemaining()) {
+        ChunkRun run = lease.read(jpeg.position(), jpeg.limit());
+        if (run == null) {
+          return null;
+        }
+        jpeg.put(run.data());
+      }
+      return jpeg.array();
     }
   }
 }

@@ -129,7 +129,12 @@ public final class Node implements AutoCloseable {
     Path cacheDirectory = directory.getPath().resolve("cache");
     content =
         registerForClose(
-            ContentService.create(replica, volumes.getLocalFiles(), transport, cacheDirectory));
+            ContentService.create(
+                replica,
+                volumes.getLocalFiles(),
+                transport,
+                cacheDirectory,
+                Platform.detectPlatform().getProgramRunner()));
     pins = registerForClose(PinManager.start(store, tree::getView, content));
     startSyncing(threads, Futures.awaitResult(key).getPublicKey());
   }

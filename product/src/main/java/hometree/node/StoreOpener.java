@@ -3,6 +3,7 @@ package hometree.node;
 import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
 import hometree.replication.SyncEngine;
+import hometree.store.DirectoryTrees;
 import hometree.store.KeySpace;
 import hometree.store.KeyValueStore;
 import hometree.store.KeyValueStore.Mutation;
@@ -15,7 +16,6 @@ import hometree.transport.Transport;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -76,7 +76,7 @@ final class StoreOpener {
 
   private static void salvageStore(Path damaged, Path replacement) throws IOException {
 
-    deleteRecursively(replacement);
+    DirectoryTrees.deleteRecursively(replacement);
     RocksSalvager salvager = new RocksSalvager(damaged);
     try (RocksKeyValueStore target = RocksKeyValueStore.open(replacement)) {
       salvager.copyIntactEntries(target);
@@ -105,16 +105,6 @@ final class StoreOpener {
       target.write(List.of(ChangeLog.createInsertion(new Batch(value))), false);
     } catch (MalformedDataException e) {
       LOG.warn("a damaged batch of {} bytes must be fetched again", value.length);
-    }
-  }
-
-  private static void deleteRecursively(Path root) throws IOException {
-    if (Files.exists(root)) {
-      try (Stream<Path> files = Files.walk(root)) {
-        for (Path file : files.sorted(Comparator.reverseOrder()).toList()) {
-          Files.delete(file);
-        }
-      }
     }
   }
 }

@@ -1,5 +1,6 @@
 package hometree.platform;
 
+import hometree.media.thumbnail.ProgramRunner;
 import hometree.mount.Mount;
 import hometree.mount.MountSource;
 import hometree.scan.disk.VolumeFileSystem;
@@ -32,4 +33,9 @@ public interface Platform {
   void openBrowser(String url) throws IOException;
 
   UserService getUserService(UserEnvironment environment);
+
+  /** Returns the runner of the optional programs on this process's search path. */
+  default ProgramRunner getProgramRunner() {
+    return new LimitedProgramRunner();
+  }
 }

@@ -1,6 +1,7 @@
 package hometree.content;
 
 import hometree.content.pin.PinManager;
+import hometree.media.TestPrograms;
 import hometree.model.DeviceId;
 import hometree.model.Fields;
 import hometree.model.Id;
@@ -231,7 +232,8 @@ final class ContentHousehold implements AutoCloseable {
 
     /** Its refusals never expire, so that no test depends on how soon it asks again. */
     private ContentService createService() {
-      return new ContentService(replica, volume, this, cacheDirectory, new RecentRefusals(() -> 0));
+      return new ContentService(
+          replica, volume, this, cacheDirectory, TestPrograms.NONE, new RecentRefusals(() -> 0));
     }
 
     private void stop() {

@@ -3,6 +3,7 @@ package hometree.content;
 import static hometree.content.ContentHousehold.createBytes;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hometree.media.thumbnail.ThumbnailSize;
 import hometree.model.ErrorCode;
 import hometree.model.Id;
 import hometree.model.Sha256;
@@ -50,7 +51,7 @@ class DerivedDataTest extends ContentTestBase {
     rotated.put(jpeg, 0, JFIF_HEADER_BYTES).put(EXIF_ROTATED);
     rotated.put(jpeg, JFIF_HEADER_BYTES, jpeg.length - JFIF_HEADER_BYTES);
     Id file = publishFile("a.jpg", rotated.array());
-    laptop.content.getThumbnail(file, "/a.jpg");
+    laptop.content.getThumbnail(file, "/a.jpg", ThumbnailSize.THUMBNAIL);
     nas.setConnected(false);
     laptop.restart();
 
@@ -74,19 +75,23 @@ class DerivedDataTest extends ContentTestBase {
     byte[] png = encodeImage("png", BufferedImage.TYPE_INT_RGB, 400, 400);
     byte[] huge = png.clone();
     ByteBuffer.wrap(huge).putInt(16, 60_000).putInt(20, 60_000);
-    assertUnsupported(publishFile("text", createBytes(1, 100)), "not a JPEG");
-    assertUnsupported(publishFile("empty", new byte[0]), "not a JPEG");
+    assertUnsupported(publishFile("text", createBytes(1, 100)), "unsupported");
+    assertUnsupported(publishFile("empty", new byte[0]), "unsupported");
     assertUnsupported(publishFile("cut.png", Arrays.copyOf(png, 60)), "damaged");
     assertUnsupported(publishFile("huge.png", huge), "60000 x 60000");
   }
 
   private void assertUnsupported(Id file, String reason) {
     assertFailure(
-        () -> laptop.content.getThumbnail(file, "/a"), ErrorCode.UNSUPPORTED_MEDIA, reason);
+        () -> laptop.content.getThumbnail(file, "/a", ThumbnailSize.THUMBNAIL),
+        ErrorCode.UNSUPPORTED_MEDIA,
+        reason);
   }
 
   private BufferedImage loadThumbnail(Id file) throws IOException {
-    return ImageIO.read(new ByteArrayInputStream(laptop.content.getThumbnail(file, "/a").bytes()));
+    return ImageIO.read(
+        new ByteArrayInputStream(
+            laptop.content.getThumbnail(file, "/a", ThumbnailSize.THUMBNAIL).bytes()));
   }
 
   private static byte[] encodeImage(String format, int type, int width, int height)

@@ -7,11 +7,14 @@ import hometree.http.Endpoints;
 import hometree.http.Exchange;
 import hometree.http.Query;
 import hometree.http.Route;
+import hometree.media.thumbnail.ThumbnailSize;
 import hometree.node.Node;
 import hometree.tree.Entry;
 import hometree.tree.rule.ByteSizes;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.http.HttpStatus;
@@ -29,7 +32,7 @@ public final class CacheEndpoints implements Endpoints {
   @Override
   public List<Route> getRoutes() {
     return List.of(
-        Route.of("GET", "/v1/thumbnail", this::sendThumbnail).withParameters("path", "id"),
+        Route.of("GET", "/v1/thumbnail", this::sendThumbnail).withParameters("path", "id", "size"),
         Route.of("GET", "/v1/cache", this::sendSettings).withoutSessionCheck(),
         Route.of("PUT", "/v1/cache", this::changeSettings)
             .withParameters("size", "pin_budget")
@@ -42,8 +45,17 @@ public final class CacheEndpoints implements Endpoints {
     String path =
         Objects.requireNonNullElse(
             entry.path(), exchange.getQuery().getString("path", entry.name()));
-    DerivedData thumbnail = content.getThumbnail(entry.recordId(), path);
-    String entityTag = "W/\"" + thumbnail.contentVersion() + "\"";
+    String size = exchange.getQuery().getChoice("size", "thumbnail", "preview");
+    DerivedData thumbnail =
+        content.getThumbnail(
+            entry.recordId(), path, ThumbnailSize.valueOf(size.toUpperCase(Locale.ROOT)));
+    // Unlike the content version, the hash also changes when the renderer improves.
+    String entityTag =
+        "W/\""
+            + thumbnail.contentVersion()
+            + "-"
+            + Integer.toHexString(Arrays.hashCode(thumbnail.bytes()))
+            + "\"";
     exchange.getResponseHeaders().put(HttpHeader.ETAG, entityTag);
     exchange.getResponseHeaders().put(HttpHeader.CACHE_CONTROL, "private, no-cache");
     if (entityTag.equals(exchange.findHeader("If-None-Match"))) {

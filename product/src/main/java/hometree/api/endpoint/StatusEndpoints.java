@@ -55,6 +55,15 @@ public final class StatusEndpoints implements Endpoints {
         "volumes",
         node.getVolumeManager().listVolumes(),
         (item, volume) -> VolumeEndpoints.writeLocalVolume(item, volume, status.name()));
+    Json.writeObjects(
+        json,
+        "missing_programs",
+        node.getContentService().listMissingPrograms(),
+        (item, program) -> {
+          item.writeStringField("name", program.getCommand());
+          item.writeStringField("package", program.getPackageName());
+          item.writeStringField("purpose", program.getPurpose());
+        });
     Json.writeStrings(json, "errors", status.warnings());
   }
 

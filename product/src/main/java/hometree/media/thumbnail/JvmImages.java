@@ -1,0 +1,106 @@
+package hometree.media.thumbnail;
+
+import hometree.media.MediaSource;
+import hometree.runtime.HeapShare;
+import hometree.runtime.ResourceBudget;
+import java.awt.Color;
+import java.awt.color.ColorSpace;
+import java.awt.color.ICC_ColorSpace;
+import java.awt.color.ICC_Profile;
+import java.awt.image.BufferedImage;
+import java.awt.image.ColorConvertOp;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.Iterator;
+import javax.imageio.ImageIO;
+import javax.imageio.ImageReadParam;
+import javax.imageio.ImageReader;
+import javax.imageio.stream.ImageInputStream;
+import net.coobird.thumbnailator.Thumbnails;
+import net.coobird.thumbnailator.filters.Canvas;
+import net.coobird.thumbnailator.geometry.Positions;
+import net.coobird.thumbnailator.util.exif.ExifFilterUtils;
+import net.coobird.thumbnailator.util.exif.Orientation;
+
+/** Decodes, scales and encodes images inside the JVM, in bounded memory. */
+final class JvmImages {
+  /** Progressive JPEG, TIFF and WebP decoders allocate several bytes per source pixel. */
+  private static final long MAX_SOURCE_PIXELS =
+      Math.min(128L << 20, ResourceBudget.PROCESS.getShareBytes(HeapShare.JOBS) / 2);
+
+  private static final double JPEG_QUALITY = 0.8;
+
+  static {
+    ImageIO.setUseCache(false); // Otherwise images pass through the shared temporary directory.
+  }
+
+  private JvmImages() {}
+
+  static boolean canDecode(MediaSource source) throws IOException {
+    try (ImageInputStream input = new SourceImageInput(source)) {
+      return ImageIO.getImageReaders(input).hasNext();
+    }
+  }
+
+  /** Returns the first image of {@code source}, subsampled to no less than {@code edgePixels}. */
+  static BufferedImage decodeImage(MediaSource source, int edgePixels) throws IOException {
+    try (ImageInputStream input = new SourceImageInput(source)) {
+      Iterator<ImageReader> readers = ImageIO.getImageReaders(input);
+      ImageReader reader = readers.next();
+      try {
+        reader.setInput(input, false, true); // Compressed PNG metadata can expand without bound.
+        int width = reader.getWidth(0);
+        int height = reader.getHeight(0);
+        if ((long) width * height > MAX_SOURCE_PIXELS || Math.max(width, height) > 0xffff) {
+          throw new IOException(
+              "its %d x %d pixels exceed %d in all or 65535 per edge"
+                  .formatted(width, height, MAX_SOURCE_PIXELS));
+        }
+        // Twice the pixels avoid aliasing in a tile; in a preview they would cost over 100 MB.
+        int decodedPixels = Math.max(edgePixels, 2 * ThumbnailSize.THUMBNAIL.getEdgePixels());
+        int step = Math.max(1, Math.max(width, height) / decodedPixels);
+        ImageReadParam parameters = reader.getDefaultReadParam();
+        parameters.setSourceSubsampling(step, step, 0, 0);
+        return reader.read(0, parameters);
+      } finally {
+        reader.dispose();
+      }
+    }
+  }
+
+  /** Converts the RGB pixels of {@code image} in place from {@code iccProfile} to sRGB. */
+  static void convertToSrgb(BufferedImage image, byte[] iccProfile) {
+    ColorSpace stored = new ICC_ColorSpace(ICC_Profile.getInstance(iccProfile));
+    new ColorConvertOp(stored, ColorSpace.getInstance(ColorSpace.CS_sRGB), null)
+        .filter(image.getRaster(), image.getRaster());
+  }
+
+  /**
+   * Returns a JPEG of {@code image} on white, at most {@code edgePixels} wide and high.
+   *
+   * @param exifOrientation 2 to 8 for an image that is stored mirrored or rotated
+   */
+  static byte[] encodeScaled(BufferedImage image, int edgePixels, int exifOrientation)
+      throws IOException {
+    double scale = Math.min(1, (double) edgePixels / Math.max(image.getWidth(), image.getHeight()));
+    int width = Math.max(1, (int) Math.round(image.getWidth() * scale));
+    int height = Math.max(1, (int) Math.round(image.getHeight() * scale));
+    BufferedImage scaled =
+        Thumbnails.of(image)
+            .forceSize(width, height)
+            .imageType(BufferedImage.TYPE_INT_ARGB)
+            .addFilter(new Canvas(width, height, Positions.CENTER, Color.WHITE))
+            .asBufferedImage();
+    Orientation orientation = Orientation.typeOf(exifOrientation);
+    if (orientation != null && orientation != Orientation.TOP_LEFT) {
+      scaled = ExifFilterUtils.getFilterForOrientation(orientation).apply(scaled);
+    }
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    Thumbnails.of(scaled)
+        .scale(1)
+        .outputFormat("jpg")
+        .outputQuality(JPEG_QUALITY)
+        .toOutputStream(output);
+    return output.toByteArray();
+  }
+}

@@ -1,0 +1,107 @@
+package hometree.media.thumbnail;
+
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static java.nio.file.StandardOpenOption.SPARSE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import hometree.media.MediaSource;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+
+/**
+ * Scales one file at a time with a {@link MediaProgram}. The program gets a private copy of the
+ * verified bytes under a fixed name, so it sees neither a changing file nor a user's text.
+ */
+final class ProgramDecoder {
+  /** The first frames of a video, and its index, are within this distance of its two ends. */
+  private static final long MIN_VIDEO_END_BYTES = 8L << 20;
+
+  private static final long MAX_VIDEO_END_BYTES = 64L << 20;
+  private static final int VIDEO_BYTES_PER_INDEX_BYTE = 128;
+  private static final int COPY_BUFFER_BYTES = 256 << 10;
+  private static final String INPUT = "input";
+
+  private final ProgramRunner runner;
+  private final Path directory;
+
+  /** Uses {@code directory}, which no other instance shares, for temporary files. */
+  ProgramDecoder(ProgramRunner runner, Path directory) {
+    this.runner = runner;
+    this.directory = directory;
+  }
+
+  /** Returns a BMP of {@code jpeg} at {@code eighths}/8 of its size, with its stored colours. */
+  byte[] scaleJpeg(MediaSource jpeg, int eighths) throws IOException {
+    String arguments = "-scale " + eighths + "/8 -bmp -outfile output.bmp input";
+    return convert(MediaProgram.DJPEG, arguments, jpeg, jpeg.getSize(), "output.bmp");
+  }
+
+  /** Returns an upright sRGB JPEG of {@code image}, at most {@code edgePixels} wide and high. */
+  byte[] scaleImage(MediaSource image, int edgePixels) throws IOException {
+    // libvips uses the preview in a HEIC file, typically of 320 pixels, only for a smaller result.
+    String arguments =
+        "thumbnail input output.jpg[Q=80,strip,background=255] "
+            + (edgePixels - 1)
+            + " --size down --import-profile srgb --export-profile srgb";
+    return convert(MediaProgram.VIPS, arguments, image, image.getSize(), "output.jpg");
+  }
+
+  /** Returns an upright JPEG of the first frame of {@code video}, as {@link #scaleImage} does. */
+  byte[] scaleVideoFrame(MediaSource video, int edgePixels) throws IOException {
+    // The format list excludes playlists, which name other files and URLs.
+    String arguments =
+        "-nostdin -threads 1 -filter_threads 1 -protocol_whitelist file"
+            + " -format_whitelist mov,avi,matroska,mpegts,mpeg,mpegvideo,asf,flv,ogg,dv,mxf"
+            + " -i input -map 0:V:0 -frames:v 1 -threads 1 -q:v 4 -vf"
+            + " scale=iw*sar:ih,scale='min(iw,EDGE)':'min(ih,EDGE)'"
+            + ":force_original_aspect_ratio=decrease,setsar=1 output.jpg";
+    long endBytes =
+        Math.clamp(
+            video.getSize() / VIDEO_BYTES_PER_INDEX_BYTE, MIN_VIDEO_END_BYTES, MAX_VIDEO_END_BYTES);
+    return convert(
+        MediaProgram.FFMPEG,
+        arguments.replace("EDGE", Integer.toString(edgePixels)),
+        video,
+        endBytes,
+        "output.jpg");
+  }
+
+  private byte[] convert(
+      MediaProgram program, String arguments, MediaSource source, long endBytes, String outputName)
+      throws IOException {
+    Path input = Files.createDirectories(directory).resolve(INPUT);
+    Path output = directory.resolve(outputName);
+    try {
+      // A killed process leaves its files behind.
+      Files.deleteIfExists(input);
+      Files.deleteIfExists(output);
+      try (FileChannel channel = FileChannel.open(input, CREATE_NEW, WRITE, SPARSE)) {
+        long headEnd = Math.min(endBytes, source.getSize());
+        copyRange(source, 0, headEnd, channel);
+        copyRange(
+            source, Math.max(headEnd, source.getSize() - endBytes), source.getSize(), channel);
+      }
+      runner.runProgram(program, List.of(arguments.split(" ")), directory);
+      return Files.readAllBytes(output);
+    } finally {
+      Files.deleteIfExists(input);
+      Files.deleteIfExists(output);
+    }
+  }
+
+  private static void copyRange(MediaSource source, long start, long end, FileChannel target)
+      throws IOException {
+    byte[] buffer = new byte[COPY_BUFFER_BYTES];
+    for (long position = start; position < end; position += buffer.length) {
+      int count = source.read(position, buffer, 0, (int) Math.min(buffer.length, end - position));
+      ByteBuffer bytes = ByteBuffer.wrap(buffer, 0, count);
+      while (bytes.hasRemaining()) {
+        target.write(bytes, position + bytes.position());
+      }
+    }
+  }
+}

@@ -1,0 +1,204 @@
+package hometree.media;
+
+import static hometree.media.TestPrograms.runScript;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import hometree.media.date.CaptureDate;
+import hometree.media.date.CaptureDateReader;
+import hometree.media.date.Sidecars;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class CaptureDateReaderTest {
+  private static final ZoneId ZONE = ZoneId.of("America/Los_Angeles");
+  private static final String DATE = "2019-12-31T23:30:05";
+
+  @TempDir static Path directory;
+
+  @BeforeAll
+  static void generateSamples() throws IOException {
+    runScript(
+        directory,
+        """
+        encode() { ffmpeg -v error -f lavfi -i testsrc=s=176x144:d=0.2 "$@"; }
+        tag() { exiftool -q -overwrite_original "$@"; }
+        date='2019:12:31 23:30:05'
+        user_data=17ee8c60f84d11d98cd60800200c9a66+MDPM0123456789A
+        utc='-metadata creation_time=2020-01-01T07:30:05Z'
+        encode -frames:v 1 plain.png
+        mkdir dated && cd dated
+        for extension in jpg png webp tif heic avif; do
+          vips copy ../plain.png exif.$extension[strip]
+          cp exif.$extension xmp.$extension
+        done
+        cp exif.jpg ../plain.jpg; cp exif.jpg iptc.jpg; cp exif.jpg digitized.jpg; cp exif.png text.png
+        vips gaussnoise ../noise.v 1000 1000; vips cast ../noise.v exif.large.png uchar
+        encode $utc utc.mp4 $utc utc.mov $utc utc.3gp $utc utc.mkv $utc utc.webm $utc utc.wmv \\
+          -metadata date='Tue Dec 31 23:30:05 2019' ctime.avi -metadata "date=$date" camera.avi \\
+          -c:v libx264 -bsf:v filter_units=remove_types=6,h264_metadata=sei_user_data=$user_data \\
+          -mpegts_m2ts_mode 1 -f mpegts camcorder.mts
+        LC_ALL=C sed -i s/ICRD/IDIT/ ./*.avi
+        cp utc.mov apple.mov; cp utc.mp4 camera.mp4; cp utc.mp4 xmp.mp4
+        tag "-EXIF:DateTimeOriginal=$date" '-EXIF:ModifyDate=2024:01:01 00:00:00' exif.* \\
+          -execute "-XMP:DateTimeOriginal=$date+09:00" '-XMP:MetadataDate=2024:01:01 00:00:00' xmp.* \\
+          -execute "-EXIF:CreateDate=$date" digitized.jpg -execute "-PNG:CreationTime=$date" text.png \\
+          -execute -IPTC:DateCreated=2019:12:31 -IPTC:TimeCreated=23:30:05+01:00 iptc.jpg \\
+          -execute "-Keys:CreationDate=$date+09:00" '-CreateDate=2019:12:31 14:30:05' apple.mov \\
+          -execute "-UserData:DateTimeOriginal=$date+09:00" '-CreateDate=2019:12:31 14:30:05' camera.mp4 \\
+          -common_args -q -overwrite_original
+        cp exif.heic exif.hif
+        tag -XMP:DateTimeOriginal=1985:06 ../corrected.xmp
+        """);
+    // ffmpeg writes only text as user data, so the binary date replaces a placeholder.
+    Path video = directory.resolve("dated/camcorder.mts");
+    String date = "\2\030\0\040\031\022\031\061\043\060\5";
+    Files.writeString(
+        video, Files.readString(video, ISO_8859_1).replace("0123456789A", date), ISO_8859_1);
+  }
+
+  @Test
+  void everyFormatAgreesWithExifTool() throws IOException {
+    List<String> lines =
+        runScript(
+                directory,
+                """
+                TZ=America/Los_Angeles exiftool -q -T -api QuickTimeUTC -d %Y-%m-%dT%H:%M:%S -FileName \\
+                  -DateTimeOriginal -Keys:CreationDate -RIFF:DateCreated -CreationTime -CreateDate \\
+                  -CreationDate dated
+                """)
+            .lines()
+            .toList();
+    assertThat(lines).hasSize(29);
+    assertThat(lines)
+        .allSatisfy(line -> {
+          List<String> fields =
+              Stream.of(line.split("\t")).filter(text -> !text.equals("-")).toList();
+          String name = fields.getFirst();
+          // ExifTool prints these three in UTC.
+          String expected = name.matches(".*(mkv|webm|wmv)") ? "2020-01-01T07:30:05" : DATE;
+          assertThat(fields).startsWith(name, expected);
+          assertThat(readDate(name, "dated/" + name, Map.of())).isEqualTo(DATE + " metadata");
+        });
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          IMG-20191231-WA0007.jpg | 2019-12-31T00:00
+          IMG_20191231_233005.jpg | 2019-12-31T23:30:05
+          IMG20191231233005.jpg | 2019-12-31T23:30:05
+          PXL_20200101_073005123.MP.jpg | 2019-12-31T23:30:05
+          Screenshot_20191231-233005_Chrome.png | 2019-12-31T23:30:05
+          Screenshot from 2019-12-31 23-30-05.png | 2019-12-31T23:30:05
+          Screen Shot 2019-12-31 at 11.30.05 PM.png | 2019-12-31T23:30:05
+          Screenshot 2019-12-31 at 9.30.05\u202fPM.png | 2019-12-31T21:30:05
+          WhatsApp Image 2019-12-31 at 12.30.05 AM (1).jpeg | 2019-12-31T00:30:05
+          Bildschirmfoto 2019-12-31 um 23.30.05.png | 2019-12-31T23:30:05
+          signal-2019-12-31-23-30-05-123.jpg | 2019-12-31T23:30:05
+          photo_2019-12-31_23-30-05.jpg | 2019-12-31T23:30:05
+          1985.06.01 wedding.jpg | 1985-06-01T00:00
+          FB_IMG_1577863805000.jpg | 2019-12-31T23:30:05
+          IMG_2019.jpg |
+          DSC20191331.jpg |
+          3fa20191231bc.jpg |
+          120191231.jpg |
+          20191231-2330-4a05-8c21-0123456789ab.jpg |
+          """)
+  void nameGivesDate(String name, String expected) throws IOException {
+    assertThat(readDate(name, "plain.jpg", Map.of()))
+        .isEqualTo(expected == null ? null : expected + " name");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "a.jpg, a.jpg.json",
+    "a.jpg, a.jpg.supplemental-metadata.json",
+    "a-edited.jpg, a.jpg.json",
+    "a(1).jpg, a.jpg(1).json",
+    "a(1).jpg, a(1).jpg.json",
+    "0123456789012345678901234567890123.jpg, 0123456789012345678901234567890123.jpg.supplem.json"
+  })
+  void takeoutSidecarGivesDate(String name, String sidecarName) throws IOException {
+    byte[] json =
+        """
+        {"creationTime": {"timestamp": "1700000000"}, "photoTakenTime": {"timestamp": "1577863805"}}
+        """
+            .getBytes(UTF_8);
+    assertThat(Sidecars.isSidecarName(sidecarName)).isTrue();
+    assertThat(readDate(name, "plain.jpg", Map.of(sidecarName, json))).isEqualTo(DATE + " sidecar");
+  }
+
+  @Test
+  void mostReliableSourceWins() throws IOException {
+    Map<String, byte[]> corrected = Map.of("a.xmp", readSample("corrected.xmp"));
+    assertThat(readDate("a.jpg", "dated/exif.jpg", corrected))
+        .isEqualTo("1985-06-01T00:00 sidecar");
+    assertThat(readDate("a.mp4", "plain.jpg", Map.of("a.THM", readSample("dated/exif.jpg"))))
+        .isEqualTo(DATE + " sidecar");
+    assertThat(readDate("IMG_20010203_040506.jpg", "dated/exif.jpg", Map.of()))
+        .isEqualTo(DATE + " metadata");
+    assertThat(readDate("VID_20200101_163005.mp4", "dated/utc.mp4", Map.of()))
+        .isEqualTo("2020-01-01T16:30:05 name");
+    long sameDayMillis = Instant.parse("2019-12-31T18:00:00Z").toEpochMilli();
+    assertThat(
+            new CaptureDateReader(ZoneOffset.UTC, _ -> null)
+                .readDate("IMG-20191231-WA0007.jpg", sameDayMillis, MediaSource.of(new byte[9])))
+        .isNull();
+  }
+
+  @Test
+  void damageIsToleratedAndReadFailureIsNot() throws IOException {
+    Random random = new Random(1);
+    CaptureDateReader reader = new CaptureDateReader(ZONE, _ -> "{<".getBytes(UTF_8));
+    try (Stream<Path> files = Files.list(directory.resolve("dated"))) {
+      for (Path file : files.sorted().toList()) {
+        byte[] bytes = Files.readAllBytes(file);
+        MediaSource failing =
+            new MediaSource(
+                bytes.length,
+                (_, _, _, _) -> {
+                  throw new IOException("input/output error");
+                });
+        assertThatThrownBy(() -> reader.readDate("a.jpg", 0, failing))
+            .hasMessage("input/output error");
+        for (int round = 0; round < 200; round++) {
+          byte[] damaged = bytes.clone();
+          for (int i = 0; i < 3; i++) {
+            damaged[random.nextInt(Math.min(damaged.length, 8192))] = (byte) random.nextInt();
+          }
+          assertThat(reader.readDate("2001-02-03.jpg", 0, MediaSource.of(damaged))).isNotNull();
+        }
+      }
+    }
+  }
+
+  private static String readDate(String name, String sample, Map<String, byte[]> sidecars)
+      throws IOException {
+    CaptureDate date =
+        new CaptureDateReader(ZONE, sidecars::get)
+            .readDate(name, 0, MediaSource.of(readSample(sample)));
+    return date == null ? null : date.time() + " " + date.evidence().getSourceName();
+  }
+
+  private static byte[] readSample(String name) throws IOException {
+    return Files.readAllBytes(directory.resolve(name));
+  }
+}
