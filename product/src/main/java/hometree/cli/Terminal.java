@@ -3,6 +3,7 @@ package hometree.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.BufferedOutputStream;
+import java.io.Console;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
@@ -69,6 +70,22 @@ final class Terminal {
 
   void printError(String message) {
     printNotice("hometree: " + message);
+  }
+
+  /**
+   * Asks {@code question} if the process runs on a terminal.
+   *
+   * @throws CommandException unless the answer is yes
+   */
+  void requireConfirmation(String question) {
+    Console console = System.console();
+    if (console != null && console.isTerminal()) {
+      flush();
+      String answer = console.readLine("%s [y/N] ", escapeControls(question));
+      if (answer == null || !answer.strip().matches("(?i)y|yes")) {
+        throw new CommandException("cancelled: nothing was changed");
+      }
+    }
   }
 
   /** Replaces the progress line. Does nothing unless standard error is a terminal. */

@@ -10,11 +10,39 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(name = "volume", description = "Choose the directories and drives to index.")
 final class VolumeCommand {
+  private static final String VOLUME_DESCRIPTION = "A name, DEVICE/NAME or ID.";
+  private static final int MAX_EXAMPLE_PATHS = 5;
+
+  static final class InclusionOptions {
+    @Option(
+        names = "--include-clutter",
+        negatable = true,
+        description = "Index caches, trash, temporary files and snapshots.")
+    @Nullable Boolean includesClutter;
+
+    @Option(
+        names = "--include-credentials",
+        negatable = true,
+        description = "Let every device and paired phone read keys, logins and application state.")
+    @Nullable Boolean includesCredentials;
+
+    ObjectNode addTo(ObjectNode body) {
+      if (includesClutter != null) {
+        body.put("include_clutter", includesClutter);
+      }
+      if (includesCredentials != null) {
+        body.put("include_credentials", includesCredentials);
+      }
+      return body;
+    }
+  }
+
   private final CommandContext context;
 
   VolumeCommand(CommandContext context) {
@@ -36,8 +64,9 @@ final class VolumeCommand {
           boolean portable,
       @Option(
               names = "--no-default-ignores",
-              description = "Also index credential stores, trash and thumbnails.")
+              description = "Both --include-clutter and --include-credentials.")
           boolean defaultIgnoresDisabled,
+      @Mixin InclusionOptions inclusions,
       @Option(names = "--no-wait", description = "Return while the first scan is still running.")
           boolean waitDisabled) {
     ObjectNode body =
@@ -47,10 +76,16 @@ final class VolumeCommand {
             .put("portable", portable)
             .put("default_ignores", !defaultIgnoresDisabled);
     JsonNode created =
-        context.getClient().sendRequest(ApiRequest.post("/v1/volumes").withBody(body));
+        context
+            .getClient()
+            .sendRequest(ApiRequest.post("/v1/volumes").withBody(inclusions.addTo(body)));
     if (waitDisabled) {
       context.printResult(
-          created, "Added volume \"" + name + "\". \"hometree status\" shows its scan.");
+          created,
+          "Added volume \""
+              + name
+              + "\". \"hometree status\" shows its scan. "
+              + describeReaders(created));
       return;
     }
     String id = created.path("id").asText();
@@ -63,20 +98,48 @@ final class VolumeCommand {
       }
     }
     printScanResults(volume, List.of(volume));
+    if (!context.isJson()) {
+      context.getTerminal().printLine(describeReaders(volume));
+    }
+  }
+
+  @Command(name = "edit", description = "Change what a volume of this device leaves out.")
+  void editVolume(
+      @Parameters(paramLabel = "NAME", description = VOLUME_DESCRIPTION) String name,
+      @Mixin InclusionOptions inclusions) {
+    ObjectNode body = inclusions.addTo(Json.createObject());
+    if (body.isEmpty()) {
+      throw CommandException.ofUsage("give --[no-]include-clutter or --[no-]include-credentials");
+    }
+    context
+        .getClient()
+        .sendRequest(
+            ApiRequest.post("/v1/volumes/settings").withParameter("volume", name).withBody(body));
+    rescanVolumes(name);
   }
 
   @Command(name = "list", description = "List the household's volumes.")
   void listVolumes() {
     JsonNode response = fetchVolumes();
+    Terminal terminal = context.getTerminal();
     context.printResult(
-        response, () -> printVolumes(context.getTerminal(), response.path("volumes")));
+        response,
+        () -> {
+          printVolumes(terminal, response.path("volumes"));
+          response
+              .path("volumes")
+              .forEach(volume -> describeIgnored(volume).forEach(terminal::printLine));
+          for (JsonNode volume : response.path("removed_volumes")) {
+            terminal.printLine("Removed, and can be restored: " + qualifyName(volume));
+          }
+        });
   }
 
   @Command(
       name = "rescan",
       description = "Scan one volume, or all attached ones, and wait for the result.")
   void rescanVolumes(
-      @Parameters(paramLabel = "NAME", arity = "0..1", description = "A name or ID.")
+      @Parameters(paramLabel = "NAME", arity = "0..1", description = VOLUME_DESCRIPTION)
           @Nullable String name) {
     ApiClient client = context.getClient();
     ApiRequest request =
@@ -101,21 +164,49 @@ final class VolumeCommand {
 
   @Command(
       name = "remove",
-      description = "Remove a volume from the tree permanently. Its files stay on the disk.")
-  void removeVolume(@Parameters(paramLabel = "NAME", description = "A name or ID.") String name) {
+      description = "Remove a volume from every device's tree. Its files stay on the disk.")
+  void removeVolume(
+      @Parameters(paramLabel = "NAME", description = VOLUME_DESCRIPTION) String name,
+      @Option(
+              names = {"-y", "--yes"},
+              description = "Do not ask for confirmation.")
+          boolean isConfirmed) {
+    JsonNode volume =
+        context
+            .getClient()
+            .sendRequest(ApiRequest.get("/v1/volumes").withParameter("volume", name))
+            .path("volumes")
+            .path(0);
+    if (!isConfirmed) {
+      context
+          .getTerminal()
+          .requireConfirmation(
+              "Remove volume \"%s\" from every device's tree?".formatted(qualifyName(volume)));
+    }
     ApiRequest request =
         new ApiRequest("DELETE", "/v1/volumes")
-            .withParameter("volume", name)
+            .withParameter("volume", volume.path("id").asText())
             .withReadTimeout(Duration.ZERO);
     context.printResult(
-        context.getClient().sendRequest(request), "Removed volume \"" + name + "\".");
+        context.getClient().sendRequest(request),
+        "Removed volume \"%s\". \"hometree volume restore\" undoes this."
+            .formatted(qualifyName(volume)));
+  }
+
+  @Command(name = "restore", description = "Return a removed volume to the tree.")
+  void restoreVolume(
+      @Parameters(paramLabel = "NAME", description = VOLUME_DESCRIPTION) String name) {
+    ApiRequest request = ApiRequest.post("/v1/volumes/restore").withParameter("volume", name);
+    context.printResult(
+        context.getClient().sendRequest(request), "Restored volume \"" + name + "\".");
   }
 
   @Command(
       name = "accept",
       description =
           "Accept the content of a volume whose scan stopped to ask, such as an old copy of a disk.")
-  void acceptVolume(@Parameters(paramLabel = "NAME", description = "A name or ID.") String name) {
+  void acceptVolume(
+      @Parameters(paramLabel = "NAME", description = VOLUME_DESCRIPTION) String name) {
     ApiRequest request =
         ApiRequest.post("/v1/volumes/accept")
             .withParameter("volume", name)
@@ -159,6 +250,7 @@ final class VolumeCommand {
                     name,
                     Formats.formatCount(volume.path("scanned_count").asLong(), "item"),
                     Formats.formatCount(volume.path("ignored_count").asLong())));
+        summaries.addAll(describeIgnored(volume));
       }
     }
     if (summaries.isEmpty() && !warnings.isEmpty()) {
@@ -169,6 +261,40 @@ final class VolumeCommand {
       summaries.add("This device has no volume. Add one with \"hometree volume add\".");
     }
     context.printResult(data, () -> summaries.forEach(context.getTerminal()::printLine));
+  }
+
+  private static List<String> describeIgnored(JsonNode volume) {
+    List<String> lines = new ArrayList<>();
+    for (JsonNode ignored : volume.path("ignored")) {
+      List<String> examples =
+          ignored
+              .path("paths")
+              .valueStream()
+              .map(JsonNode::asText)
+              .sorted()
+              .limit(MAX_EXAMPLE_PATHS)
+              .toList();
+      long otherCount = ignored.path("count").asLong() - examples.size();
+      lines.add(
+          "Left out of \"%s\" (%s): %s%s"
+              .formatted(
+                  volume.path("name").asText(),
+                  ignored.path("description").asText(),
+                  String.join(", ", examples),
+                  otherCount > 0 ? " and " + Formats.formatCount(otherCount) + " more" : ""));
+    }
+    return lines;
+  }
+
+  private static String describeReaders(JsonNode volume) {
+    return "Every device of the household (%s) and every paired phone can read what is indexed."
+        .formatted(
+            String.join(
+                ", ", volume.path("readable_by").valueStream().map(JsonNode::asText).toList()));
+  }
+
+  private static String qualifyName(JsonNode volume) {
+    return volume.path("device").asText() + "/" + volume.path("name").asText();
   }
 
   private static boolean isStopped(JsonNode volume) {

@@ -2,22 +2,22 @@ package hometree.scan;
 
 import static hometree.model.ErrorCode.ALREADY_EXISTS;
 import static hometree.model.ErrorCode.INVALID_PATH;
-import static hometree.model.ErrorCode.INVALID_REQUEST;
 import static hometree.model.ErrorCode.NOT_FOUND;
 import static hometree.model.ErrorCode.REPLICA_BEHIND;
 import static hometree.model.ErrorCode.STORAGE_FAILURE;
+import static java.util.Objects.requireNonNull;
 
-import hometree.model.Body;
-import hometree.model.Fields;
 import hometree.model.HometreeException;
 import hometree.model.Id;
-import hometree.model.RecordKey;
 import hometree.model.Volume;
 import hometree.replication.Replica;
 import hometree.scan.VolumeStatus.State;
 import hometree.scan.disk.FileStatus;
 import hometree.scan.disk.VolumeFileSystem;
+import hometree.scan.disk.VolumeMount;
 import hometree.scan.disk.VolumePath;
+import hometree.scan.ignore.IgnoreFile;
+import hometree.scan.ignore.IgnoreOptions;
 import hometree.store.KeyValueStore.Mutation;
 import hometree.store.index.Household;
 import java.io.IOException;
@@ -29,11 +29,13 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 
 /** The {@link VolumeManager}: one {@link VolumeScanner} for each attachment. */
 final class AttachedVolumes implements VolumeManager {
   private final Replica replica;
   private final ScanEnvironment environment;
+  private final ScanEnvironment.Scheduler locatorThread;
   private final Path stateDirectory;
   private final BooleanSupplier isRecovering;
   private final DriveBundles bundles;
@@ -51,6 +53,7 @@ final class AttachedVolumes implements VolumeManager {
       Duration startDelay) {
     this.replica = replica;
     this.environment = environment;
+    locatorThread = environment.createScheduler("drive-locator");
     this.stateDirectory = resolveLinks(stateDirectory);
     this.isRecovering = isRecovering;
     this.bundles = bundles;
@@ -64,7 +67,7 @@ final class AttachedVolumes implements VolumeManager {
 
   @Override
   public synchronized VolumeStatus addVolume(
-      Path path, String name, boolean portable, boolean defaultIgnores) {
+      Path path, String name, boolean portable, IgnoreOptions options) {
     requireRecovered();
     Path root = resolveLinks(path);
     requireSeparate(root);
@@ -76,18 +79,20 @@ final class AttachedVolumes implements VolumeManager {
             INVALID_PATH, root + " is not a directory; check the path and mount its drive");
       }
       // Unlike the root's own status, this needs permission to enter the directory.
-      fileSystem.readStatus(IgnoreRules.IGNORE_FILE);
+      fileSystem.readStatus(VolumePath.ROOT.resolve(IgnoreFile.NAME));
+      requireUserFiles(root, fileSystem);
       // The volume's own record may be in one of its bundles.
       bundles.importBundles(root);
       VolumeRegistrar registrar = new VolumeRegistrar(replica, fileSystem, status, name, portable);
       Id known = registrar.findKnownVolume();
       Attachment attachment;
       if (known == null) {
-        attachment = registrar.createVolume(root, defaultIgnores);
+        attachment = registrar.createVolume(root, options);
       } else {
         requireAbsentElsewhere(known, root);
-        attachment = registrar.adoptVolume(known, root, defaultIgnores);
+        attachment = registrar.adoptVolume(known, root, options);
       }
+      forgetRemovedVolumes(root);
       stopScanner(attachment.volume());
       VolumeScanner scanner = startScanner(attachment, fileSystem, Duration.ZERO);
       inheritance.reset();
@@ -99,6 +104,14 @@ final class AttachedVolumes implements VolumeManager {
               .formatted(root, ScanStoppedException.describeFailure(e)),
           e);
     }
+  }
+
+  @Override
+  public synchronized VolumeStatus updateOptions(
+      String volume, UnaryOperator<IgnoreOptions> update) {
+    Attachment old = getScanner(volume).attachment;
+    return replaceAttachment(new Attachment(old.volume(), old.root(), update.apply(old.options())))
+        .getStatus();
   }
 
   @Override
@@ -118,12 +131,14 @@ final class AttachedVolumes implements VolumeManager {
 
   @Override
   public List<VolumeStatus> rescanAll() {
+    followMovedDrives();
     rescan(listActiveScanners(), false);
     return listVolumes();
   }
 
   @Override
   public VolumeStatus rescanVolume(String volume) {
+    followMovedDrives();
     VolumeScanner scanner = getScanner(volume);
     rescan(List.of(scanner), false);
     return scanner.getStatus();
@@ -139,25 +154,51 @@ final class AttachedVolumes implements VolumeManager {
   @Override
   public synchronized void removeVolume(String volume) {
     requireRecovered();
-    Id id = findVolume(volume);
+    Id id = resolveVolume(volume);
     VolumeScanner scanner = scanners.get(id);
     Volume record = VolumeRegistrar.listActiveVolumes(getHousehold()).get(id);
     // Removing a second copy must not retire the volume that another device scans.
     boolean retires =
         record != null && (scanner == null || record.host().equals(replica.getDeviceId()));
     if (retires) {
-      replica.write(
-          transaction -> transaction.put(new RecordKey(id, Fields.RETIRED), Body.ofText("")));
+      VolumeRetirement.retireVolume(replica, id, true);
     }
     if (scanner != null) {
-      stopScanner(id);
-      List<Mutation> deletions = BaselineTable.listDeletions(replica.getStore(), id);
-      deletions.add(scanner.attachment.encodeDeletion());
-      replica.getStore().write(deletions, true);
+      detachVolume(scanner.attachment, retires);
     }
     if (retires) {
       AttributeInheritor.orphanAnnotatedFiles(replica, id);
     }
+  }
+
+  @Override
+  public synchronized void restoreVolume(String volume) {
+    requireRecovered();
+    Id id =
+        new VolumeNames(getHousehold(), listRestorableVolumes())
+            .requireUnique(volume, "restorable volume");
+    VolumeRetirement.restoreVolume(replica, id);
+    VolumeScanner scanner = scanners.get(id);
+    if (scanner != null) {
+      replaceAttachment(scanner.attachment);
+    }
+  }
+
+  @Override
+  public Map<Id, Volume> listRestorableVolumes() {
+    return VolumeRetirement.listRestorableVolumes(replica.getSnapshot());
+  }
+
+  @Override
+  public Id resolveVolume(String volume) {
+    return listActiveScanners().stream()
+        .map(scanner -> scanner.attachment)
+        .filter(attachment ->
+            volume.equals(attachment.volume().toString())
+                || volume.equals(attachment.root().toString()))
+        .map(Attachment::volume)
+        .findFirst()
+        .orElseGet(() -> getActiveNames().requireUnique(volume, "volume"));
   }
 
   @Override
@@ -166,7 +207,12 @@ final class AttachedVolumes implements VolumeManager {
   }
 
   @Override
-  public synchronized void close() {
+  public void close() {
+    locatorThread.close();
+    stopServices();
+  }
+
+  private synchronized void stopServices() {
     inheritance.close();
     scanners.keySet().forEach(this::stopScanner);
   }
@@ -205,10 +251,58 @@ final class AttachedVolumes implements VolumeManager {
             excluded,
             isRecovering,
             bundles,
-            startDelay);
+            startDelay,
+            () -> locatorThread.execute(this::followMovedDrives));
     scanners.put(attachment.volume(), scanner);
     scanner.start();
     return scanner;
+  }
+
+  private VolumeScanner replaceAttachment(Attachment attachment) {
+    replica.getStore().write(List.of(attachment.encodeInsertion()), true);
+    // The volume stays listed meanwhile.
+    requireNonNull(scanners.get(attachment.volume())).close();
+    return startScanner(attachment, fileSystems.apply(attachment.root()), Duration.ZERO);
+  }
+
+  /** With {@code isRestorable}, a scanner without baselines waits for the volume's restoration. */
+  private void detachVolume(Attachment attachment, boolean isRestorable) {
+    stopScanner(attachment.volume());
+    List<Mutation> deletions = BaselineTable.listDeletions(replica.getStore(), attachment.volume());
+    if (!isRestorable) {
+      deletions.addAll(VolumeMounts.listDeletions(replica.getStore(), attachment.volume()));
+      deletions.add(attachment.encodeDeletion());
+    }
+    replica.getStore().write(deletions, true);
+    if (isRestorable) {
+      startScanner(attachment, fileSystems.apply(attachment.root()), Duration.ZERO);
+    }
+  }
+
+  /** Restoring a volume that overlaps {@code root} would list its files twice. */
+  private void forgetRemovedVolumes(Path root) {
+    for (Id id : getHousehold().retiredVolumes()) {
+      VolumeScanner scanner = scanners.get(id);
+      if (scanner != null && (root.equals(scanner.attachment.root()) || isNested(root, scanner))) {
+        VolumeRetirement.retireVolume(replica, id, false);
+        detachVolume(scanner.attachment, false);
+      }
+    }
+  }
+
+  private synchronized void followMovedDrives() {
+    List<VolumeScanner> active = listActiveScanners();
+    for (VolumeScanner scanner : active) {
+      if (scanner.context.isPortable()) {
+        Attachment old = scanner.attachment;
+        DriveLocator.listNewRoots(scanner.context, fileSystems).stream()
+            .filter(root ->
+                active.stream().noneMatch(other -> !other.equals(scanner) && isNested(root, other)))
+            .findFirst()
+            .ifPresent(
+                root -> replaceAttachment(new Attachment(old.volume(), root, old.options())));
+      }
+    }
   }
 
   private void stopScanner(Id volume) {
@@ -225,7 +319,12 @@ final class AttachedVolumes implements VolumeManager {
   }
 
   private VolumeScanner getScanner(String volume) {
-    VolumeScanner scanner = scanners.get(findVolume(volume));
+    Id id =
+        getActiveNames().listMatches(volume).stream()
+            .filter(scanners::containsKey)
+            .findFirst()
+            .orElseGet(() -> resolveVolume(volume));
+    VolumeScanner scanner = scanners.get(id);
     if (scanner == null) {
       throw new HometreeException(
           NOT_FOUND, "volume \"" + volume + "\" is attached to another device; rescan it there");
@@ -233,47 +332,33 @@ final class AttachedVolumes implements VolumeManager {
     return scanner;
   }
 
-  private Id findVolume(String text) {
-    Map<Id, Volume> volumes = VolumeRegistrar.listActiveVolumes(getHousehold());
-    List<Id> named =
-        volumes.entrySet().stream()
-            .filter(volume ->
-                VolumeRegistrar.isSameName(volume.getValue().name(), text)
-                    || VolumeRegistrar.isSameName(volume.getKey().toString(), text))
-            .map(Map.Entry::getKey)
-            .toList();
-    for (VolumeScanner scanner : scanners.values()) {
-      Id id = scanner.attachment.volume();
-      if (named.contains(id)
-          || text.equals(id.toString())
-          || text.equals(scanner.attachment.root().toString())) {
-        return id;
-      }
-    }
-    if (named.size() > 1) {
-      throw new HometreeException(
-          INVALID_REQUEST,
-          "several devices have a volume named \"%s\"; give one of the IDs %s"
-              .formatted(text, named));
-    }
-    if (named.isEmpty()) {
-      throw new HometreeException(
-          NOT_FOUND, "no volume is named \"" + text + "\"; `hometree volume list` shows them");
-    }
-    return named.getFirst();
+  private VolumeNames getActiveNames() {
+    return new VolumeNames(getHousehold(), VolumeRegistrar.listActiveVolumes(getHousehold()));
   }
 
-  /** Drives may take turns at one mount point, so an absent volume does not occupy its path. */
-  private void requireSeparate(Path root) {
+  private void requireUserFiles(Path root, VolumeFileSystem fileSystem) {
     if (root.startsWith(stateDirectory)) {
       throw new HometreeException(
           INVALID_PATH, root + " is in hometree's state directory; choose another directory");
     }
+    VolumeMount mount = fileSystem.listMounts().get(VolumePath.ROOT);
+    if (mount != null && mount.kind() == VolumeMount.Kind.HOMETREE) {
+      throw new HometreeException(
+          INVALID_PATH,
+          root + " is in a mount of the household's tree; choose a directory on a disk");
+    }
+  }
+
+  private static boolean isNested(Path root, VolumeScanner scanner) {
+    Path other = scanner.attachment.root();
+    return root.startsWith(other) != other.startsWith(root);
+  }
+
+  /** Drives may take turns at one mount point, so an absent volume does not occupy its path. */
+  private void requireSeparate(Path root) {
     for (VolumeScanner scanner : listActiveScanners()) {
       Path other = scanner.attachment.root();
-      if (root.equals(other)
-          ? isPresent(scanner)
-          : root.startsWith(other) || other.startsWith(root)) {
+      if (root.equals(other) ? isPresent(scanner) : isNested(root, scanner)) {
         throw new HometreeException(
             ALREADY_EXISTS,
             "%s overlaps volume \"%s\" at %s; a file can be in only one volume"

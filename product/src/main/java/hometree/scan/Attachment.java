@@ -1,6 +1,7 @@
 package hometree.scan;
 
 import hometree.model.Id;
+import hometree.scan.ignore.IgnoreOptions;
 import hometree.store.ByteReader;
 import hometree.store.ByteWriter;
 import hometree.store.KeySpace;
@@ -12,7 +13,12 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Where this device finds a volume, and its local settings. */
-record Attachment(Id volume, Path root, boolean defaultIgnores) {
+record Attachment(Id volume, Path root, IgnoreOptions options) {
+  private static final int IGNORES_CLUTTER = 1;
+
+  /** Set if credentials are treated unlike clutter. Version 0.1.0 had one flag for both. */
+  private static final int OPTIONS_DIFFER = 2;
+
   static List<Attachment> loadAll(KeyValueStore store) {
     List<Attachment> attachments = new ArrayList<>();
     store.scan(
@@ -21,7 +27,9 @@ record Attachment(Id volume, Path root, boolean defaultIgnores) {
           ByteReader reader = new ByteReader(value);
           return attachments.add(
               new Attachment(
-                  reader.readId(), Path.of(URI.create(reader.readString())), reader.readBoolean()));
+                  reader.readId(),
+                  Path.of(URI.create(reader.readString())),
+                  decodeOptions(reader.readByte())));
         });
     return attachments;
   }
@@ -31,7 +39,11 @@ record Attachment(Id volume, Path root, boolean defaultIgnores) {
         new ByteWriter()
             .writeId(volume)
             .writeString(root.toUri().toString())
-            .writeBoolean(defaultIgnores);
+            .writeByte(
+                (options.includesClutter() ? 0 : IGNORES_CLUTTER)
+                    | (options.includesClutter() == options.includesCredentials()
+                        ? 0
+                        : OPTIONS_DIFFER));
     return new Mutation(startKey().writeId(volume).toByteArray(), value.toByteArray());
   }
 
@@ -41,5 +53,10 @@ record Attachment(Id volume, Path root, boolean defaultIgnores) {
 
   private static ByteWriter startKey() {
     return KeySpace.SCAN.startKey().writeByte('a');
+  }
+
+  private static IgnoreOptions decodeOptions(int flags) {
+    boolean includesClutter = (flags & IGNORES_CLUTTER) == 0;
+    return new IgnoreOptions(includesClutter, includesClutter == ((flags & OPTIONS_DIFFER) == 0));
   }
 }

@@ -21,6 +21,9 @@ final class Directory {
   /** Set by the transaction that creates the directory, for the later edits on the apply thread. */
   @Nullable Id assignedId;
 
+  /** Set by its listing, before any subdirectory is queued. */
+  volatile @Nullable IgnoreScope ignoreScope;
+
   Directory(
       @Nullable Directory parent,
       VolumePath path,

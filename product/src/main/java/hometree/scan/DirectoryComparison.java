@@ -73,15 +73,28 @@ final class DirectoryComparison {
 
   /** Reads and compares only {@code names}, on the calling thread, and ends the comparison. */
   void compareNames(Collection<FileName> names, IgnoreRules rules) {
+    try {
+      compareEntries(
+          readEntries(names, rules.loadScope(directory, DirectoryTraits.SIGNATURE_NAMES)));
+    } catch (IOException e) {
+      context.reportUnreadable(directory.path, e);
+    }
+    close();
+  }
+
+  private List<DiskEntry> readEntries(Collection<FileName> names, IgnoreScope scope) {
     KnownEntries records = getKnownEntries();
     List<DiskEntry> entries = new ArrayList<>();
     for (FileName name : names) {
       try {
         FileStatus status = context.fileSystem().readStatus(directory.path.resolve(name));
         RecordType presentType = null;
-        if (status != null && !rules.isIgnored(directory.path, name, status.isDirectory())) {
+        if (status != null && scope.findReason(new DiskEntry(directory, name, status)) == null) {
           entries.add(new DiskEntry(directory, name, status));
           presentType = status.type();
+        }
+        if (presentType != RecordType.DIRECTORY) {
+          context.report().removeProblem(directory.path.resolve(name));
         }
         for (RecordType type : ENTRY_TYPES) {
           int row = type == presentType ? NONE : records.claimRow(name, type);
@@ -90,11 +103,12 @@ final class DirectoryComparison {
           }
         }
       } catch (IOException e) {
-        context.reportUnreadable(directory.path, e);
+        if (scope.findReason(name, true, true) == null) {
+          context.reportUnreadable(directory.path.resolve(name), e);
+        }
       }
     }
-    compareEntries(entries);
-    close();
+    return entries;
   }
 
   void close() {

@@ -1,15 +1,23 @@
 package hometree.scan;
 
+import static java.util.Objects.requireNonNull;
+
 import hometree.scan.disk.FileName;
 import hometree.scan.disk.FileStatus;
+import hometree.scan.disk.UnreadableEntriesException;
+import hometree.scan.ignore.IgnoreReason;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.PriorityBlockingQueue;
 import java.util.concurrent.Semaphore;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Lists directories on worker threads, newest pass first, and hands their entries to the scanner's
@@ -51,6 +59,7 @@ final class DirectoryLister implements AutoCloseable {
     private final Directory directory;
     private final long number;
     private List<DiskEntry> chunk = new ArrayList<>();
+    private @Nullable IgnoreScope scope;
 
     Task(Pass pass, DirectoryComparison comparison, long number) {
       this.pass = pass;
@@ -69,13 +78,20 @@ final class DirectoryLister implements AutoCloseable {
     public void run() {
       try {
         listDirectory();
-      } catch (CancellationException | NoSuchFileException e) {
+      } catch (CancellationException e) {
         scannerThread.execute(() -> pass.abandonListing(comparison, null));
       } catch (IOException e) {
-        scannerThread.execute(() -> pass.abandonListing(comparison, e));
+        abandonListing(e);
+      } catch (UncheckedIOException e) {
+        abandonListing(requireNonNull(e.getCause()));
       } catch (RuntimeException e) {
-        scannerThread.execute(() -> pass.abandonListing(comparison, new IOException(e)));
+        abandonListing(new IOException(e));
       }
+    }
+
+    private void abandonListing(IOException failure) {
+      scannerThread.execute(() ->
+          pass.abandonListing(comparison, failure instanceof NoSuchFileException ? null : failure));
     }
 
     private void listDirectory() throws IOException {
@@ -85,22 +101,63 @@ final class DirectoryLister implements AutoCloseable {
       if (!context.watcher().watchDirectory(directory)) {
         context.report().addUnwatchedDirectory();
       }
-      context.fileSystem().listDirectory(directory.path, this::addEntry);
+      try {
+        context.fileSystem().listDirectory(directory.path, this::addEntry);
+      } catch (UnreadableEntriesException e) {
+        e.getFailures().forEach(this::addUnreadableEntry);
+      }
       deliverChunk(true);
     }
 
     private void addEntry(FileName name, FileStatus status) {
-      if (!pass.rules.isIgnored(directory.path, name, status.isDirectory())) {
-        chunk.add(new DiskEntry(directory, name, status));
-        if (chunk.size() == CHUNK_ENTRIES) {
-          deliverChunk(false);
-        }
-      } else if (pass.isFull && !IgnoreRules.isMarkerDirectory(name)) {
-        context.report().addIgnored(directory.path.resolve(name));
+      chunk.add(new DiskEntry(directory, name, status));
+      if (chunk.size() == CHUNK_ENTRIES) {
+        deliverChunk(false);
       }
     }
 
+    /** Its record stays, because a deletion needs the name to be absent. */
+    private void addUnreadableEntry(FileName name, IOException failure) {
+      if (!reportIfIgnored(name, loadScope(false).findReason(name, true, true))) {
+        context.reportUnreadable(directory.path.resolve(name), failure);
+      }
+    }
+
+    private boolean reportIfIgnored(FileName name, @Nullable IgnoreReason reason) {
+      if (reason != null && pass.isFull && !IgnoreRules.isMarkerDirectory(name)) {
+        context.report().addIgnored(directory.path.resolve(name), reason);
+      }
+      return reason != null;
+    }
+
+    /** {@code isComplete} says that the chunk holds every entry, unless the scope is loaded. */
+    private IgnoreScope loadScope(boolean isComplete) {
+      if (scope == null) {
+        try {
+          scope =
+              pass.rules.loadScope(
+                  directory,
+                  isComplete ? collectSignatureNames() : DirectoryTraits.SIGNATURE_NAMES);
+        } catch (IOException e) {
+          throw new UncheckedIOException(e);
+        }
+      }
+      return scope;
+    }
+
+    private Set<FileName> collectSignatureNames() {
+      Set<FileName> names = new HashSet<>();
+      for (DiskEntry entry : chunk) {
+        if (DirectoryTraits.SIGNATURE_NAMES.contains(entry.name())) {
+          names.add(entry.name());
+        }
+      }
+      return names;
+    }
+
     private void deliverChunk(boolean isLast) {
+      IgnoreScope loaded = loadScope(isLast);
+      chunk.removeIf(entry -> reportIfIgnored(entry.name(), loaded.findReason(entry)));
       FileStatus status = context.tryReadStatus(directory.path);
       if (pass.isDone() || status == null || status.identity() != directory.status.identity()) {
         throw new CancellationException("another directory is now at " + directory.path);

@@ -3,6 +3,7 @@ package hometree.scan;
 import hometree.scan.disk.FileName;
 import hometree.scan.disk.VolumeFileSystem;
 import hometree.scan.disk.VolumePath;
+import hometree.scan.ignore.IgnoreFile;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -10,6 +11,7 @@ import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** Collects change notifications in bounded memory until a pass takes them. Thread-safe. */
 final class DirtyPaths implements VolumeFileSystem.ChangeListener {
@@ -49,6 +51,7 @@ final class DirtyPaths implements VolumeFileSystem.ChangeListener {
   private final SequencedSet<VolumePath> moveSources = new LinkedHashSet<>();
 
   private Map<VolumePath, Scope> scopes = new LinkedHashMap<>();
+  private final AtomicInteger ignoreFileVersion = new AtomicInteger();
   private int nameCount;
   private boolean needsFullPass;
   private boolean hasMove;
@@ -104,6 +107,11 @@ final class DirtyPaths implements VolumeFileSystem.ChangeListener {
   public synchronized void onVolumeOverflow() {
     noteChange();
     needsFullPass = true;
+  }
+
+  /** Returns a number that changes with each notification about an ignore file. */
+  int getIgnoreFileVersion() {
+    return ignoreFileVersion.get();
   }
 
   synchronized boolean isEmpty() {
@@ -179,10 +187,15 @@ final class DirtyPaths implements VolumeFileSystem.ChangeListener {
   }
 
   private void addPath(VolumePath path) {
-    if (path.isRoot() || path.equals(IgnoreRules.IGNORE_FILE)) {
+    if (path.isRoot()) {
       onVolumeOverflow();
     } else if (!IgnoreRules.isMarkerDirectory(path.getName())) {
+      if (path.getName().equals(IgnoreFile.NAME)) {
+        ignoreFileVersion.incrementAndGet();
+        addPath(path.getParent());
+      }
       Scope scope = getScope(path.getParent());
+      scope.needsListing |= DirectoryTraits.SIGNATURE_NAMES.contains(path.getName());
       if (nameCount >= MAX_NAMES) {
         scope.needsListing = true;
       } else if (scope.names.add(path.getName())) {

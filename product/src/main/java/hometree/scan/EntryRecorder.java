@@ -141,7 +141,8 @@ final class EntryRecorder {
     try {
       if (VolumeGuard.lacksAllKnownEntries(
               context.getSnapshot(), id, context.fileSystem(), entry.getPath())
-          && (involvesMount || isEmpty(entry))) {
+          && (involvesMount || isEmpty(entry))
+          && !context.mirrorsHousehold(id)) {
         context.reportUnmounted(entry.getPath());
         return false;
       }

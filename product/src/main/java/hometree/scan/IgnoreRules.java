@@ -1,248 +1,213 @@
 package hometree.scan;
 
 import static hometree.scan.ScanStoppedException.describeFailure;
-import static hometree.scan.ScanStoppedException.ofUnavailable;
 
+import hometree.model.RecordType;
 import hometree.scan.disk.FileName;
 import hometree.scan.disk.FileStatus;
 import hometree.scan.disk.VolumeFileSystem;
+import hometree.scan.disk.VolumeMount;
 import hometree.scan.disk.VolumePath;
+import hometree.scan.ignore.DefaultPatterns;
+import hometree.scan.ignore.IgnoreFile;
+import hometree.scan.ignore.IgnoreOptions;
+import hometree.scan.ignore.LineCorrector;
 import hometree.tree.column.Names;
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Path;
+import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.BitSet;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
+import java.util.Map;
 import java.util.Set;
-import java.util.regex.Pattern;
-import java.util.stream.Collectors;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Which entries of a volume are left out: the default patterns, then those of the ignore file; the
- * last match decides. Letter case and Unicode form do not matter. Immutable.
+ * Which entries of a volume are left out. Each answer is derived from what the disk has now, so no
+ * move of a directory can outdate it. Thread-safe.
  */
 final class IgnoreRules {
-  static final VolumePath IGNORE_FILE = VolumePath.parse(".hometreeignore");
-  static final int MAX_FILE_BYTES = 256 * 1024;
-
   private static final FileName MARKER_DIRECTORY = FileName.of(VolumeFileSystem.MARKER_DIRECTORY);
-  private static final String ANY_PARENT = "**/";
-  private static final List<String> DEFAULT_PATTERNS =
-      List.of(
-          ".ssh",
-          ".gnupg",
-          ".aws/",
-          ".azure/",
-          ".kube/",
-          ".password-store/",
-          ".netrc",
-          ".git-credentials",
-          "**/.local/share/keyrings/",
-          "**/Library/Keychains/",
-          ".mozilla/",
-          ".thunderbird/",
-          "**/.config/google-chrome/",
-          "**/.config/chromium/",
-          "**/.config/BraveSoftware/",
-          "**/.config/microsoft-edge/",
-          "**/.config/gcloud/",
-          "**/Application Support/Google/Chrome/",
-          "**/Application Support/Firefox/",
-          "**/Library/Safari/",
-          "**/Library/Cookies/",
-          "**/AppData/*/Google/Chrome/",
-          "**/AppData/*/Microsoft/Edge/",
-          "**/AppData/*/Microsoft/Credentials/",
-          "**/AppData/*/Mozilla/",
-          ".Trash/",
-          ".Trashes/",
-          ".Trash-*/",
-          "**/.local/share/Trash/",
-          "$RECYCLE.BIN/",
-          "\\#recycle/",
-          "@Recycle/",
-          "@eaDir/",
-          ".@__thumb/",
-          ".thumbnails/",
-          ".Spotlight-V100/",
-          ".fseventsd/",
-          "System Volume Information/",
-          "lost+found/");
+  private static final int MAX_PARSED_FILES = 16;
 
-  private final List<String> lines;
+  private record ParsedFile(String text, IgnoreFile file) {}
+
+  final IgnoreOptions options;
+  final List<DefaultPatterns> defaults;
+
+  /** The folded names of the root's absolute path. */
+  final List<String> rootNames = new ArrayList<>();
+
+  private final ScanContext context;
   private final @Nullable VolumePath stateDirectory;
-  private final List<IgnorePattern> patterns = new ArrayList<>();
+  private final Map<VolumePath, ParsedFile> parsedFiles = new ConcurrentHashMap<>();
+  private volatile List<String> rootPatterns = List.of();
+  private volatile boolean isRootInHometreeMount;
 
-  /** The last names of the patterns that end in a literal; most names are not among them. */
-  private final Set<String> literalNames = new HashSet<>();
-
-  /** The {@link #computeLiteralKey} of each literal name. */
-  private final BitSet literalKeys = new BitSet();
-
-  private final List<IgnorePattern> wildcardPatterns = new ArrayList<>();
-  private boolean hasFileWildcard;
-
-  /**
-   * Parses {@code fileText} for the volume whose absolute path is {@code root}.
-   *
-   * @throws ScanStoppedException if a line is malformed, since it may be meant to hide files
-   */
-  IgnoreRules(
-      Path root, boolean useDefaults, String fileText, @Nullable VolumePath stateDirectory) {
+  IgnoreRules(ScanContext context, Attachment attachment, @Nullable VolumePath stateDirectory) {
+    this.context = context;
     this.stateDirectory = stateDirectory;
-    this.lines = new ArrayList<>();
-    if (useDefaults) {
-      DEFAULT_PATTERNS.forEach(pattern -> addDefaultPattern(pattern, root));
-    }
-    List<String> fileLines = fileText.lines().map(IgnoreRules::cleanLine).toList();
-    for (int i = 0; i < fileLines.size(); i++) {
-      try {
-        addPattern(removeRoot(fileLines.get(i), root));
-      } catch (IllegalArgumentException e) {
-        String cause = String.valueOf(e.getMessage()).lines().findFirst().orElse("");
-        throw ofUnavailable("correct line %d of %s: %s".formatted(i + 1, IGNORE_FILE, cause));
-      }
-    }
-  }
-
-  /** Returns the text of the volume's ignore file, or the empty string if it has none. */
-  static String readIgnoreFile(VolumeFileSystem fileSystem) {
-    try {
-      FileStatus status = fileSystem.readStatus(IGNORE_FILE);
-      if (status == null) {
-        return "";
-      }
-      if (status.size() > MAX_FILE_BYTES) {
-        throw new IOException("it is larger than the limit of " + MAX_FILE_BYTES + " bytes");
-      }
-      ByteBuffer content = ByteBuffer.allocate((int) status.size());
-      try (VolumeFileSystem.OpenFile file = fileSystem.openFile(IGNORE_FILE)) {
-        file.readFully(content, 0);
-      }
-      return decodeText(Arrays.copyOf(content.array(), content.position()));
-    } catch (IOException e) {
-      throw ofUnavailable(
-          "cannot read %s: %s; make it a readable regular file"
-              .formatted(IGNORE_FILE, describeFailure(e)));
-    }
+    options = attachment.options();
+    defaults = DefaultPatterns.listEnabled(options);
+    attachment.root().forEach(name -> rootNames.add(Names.foldText(name.toString())));
   }
 
   static boolean isMarkerDirectory(FileName name) {
     return name.equals(MARKER_DIRECTORY);
   }
 
+  /**
+   * Makes the full pass that starts now parse each ignore file again, and report its lines.
+   *
+   * @throws ScanStoppedException if the root's file is unusable, since it may be meant to hide
+   *     files
+   */
+  void reloadFiles() {
+    parsedFiles.clear();
+    isRootInHometreeMount = findMountKind(VolumePath.ROOT) == VolumeMount.Kind.HOMETREE;
+    try {
+      rootPatterns = loadScope(VolumePath.ROOT).listOwnPatterns();
+    } catch (IOException e) {
+      throw ScanStoppedException.ofUnavailable(describeFailure(e));
+    }
+  }
+
+  /** Returns the default patterns in effect, then those of the root's ignore file. */
   List<String> getLines() {
+    List<String> lines = new ArrayList<>();
+    defaults.forEach(enabled -> lines.addAll(enabled.patterns().listLines()));
+    lines.addAll(rootPatterns);
     return lines;
   }
 
-  /** Returns whether an entry of {@code directory}, which itself is not ignored, is ignored. */
-  boolean isIgnored(VolumePath directory, FileName name, boolean isDirectory) {
-    if (isMarkerDirectory(name)
-        || (isDirectory && Objects.equals(directory.resolve(name), stateDirectory))) {
-      return true;
+  /** Returns the scope of {@code directory}, at a few system calls for each of its ancestors. */
+  IgnoreScope loadScope(VolumePath directory) throws IOException {
+    VolumePath path = VolumePath.ROOT;
+    IgnoreScope scope = createScope(null, path, DirectoryTraits.SIGNATURE_NAMES);
+    for (FileName name : directory.getNames()) {
+      path = path.resolve(name);
+      scope = createScope(scope, path, DirectoryTraits.SIGNATURE_NAMES);
     }
-    if (!isDirectory && !hasFileWildcard && !mayBeLiteral(name.bytes())) {
+    return scope;
+  }
+
+  /** Returns the scope of {@code directory}, and leaves it there for its subdirectories. */
+  IgnoreScope loadScope(Directory directory, Set<FileName> candidateNames) throws IOException {
+    IgnoreScope parent = directory.parent == null ? null : directory.parent.ignoreScope;
+    if (!directory.path.isRoot() && (parent == null || parent.version != getVersion())) {
+      parent = loadScope(directory.path.getParent());
+    }
+    IgnoreScope scope = createScope(parent, directory.path, candidateNames);
+    directory.ignoreScope = scope;
+    return scope;
+  }
+
+  /** Returns whether an entry of {@code directory} is ignored; false if that cannot be decided. */
+  boolean isIgnored(VolumePath directory, FileName name, boolean isDirectory) {
+    try {
+      return isIgnored(loadScope(directory), directory.resolve(name), isDirectory);
+    } catch (IOException e) {
       return false;
     }
-    String foldedName = foldName(name);
-    String foldedPath = null;
-    List<IgnorePattern> candidates =
-        literalNames.contains(foldedName) ? patterns : wildcardPatterns;
-    for (int i = candidates.size() - 1; i >= 0; i--) {
-      IgnorePattern pattern = candidates.get(i);
-      if (pattern.directoryOnly() && !isDirectory) {
-        continue;
-      }
-      if (pattern.anchored() && foldedPath == null) {
-        foldedPath = foldPath(directory.resolve(name));
-      }
-      String subject = pattern.anchored() && foldedPath != null ? foldedPath : foldedName;
-      if (pattern.regex().matcher(subject).matches()) {
-        return !pattern.negated();
+  }
+
+  /** Returns whether {@code file} or one of its ancestors is ignored. */
+  boolean isFileExcluded(VolumePath file) throws IOException {
+    VolumePath path = VolumePath.ROOT;
+    IgnoreScope scope = null;
+    for (FileName name : file.getNames()) {
+      scope = createScope(scope, path, DirectoryTraits.SIGNATURE_NAMES);
+      path = path.resolve(name);
+      if (isIgnored(scope, path, !path.equals(file))) {
+        return true;
       }
     }
     return false;
   }
 
-  /** Also adds the remainder of a path pattern whose leading names are the last of {@code root}. */
-  private void addDefaultPattern(String pattern, Path root) {
-    addPattern(pattern);
-    String foldedRoot = Names.foldText(root.toString());
-    for (int end = ANY_PARENT.length(); end < pattern.length() - 1; end++) {
-      if (pattern.charAt(end) == '/'
-          && IgnorePattern.parse(Names.foldText(pattern.substring(0, end)))
-              .regex()
-              .matcher(foldedRoot)
-              .matches()) {
-        addPattern(pattern.substring(end));
+  /** Returns whether an entry belongs to hometree by its path alone. */
+  boolean isReserved(VolumePath directory, FileName name, boolean isDirectory) {
+    return isRootInHometreeMount
+        || isMarkerDirectory(name)
+        || (isDirectory && directory.resolve(name).equals(stateDirectory));
+  }
+
+  int getVersion() {
+    return context.dirtyPaths().getIgnoreFileVersion();
+  }
+
+  VolumeMount.Kind findMountKind(VolumePath mountPoint) {
+    VolumeMount mount = context.fileSystem().listMounts().get(mountPoint);
+    return mount == null ? VolumeMount.Kind.LOCAL : mount.kind();
+  }
+
+  /** Returns the ignore file of the directory of {@code traits}, or null if it has none. */
+  @Nullable IgnoreFile loadIgnoreFile(DirectoryTraits traits, Supplier<LineCorrector> corrector)
+      throws IOException {
+    VolumePath path = traits.path().resolve(IgnoreFile.NAME);
+    String text = traits.candidateNames().contains(IgnoreFile.NAME) ? readText(traits, path) : "";
+    ParsedFile parsed = parsedFiles.get(path);
+    if (parsed != null && parsed.text().equals(text)) {
+      return parsed.file();
+    }
+    if (parsed != null) {
+      parsedFiles.remove(path);
+      context.report().removeWarnings(path);
+    }
+    if (text.isEmpty()) {
+      return null;
+    }
+    IgnoreFile file =
+        new IgnoreFile(
+            text,
+            corrector.get(),
+            (lineNumber, message) -> context.report().addWarning(path, lineNumber, message));
+    if (parsedFiles.size() < MAX_PARSED_FILES) {
+      parsedFiles.put(path, new ParsedFile(text, file));
+    }
+    return file;
+  }
+
+  private IgnoreScope createScope(
+      @Nullable IgnoreScope parent, VolumePath path, Set<FileName> candidateNames)
+      throws IOException {
+    return new IgnoreScope(
+        this, parent, new DirectoryTraits(context.fileSystem(), path, candidateNames));
+  }
+
+  private boolean isIgnored(IgnoreScope scope, VolumePath path, boolean isDirectory) {
+    return scope.findReason(path.getName(), isDirectory, isDirectory && mayBeMountPoint(path))
+        != null;
+  }
+
+  private boolean mayBeMountPoint(VolumePath path) {
+    FileStatus status = context.tryReadStatus(path);
+    FileStatus parent = context.tryReadStatus(path.getParent());
+    return status == null || parent == null || status.mountId() != parent.mountId();
+  }
+
+  private String readText(DirectoryTraits traits, VolumePath path) throws IOException {
+    FileStatus status = context.fileSystem().readStatus(path);
+    if (status == null || status.isDirectory()) {
+      return "";
+    }
+    try {
+      if (status.type() == RecordType.SYMLINK) {
+        throw new IOException("it is a symbolic link");
       }
+      if (status.size() > IgnoreFile.MAX_BYTES) {
+        throw new IOException("it is larger than the limit of " + IgnoreFile.MAX_BYTES + " bytes");
+      }
+      return IgnoreFile.decodeText(traits.readFile(IgnoreFile.NAME, (int) status.size()));
+    } catch (NoSuchFileException e) {
+      // An editor is replacing the file. The caller examines the directory again.
+      throw e;
+    } catch (IOException e) {
+      throw new IOException(
+          "cannot use %s: %s; make it a readable regular file in UTF-8"
+              .formatted(path, describeFailure(e)),
+          e);
     }
-  }
-
-  /** Anchors a pasted absolute path, which gitignore syntax would never match. */
-  private static String removeRoot(String line, Path root) {
-    if (line.startsWith("~/")) {
-      throw new IllegalArgumentException("\"~\" is not expanded; write the path from " + root);
-    }
-    return line.replaceFirst("^(!?)" + Pattern.quote(root + "/"), "$1/");
-  }
-
-  private void addPattern(String line) {
-    if (line.isEmpty() || line.startsWith("#")) {
-      return;
-    }
-    IgnorePattern pattern = IgnorePattern.parse(Names.foldText(line));
-    lines.add(line);
-    patterns.add(pattern);
-    if (pattern.getLiteralName().isEmpty()) {
-      wildcardPatterns.add(pattern);
-      hasFileWildcard |= !pattern.directoryOnly();
-    } else {
-      literalNames.add(pattern.getLiteralName());
-      literalKeys.set(computeLiteralKey(FileName.of(pattern.getLiteralName()).bytes()));
-    }
-  }
-
-  /** Rules out most ASCII names without folding them. */
-  private boolean mayBeLiteral(byte[] name) {
-    int highBits = 0;
-    for (byte value : name) {
-      highBits |= value;
-    }
-    return highBits < 0 || literalKeys.get(computeLiteralKey(name));
-  }
-
-  /** Combines the length and the first byte, without the bit that is a letter's case. */
-  private static int computeLiteralKey(byte[] name) {
-    return (name.length & 0xff) << Byte.SIZE | (name[0] & 0xdf);
-  }
-
-  /** Removes a byte-order mark, surrounding spaces other than an escaped one, and quotes. */
-  private static String cleanLine(String line) {
-    String stripped = line.replace("\uFEFF", "").strip();
-    if (stripped.endsWith("\\") && line.endsWith(" ")) {
-      return stripped + " ";
-    }
-    return stripped.replaceFirst("^(!?)[\"'“„‘](.+)[\"'”“’]$", "$1$2");
-  }
-
-  private static String decodeText(byte[] content) {
-    boolean isUtf16 =
-        content.length >= 2 && (content[0] & content[1] & 0xfe) == 0xfe && content[0] != content[1];
-    return new String(content, isUtf16 ? StandardCharsets.UTF_16 : StandardCharsets.UTF_8);
-  }
-
-  private static String foldPath(VolumePath path) {
-    return path.getNames().stream().map(IgnoreRules::foldName).collect(Collectors.joining("/"));
-  }
-
-  private static String foldName(FileName name) {
-    return Names.foldText(name.toString());
   }
 }

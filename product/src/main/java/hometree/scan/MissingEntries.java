@@ -5,6 +5,7 @@ import hometree.model.RecordType;
 import hometree.model.Revision;
 import hometree.scan.disk.FileName;
 import hometree.scan.disk.FileStatus;
+import hometree.scan.disk.UnreadableEntriesException;
 import hometree.scan.disk.VolumePath;
 import hometree.store.index.RecordTable;
 import hometree.store.index.ReplicaSnapshot;
@@ -122,6 +123,8 @@ final class MissingEntries {
                   names.put(status.identity(), name);
                 }
               });
+    } catch (UnreadableEntriesException reportedByTheListing) {
+      // The other entries have been visited.
     } catch (IOException e) {
       context.reportUnreadable(path, e);
     }
@@ -154,13 +157,18 @@ final class MissingEntries {
       }
       return isAbsent;
     } catch (IOException e) {
-      context.reportUnreadable(directory, e);
+      if (rules.isIgnored(directory, name, winner.body().type() == RecordType.DIRECTORY)) {
+        return true;
+      }
+      context.reportUnreadable(path, e);
       return false;
     }
   }
 
   private boolean wasMountPoint(Id id) {
     Baseline baseline = context.baselines().find(id);
-    return baseline != null && baseline.hasFlag(Baseline.MOUNT_POINT);
+    return baseline != null
+        && baseline.hasFlag(Baseline.MOUNT_POINT)
+        && !context.mirrorsHousehold(id);
   }
 }

@@ -17,13 +17,12 @@ final class PassScheduler {
   private final DirectoryLister lister;
   private final DirtyPaths dirtyPaths;
   private final Attachment attachment;
-  private final @Nullable VolumePath stateDirectory;
+  private final IgnoreRules rules;
   private final List<Pass> passes = new ArrayList<>();
 
   /** Records that were notified as moved, and that no pass has found at their new path. */
   private final List<Id> unmatchedMoves = new ArrayList<>();
 
-  private volatile IgnoreRules rules;
   private Pass.@Nullable Kind requestedKind;
   private CompletableFuture<Boolean> requestedCompletion = new CompletableFuture<>();
   private boolean mayHaveForks = true;
@@ -38,9 +37,7 @@ final class PassScheduler {
     this.lister = lister;
     this.dirtyPaths = context.dirtyPaths();
     this.attachment = attachment;
-    this.stateDirectory = stateDirectory;
-    this.rules =
-        new IgnoreRules(attachment.root(), attachment.defaultIgnores(), "", stateDirectory);
+    this.rules = new IgnoreRules(context, attachment, stateDirectory);
   }
 
   /** Returns the ignore rules in effect. Thread-safe. */
@@ -140,14 +137,9 @@ final class PassScheduler {
       dirtyPaths.clear();
     }
     Directory root = Objects.requireNonNull(context.openDirectory(context.volume()));
-    rules =
-        new IgnoreRules(
-            attachment.root(),
-            attachment.defaultIgnores(),
-            IgnoreRules.readIgnoreFile(context.fileSystem()),
-            stateDirectory);
     mayHaveForks |= context.guard().pollForeignScans();
     context.report().startFullScan();
+    rules.reloadFiles();
     Baseline rootBaseline = context.baselines().find(context.volume());
     if (root.isCopy
         || rootBaseline == null
@@ -155,6 +147,7 @@ final class PassScheduler {
       context.batch().putBaseline(context.volume(), Baseline.of(root.status, 0));
     }
     context.watcher().start(attachment);
+    context.watcher().expireWatches();
     Pass pass = openPass(kind);
     pass.addTree(root);
     var _ = pass.completion.thenAccept(requestedCompletion::complete);

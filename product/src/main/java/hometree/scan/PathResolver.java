@@ -26,7 +26,11 @@ final class PathResolver {
   }
 
   Prefix resolvePrefix(List<FileName> names) {
-    Id directory = volume;
+    return resolvePrefix(volume, names);
+  }
+
+  Prefix resolvePrefix(Id start, List<FileName> names) {
+    Id directory = start;
     int count = 0;
     for (; count < names.size(); count++) {
       Id child = findChild(directory, names.get(count), RecordType.DIRECTORY);

@@ -5,11 +5,15 @@ import hometree.model.RecordType;
 import hometree.model.Revision;
 import hometree.model.Volume;
 import hometree.replication.Replica;
+import hometree.scan.disk.FileName;
 import hometree.scan.disk.FileStatus;
 import hometree.scan.disk.VolumeFileSystem;
 import hometree.scan.disk.VolumePath;
+import hometree.store.index.Household;
 import hometree.store.index.ReplicaSnapshot;
 import java.io.IOException;
+import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What all passes over one volume share. */
@@ -75,6 +79,23 @@ record ScanContext(
             || baseline.identity() != status.identity()
         ? null
         : new Directory(null, path, status, false, id);
+  }
+
+  /**
+   * Returns whether the records below {@code directory} include Devices/HOST/VOLUME of this very
+   * volume: version 0.1.0 made such records from a mount of the tree, and they are no drive's.
+   */
+  boolean mirrorsHousehold(Id directory) {
+    Household household = getSnapshot().getHousehold();
+    Volume record = household.volumes().get(volume);
+    if (record == null) {
+      return false;
+    }
+    List<FileName> names =
+        Stream.of("Devices", household.getDeviceName(record.host()), record.name())
+            .map(FileName::of)
+            .toList();
+    return new PathResolver(this).resolvePrefix(directory, names).nameCount() == names.size();
   }
 
   void reportUnreadable(VolumePath path, IOException failure) {

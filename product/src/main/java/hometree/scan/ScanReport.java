@@ -2,19 +2,25 @@ package hometree.scan;
 
 import static hometree.scan.VolumeStatus.MAX_LISTED_PATHS;
 
+import hometree.scan.VolumeStatus.IgnoredEntries;
 import hometree.scan.VolumeStatus.Problem;
 import hometree.scan.disk.VolumePath;
+import hometree.scan.ignore.IgnoreReason;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
 /** The progress, problems and ignored paths of one volume. Thread-safe. */
 final class ScanReport {
+  private record Line(VolumePath file, int number) {}
+
   private final Map<VolumePath, String> problems = new LinkedHashMap<>();
-  private final List<String> ignoredPaths = new ArrayList<>();
+  private final Map<Line, String> warnings = new LinkedHashMap<>();
+  private final Map<IgnoreReason, List<String>> ignoredPaths = new EnumMap<>(IgnoreReason.class);
+  private final Map<IgnoreReason, Long> ignoredCounts = new EnumMap<>(IgnoreReason.class);
   private long scannedCount;
-  private long ignoredCount;
   private long lastScanMillis;
   private boolean hasUnwatchedDirectories;
 
@@ -22,7 +28,8 @@ final class ScanReport {
     problems.clear();
     ignoredPaths.clear();
     scannedCount = 0;
-    ignoredCount = 0;
+    ignoredCounts.clear();
+    warnings.clear();
     hasUnwatchedDirectories = false;
   }
 
@@ -34,10 +41,21 @@ final class ScanReport {
     scannedCount += entryCount;
   }
 
-  synchronized void addIgnored(VolumePath path) {
-    if (ignoredCount++ < MAX_LISTED_PATHS) {
-      ignoredPaths.add(path.toString());
+  synchronized void addIgnored(VolumePath path, IgnoreReason reason) {
+    if (ignoredCounts.merge(reason, 1L, Long::sum) <= MAX_LISTED_PATHS) {
+      ignoredPaths.computeIfAbsent(reason, _ -> new ArrayList<>()).add(path.toString());
     }
+  }
+
+  /** Reports a line of an ignore file, once. */
+  synchronized void addWarning(VolumePath file, int lineNumber, String message) {
+    if (warnings.size() < MAX_LISTED_PATHS) {
+      warnings.put(new Line(file, lineNumber), message);
+    }
+  }
+
+  synchronized void removeWarnings(VolumePath file) {
+    warnings.keySet().removeIf(line -> line.file().equals(file));
   }
 
   synchronized void addUnwatchedDirectory() {
@@ -45,6 +63,13 @@ final class ScanReport {
   }
 
   synchronized void addProblem(VolumePath path, String message) {
+    for (VolumePath ancestor = path.getParent();
+        !ancestor.isRoot();
+        ancestor = ancestor.getParent()) {
+      if (message.equals(problems.get(ancestor))) {
+        return;
+      }
+    }
     if (problems.size() < MAX_LISTED_PATHS) {
       problems.put(path, message);
     }
@@ -64,16 +89,24 @@ final class ScanReport {
         .toList();
   }
 
-  synchronized List<String> listIgnoredPaths() {
-    return List.copyOf(ignoredPaths);
+  synchronized List<Problem> listWarnings() {
+    return warnings.entrySet().stream()
+        .map(warning -> new Problem(warning.getKey().file().toString(), warning.getValue()))
+        .toList();
+  }
+
+  synchronized List<IgnoredEntries> listIgnored() {
+    return ignoredPaths.entrySet().stream()
+        .map(paths ->
+            new IgnoredEntries(
+                paths.getKey(),
+                ignoredCounts.getOrDefault(paths.getKey(), 0L),
+                List.copyOf(paths.getValue())))
+        .toList();
   }
 
   synchronized long getScannedCount() {
     return scannedCount;
-  }
-
-  synchronized long getIgnoredCount() {
-    return ignoredCount;
   }
 
   synchronized long getLastScanMillis() {

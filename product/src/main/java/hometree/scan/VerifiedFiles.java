@@ -90,6 +90,10 @@ final class VerifiedFiles implements LocalFiles {
     }
     OpenFile file = null;
     try {
+      if (scanner.isFileExcluded(path)) {
+        throw new HometreeException(
+            ErrorCode.NOT_FOUND, "\"" + path + "\" is ignored on its volume");
+      }
       file = scanner.context.fileSystem().openFile(path);
       FileStatus status = file.readStatus();
       if (!baseline.matches(winner.id(), status) || status.size() != winner.body().size()) {

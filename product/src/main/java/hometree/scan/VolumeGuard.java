@@ -32,6 +32,8 @@ final class VolumeGuard {
 
   private static final int MAX_SAMPLED_ENTRIES = 1000;
 
+  final VolumeMounts mounts;
+
   private final Replica replica;
   private final Attachment attachment;
   private final VolumeFileSystem fileSystem;
@@ -51,6 +53,7 @@ final class VolumeGuard {
     this.fileSystem = fileSystem;
     this.isRecovering = isRecovering;
     this.bundles = bundles;
+    mounts = new VolumeMounts(replica.getStore(), attachment.volume(), fileSystem);
   }
 
   /**
@@ -94,6 +97,7 @@ final class VolumeGuard {
     FileStatus root;
     try {
       root = readRoot();
+      checkPools(volume, root, false);
       checkMarker(snapshot, volume, root);
     } catch (ScanStoppedException e) {
       allowClaims();
@@ -131,7 +135,9 @@ final class VolumeGuard {
   /** Makes the disk at the path the current copy of the volume, whatever its marker says. */
   void acceptDisk() {
     requireRecovered();
-    claimVolume(readRoot());
+    FileStatus root = readRoot();
+    checkPools(getVolume(replica.getSnapshot()), root, true);
+    claimVolume(root);
   }
 
   /** Writes the next position to the marker, and returns what replicates it. */
@@ -179,10 +185,23 @@ final class VolumeGuard {
   private Volume getVolume(ReplicaSnapshot snapshot) {
     Volume volume = snapshot.getHousehold().volumes().get(attachment.volume());
     if (volume == null || snapshot.getHousehold().retiredVolumes().contains(attachment.volume())) {
-      throw ofUnavailable(
-          "the household no longer has this volume; run `hometree volume remove` and add it again");
+      throw ofUnavailable("the household no longer has this volume; restore it or add it again");
     }
     return volume;
+  }
+
+  private void checkPools(Volume volume, FileStatus root, boolean acceptsLoss) {
+    try {
+      String branch = mounts.findLostBranch(root, acceptsLoss);
+      if (branch != null) {
+        throw ofUnavailable(
+            ("the pool lacks its disk %s; mount it, or run `hometree volume accept \"%s\"` if its"
+                    + " files are really gone")
+                .formatted(branch, volume.name()));
+      }
+    } catch (IOException e) {
+      throw createReadFailure(e);
+    }
   }
 
   private void checkMarker(ReplicaSnapshot snapshot, Volume volume, FileStatus root) {

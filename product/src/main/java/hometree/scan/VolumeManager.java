@@ -1,17 +1,23 @@
 package hometree.scan;
 
+import hometree.model.Id;
+import hometree.model.Volume;
 import hometree.replication.Replica;
 import hometree.scan.disk.VolumeFileSystem;
 import hometree.scan.disk.VolumeFileSystemProvider;
+import hometree.scan.ignore.IgnoreOptions;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 
 /**
  * Attaches volumes to this device and keeps their records current. Thread-safe. Failures are {@link
- * hometree.model.HometreeException}s. A parameter {@code volume} is a name, an ID or a root path.
+ * hometree.model.HometreeException}s. A parameter {@code volume} is a name, DEVICE/NAME, an ID or a
+ * root path.
  */
 public interface VolumeManager extends AutoCloseable {
   /**
@@ -45,7 +51,15 @@ public interface VolumeManager extends AutoCloseable {
    * Attaches the directory at {@code path} and starts scanning it in the background. A directory
    * that the household already knows as a volume is adopted, with its file IDs.
    */
-  VolumeStatus addVolume(Path path, String name, boolean portable, boolean defaultIgnores);
+  VolumeStatus addVolume(Path path, String name, boolean portable, IgnoreOptions options);
+
+  /** Adds a volume with all of the default ignore rules, or with none. */
+  default VolumeStatus addVolume(Path path, String name, boolean portable, boolean defaultIgnores) {
+    return addVolume(path, name, portable, new IgnoreOptions(!defaultIgnores, !defaultIgnores));
+  }
+
+  /** Changes what {@code volume} leaves out, and starts scanning it in the background. */
+  VolumeStatus updateOptions(String volume, UnaryOperator<IgnoreOptions> update);
 
   /** Returns the attached volumes in name order. Does no I/O. */
   List<VolumeStatus> listVolumes();
@@ -70,9 +84,19 @@ public interface VolumeManager extends AutoCloseable {
 
   /**
    * Retires {@code volume}, which removes its files from every device's tree, and detaches it. The
-   * disk is not touched. Given an ID or a unique name, it also retires another device's volume.
+   * disk is not touched. It may be another device's volume, so a name must be unique in the
+   * household.
    */
   void removeVolume(String volume);
+
+  /** Undoes {@link #removeVolume}, on any device. */
+  void restoreVolume(String volume);
+
+  /** Returns the removed volumes that can be restored. */
+  Map<Id, Volume> listRestorableVolumes();
+
+  /** Returns the ID of the one volume in the household that {@code volume} names. */
+  Id resolveVolume(String volume);
 
   LocalFiles getLocalFiles();
 

@@ -15,6 +15,7 @@ import hometree.scan.disk.FileName;
 import hometree.scan.disk.FileStatus;
 import hometree.scan.disk.VolumeFileSystem;
 import hometree.scan.disk.VolumePath;
+import hometree.scan.ignore.IgnoreOptions;
 import hometree.store.BodyCodec;
 import hometree.store.index.Household;
 import hometree.store.index.ReplicaSnapshot;
@@ -91,12 +92,12 @@ final class VolumeRegistrar {
   }
 
   /** Attaches {@code volume}. Its scanner becomes the host once it has checked the marker. */
-  Attachment adoptVolume(Id volume, Path path, boolean defaultIgnores) {
+  Attachment adoptVolume(Id volume, Path path, IgnoreOptions options) {
     requireFreeName(volume);
     Volume known = requireNonNull(household.volumes().get(volume));
     Volume renamed =
         new Volume(requested.name(), known.host(), known.portable() || requested.portable());
-    Attachment attachment = new Attachment(volume, path, defaultIgnores);
+    Attachment attachment = new Attachment(volume, path, options);
     return replica.write(transaction -> {
       if (!renamed.equals(known)) {
         transaction.put(RecordKey.ofEntity(volume), BodyCodec.encodeVolume(renamed));
@@ -106,7 +107,7 @@ final class VolumeRegistrar {
     });
   }
 
-  Attachment createVolume(Path path, boolean defaultIgnores) {
+  Attachment createVolume(Path path, IgnoreOptions options) {
     requireFreeName(Id.NONE);
     DeviceId device = replica.getDeviceId();
     Attachment attachment =
@@ -115,7 +116,7 @@ final class VolumeRegistrar {
           transaction.put(
               ScanPosition.createKey(volume, device),
               new ScanPosition(0, root.identity()).encodeBody());
-          Attachment created = new Attachment(volume, path, defaultIgnores);
+          Attachment created = new Attachment(volume, path, options);
           transaction.putLocal(created.encodeInsertion());
           return created;
         });

@@ -8,6 +8,7 @@ import hometree.replication.Replica;
 import hometree.scan.VolumeStatus.State;
 import hometree.scan.disk.VolumeFileSystem;
 import hometree.scan.disk.VolumePath;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -47,6 +48,7 @@ final class VolumeScanner implements AutoCloseable {
   private final Queue<Runnable> outcomes = new ArrayDeque<>();
   private final ScanEnvironment.Scheduler thread;
   private final Duration startDelay;
+  private final Runnable onUnavailable;
   private volatile Activity activity = new Activity(State.SCANNING, null);
   private volatile boolean isClosing;
   private boolean isRunning;
@@ -61,7 +63,9 @@ final class VolumeScanner implements AutoCloseable {
       @Nullable VolumePath stateDirectory,
       BooleanSupplier isRecovering,
       DriveBundles bundles,
-      Duration startDelay) {
+      Duration startDelay,
+      Runnable onUnavailable) {
+    this.onUnavailable = onUnavailable;
     this.attachment = attachment;
     this.startDelay = startDelay;
     thread = environment.createScheduler("scan-" + attachment.volume());
@@ -121,8 +125,17 @@ final class VolumeScanner implements AutoCloseable {
         report.isFullyWatched(),
         report.listProblems(),
         scheduler.getRules().getLines(),
-        report.getIgnoredCount(),
-        report.listIgnoredPaths());
+        attachment.options(),
+        report.listIgnored(),
+        report.listWarnings());
+  }
+
+  /** Returns whether {@code file} is ignored, although no pass has deleted its record yet. */
+  boolean isFileExcluded(VolumePath file) throws IOException {
+    boolean isSettled =
+        (getState() == State.IDLE || getState() == State.READING_DATES)
+            && context.report().listProblemPaths().isEmpty();
+    return !isSettled && scheduler.getRules().isFileExcluded(file);
   }
 
   /** Returns whether the volume's current disk is at its path now. */
@@ -280,6 +293,9 @@ final class VolumeScanner implements AutoCloseable {
       return isRunning && advance();
     } catch (ScanStoppedException e) {
       stop(new Activity(e.getState(), e.getMessage()));
+      if (e.getState() == State.UNAVAILABLE) {
+        onUnavailable.run();
+      }
       if (e.getState() == State.UNAVAILABLE && context.guard().pollForeignScans()) {
         AbsentDriveRepair.repairRecords(context);
       }
@@ -308,8 +324,13 @@ final class VolumeScanner implements AutoCloseable {
     if (schedule.takeWakeUp()) {
       context.guard().allowClaims();
     }
+    List<VolumePath> remounted = context.guard().mounts.pollChanges();
     long rootIdentity = context.guard().checkVolume().identity();
     resume();
+    if (scheduler.isIdle()) {
+      context.watcher().releaseExpiredWatches();
+    }
+    remounted.forEach(dirtyPaths::onEntryChanged);
     context.guard().updateBundle(false);
     if (scheduler.isCrawling()) {
       return;

@@ -1,6 +1,8 @@
 package hometree.scan;
 
 import hometree.model.Id;
+import hometree.scan.ignore.IgnoreOptions;
+import hometree.scan.ignore.IgnoreReason;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -15,8 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param fullyWatched whether every directory reports changes; otherwise rescans find them
  * @param problems the first {@link #MAX_LISTED_PATHS} unreadable or unmounted paths
  * @param ignoreRules the patterns in effect, defaults first
- * @param ignoredCount the entries that the running or latest full scan has ignored
- * @param ignoredPaths the first {@link #MAX_LISTED_PATHS} of those entries
+ * @param ignored what the running or latest full scan has left out
+ * @param warnings the lines of ignore files that do not do what they evidently should
  */
 public record VolumeStatus(
     Id id,
@@ -32,8 +34,9 @@ public record VolumeStatus(
     boolean fullyWatched,
     List<Problem> problems,
     List<String> ignoreRules,
-    long ignoredCount,
-    List<String> ignoredPaths) {
+    IgnoreOptions options,
+    List<IgnoredEntries> ignored,
+    List<Problem> warnings) {
   public static final int MAX_LISTED_PATHS = 100;
 
   /** What the volume's scanner is doing. */
@@ -53,4 +56,18 @@ public record VolumeStatus(
 
   /** A path, relative to the volume, that could not be scanned. Its records stay as they are. */
   public record Problem(String path, String message) {}
+
+  /** The entries with one reason, and the first {@link #MAX_LISTED_PATHS} of their paths. */
+  public record IgnoredEntries(IgnoreReason reason, long count, List<String> paths) {}
+
+  public long countIgnored() {
+    return ignored.stream().mapToLong(IgnoredEntries::count).sum();
+  }
+
+  public List<String> listIgnoredPaths() {
+    return ignored.stream()
+        .flatMap(entries -> entries.paths().stream())
+        .limit(MAX_LISTED_PATHS)
+        .toList();
+  }
 }

@@ -54,4 +54,20 @@ final class VolumeWatcher {
       current.flushNotifications();
     }
   }
+
+  /** Lets the watches that a full pass does not renew be released after it. */
+  void expireWatches() {
+    VolumeFileSystem.Watcher current = watcher;
+    if (current != null) {
+      current.expireWatches();
+    }
+  }
+
+  /** Ends the watches of directories that have left the volume. Call it when no pass is due. */
+  void releaseExpiredWatches() {
+    VolumeFileSystem.Watcher current = watcher;
+    if (current != null) {
+      current.releaseExpiredWatches();
+    }
+  }
 }

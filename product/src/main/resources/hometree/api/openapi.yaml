@@ -360,12 +360,19 @@ paths:
         default: { $ref: "#/components/responses/Problem" }
   /v1/volumes:
     get:
-      summary: The household's volumes, with the scan state of those on this device
+      summary: The household's volumes, or the one that `volume` names, with the scan state of those on this device
       x-always-answers: true
+      parameters: [{ name: volume, in: query, description: "A name, DEVICE/NAME or ID", schema: { type: string } }]
       responses:
         "200":
           description: The volumes
-          content: { application/json: { schema: { type: object, properties: { volumes: { type: array, items: { $ref: "#/components/schemas/Volume" } } } } } }
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  volumes: { type: array, items: { $ref: "#/components/schemas/Volume" } }
+                  removed_volumes: { type: array, description: "Those that can be restored, with only id, name, device and portable", items: { $ref: "#/components/schemas/Volume" } }
         default: { $ref: "#/components/responses/Problem" }
     post:
       summary: Index a directory of this device; the scan starts in the background
@@ -380,25 +387,51 @@ paths:
                 path: { type: string, description: An absolute path on this device }
                 name: { type: string }
                 portable: { type: boolean, default: false }
-                default_ignores: { type: boolean, default: true }
+                include_clutter: { type: boolean, default: false, description: "Index caches, trash, temporary files and snapshots" }
+                include_credentials: { type: boolean, default: false, description: Index credentials and application state }
+                default_ignores: { type: boolean, default: true, description: False makes both include options default to true }
       responses:
         "200":
-          description: The volume exists
-          content: { application/json: { schema: { type: object, properties: { id: { $ref: "#/components/schemas/Id" } } } } }
+          description: The volume
+          content: { application/json: { schema: { $ref: "#/components/schemas/Volume" } } }
         default: { $ref: "#/components/responses/Problem" }
     delete:
-      summary: Retire a volume; no file is touched
+      summary: Remove a volume from the tree; no file is touched. A name that several devices use gets 400
       x-owner-only: true
-      parameters: [{ name: volume, in: query, required: true, description: A name or ID, schema: { type: string } }]
+      parameters: [{ name: volume, in: query, required: true, description: "A name, DEVICE/NAME or ID", schema: { type: string } }]
       responses:
         "200": { $ref: "#/components/responses/Empty" }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/volumes/restore:
+    post:
+      summary: Return a removed volume to the tree
+      x-owner-only: true
+      parameters: [{ name: volume, in: query, required: true, description: "A name, DEVICE/NAME or ID", schema: { type: string } }]
+      responses:
+        "200": { $ref: "#/components/responses/Empty" }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/volumes/settings:
+    post:
+      summary: Change what a volume of this device leaves out; a scan starts in the background
+      x-owner-only: true
+      parameters: [{ name: volume, in: query, required: true, description: "A name, DEVICE/NAME or ID", schema: { type: string } }]
+      requestBody:
+        required: true
+        content: { application/json: { schema: { type: object, properties: { include_clutter: { type: boolean }, include_credentials: { type: boolean } } } } }
+      responses:
+        "200":
+          description: The volume
+          content: { application/json: { schema: { $ref: "#/components/schemas/Volume" } } }
         default: { $ref: "#/components/responses/Problem" }
   /v1/volumes/rescan:
     post:
       summary: Rescan one or all attached volumes; 200 once the result is visible locally
-      parameters: [{ name: volume, in: query, description: A name or ID, schema: { type: string } }]
+      description: A named volume that cannot be scanned gets 503 owner_unreachable. Without a name such volumes are skipped, and their state says so.
+      parameters: [{ name: volume, in: query, description: "A name, DEVICE/NAME or ID", schema: { type: string } }]
       responses:
-        "200": { $ref: "#/components/responses/Empty" }
+        "200":
+          description: The volumes
+          content: { application/json: { schema: { type: object, properties: { volumes: { type: array, items: { $ref: "#/components/schemas/Volume" } } } } } }
         default: { $ref: "#/components/responses/Problem" }
   /v1/volumes/accept:
     post:
@@ -406,7 +439,9 @@ paths:
       x-owner-only: true
       parameters: [{ name: volume, in: query, required: true, description: A name or ID, schema: { type: string } }]
       responses:
-        "200": { $ref: "#/components/responses/Empty" }
+        "200":
+          description: The volume
+          content: { application/json: { schema: { $ref: "#/components/schemas/Volume" } } }
         default: { $ref: "#/components/responses/Problem" }
   /v1/devices:
     get:
@@ -790,6 +825,19 @@ components:
         ignored_count: { type: integer }
         ignore_rules: { type: array, description: Not in the status, items: { type: string } }
         ignored_paths: { type: array, description: The first 100; not in the status, items: { type: string } }
+        ignored:
+          type: array
+          description: What the current or last full scan left out, by reason; not in the status
+          items:
+            type: object
+            properties:
+              reason: { enum: [application_state, clutter, snapshot, ignore_file, foreign_mount, hometree] }
+              description: { type: string }
+              count: { type: integer }
+              paths: { type: array, description: The first 100, items: { type: string } }
+        include_clutter: { type: boolean, description: Not in the status }
+        include_credentials: { type: boolean, description: Not in the status }
+        readable_by: { type: array, description: "The devices that, with their paired phones, can read what is indexed; not in the status", items: { type: string } }
         fully_watched: { type: boolean }
         last_scan: { type: [string, "null"], format: date-time }
         errors: { type: array, items: { type: string } }

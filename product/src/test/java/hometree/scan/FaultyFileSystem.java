@@ -3,10 +3,15 @@ package hometree.scan;
 import hometree.scan.disk.FileName;
 import hometree.scan.disk.FileStatus;
 import hometree.scan.disk.VolumeFileSystem;
+import hometree.scan.disk.VolumeMount;
 import hometree.scan.disk.VolumePath;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.FileSystemException;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BiConsumer;
@@ -28,6 +33,9 @@ class FaultyFileSystem implements VolumeFileSystem {
     volatile Hook beforeReading = _ -> {};
     volatile UnaryOperator<FileStatus> statusFilter = status -> status;
     volatile boolean isReadOnly;
+
+    /** Overrides the kinds of the mounts at these paths. */
+    volatile Map<String, VolumeMount.Kind> mountKinds = Map.of();
 
     /** Off by default, so that only explicit rescans find changes. */
     volatile boolean isWatched;
@@ -105,6 +113,24 @@ class FaultyFileSystem implements VolumeFileSystem {
         file.close();
       }
     };
+  }
+
+  @Override
+  public Map<VolumePath, VolumeMount> listMounts() {
+    Map<VolumePath, VolumeMount> mounts = new LinkedHashMap<>(disk.listMounts());
+    mounts.replaceAll((path, mount) ->
+        new VolumeMount(mount.id(), faults.mountKinds.getOrDefault(path.toString(), mount.kind())));
+    return mounts;
+  }
+
+  @Override
+  public @Nullable List<VolumeMount.Branch> listPoolBranches(VolumePath path) throws IOException {
+    return disk.listPoolBranches(path);
+  }
+
+  @Override
+  public List<Path> listAlternativeRoots() {
+    return disk.listAlternativeRoots();
   }
 
   @Override

@@ -1,13 +1,13 @@
 package hometree.scan;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import hometree.model.ErrorCode;
 import hometree.model.Id;
 import hometree.platform.Platform;
 import hometree.scan.disk.VolumeFileSystem;
 import hometree.scan.disk.VolumePath;
-import hometree.store.KeySpace;
 import hometree.transport.Waiting;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
@@ -19,6 +19,8 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class VolumeManagerTest extends ScanTestBase {
   @Test
@@ -63,15 +65,43 @@ class VolumeManagerTest extends ScanTestBase {
     assertThat(laptop.volumes.listVolumes()).isEmpty();
     assertThat(laptop.replica.getSnapshot().getHousehold().retiredVolumes()).containsOnly(volume);
     assertThat(listDisk()).containsExactly("file");
-    laptop
-        .replica
-        .getStore()
-        .scan(
-            KeySpace.SCAN.startKey().toByteArray(),
-            (_, _) -> {
-              throw new AssertionError("local state remains");
-            });
-    assertThat(laptop.addVolume(disk, "disk", false).id()).isNotEqualTo(volume);
+    assertThat(BaselineTable.listDeletions(laptop.replica.getStore(), volume)).isEmpty();
+    Id successor = laptop.addVolume(disk, "disk", false).id();
+    assertThat(successor).isNotEqualTo(volume);
+    assertThat(Attachment.loadAll(laptop.replica.getStore()))
+        .extracting(Attachment::volume)
+        .containsExactly(successor);
+    assertFailure(ErrorCode.NOT_FOUND, () -> laptop.volumes.restoreVolume("disk"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void removalNeedsAUniqueNameAndCanBeUndone(boolean isOnHost) throws IOException {
+    Id volume = attachFiles("trip/photo", "plain").id();
+    laptop.addTag(laptop.getId("trip/photo"), "beach");
+    Id plain = laptop.getId("plain");
+    TestDevice nas = createDevice("nas");
+    nas.addVolume(Files.createDirectory(disk.resolveSibling("other")), "disk", false);
+    nas.syncWith(laptop);
+    TestDevice remover = isOnHost ? laptop : nas;
+
+    assertThatThrownBy(() -> remover.volumes.removeVolume("disk"))
+        .hasMessageContainingAll("laptop/disk", "nas/disk");
+    remover.volumes.removeVolume("Laptop/disk");
+    nas.syncWith(laptop);
+    assertThat(laptop.volumes.listVolumes()).isEmpty();
+    assertThat(nas.volumes.listRestorableVolumes()).containsOnlyKeys(volume);
+    laptop.close();
+    writeFile("added", "");
+    laptop.start();
+    remover.volumes.restoreVolume("/Devices/laptop/disk");
+    nas.syncWith(laptop);
+    laptop.rescan();
+
+    assertThat(nas.replica.getSnapshot().getHousehold().retiredVolumes()).isEmpty();
+    assertMatchesDisk(laptop);
+    assertThat(laptop.getId("plain")).isEqualTo(plain);
+    assertThat(laptop.listTags(laptop.getId("trip/photo"))).containsExactly("beach");
   }
 
   @Test

@@ -48,6 +48,29 @@ class WatcherTest extends ScanTestBase {
     assertThat(laptop.readText(laptop.findEntry("a/saved"))).isEqualTo("second version");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void directoriesThatLeaveReleaseTheirWatches(boolean isPortableImplementation)
+      throws IOException {
+    if (isPortableImplementation) {
+      laptop.fileSystems = TestFileSystems::openPortable;
+    }
+    laptop.faults.isWatched = true;
+    int freeCount = TestFileSystems.countFreeWatches();
+    attachFiles("trashed/a/b/file", "old/sub/file", "private/sub/file");
+    Files.move(disk.resolve("trashed"), disk.resolveSibling("trash"));
+    writeFile("trashed/recreated", "");
+    moveEntry("old", "renamed");
+    waitUntil("6 watches remain", () -> TestFileSystems.countFreeWatches() == freeCount - 6);
+    writeFile(".hometreeignore", "private");
+    waitUntil("4 watches remain", () -> TestFileSystems.countFreeWatches() == freeCount - 4);
+
+    for (String path : List.of("trashed/new", "renamed/sub/new")) {
+      writeFile(path, "");
+      waitUntil(path + " is listed", () -> laptop.findEntry(path) != null);
+    }
+  }
+
   @Test
   void saveDoesNotWaitForFirstCrawl() throws IOException {
     writeFile("slow/deep/old", "");

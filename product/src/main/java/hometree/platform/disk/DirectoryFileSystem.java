@@ -3,6 +3,8 @@ package hometree.platform.disk;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
 import hometree.scan.disk.VolumeFileSystem;
+import hometree.scan.disk.VolumeMount;
+import hometree.scan.disk.VolumePath;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
@@ -11,16 +13,21 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** A volume that is a real directory. Holds its marker, the only file that a scan writes. */
 abstract class DirectoryFileSystem implements VolumeFileSystem {
   private static final int MAX_MARKER_BYTES = 4096;
 
+  private final Path rootPath;
   private final Path markerDirectory;
   private final Path markerFile;
 
   DirectoryFileSystem(Path root) {
+    rootPath = root;
     markerDirectory = root.resolve(MARKER_DIRECTORY);
     markerFile = markerDirectory.resolve("volume");
   }
@@ -56,4 +63,32 @@ abstract class DirectoryFileSystem implements VolumeFileSystem {
       channel.force(true);
     }
   }
+
+  @Override
+  public final Map<VolumePath, VolumeMount> listMounts() {
+    return MountTable.readCurrent().listMounts(rootPath);
+  }
+
+  @Override
+  public final @Nullable List<VolumeMount.Branch> listPoolBranches(VolumePath path)
+      throws IOException {
+    Path absolute = NativePaths.resolve(rootPath, path.getNames());
+    return MergerfsPool.listBranches(
+        MountTable.readCurrent().findMountPoint(absolute), this::openOther);
+  }
+
+  @Override
+  public final List<Path> listAlternativeRoots() {
+    List<Path> roots = new ArrayList<>();
+    for (Path mountPoint : MountTable.readCurrent().listLocalMountPoints()) {
+      roots.add(mountPoint);
+      for (int start = 0; start < rootPath.getNameCount(); start++) {
+        roots.add(mountPoint.resolve(rootPath.subpath(start, rootPath.getNameCount())));
+      }
+    }
+    return roots;
+  }
+
+  /** Returns the same kind of file system for another {@code root}. */
+  abstract VolumeFileSystem openOther(Path root);
 }

@@ -7,8 +7,6 @@ import static hometree.platform.disk.Syscall.requireSuccess;
 import hometree.scan.disk.VolumeFileSystem;
 import hometree.scan.disk.VolumeFileSystem.ChangeListener;
 import hometree.scan.disk.VolumePath;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.concurrent.locks.Lock;
@@ -51,7 +49,7 @@ final class InotifyWatcher implements VolumeFileSystem.Watcher {
   private final ChangeListener listener;
   private final int inotify;
   private final long closeSignal;
-  private final Int2ObjectMap<VolumePath> directories = new Int2ObjectOpenHashMap<>();
+  private final WatchTable<Integer> watches = new WatchTable<>();
 
   /** Shared by the threads that add watches, and exclusive for reading events and closing. */
   private final ReadWriteLock lock = new ReentrantReadWriteLock();
@@ -98,6 +96,25 @@ final class InotifyWatcher implements VolumeFileSystem.Watcher {
   }
 
   @Override
+  public void expireWatches() {
+    watches.expireSubtree(VolumePath.ROOT);
+  }
+
+  @Override
+  public void releaseExpiredWatches() {
+    lock.writeLock().lock();
+    try {
+      for (int watch : watches.removeExpired()) {
+        Syscall.INOTIFY_RM_WATCH.invoke(inotify, watch, 0, 0, 0);
+        // Each removal queues an event, and a large tree would overflow the queue.
+        flushNotifications();
+      }
+    } finally {
+      lock.writeLock().unlock();
+    }
+  }
+
+  @Override
   public void close() {
     lock.writeLock().lock();
     try (NativeBuffer increment = NativeBuffer.allocate(Long.BYTES)) {
@@ -105,8 +122,7 @@ final class InotifyWatcher implements VolumeFileSystem.Watcher {
         return;
       }
       isClosed = true;
-      WatchBudget.PERMITS.release(directories.size());
-      directories.clear();
+      watches.removeAll();
       increment.bytes().putLong(1);
       Syscall.WRITE.invoke(closeSignal, increment.address(), Long.BYTES, 0, 0);
     } finally {
@@ -130,13 +146,11 @@ final class InotifyWatcher implements VolumeFileSystem.Watcher {
       if (watch < 0) {
         return Syscall.isAbsence(watch);
       }
-      synchronized (directories) {
-        if (!hasPermit && !directories.containsKey((int) watch)) {
-          Syscall.INOTIFY_RM_WATCH.invoke(inotify, watch, 0, 0, 0);
-          return false;
-        }
-        isPermitUsed = directories.put((int) watch, directory) == null;
+      if (!hasPermit && watches.findDirectory((int) watch) == null) {
+        Syscall.INOTIFY_RM_WATCH.invoke(inotify, watch, 0, 0, 0);
+        return false;
       }
+      isPermitUsed = watches.putWatch((int) watch, directory);
       return true;
     } finally {
       held.unlock();
@@ -168,7 +182,7 @@ final class InotifyWatcher implements VolumeFileSystem.Watcher {
       int watch = bytes.getInt(offset);
       int mask = bytes.getInt(offset + EVENT_MASK);
       int nameLength = bytes.getInt(offset + EVENT_NAME_LENGTH);
-      VolumePath directory = directories.get(watch);
+      VolumePath directory = watches.findDirectory(watch);
       if ((mask & IN_Q_OVERFLOW) != 0) {
         listener.onVolumeOverflow();
       } else if (directory != null && nameLength > 0) {
@@ -176,8 +190,7 @@ final class InotifyWatcher implements VolumeFileSystem.Watcher {
       } else if (directory != null && (mask & IN_UNMOUNT) != 0) {
         listener.onEntryChanged(directory);
       } else if (directory != null && (mask & IN_IGNORED) != 0) {
-        directories.remove(watch);
-        WatchBudget.PERMITS.release();
+        watches.removeWatch(watch);
       }
       offset += EVENT_NAME + nameLength;
     }
@@ -185,6 +198,9 @@ final class InotifyWatcher implements VolumeFileSystem.Watcher {
 
   private void forwardEntryEvent(int mask, VolumePath path) {
     if ((mask & IN_MOVED_FROM) != 0) {
+      if ((mask & IN_ISDIR) != 0) {
+        watches.expireSubtree(path);
+      }
       listener.onEntryMovedAway(path);
     } else if ((mask & IN_CLOSE_WRITE) != 0) {
       listener.onFileClosed(path);

@@ -7,6 +7,7 @@ import static hometree.platform.disk.Syscall.requireSuccess;
 import hometree.model.RecordType;
 import hometree.scan.disk.FileName;
 import hometree.scan.disk.FileStatus;
+import hometree.scan.disk.VolumeFileSystem;
 import hometree.scan.disk.VolumePath;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -107,6 +108,7 @@ public final class LinuxFileSystem extends DirectoryFileSystem {
     int descriptor = requireSuccess(openPath(directory, O_DIRECTORY), directory);
     try (NativeBuffer buffer = NativeBuffer.allocate(STATX_BYTES + LISTING_BYTES)) {
       long start = buffer.address() + STATX_BYTES;
+      ListingFailures failures = new ListingFailures();
       int length;
       do {
         length =
@@ -115,14 +117,20 @@ public final class LinuxFileSystem extends DirectoryFileSystem {
         int offset = STATX_BYTES;
         while (offset < STATX_BYTES + length) {
           FileName name = buffer.readName(offset + D_NAME);
-          FileStatus status =
-              name.isValid() ? readEntry(descriptor, buffer, offset + D_NAME, directory) : null;
+          FileStatus status = null;
+          try {
+            status =
+                name.isValid() ? readEntry(descriptor, buffer, offset + D_NAME, directory) : null;
+          } catch (IOException e) {
+            failures.addFailure(name, e);
+          }
           if (status != null) {
             visitor.accept(name, status);
           }
           offset += buffer.bytes().getChar(offset + D_RECLEN);
         }
       } while (length > 0);
+      failures.requireNone();
     } finally {
       closeDescriptor(descriptor);
     }
@@ -153,6 +161,11 @@ public final class LinuxFileSystem extends DirectoryFileSystem {
   @Override
   public Watcher startWatcher(ChangeListener listener) throws IOException {
     return new InotifyWatcher(root, listener);
+  }
+
+  @Override
+  VolumeFileSystem openOther(Path otherRoot) {
+    return new LinuxFileSystem(otherRoot);
   }
 
   /** Returns a descriptor or a negated error code. Only the root may be a symbolic link. */

@@ -6,6 +6,7 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.List;
 
 /** Converts between paths and raw names through URIs, since strings lose bytes in any locale. */
 final class NativePaths {
@@ -21,6 +22,14 @@ final class NativePaths {
     String parent = directory.toUri().toASCIIString();
     String separator = parent.endsWith("/") ? "" : "/";
     return Path.of(URI.create(parent + separator + PERCENT_ENCODING.formatHex(name.bytes())));
+  }
+
+  static Path resolve(Path directory, List<FileName> names) {
+    Path path = directory;
+    for (FileName name : names) {
+      path = resolve(path, name);
+    }
+    return path;
   }
 
   static FileName getName(Path path) {

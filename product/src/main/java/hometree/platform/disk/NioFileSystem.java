@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import hometree.model.RecordType;
 import hometree.scan.disk.FileName;
 import hometree.scan.disk.FileStatus;
+import hometree.scan.disk.VolumeFileSystem;
 import hometree.scan.disk.VolumePath;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -52,12 +53,19 @@ public final class NioFileSystem extends DirectoryFileSystem {
   public void listDirectory(VolumePath directory, BiConsumer<FileName, FileStatus> visitor)
       throws IOException {
     try (DirectoryStream<Path> entries = Files.newDirectoryStream(resolveDirectory(directory))) {
+      ListingFailures failures = new ListingFailures();
       for (Path entry : entries) {
-        FileStatus status = readAttributes(entry, NOFOLLOW_LINKS);
+        FileStatus status = null;
+        try {
+          status = readAttributes(entry, NOFOLLOW_LINKS);
+        } catch (IOException e) {
+          failures.addFailure(NativePaths.getName(entry), e);
+        }
         if (status != null) {
           visitor.accept(NativePaths.getName(entry), status);
         }
       }
+      failures.requireNone();
     } catch (DirectoryIteratorException e) {
       throw new IOException(e.getMessage(), e);
     }
@@ -92,6 +100,11 @@ public final class NioFileSystem extends DirectoryFileSystem {
   @Override
   public Watcher startWatcher(ChangeListener listener) throws IOException {
     return new NioWatcher(root, listener);
+  }
+
+  @Override
+  VolumeFileSystem openOther(Path otherRoot) {
+    return new NioFileSystem(otherRoot);
   }
 
   private FileStatus readFileStatus(VolumePath path) throws IOException {

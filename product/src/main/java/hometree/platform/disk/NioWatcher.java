@@ -5,7 +5,6 @@ import static java.nio.file.StandardWatchEventKinds.ENTRY_CREATE;
 import static java.nio.file.StandardWatchEventKinds.ENTRY_DELETE;
 import static java.nio.file.StandardWatchEventKinds.ENTRY_MODIFY;
 
-import hometree.scan.disk.FileName;
 import hometree.scan.disk.VolumeFileSystem;
 import hometree.scan.disk.VolumeFileSystem.ChangeListener;
 import hometree.scan.disk.VolumePath;
@@ -17,8 +16,6 @@ import java.nio.file.Path;
 import java.nio.file.WatchEvent;
 import java.nio.file.WatchKey;
 import java.nio.file.WatchService;
-import java.util.HashMap;
-import java.util.Map;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,7 +26,7 @@ final class NioWatcher implements VolumeFileSystem.Watcher {
   private final Path root;
   private final ChangeListener listener;
   private final WatchService service;
-  private final Map<WatchKey, VolumePath> directories = new HashMap<>();
+  private final WatchTable<WatchKey> watches = new WatchTable<>();
 
   NioWatcher(Path root, ChangeListener listener) throws IOException {
     this.root = root;
@@ -42,11 +39,11 @@ final class NioWatcher implements VolumeFileSystem.Watcher {
   public synchronized boolean watchDirectory(VolumePath directory) {
     try {
       WatchKey key = resolve(directory).register(service, ENTRY_CREATE, ENTRY_DELETE, ENTRY_MODIFY);
-      if (!directories.containsKey(key) && !WatchBudget.PERMITS.tryAcquire()) {
+      if (watches.findDirectory(key) == null && !WatchBudget.PERMITS.tryAcquire()) {
         key.cancel();
         return false;
       }
-      directories.put(key, directory);
+      watches.putWatch(key, directory);
       return true;
     } catch (IOException | ClosedWatchServiceException e) {
       return e instanceof NoSuchFileException;
@@ -54,9 +51,18 @@ final class NioWatcher implements VolumeFileSystem.Watcher {
   }
 
   @Override
+  public void expireWatches() {
+    watches.expireSubtree(VolumePath.ROOT);
+  }
+
+  @Override
+  public synchronized void releaseExpiredWatches() {
+    watches.removeExpired().forEach(WatchKey::cancel);
+  }
+
+  @Override
   public synchronized void close() {
-    WatchBudget.PERMITS.release(directories.size());
-    directories.clear();
+    watches.removeAll();
     try {
       service.close();
     } catch (IOException e) {
@@ -65,11 +71,7 @@ final class NioWatcher implements VolumeFileSystem.Watcher {
   }
 
   private Path resolve(VolumePath relative) {
-    Path path = root;
-    for (FileName name : relative.getNames()) {
-      path = NativePaths.resolve(path, name);
-    }
-    return path;
+    return NativePaths.resolve(root, relative.getNames());
   }
 
   private void forwardEvents() {
@@ -83,7 +85,7 @@ final class NioWatcher implements VolumeFileSystem.Watcher {
   }
 
   private synchronized void forwardEvents(WatchKey key) {
-    VolumePath directory = directories.get(key);
+    VolumePath directory = watches.findDirectory(key);
     if (directory == null) {
       return;
     }
@@ -93,6 +95,7 @@ final class NioWatcher implements VolumeFileSystem.Watcher {
         if (ENTRY_CREATE.equals(event.kind())) {
           listener.onEntryChanged(path);
         } else if (ENTRY_DELETE.equals(event.kind())) {
+          watches.expireSubtree(path);
           listener.onEntryMovedAway(path);
         } else if (!Files.isDirectory(resolve(path), NOFOLLOW_LINKS)) {
           listener.onFileWritten(path);
@@ -102,8 +105,7 @@ final class NioWatcher implements VolumeFileSystem.Watcher {
       }
     }
     if (!key.reset()) {
-      directories.remove(key);
-      WatchBudget.PERMITS.release();
+      watches.removeWatch(key);
       listener.onEntryChanged(directory);
     }
   }

@@ -24,6 +24,7 @@ enum Syscall {
   CLOSE(3, 57),
   PREAD64(17, 67),
   FSTATFS(138, 44),
+  GETXATTR(191, 8),
   GETDENTS64(217, 61),
   INOTIFY_ADD_WATCH(254, 27),
   INOTIFY_RM_WATCH(255, 28),
@@ -40,9 +41,13 @@ enum Syscall {
   static final int EPERM = 1;
   private static final int EINTR = 4;
   private static final int EIO = 5;
-  private static final int EACCES = 13;
+  static final int EACCES = 13;
   private static final int ENOTDIR = 20;
   static final int ELOOP = 40;
+  static final int ENOTCONN = 107;
+  private static final int EHOSTDOWN = 112;
+  private static final int ESTALE = 116;
+  private static final int EUCLEAN = 117;
 
   private static final MethodHandle SYSCALL = linkSyscall();
   private static final ThreadLocal<MemorySegment> CALL_STATE =
@@ -69,6 +74,9 @@ enum Syscall {
     throw switch ((int) -result) {
       case EPERM, EACCES -> new AccessDeniedException(path.toString());
       case EIO -> new FileSystemException(path.toString(), null, "input/output error");
+      case ENOTCONN, EHOSTDOWN, ESTALE ->
+          new FileSystemException(path.toString(), null, "its mount is disconnected");
+      case EUCLEAN -> new FileSystemException(path.toString(), null, "its file system is damaged");
       default -> new FileSystemException(path.toString(), null, "system error " + -result);
     };
   }

@@ -1,5 +1,6 @@
 package hometree.platform.disk;
 
+import hometree.runtime.ResourceBudget;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -10,7 +11,7 @@ final class WatchBudget {
   /** One permit for each watch. */
   static final Semaphore PERMITS = new Semaphore(computeLimit());
 
-  /** A watch retains about 200 bytes, so the watches take at most a twentieth of the heap. */
+  /** A watch retains about 250 bytes, so the watches take at most a sixteenth of the heap. */
   private static final int HEAP_BYTES_PER_WATCH = 4096;
 
   private static final int DEFAULT_SYSTEM_LIMIT = 8192;
@@ -19,7 +20,7 @@ final class WatchBudget {
 
   /** Leaves half of the user's watches to other programs. */
   private static int computeLimit() {
-    long heapLimit = Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_WATCH;
+    long heapLimit = ResourceBudget.PROCESS.getHeapBytes() / HEAP_BYTES_PER_WATCH;
     return (int) Math.min(heapLimit, readSystemLimit() / 2);
   }
 

@@ -2,6 +2,9 @@ package hometree.scan.disk;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -92,6 +95,12 @@ public interface VolumeFileSystem {
     /** Passes the notifications that the system has queued to the listener before it returns. */
     default void flushNotifications() {}
 
+    /** Expires every watch until it is requested again, as a directory's move does below it. */
+    default void expireWatches() {}
+
+    /** Ends the expired watches. Called when every notified directory has been listed again. */
+    default void releaseExpiredWatches() {}
+
     @Override
     void close();
   }
@@ -102,6 +111,7 @@ public interface VolumeFileSystem {
   /**
    * Passes each entry of {@code directory} to {@code visitor}, in any order. The visitor may block.
    *
+   * @throws UnreadableEntriesException after all other entries have been visited
    * @throws IOException if the listing is incomplete
    */
   void listDirectory(VolumePath directory, BiConsumer<FileName, FileStatus> visitor)
@@ -131,4 +141,19 @@ public interface VolumeFileSystem {
 
   /** Starts reporting changes to {@code listener}, which tolerates any extra notification. */
   Watcher startWatcher(ChangeListener listener) throws IOException;
+
+  /** Returns the nested mounts by path, and under the root's path the mount that holds the root. */
+  default Map<VolumePath, VolumeMount> listMounts() {
+    return Map.of();
+  }
+
+  /** Returns the readable branches of the pool that holds {@code path}, or null if none does. */
+  default @Nullable List<VolumeMount.Branch> listPoolBranches(VolumePath path) throws IOException {
+    return null;
+  }
+
+  /** Returns the paths that the root can have if its drive is now at another mount point. */
+  default List<Path> listAlternativeRoots() {
+    return List.of();
+  }
 }

@@ -82,7 +82,8 @@ public record Household(
           if (table.getType(row) == RecordType.VOLUME) {
             Id id = table.getRecordId(table.getRecord(row));
             volumes.put(id, BodyCodec.decodeVolume(table.readWinner(row).body()));
-            if (snapshot.findRow(new RecordKey(id, Fields.RETIRED)) != RecordTable.NONE) {
+            int retirement = snapshot.findRow(new RecordKey(id, Fields.RETIRED));
+            if (retirement != RecordTable.NONE && snapshot.isLive(retirement)) {
               retiredVolumes.add(id);
             }
           }

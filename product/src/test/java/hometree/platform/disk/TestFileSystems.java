@@ -17,4 +17,8 @@ public final class TestFileSystems {
     WatchBudget.PERMITS.release(watchCount);
     return () -> WatchBudget.PERMITS.release(withheldCount);
   }
+
+  public static int countFreeWatches() {
+    return WatchBudget.PERMITS.availablePermits();
+  }
 }

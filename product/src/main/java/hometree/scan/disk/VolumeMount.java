@@ -1,0 +1,28 @@
+package hometree.scan.disk;
+
+/**
+ * A mounted file system in a volume.
+ *
+ * @param id differs between the file systems that are mounted at the same time
+ */
+public record VolumeMount(long id, Kind kind) {
+  /** Where the files of a mount are stored. */
+  public enum Kind {
+    LOCAL,
+    /** A trigger that mounts something when it is entered. */
+    AUTOMOUNT,
+    /** The union of several directories, which stays mounted when one of them is lost. */
+    POOL,
+    /** A network, cloud or virtual file system, which is not this device's storage. */
+    FOREIGN,
+    /** The tree of a household. */
+    HOMETREE
+  }
+
+  /**
+   * One readable directory of a pool.
+   *
+   * @param identity as in {@link FileStatus}
+   */
+  public record Branch(String path, long identity, boolean isEmpty) {}
+}

@@ -1,0 +1,126 @@
+package hometree.scan.ignore;
+
+import java.util.List;
+
+/**
+ * The patterns that leave out one class of entries. They apply to absolute paths, so also when a
+ * volume's root is in the middle of one.
+ */
+public record DefaultPatterns(IgnoreReason reason, PatternList patterns) {
+  /** The application state among the entries of a home directory, whatever the product. */
+  public static final PatternList HOME_ENTRIES =
+      PatternList.parse(
+          """
+          .*
+          Library/
+          snap/
+          Application Data/
+          Local Settings/
+          ntuser.*
+          """);
+
+  /** Credentials outside a home directory, or in a part of one that the user has included. */
+  private static final String APPLICATION_STATE =
+      """
+      AppData/
+      Application Support/
+      .ssh
+      .gnupg
+      .aws/
+      .azure/
+      .docker/
+      .kube/
+      .password-store/
+      .mozilla/
+      .thunderbird/
+      .env
+      .env.*
+      !.env.example
+      .envrc
+      .netrc
+      .npmrc
+      .pgpass
+      .pypirc
+      .git-credentials
+      **/.git/config
+      .*_history
+      id_rsa
+      id_dsa
+      id_ecdsa
+      id_ed25519
+      rclone.conf
+      wallet.dat
+      device.key
+      api-token
+      lan.p12
+      **/.var/app/
+      **/.local/share/keyrings/
+      **/.config/*/
+      **/Library/Keychains/
+      **/Library/Safari/
+      **/Library/Cookies/
+      **/Application Support/Google/Chrome/
+      **/Application Support/Firefox/
+      **/AppData/*/Google/Chrome/
+      **/AppData/*/Microsoft/Edge/
+      **/AppData/*/Microsoft/Credentials/
+      **/AppData/*/Mozilla/
+      """;
+
+  private static final String CLUTTER =
+      """
+      .Trash/
+      .Trashes/
+      .Trash-*/
+      **/.local/share/Trash/
+      $RECYCLE.BIN/
+      \\#recycle/
+      @Recycle/
+      .recycle/
+      .trashed-*
+      .cache/
+      **/Library/Caches/
+      __pycache__/
+      @eaDir/
+      .@__thumb/
+      .thumbnails/
+      Thumbs.db
+      .DS_Store
+      .Spotlight-V100/
+      .fseventsd/
+      .TemporaryItems/
+      System Volume Information/
+      lost+found/
+      *.tmp
+      *.part
+      *.crdownload
+      .*.swp
+      ~$*
+      .~lock.*#
+      """;
+
+  private static final String SNAPSHOTS =
+      """
+      .snapshots/
+      .snapshot/
+      \\#snapshot/
+      @Recently-Snapshot/
+      @sharesnap/
+      .zfs/
+      .stversions/
+      .DocumentRevisions-V100/
+      **/timeshift/snapshots*/
+      **/timeshift-btrfs/snapshots*/
+      """;
+
+  private static final List<DefaultPatterns> ALL =
+      List.of(
+          new DefaultPatterns(IgnoreReason.SNAPSHOT, PatternList.parse(SNAPSHOTS)),
+          new DefaultPatterns(IgnoreReason.CLUTTER, PatternList.parse(CLUTTER)),
+          new DefaultPatterns(
+              IgnoreReason.APPLICATION_STATE, PatternList.parse(APPLICATION_STATE)));
+
+  public static List<DefaultPatterns> listEnabled(IgnoreOptions options) {
+    return ALL.stream().filter(defaults -> options.ignoresClass(defaults.reason())).toList();
+  }
+}

@@ -1,0 +1,17 @@
+package hometree.scan.ignore;
+
+/**
+ * Which classes of entries a volume indexes although the defaults leave them out.
+ *
+ * @param includesClutter caches, trash, temporary files and snapshots
+ * @param includesCredentials credentials and application state
+ */
+public record IgnoreOptions(boolean includesClutter, boolean includesCredentials) {
+  public boolean ignoresClass(IgnoreReason reason) {
+    return switch (reason) {
+      case APPLICATION_STATE -> !includesCredentials;
+      case CLUTTER, SNAPSHOT -> !includesClutter;
+      case IGNORE_FILE, FOREIGN_MOUNT, HOMETREE -> true;
+    };
+  }
+}

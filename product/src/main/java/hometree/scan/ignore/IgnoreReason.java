@@ -1,0 +1,21 @@
+package hometree.scan.ignore;
+
+/** Why an entry is left out of the tree. */
+public enum IgnoreReason {
+  APPLICATION_STATE("credentials and application state"),
+  CLUTTER("caches, trash and temporary files"),
+  SNAPSHOT("snapshots"),
+  IGNORE_FILE("matched by a .hometreeignore"),
+  FOREIGN_MOUNT("network, cloud and virtual mounts"),
+  HOMETREE("hometree's state directories and mounts");
+
+  private final String description;
+
+  IgnoreReason(String description) {
+    this.description = description;
+  }
+
+  public String getDescription() {
+    return description;
+  }
+}
