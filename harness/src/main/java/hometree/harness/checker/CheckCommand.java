@@ -3,6 +3,7 @@ package hometree.harness.checker;
 import hometree.harness.Directories;
 import hometree.harness.Options;
 import hometree.harness.checker.check.Report;
+import hometree.harness.checker.files.FilesCommand;
 import hometree.harness.checker.load.Plan;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
@@ -16,7 +17,7 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "check",
     description = "Check the promises with real processes under load and faults.",
-    subcommands = {DriveCommand.class, VerifyCommand.class})
+    subcommands = {DriveCommand.class, FilesCommand.class, VerifyCommand.class})
 @SuppressWarnings("NullAway.Init") // picocli injects the fields.
 public final class CheckCommand implements Callable<Integer> {
   @Spec CommandSpec command;

@@ -1,6 +1,7 @@
 package hometree.harness.simulation;
 
 import java.util.PriorityQueue;
+import java.util.function.BooleanSupplier;
 
 /** Simulated time. Events run in order of time, then of scheduling. */
 final class EventQueue {
@@ -32,12 +33,21 @@ final class EventQueue {
   }
 
   void runFor(long durationMicros) {
-    long end = nowMicros + durationMicros;
-    while (!events.isEmpty() && events.element().timeMicros() <= end) {
+    runUntil(() -> false, durationMicros);
+  }
+
+  /** Returns whether {@code condition} came to hold in time. An event may call this too. */
+  boolean runUntil(BooleanSupplier condition, long timeoutMicros) {
+    long end = nowMicros + timeoutMicros;
+    while (!condition.getAsBoolean()) {
+      if (events.isEmpty() || events.element().timeMicros() > end) {
+        nowMicros = Math.max(nowMicros, end);
+        return false;
+      }
       Event event = events.remove();
       nowMicros = event.timeMicros();
       event.action().run();
     }
-    nowMicros = end;
+    return true;
   }
 }

@@ -9,11 +9,12 @@ import hometree.store.KeySpace;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.BiPredicate;
 import java.util.random.RandomGenerator;
 
 /** Draws faults. Each run enables a random subset of the kinds, so that rare mixes get room. */
 final class FaultInjector {
-  private enum Fault {
+  enum Fault {
     PARTITION,
     ONE_WAY_PARTITION,
     RELAY_ONLY,
@@ -52,8 +53,17 @@ final class FaultInjector {
   }
 
   void injectFault() {
+    injectFault((_, _) -> true);
+  }
+
+  /** Draws a fault and a machine, and injects it if {@code admission} accepts them. */
+  void injectFault(BiPredicate<Fault, Machine> admission) {
     Fault fault = faults.get(random.nextInt(faults.size()));
     Machine machine = pickMachine();
+    isStopped = false;
+    if (!admission.test(fault, machine)) {
+      return;
+    }
     world.counters.increment("fault: " + fault.name().toLowerCase(Locale.ROOT));
     switch (fault) {
       case PARTITION, ONE_WAY_PARTITION -> partition(machine, fault == Fault.PARTITION);

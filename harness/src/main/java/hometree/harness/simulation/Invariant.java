@@ -1,5 +1,6 @@
 package hometree.harness.simulation;
 
+import hometree.harness.InvariantViolation;
 import hometree.store.index.ReplicaSnapshot;
 import java.util.function.Supplier;
 

@@ -1,5 +1,6 @@
 package hometree.harness.simulation;
 
+import hometree.harness.InvariantViolation;
 import hometree.model.Change;
 import hometree.model.Id;
 import hometree.model.RecordKey;

@@ -1,12 +1,19 @@
 package hometree.harness.simulation;
 
+import hometree.harness.InvariantViolation;
+import hometree.harness.identity.PromiseOptions;
+import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.logging.Level;
 import java.util.logging.Logger;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** Runs a range of seeds on all cores, and prints the totals and the failures. */
@@ -26,6 +33,11 @@ public final class SimulateCommand implements Callable<Integer> {
       description = "With 1, prints the log and the failure's stack trace.")
   int seedCount;
 
+  @Option(names = "--scenario", description = "RECORDS or FILES (default: both, for each seed).")
+  List<Scenario> scenarios = List.of(Scenario.values());
+
+  @Mixin PromiseOptions promiseOptions = new PromiseOptions();
+
   @Override
   public Integer call() {
     Logger.getLogger("").setLevel(seedCount == 1 ? Level.INFO : Level.OFF);
@@ -35,12 +47,27 @@ public final class SimulateCommand implements Callable<Integer> {
         .parallel()
         .forEach(seed -> {
           try {
-            Simulation.run(seed).forEach((name, count) -> totals.merge(name, count, Long::sum));
+            for (Scenario scenario : scenarios) {
+              scenario
+                  .runSeed(seed, promiseOptions.getPromises())
+                  .forEach((name, count) -> totals.merge(name, count, Long::sum));
+            }
           } catch (AssertionError | RuntimeException e) {
             failures.put(seed, e);
           }
         });
     totals.forEach((name, count) -> System.out.println(name + ": " + count));
+    failures.values().stream()
+        .collect(
+            Collectors.groupingBy(
+                failure ->
+                    failure instanceof InvariantViolation violation
+                        ? violation.getInvariant()
+                        : failure.getClass().getSimpleName(),
+                TreeMap::new,
+                Collectors.counting()))
+        .forEach(
+            (cause, count) -> System.out.println("seeds that fail on " + cause + ": " + count));
     failures.entrySet().stream()
         .limit(MAX_REPORTED_FAILURES)
         .forEach(failure -> {

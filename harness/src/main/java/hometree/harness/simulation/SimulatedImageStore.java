@@ -1,5 +1,6 @@
 package hometree.harness.simulation;
 
+import hometree.harness.Counters;
 import hometree.store.index.ImageStore;
 import hometree.store.index.Page;
 import java.nio.ByteBuffer;

@@ -2,6 +2,7 @@ package hometree.harness.simulation;
 
 import static hometree.harness.simulation.EventQueue.MILLISECOND;
 
+import hometree.harness.InvariantViolation;
 import hometree.replication.PeerLink;
 import hometree.replication.PeerSession;
 import java.util.ArrayDeque;

@@ -2,6 +2,7 @@ package hometree.harness.simulation;
 
 import static hometree.harness.simulation.EventQueue.MILLISECOND;
 
+import hometree.harness.InvariantViolation;
 import hometree.replication.Environment;
 import hometree.replication.Replica;
 import hometree.replication.SyncEngine;
@@ -10,13 +11,13 @@ import hometree.tree.Tree;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** One run of a machine's process: the production objects on simulated threads. */
 final class SimulatedProcess {
-  /** 2027-01-01T00:00Z. */
-  private static final long START_MILLIS = 1_798_761_600_000L;
+  private static final long MAX_WAIT_MICROS = 120 * EventQueue.SECOND;
 
   final Machine machine;
   final Replica replica;
@@ -27,6 +28,8 @@ final class SimulatedProcess {
   private final World world;
   private final Queue<Runnable> applyTasks = new ArrayDeque<>();
   private boolean isAlive = true;
+  private boolean isInBlockingTask;
+  private boolean isApplying;
   private long frozenUntilMicros;
 
   SimulatedProcess(World world, Machine machine) {
@@ -34,11 +37,8 @@ final class SimulatedProcess {
     this.machine = machine;
     Environment environment =
         new Environment(
-            () ->
-                START_MILLIS
-                    + machine.clockOffsetMillis
-                    + world.events.getNowMicros() / MILLISECOND,
-            () -> world.events.getNowMicros() * 1000,
+            () -> world.getWallClockMillis(machine),
+            world::getMonotonicNanos,
             new SplittableRandom(world.random.nextLong()),
             this::executeOnApplyThread,
             task -> schedule(world.random.nextLong(300 * MILLISECOND), task),
@@ -47,11 +47,15 @@ final class SimulatedProcess {
             machine.index % 2 == 0 ? 8 : 2);
     replica = Replica.open(machine.disk, machine.device, environment);
     engine = new SyncEngine(replica);
-    engine.setKnownMembers(
-        world.machines.stream().map(other -> other.device).collect(Collectors.toSet()));
+    updateKnownMembers();
     tree = new Tree(replica);
     schedule(world.random.nextLong(100 * MILLISECOND), this::tick);
     schedule(1000 * MILLISECOND, engine::endStartupGrace);
+  }
+
+  void updateKnownMembers() {
+    engine.setKnownMembers(
+        world.machines.stream().map(other -> other.device).collect(Collectors.toSet()));
   }
 
   boolean isAlive() {
@@ -75,22 +79,71 @@ final class SimulatedProcess {
     world.events.schedule(delayMicros, () -> runTask(task));
   }
 
+  /**
+   * Runs {@code task}, which may wait for commits. The apply thread has no delay meanwhile, so each
+   * commit is complete before the task waits for it.
+   */
+  void runBlockingTask(Runnable task) {
+    runUntilPowerLoss(task, true);
+  }
+
+  /** Suspends the current blocking task, and runs the world until {@code condition} holds. */
+  void waitUntil(BooleanSupplier condition) {
+    isInBlockingTask = false;
+    if (!world.events.runUntil(() -> !isAlive || condition.getAsBoolean(), MAX_WAIT_MICROS)) {
+      throw new InvariantViolation("RequestsComplete", "a request on " + machine + " hangs");
+    }
+    if (!isAlive) {
+      throw new SimulatedDisk.PowerLoss();
+    }
+    isInBlockingTask = true;
+    runApplyTasks(Integer.MAX_VALUE);
+  }
+
   private void runTask(Runnable task) {
     if (isAlive && isFrozen()) {
       schedule(Math.min(frozenUntilMicros - world.events.getNowMicros(), 500 * MILLISECOND), task);
     } else if (isAlive) {
-      try {
-        task.run();
-      } catch (SimulatedDisk.PowerLoss e) {
+      runUntilPowerLoss(task, false);
+    }
+  }
+
+  private void runUntilPowerLoss(Runnable task, boolean isBlocking) {
+    boolean wasBlocking = isInBlockingTask;
+    isInBlockingTask = isBlocking;
+    try {
+      if (isBlocking) {
+        // A new write would join a commit that is already queued.
+        runApplyTasks(Integer.MAX_VALUE);
+      }
+      task.run();
+    } catch (SimulatedDisk.PowerLoss e) {
+      if (isAlive) {
         world.crash(machine);
         world.scheduleStart(machine);
       }
+    } finally {
+      isInBlockingTask = wasBlocking;
     }
   }
 
   private void executeOnApplyThread(Runnable task) {
     applyTasks.add(task);
-    schedule(world.random.nextLong(3 * MILLISECOND), () -> applyTasks.remove().run());
+    if (isInBlockingTask) {
+      runApplyTasks(Integer.MAX_VALUE);
+    } else {
+      schedule(world.random.nextLong(3 * MILLISECOND), () -> runApplyTasks(1));
+    }
+  }
+
+  private void runApplyTasks(int maxCount) {
+    if (!isApplying) {
+      isApplying = true;
+      for (int count = 0; count < maxCount && !applyTasks.isEmpty(); count++) {
+        applyTasks.remove().run();
+      }
+      isApplying = false;
+    }
   }
 
   private void tick() {

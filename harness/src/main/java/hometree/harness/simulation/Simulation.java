@@ -7,6 +7,7 @@ import hometree.model.Fields;
 import hometree.model.Member;
 import hometree.model.RecordKey;
 import hometree.replication.SyncEngine;
+import hometree.replication.Transaction;
 import hometree.store.BodyCodec;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +26,9 @@ public final class Simulation {
    */
   public static Map<String, Long> run(long seed) {
     World world = new World(seed);
+    world.addInvariant(new SavedChangesSurvive(world.model));
+    world.addInvariant(world.orderInvariant);
+    world.addInvariant(new TreeIsComplete(world.model));
     foundHousehold(
         world,
         world.random.nextInt(25) == 0
@@ -69,7 +73,7 @@ public final class Simulation {
     return world.counters.getCounts();
   }
 
-  private static void foundHousehold(World world, int deviceCount) {
+  static void foundHousehold(World world, int deviceCount) {
     for (int i = 0; i < deviceCount; i++) {
       Machine machine =
           world.addMachine(new DeviceId(world.random.nextLong(), i), world.createDisk());
@@ -84,14 +88,16 @@ public final class Simulation {
             .getFirst()
             .replica
             .submit(transaction -> {
-              for (Machine machine : world.machines) {
-                Member member = new Member(machine.device, "device-" + machine.index, "");
-                transaction.put(
-                    RecordKey.ofHousehold(Fields.MEMBER_PREFIX + machine.device),
-                    BodyCodec.encodeMember(member));
-              }
+              world.machines.forEach(machine -> putMember(transaction, machine, ""));
               return deviceCount;
             });
     world.events.runFor(STEP_MICROS);
+  }
+
+  static void putMember(Transaction transaction, Machine machine, String nameSuffix) {
+    Member member = new Member(machine.device, "device-" + machine.index + nameSuffix, "");
+    transaction.put(
+        RecordKey.ofHousehold(Fields.MEMBER_PREFIX + machine.device),
+        BodyCodec.encodeMember(member));
   }
 }

@@ -1,5 +1,6 @@
 package hometree.harness.simulation;
 
+import hometree.harness.InvariantViolation;
 import hometree.replication.Bundle;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,5 +1,6 @@
 package hometree.harness.simulation;
 
+import hometree.harness.InvariantViolation;
 import hometree.tree.Entry;
 import hometree.tree.TreeView;
 import java.util.ArrayList;

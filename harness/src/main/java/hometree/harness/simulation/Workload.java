@@ -2,6 +2,7 @@ package hometree.harness.simulation;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import hometree.harness.InvariantViolation;
 import hometree.model.Body;
 import hometree.model.Change;
 import hometree.model.Fields;

@@ -2,9 +2,11 @@ package hometree.harness.simulation;
 
 import static hometree.harness.simulation.EventQueue.SECOND;
 
+import hometree.harness.Counters;
 import hometree.model.DeviceId;
 import hometree.model.VersionVector;
 import hometree.replication.Limits;
+import hometree.replication.SyncEngine;
 import hometree.store.index.ReplicaSnapshot;
 import hometree.store.log.CheckpointStore;
 import hometree.store.log.Installation;
@@ -12,10 +14,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
 /** Everything in one run: the machines, their surroundings, and the checks on what they show. */
 final class World {
+  /** 2027-01-01T00:00Z. */
+  private static final long START_MILLIS = 1_798_761_600_000L;
+
   final RandomGenerator random;
   final Limits limits;
   final EventQueue events = new EventQueue();
@@ -24,8 +30,10 @@ final class World {
   final List<Machine> machines = new ArrayList<>();
   final SimulatedNetwork network;
 
-  private final ChangesAppearInOrder orderInvariant = new ChangesAppearInOrder(model);
-  private final List<Invariant> invariants;
+  final ChangesAppearInOrder orderInvariant = new ChangesAppearInOrder(model);
+  private final List<Invariant> invariants = new ArrayList<>();
+  private final List<Consumer<SimulatedProcess>> startListeners = new ArrayList<>();
+  private long skippedMicros;
 
   World(long seed) {
     random = new SplittableRandom(seed);
@@ -42,7 +50,44 @@ final class World {
             random.nextInt(1, 5),
             random.nextInt(10, 500));
     network = new SimulatedNetwork(this);
-    invariants = List.of(new SavedChangesSurvive(model), orderInvariant, new TreeIsComplete(model));
+  }
+
+  void addInvariant(Invariant invariant) {
+    invariants.add(invariant);
+  }
+
+  /** Passes each new process to {@code listener} before its first state is checked. */
+  void addStartListener(Consumer<SimulatedProcess> listener) {
+    startListeners.add(listener);
+  }
+
+  long getMonotonicNanos() {
+    return (events.getNowMicros() + skippedMicros) * 1000;
+  }
+
+  long getWallClockMillis(Machine machine) {
+    return START_MILLIS + machine.clockOffsetMillis + getMonotonicNanos() / 1_000_000;
+  }
+
+  /** Advances every clock without running events, as if all machines had been stopped. */
+  void skipTime(long durationMicros) {
+    skippedMicros += durationMicros;
+  }
+
+  /** Ends {@code machine} for good, and gives its index to a new device that is not started. */
+  Machine replaceMachine(Machine machine) {
+    crash(machine);
+    Machine replacement =
+        new Machine(
+            machine.index,
+            new DeviceId(random.nextLong(), machine.index),
+            createDisk(),
+            new SimulatedImageStore(random, counters));
+    replacement.clockOffsetMillis = machine.clockOffsetMillis;
+    SyncEngine.markNew(replacement.disk);
+    machines.set(machine.index, replacement);
+    getRunningProcesses().forEach(SimulatedProcess::updateKnownMembers);
+    return replacement;
   }
 
   SimulatedDisk createDisk() {
@@ -62,13 +107,14 @@ final class World {
 
   /** Starts the machine's process unless it is running. */
   void start(Machine machine) {
-    if (machine.process == null) {
+    if (machine.process == null && machines.contains(machine)) {
       boolean hadImage = machine.imageStore.hasManifest();
       SimulatedProcess process = new SimulatedProcess(this, machine);
       if (hadImage) {
         counters.increment(machine.imageStore.hasManifest() ? "images loaded" : "images rejected");
       }
       machine.process = process;
+      startListeners.forEach(listener -> listener.accept(process));
       process.replica.addListener(snapshot -> check(process, snapshot));
       check(process, process.replica.getSnapshot());
     }

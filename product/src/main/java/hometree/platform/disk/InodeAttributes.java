@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param birthNanos 0 if the file system does not record it
  * @param hasStableInode false where inode numbers and ctimes are invented at each mount, as on FAT
  */
-record InodeAttributes(
+public record InodeAttributes(
     RecordType type,
     long size,
     long modifiedMillis,
@@ -34,7 +34,7 @@ record InodeAttributes(
     };
   }
 
-  FileStatus toStatus() {
+  public FileStatus toStatus() {
     boolean isDirectory = type == RecordType.DIRECTORY;
     long content = combine(size, modifiedNanos);
     long identity = combine(hasStableInode ? inode : 0, birthNanos);

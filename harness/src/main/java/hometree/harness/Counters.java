@@ -1,21 +1,21 @@
-package hometree.harness.simulation;
+package hometree.harness;
 
 import java.util.Map;
 import java.util.TreeMap;
 
 /** Counts what a run exercised, which shows that the faults and rare paths really occur. */
-final class Counters {
+public final class Counters {
   private final Map<String, Long> counts = new TreeMap<>();
 
-  void increment(String name) {
+  public void increment(String name) {
     add(name, 1);
   }
 
-  void add(String name, long amount) {
+  public void add(String name, long amount) {
     counts.merge(name, amount, Long::sum);
   }
 
-  Map<String, Long> getCounts() {
+  public Map<String, Long> getCounts() {
     return counts;
   }
 }

@@ -1,0 +1,136 @@
+package hometree.harness.identity;
+
+import hometree.harness.identity.DeviceState.Leaf;
+import hometree.harness.identity.DeviceState.ListedEntry;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Edits what a random device lists, however stale that is. */
+final class AnnotationActions {
+  private final ScenarioContext context;
+  private final IdentityOracle oracle;
+  private final AnnotationLog log;
+  private final RandomGenerator random;
+  private final List<String> fields = new ArrayList<>(List.of("note"));
+  private int noteCount;
+
+  AnnotationActions(ScenarioContext context, IdentityOracle oracle, AnnotationLog log) {
+    this.context = context;
+    this.oracle = oracle;
+    this.log = log;
+    random = context.random();
+    Stream.of("note", "rating", DeviceState.TAG_PREFIX + "trip", DeviceState.LINK_FIELD)
+        .filter(_ -> random.nextBoolean())
+        .forEach(fields::add);
+  }
+
+  void editRandomEntry() {
+    int device = random.nextInt(context.household().getDeviceCount());
+    DeviceState state = oracle.observeDevice(device);
+    if (state == null) {
+      return;
+    }
+    Map<LogicalEntry, ListedEntry> listed = new HashMap<>();
+    for (ListedEntry entry : state.liveEntries()) {
+      LogicalEntry logical = context.model().findEntry(entry.metadata());
+      if (logical != null && !logical.isAuxiliary) {
+        listed.put(logical, entry);
+      }
+    }
+    List<LogicalEntry> candidates = context.model().listEntries(listed::containsKey);
+    if (!state.missingEntries().isEmpty() && random.nextInt(6) == 0) {
+      context.selectItem(state.missingEntries(), missing -> settleMissing(device, missing, listed));
+    } else if (!candidates.isEmpty()) {
+      LogicalEntry target = candidates.get(random.nextInt(1 + random.nextInt(candidates.size())));
+      context.selectItem(
+          fields,
+          field -> editField(device, target, Objects.requireNonNull(listed.get(target)), field));
+    }
+  }
+
+  private void editField(int device, LogicalEntry target, ListedEntry entry, String field) {
+    DeviceClient client = context.household().getClient(device);
+    List<Leaf> leaves = entry.getLeaves(field);
+    if (leaves.size() > 1 && random.nextInt(3) == 0) {
+      Leaf kept = leaves.get(random.nextInt(leaves.size()));
+      context.logAction(
+          "resolve a conflict", "%s=%s of %s on device %d".formatted(field, kept, entry, device));
+      AnnotationWrite write = log.addAttempt(device, target, field, kept.value(), leaves);
+      if (client.resolveConflict(
+          kept, leaves.stream().filter(leaf -> !leaf.equals(kept)).toList())) {
+        recordAcknowledgement(write, entry);
+      }
+      return;
+    }
+    Leaf winner = leaves.isEmpty() ? null : leaves.getFirst();
+    String value = chooseValue(field, winner != null && winner.value() != null);
+    context.logAction(
+        "annotate", "%s=%s of %s on device %d".formatted(field, value, entry, device));
+    AnnotationWrite write =
+        log.addAttempt(device, target, field, value, winner == null ? List.of() : List.of(winner));
+    if (client.writeField(entry.id(), field, value, winner)) {
+      recordAcknowledgement(write, entry);
+    }
+  }
+
+  /** Notes are unique. The other values recur, so an entry also gets those that it once had. */
+  private @Nullable String chooseValue(String field, boolean isSet) {
+    return switch (field) {
+      case "note" -> isSet && random.nextInt(5) == 0 ? null : "note" + noteCount++;
+      case "rating" -> Integer.toString(random.nextInt(1, 4));
+      default -> isSet ? null : "";
+    };
+  }
+
+  private void recordAcknowledgement(AnnotationWrite write, ListedEntry before) {
+    context.counters().increment("acknowledged annotations");
+    write.holders.set(write.device);
+    DeviceState state = oracle.observeDevice(write.device);
+    if (state != null) {
+      state.liveEntries().stream()
+          .filter(entry -> entry.id().equals(before.id()))
+          .flatMap(entry -> entry.getLeaves(write.field).stream().limit(1))
+          .filter(leaf -> Objects.equals(leaf.value(), write.value))
+          .filter(leaf ->
+              log.getWrites().stream().noneMatch(other -> leaf.revision().equals(other.revision)))
+          .forEach(leaf -> write.revision = leaf.revision());
+    }
+  }
+
+  /** Attaches {@code missing} to the entry that it was written for, or else dismisses it. */
+  private void settleMissing(
+      int device, ListedEntry missing, Map<LogicalEntry, ListedEntry> listed) {
+    LogicalEntry target =
+        missing.fields().entrySet().stream()
+            .map(field -> log.findSource(field.getKey(), field.getValue().getFirst()))
+            .filter(Objects::nonNull)
+            .map(write -> write.target)
+            .findFirst()
+            .orElse(null);
+    if (target == null) {
+      return;
+    }
+    DeviceClient client = context.household().getClient(device);
+    ListedEntry live = listed.get(target);
+    if (live != null) {
+      context.logAction("attach", missing + " to " + live + " on device " + device);
+      client.attachMissing(missing.id(), live.id());
+      return;
+    }
+    context.logAction("dismiss", missing + " on device " + device);
+    List<AnnotationWrite> removals = new ArrayList<>();
+    missing
+        .fields()
+        .forEach(
+            (field, leaves) -> removals.add(log.addAttempt(device, target, field, null, leaves)));
+    if (client.dismissMissing(missing.id())) {
+      removals.forEach(removal -> removal.holders.set(device));
+    }
+  }
+}

@@ -1,0 +1,51 @@
+package hometree.harness.identity;
+
+import hometree.harness.identity.DeviceState.Leaf;
+import hometree.harness.identity.DeviceState.ListedEntry;
+
+/**
+ * A3: an annotation follows its file or directory, and never lands on an unrelated one.
+ *
+ * <p>A scanner may see only the net effect of a round. It must follow an entry if some kind of
+ * {@link Evidence} has outlasted every action of the round.
+ */
+record AnnotationsFollowEntries(FileModel model, AnnotationLog log) implements IdentityInvariant {
+  @Override
+  public void checkState(int device, DeviceState state) {
+    for (ListedEntry listed : state.liveEntries()) {
+      listed
+          .fields()
+          .forEach((field, leaves) -> {
+            for (Leaf leaf : leaves) {
+              require(
+                  leaf.value() == null
+                      || !log.listSources(model.findEntry(listed.metadata()), field, leaf.value())
+                          .isEmpty(),
+                  () ->
+                      "device %d shows on the unrelated %s one of %s"
+                          .formatted(device, listed, log.listSources(null, field, leaf.value())));
+            }
+          });
+    }
+  }
+
+  @Override
+  public void checkConvergedState(int device, DeviceState state) {
+    for (AnnotationWrite write : log.getWrites()) {
+      for (LogicalEntry carrier : write.carriers) {
+        if (write.isRequiredOn(device) && carrier.isListed() && isTraceable(write, carrier)) {
+          ListedEntry listed = state.findLiveEntry(carrier.getPath());
+          require(
+              listed != null && listed.hasValue(write.field, write.value),
+              () -> "%s, which kept its %s, lacks %s".formatted(listed, carrier.evidence, write));
+        }
+      }
+    }
+  }
+
+  boolean isTraceable(AnnotationWrite write, LogicalEntry carrier) {
+    return !model.families.isAmbiguous(carrier)
+        && carrier.evidence.stream()
+            .anyMatch(kind -> kind != Evidence.DIGEST || write.hashedCarriers.contains(carrier));
+  }
+}

@@ -1,0 +1,112 @@
+package hometree.harness.identity;
+
+import hometree.harness.identity.DeviceState.Metadata;
+import hometree.harness.identity.LogicalEntry.Storage;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** The logical entries, the metadata that each has ever had, and the evidence that each retains. */
+final class FileModel {
+  final Families families = new Families();
+
+  private final List<LogicalEntry> entries = new ArrayList<>();
+  private final Map<Metadata, Set<LogicalEntry>> entriesByMetadata = new HashMap<>();
+
+  LogicalEntry addRoot(String volume, int device) {
+    LogicalEntry root = new LogicalEntry(volume, null);
+    root.device = device;
+    entries.add(root);
+    return root;
+  }
+
+  /** Adds a file, or a directory if {@code storage} is null. */
+  LogicalEntry addEntry(LogicalEntry parent, String name, @Nullable Storage storage) {
+    LogicalEntry entry = new LogicalEntry(name, storage);
+    entry.setLocation(parent, name);
+    entries.add(entry);
+    resetEvidence(entry);
+    markContentsChanged(parent);
+    return entry;
+  }
+
+  /** Returns the matching entries in the order of their creation. */
+  List<LogicalEntry> listEntries(Predicate<LogicalEntry> filter) {
+    return entries.stream().filter(filter).toList();
+  }
+
+  List<LogicalEntry> listChildren(LogicalEntry directory) {
+    return listEntries(entry -> directory.equals(entry.parent) && entry.isOnDisk);
+  }
+
+  /** Returns what a converged device must list. */
+  List<LogicalEntry> listExpectedEntries() {
+    return listEntries(entry -> entry.isListed() && !entry.isRoot());
+  }
+
+  /** Remembers the current metadata, by which {@link #findEntry} identifies a stale listing. */
+  void recordMetadata() {
+    for (LogicalEntry entry : listExpectedEntries()) {
+      entriesByMetadata.computeIfAbsent(entry.getMetadata(), _ -> new HashSet<>()).add(entry);
+    }
+  }
+
+  /** Returns the only entry that has had {@code metadata}, or null. */
+  @Nullable LogicalEntry findEntry(Metadata metadata) {
+    Set<LogicalEntry> matches = entriesByMetadata.getOrDefault(metadata, Set.of());
+    return matches.size() == 1 ? matches.iterator().next() : null;
+  }
+
+  /** Notes an action on {@code entry} that preserves only {@code preserved}. */
+  void changeEntry(LogicalEntry entry, Set<Evidence> preserved) {
+    retainEvidence(entry, preserved);
+    markContentsChanged(entry.getParent());
+  }
+
+  /** Notes an action that preserves only {@code preserved} of everything in {@code directory}. */
+  void changeDescendants(LogicalEntry directory, Set<Evidence> preserved) {
+    listEntries(entry -> entry.isWithin(directory) && !entry.equals(directory))
+        .forEach(entry -> retainEvidence(entry, preserved));
+  }
+
+  void markContentsChanged(LogicalEntry directory) {
+    for (LogicalEntry ancestor = directory; ancestor != null; ancestor = ancestor.parent) {
+      ancestor.evidence.remove(Evidence.METADATA);
+    }
+  }
+
+  /** Notes that every device has seen every listed entry as it is now. */
+  void finishRound() {
+    families.finishRound();
+    listExpectedEntries().forEach(this::resetEvidence);
+    expireVacantPaths();
+  }
+
+  /** Notes that the paths of the entries that are not listed have been vacant for long. */
+  void expireVacantPaths() {
+    for (LogicalEntry entry : listEntries(candidate -> !candidate.isListed())) {
+      entry.evidence.removeAll(EnumSet.of(Evidence.PATH, Evidence.DIRECTORY_ENTRY));
+    }
+  }
+
+  private void retainEvidence(LogicalEntry entry, Set<Evidence> preserved) {
+    entry.evidence.retainAll(preserved);
+    families.markChanged(entry);
+  }
+
+  private void resetEvidence(LogicalEntry entry) {
+    entry.evidence.addAll(EnumSet.allOf(Evidence.class));
+    if (entry.isDirectory()) {
+      entry.evidence.remove(Evidence.DIGEST);
+      if (listChildren(entry).stream().allMatch(LogicalEntry::isDirectory)) {
+        entry.evidence.remove(Evidence.METADATA);
+      }
+    }
+  }
+}

@@ -1,0 +1,134 @@
+package hometree.harness.identity;
+
+import hometree.harness.Counters;
+import hometree.harness.InvariantViolation;
+import hometree.harness.identity.DeviceState.ListedEntry;
+import hometree.harness.identity.DeviceState.Metadata;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the devices and checks what they show against every invariant. */
+final class IdentityOracle {
+  /** Background matching and hashing may outlast what a household reports as convergence. */
+  private static final int MAX_CONVERGENCE_ATTEMPTS = 5;
+
+  private final TestedHousehold household;
+  private final FileModel model;
+  private final AnnotationLog log;
+  private final Counters counters;
+  private final AnnotationsFollowEntries followInvariant;
+  private final List<IdentityInvariant> invariants;
+
+  IdentityOracle(
+      TestedHousehold household,
+      FileModel model,
+      AnnotationLog log,
+      Counters counters,
+      Set<Promise> promises) {
+    this.household = household;
+    this.model = model;
+    this.log = log;
+    this.counters = counters;
+    followInvariant = new AnnotationsFollowEntries(model, log);
+    invariants =
+        promises.stream()
+            .<IdentityInvariant>map(promise ->
+                switch (promise) {
+                  case A1 -> new AnnotationsSurvive(log);
+                  case A2 -> new AnnotationsNeverRevert(model, log);
+                  case A3 -> followInvariant;
+                  case A4 -> new CopiesAreSeparateAndEqual(model, household, counters);
+                })
+            .toList();
+  }
+
+  /** Returns the checked state of {@code device}, or null if it does not answer. */
+  @Nullable DeviceState observeDevice(int device) {
+    DeviceState state = household.getClient(device).readState();
+    if (state != null) {
+      counters.increment("checked annotation states");
+      log.addHolder(device, state);
+      invariants.forEach(invariant -> invariant.checkState(device, state));
+    }
+    return state;
+  }
+
+  /** Heals the household, and checks the state on which it converges. */
+  void finishRound() {
+    DeviceState state = awaitValidState();
+    countAnnotatedEntries();
+    counters.add("missing entries", state.missingEntries().size());
+    log.updateCarriers(state);
+    model.finishRound();
+    household.logAction(
+        "converged on "
+            + state.liveEntries().stream().filter(entry -> !entry.fields().isEmpty()).toList()
+            + ", missing "
+            + state.missingEntries());
+  }
+
+  private DeviceState awaitValidState() {
+    for (int attempt = 1; ; attempt++) {
+      household.awaitConvergence();
+      List<@Nullable DeviceState> states = new ArrayList<>();
+      for (int device = 0; device < household.getDeviceCount(); device++) {
+        states.add(observeDevice(device));
+      }
+      try {
+        return checkConvergedStates(states);
+      } catch (InvariantViolation e) {
+        if (attempt == MAX_CONVERGENCE_ATTEMPTS) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  private DeviceState checkConvergedStates(List<@Nullable DeviceState> states) {
+    DeviceState state = states.getFirst();
+    if (state == null || !states.stream().allMatch(state::equals)) {
+      throw new InvariantViolation("ReplicasConverge", "the devices show " + states);
+    }
+    requireListingOfDisks(state);
+    log.markReplicated(states.size());
+    for (IdentityInvariant invariant : invariants) {
+      invariant.checkState(0, state);
+      invariant.checkConvergedState(0, state);
+    }
+    return state;
+  }
+
+  private void requireListingOfDisks(DeviceState state) {
+    List<Metadata> unexpected =
+        new ArrayList<>(state.liveEntries().stream().map(ListedEntry::metadata).toList());
+    List<Metadata> unlisted = new ArrayList<>();
+    for (LogicalEntry entry : model.listExpectedEntries()) {
+      if (!unexpected.remove(entry.getMetadata())) {
+        unlisted.add(entry.getMetadata());
+      }
+    }
+    if (!unexpected.isEmpty() || !unlisted.isEmpty()) {
+      throw new InvariantViolation(
+          "TreeMatchesDisks",
+          "only the tree has " + unexpected + ", only the disks have " + unlisted);
+    }
+  }
+
+  /** Shows how often an annotation had to follow its entry, and by which evidence. */
+  private void countAnnotatedEntries() {
+    for (AnnotationWrite write : log.getWrites()) {
+      for (LogicalEntry carrier : write.carriers) {
+        if (write.isRequiredOn(0) && carrier.isListed()) {
+          counters.increment(
+              !followInvariant.isTraceable(write, carrier)
+                  ? "annotations without evidence"
+                  : carrier.evidence.contains(Evidence.INODE)
+                      ? "annotations followed on one inode"
+                      : "annotations followed without the inode");
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,95 @@
+package hometree.harness.identity;
+
+import hometree.harness.Counters;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+
+/** One run: rounds of actions on files and annotations under faults, all drawn from one seed. */
+public final class IdentityScenario {
+  private final TestedHousehold household;
+  private final RandomGenerator random;
+  private final ScenarioContext context;
+  private final AnnotationLog log;
+  private final IdentityOracle oracle;
+  private final AnnotationActions annotationActions;
+  private final MoveActions moveActions;
+  private final VolumeActions volumeActions;
+  private final int pausesPerFault;
+
+  public IdentityScenario(
+      TestedHousehold household, RandomGenerator random, Counters counters, Set<Promise> promises) {
+    this.household = household;
+    this.random = random;
+    FileModel model = new FileModel();
+    FileOperations operations = new FileOperations(household, model, random);
+    context =
+        new ScenarioContext(
+            household, model, operations, random, counters, this::runConcurrentActivity);
+    log = new AnnotationLog(model);
+    oracle = new IdentityOracle(household, model, log, counters, promises);
+    annotationActions = new AnnotationActions(context, oracle, log);
+    moveActions = new MoveActions(context);
+    volumeActions = new VolumeActions(context, this::recordLoss);
+    pausesPerFault = random.nextInt(2, 12);
+  }
+
+  /**
+   * Sets up the volumes and runs {@code roundCount} rounds of up to {@code maxActionCount} actions.
+   *
+   * @throws InvariantViolation if a device breaks a promise
+   */
+  public void runRounds(int roundCount, int maxActionCount) {
+    household.getClient(0).createAlbum();
+    for (int volumeCount = random.nextInt(2, 5); volumeCount > 0; volumeCount--) {
+      volumeActions.createVolume();
+    }
+    oracle.finishRound();
+    List<Runnable> actions = selectActions();
+    for (int round = 0; round < roundCount; round++) {
+      moveActions.reuseDeletedPath();
+      for (int actionCount = random.nextInt(1, maxActionCount + 1);
+          actionCount > 0;
+          actionCount--) {
+        runConcurrentActivity();
+        context.selectItem(actions, Runnable::run);
+        context.operations().flushSteps();
+      }
+      runConcurrentActivity();
+      oracle.finishRound();
+    }
+  }
+
+  /** Checks what {@code device} shows now. It may be called at any point of a round. */
+  public void checkDevice(int device) {
+    oracle.observeDevice(device);
+  }
+
+  /** Each run has a random subset of the actions, so that rare sequences get room. */
+  private List<Runnable> selectActions() {
+    List<Runnable> actions = new ArrayList<>();
+    Stream.concat(
+            moveActions.listActions().stream(), new SaveActions(context).listActions().stream())
+        .filter(_ -> random.nextInt(3) > 0)
+        .forEach(actions::add);
+    volumeActions.listActions().stream().filter(_ -> random.nextInt(3) == 0).forEach(actions::add);
+    return actions;
+  }
+
+  private void runConcurrentActivity() {
+    do {
+      household.sleepRandomly();
+      if (random.nextInt(pausesPerFault) == 0) {
+        household.injectFault(this::recordLoss);
+      }
+      annotationActions.editRandomEntry();
+    } while (random.nextBoolean());
+  }
+
+  private void recordLoss(int device) {
+    log.removeHolder(device);
+    volumeActions.forgetInodes(device);
+  }
+}

@@ -1,0 +1,104 @@
+package hometree.harness.identity;
+
+import hometree.harness.identity.DeviceState.Metadata;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** A file, a directory or the root of a volume, as a person thinks of it. */
+final class LogicalEntry {
+  /** The content of a file, which its hard links share. */
+  static final class Storage {
+    byte[] bytes;
+    long modifiedMillis;
+
+    Storage(byte[] bytes, long modifiedMillis) {
+      this.bytes = bytes;
+      this.modifiedMillis = modifiedMillis;
+    }
+  }
+
+  /** What has stayed equal since the end of the last round in which the entry was listed. */
+  final Set<Evidence> evidence = EnumSet.allOf(Evidence.class);
+
+  /** For a directory, the entry that last had each name. */
+  final Map<String, LogicalEntry> nameOwners = new HashMap<>();
+
+  @Nullable LogicalEntry parent;
+  String name;
+
+  /** Null for a directory. */
+  @Nullable Storage storage;
+
+  boolean isOnDisk = true;
+
+  /** Whether ignore rules, or the removal of the volume, leave it out of the tree. */
+  boolean isExcluded;
+
+  /** Whether it is a hard link or an editor's backup, which no action selects. */
+  boolean isAuxiliary;
+
+  /** For a root, the device that has the disk. */
+  int device;
+
+  LogicalEntry(String name, @Nullable Storage storage) {
+    this.name = name;
+    this.storage = storage;
+  }
+
+  void setLocation(LogicalEntry newParent, String newName) {
+    parent = newParent;
+    name = newName;
+    newParent.nameOwners.put(newName, this);
+  }
+
+  boolean isDirectory() {
+    return storage == null;
+  }
+
+  boolean isRoot() {
+    return parent == null;
+  }
+
+  boolean isPresent() {
+    return isOnDisk && (parent == null || parent.isPresent());
+  }
+
+  boolean isListed() {
+    return isOnDisk && !isExcluded && (parent == null || parent.isListed());
+  }
+
+  boolean isWithin(LogicalEntry ancestor) {
+    return equals(ancestor) || (parent != null && parent.isWithin(ancestor));
+  }
+
+  LogicalEntry getParent() {
+    return Objects.requireNonNull(parent);
+  }
+
+  LogicalEntry getRoot() {
+    return parent == null ? this : parent.getRoot();
+  }
+
+  Storage getStorage() {
+    return Objects.requireNonNull(storage);
+  }
+
+  String getPath() {
+    return parent == null ? name : parent.getPath() + "/" + name;
+  }
+
+  Metadata getMetadata() {
+    return storage == null
+        ? Metadata.ofDirectory(getPath())
+        : new Metadata(getPath(), storage.bytes.length, storage.modifiedMillis);
+  }
+
+  @Override
+  public String toString() {
+    return getPath();
+  }
+}

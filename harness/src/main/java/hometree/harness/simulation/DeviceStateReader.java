@@ -1,0 +1,47 @@
+package hometree.harness.simulation;
+
+import hometree.harness.identity.DeviceState;
+import hometree.harness.identity.DeviceState.Leaf;
+import hometree.harness.identity.DeviceState.ListedEntry;
+import hometree.harness.identity.DeviceState.Metadata;
+import hometree.harness.identity.FieldCollector;
+import hometree.tree.Entry;
+import hometree.tree.EntryDetails;
+import hometree.tree.TreeView;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
+/** Reads a {@link DeviceState} with the calls that the HTTP API makes. */
+final class DeviceStateReader {
+  private DeviceStateReader() {}
+
+  static DeviceState readState(TreeView view) {
+    List<ListedEntry> liveEntries = new ArrayList<>();
+    for (Map.Entry<String, Entry> listed : new TreeWalk(view).getEntries()) {
+      String path = DeviceState.toVolumePath(listed.getKey());
+      if (listed.getKey().startsWith("/Devices/") && path.indexOf('/') > 0) {
+        Entry entry = listed.getValue();
+        liveEntries.add(
+            new ListedEntry(
+                entry.id(),
+                entry.isDirectory()
+                    ? Metadata.ofDirectory(path)
+                    : new Metadata(path, entry.size(), entry.modifiedMillis()),
+                readFields(view.statById(entry.id()))));
+      }
+    }
+    return new DeviceState(liveEntries, List.of());
+  }
+
+  private static Map<String, List<Leaf>> readFields(EntryDetails details) {
+    FieldCollector fields =
+        new FieldCollector(details.attributes(), details.tags(), details.links());
+    details.revisions().forEach((field, revision) -> fields.addWinner(field, revision.toString()));
+    details
+        .conflicts()
+        .forEach(
+            loser -> fields.addLoser(loser.field(), loser.value(), loser.revision().toString()));
+    return fields.getLeaves();
+  }
+}

@@ -1,0 +1,22 @@
+package hometree.harness.simulation;
+
+import hometree.harness.identity.Promise;
+import java.util.Map;
+import java.util.Set;
+
+/** What a simulated household does. */
+public enum Scenario {
+  /** Devices write colliding records directly, and are cloned and wiped: P1 to P4. */
+  RECORDS,
+  /** People change files and annotate them, and the scanners write the records: also A1 to A4. */
+  FILES;
+
+  /**
+   * Runs the simulation that {@code seed} determines and returns what it exercised.
+   *
+   * @throws AssertionError if an invariant is violated
+   */
+  public Map<String, Long> runSeed(long seed, Set<Promise> promises) {
+    return this == RECORDS ? Simulation.run(seed) : SimulatedHousehold.runScenario(seed, promises);
+  }
+}

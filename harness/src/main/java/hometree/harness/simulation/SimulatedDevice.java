@@ -1,0 +1,136 @@
+package hometree.harness.simulation;
+
+import hometree.harness.identity.DeviceClient;
+import hometree.harness.identity.DeviceState;
+import hometree.harness.identity.DeviceState.Leaf;
+import hometree.model.HometreeException;
+import hometree.model.Id;
+import hometree.scan.DriveBundles;
+import hometree.scan.VolumeManager;
+import hometree.tree.Edit;
+import hometree.tree.Entry;
+import hometree.tree.TreeEditor;
+import hometree.tree.TreeView;
+import hometree.tree.report.Copies;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** One process with its scanners, as a client reaches it. */
+final class SimulatedDevice implements DeviceClient {
+  /** The parent of every volume's root. Nothing reads it from the real file system. */
+  static final Path MOUNT_DIRECTORY = Path.of("/simulated");
+
+  final SimulatedProcess process;
+  final VolumeManager volumes;
+
+  SimulatedDevice(World world, SimulatedProcess process, SimulatedDisks disks) {
+    this.process = process;
+    volumes =
+        VolumeManager.open(
+            process.replica,
+            new SimulatedScanEnvironment(world, process),
+            MOUNT_DIRECTORY.resolve("state"),
+            process.engine::isRecovering,
+            DriveBundles.NONE,
+            root ->
+                new SimulatedVolume(
+                    disks.getFileSystem(root.getFileName().toString()),
+                    disks,
+                    process,
+                    world.random),
+            Duration.ofMillis(world.random.nextInt(2000)));
+  }
+
+  boolean isServing() {
+    return process.isAlive() && !process.isFrozen() && !process.engine.isRecovering();
+  }
+
+  /** Returns whether {@code request} succeeded. Only a fault may make it fail. */
+  boolean tryRequest(Runnable request) {
+    if (!isServing()) {
+      return false;
+    }
+    try {
+      process.runBlockingTask(request);
+      return process.isAlive();
+    } catch (HometreeException e) {
+      return switch (e.getCode()) {
+        // The last two follow from a change that arrived after the client's read.
+        case STORAGE_FAILURE, REPLICA_BEHIND, EDIT_CONFLICT, NOT_FOUND -> false;
+        default -> throw e;
+      };
+    }
+  }
+
+  @Override
+  public @Nullable DeviceState readState() {
+    return isServing() ? DeviceStateReader.readState(process.tree.getView()) : null;
+  }
+
+  @Override
+  public CopyReport locateCopies(String id) {
+    TreeView view = process.tree.getView();
+    Copies copies = Copies.locateFile(view, view.resolveId(id));
+    return new CopyReport(
+        copies.files().stream()
+            .map(Entry::path)
+            .map(String::valueOf)
+            .map(DeviceState::toVolumePath)
+            .toList(),
+        copies.deviceCount());
+  }
+
+  @Override
+  public void createAlbum() {
+    process.runBlockingTask(() -> getEditor().putFolder(ALBUM_PATH, "", List.of()));
+  }
+
+  @Override
+  public boolean writeField(String id, String field, @Nullable String value, @Nullable Leaf base) {
+    List<Id> ids = List.of(Id.parse(id));
+    if (field.equals(DeviceState.LINK_FIELD)) {
+      return tryRequest(
+          value == null
+              ? () -> getEditor().removeLinks(ALBUM_PATH, ids)
+              : () -> getEditor().addLinks(ALBUM_PATH, ids));
+    }
+    boolean isTag = field.startsWith(DeviceState.TAG_PREFIX);
+    List<String> tags =
+        isTag ? List.of(field.substring(DeviceState.TAG_PREFIX.length())) : List.of();
+    Edit edit =
+        new Edit(
+            ids.getFirst(),
+            isTag ? Map.of() : Map.of(field, Objects.requireNonNullElse(value, "")),
+            value == null ? List.of() : tags,
+            value == null ? tags : List.of(),
+            Map.of(field, base == null ? Id.NONE : Id.parse(base.revision())));
+    return tryRequest(() -> getEditor().applyEdits(List.of(edit)));
+  }
+
+  @Override
+  public boolean resolveConflict(Leaf kept, List<Leaf> discarded) {
+    return tryRequest(() ->
+        getEditor()
+            .resolveConflict(
+                Id.parse(kept.revision()),
+                discarded.stream().map(leaf -> Id.parse(leaf.revision())).toList()));
+  }
+
+  @Override
+  public boolean attachMissing(String missingId, String liveId) {
+    return false;
+  }
+
+  @Override
+  public boolean dismissMissing(String missingId) {
+    return false;
+  }
+
+  private TreeEditor getEditor() {
+    return process.tree.getEditor();
+  }
+}

@@ -1,0 +1,131 @@
+package hometree.harness.simulation;
+
+import hometree.scan.disk.VolumeFileSystem.ChangeListener;
+import hometree.scan.disk.VolumePath;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.TreeSet;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** One volume as programs change it. Like ext4, it reuses a free inode number at once. */
+final class SimulatedFileSystem {
+  final int device;
+  final boolean isWatchable;
+  final List<SimulatedWatcher> watchers = new ArrayList<>();
+  byte @Nullable [] marker;
+
+  private final World world;
+  private final SimulatedInode root;
+  private final NavigableSet<Long> freeNumbers = new TreeSet<>();
+  private long nextNumber = 2;
+
+  SimulatedFileSystem(World world, int device) {
+    this.world = world;
+    this.device = device;
+    isWatchable = world.random.nextInt(6) > 0;
+    root = allocateInode(true);
+  }
+
+  @Nullable SimulatedInode findInode(VolumePath path) {
+    if (path.isRoot()) {
+      return root;
+    }
+    SimulatedInode parent = findInode(path.getParent());
+    return parent == null ? null : parent.children.get(path.getName().toString());
+  }
+
+  void createDirectory(VolumePath path) {
+    linkInode(path, allocateInode(true));
+  }
+
+  long writeFile(VolumePath path, byte[] bytes) {
+    if (findInode(path) == null) {
+      linkInode(path, allocateInode(false));
+    }
+    SimulatedInode file = getInode(path);
+    file.bytes = bytes;
+    file.markModified(getNowNanos());
+    notifyWatchers(path, ChangeListener::onFileWritten);
+    notifyWatchers(path, ChangeListener::onFileClosed);
+    return file.getModifiedMillis();
+  }
+
+  void setModifiedMillis(VolumePath path, long modifiedMillis) {
+    getInode(path).modifiedNanos = modifiedMillis * 1_000_000;
+    getInode(path).changedNanos = getNowNanos();
+    notifyWatchers(path, ChangeListener::onFileWritten);
+  }
+
+  void renameEntry(VolumePath source, VolumePath target) {
+    SimulatedInode inode = getInode(source);
+    // The extra link keeps the number allocated between the two names.
+    inode.linkCount++;
+    unlinkInode(source, ChangeListener::onEntryMovedAway);
+    linkInode(target, inode);
+    inode.linkCount--;
+  }
+
+  void createHardLink(VolumePath source, VolumePath target) {
+    linkInode(target, getInode(source));
+  }
+
+  void deleteEntry(VolumePath path) {
+    if (!getInode(path).children.isEmpty()) {
+      throw new IllegalArgumentException("directory " + path + " is not empty");
+    }
+    unlinkInode(path, ChangeListener::onEntryChanged);
+  }
+
+  private SimulatedInode getInode(VolumePath path) {
+    return Objects.requireNonNull(findInode(path), path::toString);
+  }
+
+  private SimulatedInode allocateInode(boolean isDirectory) {
+    return new SimulatedInode(
+        freeNumbers.isEmpty() ? nextNumber++ : freeNumbers.removeFirst(),
+        getNowNanos(),
+        isDirectory);
+  }
+
+  private void linkInode(VolumePath path, SimulatedInode inode) {
+    SimulatedInode parent = getInode(path.getParent());
+    SimulatedInode replaced = parent.children.put(path.getName().toString(), inode);
+    parent.markModified(getNowNanos());
+    changeLinkCount(inode, 1);
+    if (replaced != null) {
+      changeLinkCount(replaced, -1);
+    }
+    notifyWatchers(path, ChangeListener::onEntryChanged);
+  }
+
+  private void unlinkInode(VolumePath path, BiConsumer<ChangeListener, VolumePath> notification) {
+    changeLinkCount(getInode(path), -1);
+    SimulatedInode parent = getInode(path.getParent());
+    parent.children.remove(path.getName().toString());
+    parent.markModified(getNowNanos());
+    notifyWatchers(path, notification);
+  }
+
+  private void changeLinkCount(SimulatedInode inode, int delta) {
+    inode.linkCount += delta;
+    inode.changedNanos = getNowNanos();
+    if (inode.linkCount == 0) {
+      freeNumbers.add(inode.number);
+    }
+  }
+
+  private void notifyWatchers(
+      VolumePath path, BiConsumer<ChangeListener, VolumePath> notification) {
+    watchers.removeIf(SimulatedWatcher::isClosed);
+    watchers.forEach(
+        watcher -> watcher.addEvent(getInode(path.getParent()), path.getName(), notification));
+  }
+
+  private long getNowNanos() {
+    return world.getWallClockMillis(world.machines.get(device)) * 1_000_000
+        + world.random.nextInt(1_000_000);
+  }
+}

@@ -1,0 +1,246 @@
+package hometree.harness.simulation;
+
+import static hometree.harness.simulation.EventQueue.MILLISECOND;
+import static hometree.harness.simulation.EventQueue.SECOND;
+
+import hometree.harness.InvariantViolation;
+import hometree.harness.identity.Disks;
+import hometree.harness.identity.IdentityScenario;
+import hometree.harness.identity.Promise;
+import hometree.harness.identity.RollbackBudget;
+import hometree.harness.identity.TestedHousehold;
+import hometree.harness.simulation.FaultInjector.Fault;
+import hometree.model.Body;
+import hometree.model.Fields;
+import hometree.model.RecordKey;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs an {@link IdentityScenario} on simulated machines. */
+final class SimulatedHousehold implements TestedHousehold {
+  private static final Logger logger = LoggerFactory.getLogger(SimulatedHousehold.class);
+  private static final long STEP_MICROS = 250 * MILLISECOND;
+  private static final long REQUEST_TIMEOUT_MICROS = 60 * SECOND;
+  private static final List<Long> MAX_SLEEP_MICROS =
+      List.of(2 * MILLISECOND, 40 * MILLISECOND, 400 * MILLISECOND, 3 * SECOND);
+
+  /** The other scenario checks the records in every state. */
+  private static final int STATES_PER_RECORD_CHECK = 20;
+
+  private final World world;
+  private final FaultInjector faults;
+  private final SimulatedDisks disks;
+  private final Map<Integer, SimulatedDevice> devices = new HashMap<>();
+  private final Set<String> attachedVolumes = new TreeSet<>();
+  private final RollbackBudget rollbacks = new RollbackBudget();
+
+  private SimulatedHousehold(World world) {
+    this.world = world;
+    faults = new FaultInjector(world);
+    disks = new SimulatedDisks(world);
+  }
+
+  static Map<String, Long> runScenario(long seed, Set<Promise> promises) {
+    World world = new World(seed);
+    SimulatedHousehold household = new SimulatedHousehold(world);
+    IdentityScenario scenario =
+        new IdentityScenario(
+            household, new SplittableRandom(world.random.nextLong()), world.counters, promises);
+    world.addStartListener(process ->
+        household.devices.put(
+            process.machine.index, new SimulatedDevice(world, process, household.disks)));
+    Simulation.foundHousehold(world, world.random.nextInt(2, 5));
+    Invariant survival = new SavedChangesSurvive(world.model);
+    world.addInvariant((process, snapshot) -> {
+      if (world.random.nextInt(STATES_PER_RECORD_CHECK) == 0) {
+        survival.check(process, snapshot);
+        world.orderInvariant.check(process, snapshot);
+      }
+      scenario.checkDevice(process.machine.index);
+    });
+    scenario.runRounds(world.random.nextInt(2, 6), world.random.nextInt(2, 9));
+    world.counters.add("events", world.events.getEventCount());
+    return world.counters.getCounts();
+  }
+
+  @Override
+  public int getDeviceCount() {
+    return world.machines.size();
+  }
+
+  @Override
+  public Disks getDisks() {
+    return disks;
+  }
+
+  @Override
+  public SimulatedDevice getClient(int device) {
+    return Objects.requireNonNull(devices.get(device));
+  }
+
+  @Override
+  public void runSteps(List<Runnable> steps) {
+    disks.runSteps(steps);
+  }
+
+  @Override
+  public void createDisk(int device, String volume) {
+    disks.createFileSystem(device, volume);
+    logAction(
+        volume + (disks.getFileSystem(volume).isWatchable ? " has" : " lacks") + " notifications");
+  }
+
+  @Override
+  public void addVolume(String volume) {
+    attachedVolumes.add(volume);
+    runCommand(
+        disks.getFileSystem(volume).device,
+        device -> {
+          if (device.volumes.listVolumes().stream()
+              .noneMatch(status -> status.name().equals(volume))) {
+            device.volumes.addVolume(
+                SimulatedDevice.MOUNT_DIRECTORY.resolve(volume), volume, false, true);
+          }
+        });
+  }
+
+  @Override
+  public void removeVolume(String volume) {
+    attachedVolumes.remove(volume);
+    runCommand(
+        disks.getFileSystem(volume).device,
+        device -> {
+          if (device.volumes.listVolumes().stream()
+              .anyMatch(status -> status.name().equals(volume))) {
+            device.volumes.removeVolume(volume);
+          }
+        });
+  }
+
+  @Override
+  public void reinstallDevice(int device, IntConsumer onLoss) {
+    if (!rollbacks.tryAddRollback(device)) {
+      awaitConvergence();
+      rollbacks.tryAddRollback(device);
+    }
+    onLoss.accept(device);
+    Machine retired = world.machines.get(device);
+    Machine replacement = world.replaceMachine(retired);
+    runCommand(
+        (device + 1) % getDeviceCount(),
+        inviter ->
+            inviter.process.replica.write(transaction -> {
+              Simulation.putMember(transaction, retired, "-old");
+              Simulation.putMember(transaction, replacement, "");
+              return transaction.put(
+                  RecordKey.ofHousehold(Fields.RETIRED_PREFIX + retired.device), Body.ofText(""));
+            }));
+    world.start(replacement);
+    retryRequest(() ->
+        getClient(device)
+            .process
+            .replica
+            .getSnapshot()
+            .getHousehold()
+            .isActive(replacement.device));
+    for (String volume : List.copyOf(attachedVolumes)) {
+      if (disks.getFileSystem(volume).device == device) {
+        addVolume(volume);
+      }
+    }
+  }
+
+  @Override
+  public void sleepRandomly() {
+    long remainingMicros =
+        world.random.nextLong(MAX_SLEEP_MICROS.get(world.random.nextInt(MAX_SLEEP_MICROS.size())));
+    for (; remainingMicros > 0; remainingMicros -= STEP_MICROS) {
+      world.network.connectPeers();
+      world.events.runFor(Math.min(remainingMicros, STEP_MICROS));
+    }
+  }
+
+  @Override
+  public boolean tryAdvanceClocks(Duration duration) {
+    world.skipTime(TimeUnit.MICROSECONDS.convert(duration));
+    // The scanners see that time has passed before the next change.
+    awaitConvergence();
+    return true;
+  }
+
+  @Override
+  public void injectFault(IntConsumer onLoss) {
+    faults.injectFault((fault, machine) -> {
+      boolean losesChanges = fault == Fault.RESTORE || fault == Fault.DAMAGE;
+      // A reinstall stands for the wipe, and a clone would need disks of its own.
+      if (fault == Fault.WIPE
+          || fault == Fault.CLONE
+          || (losesChanges && !rollbacks.tryAddRollback(machine.index))) {
+        return false;
+      }
+      logAction("fault " + fault + " on device " + machine.index);
+      if (losesChanges) {
+
+        onLoss.accept(machine.index);
+      }
+      return true;
+    });
+  }
+
+  @Override
+  public void awaitConvergence() {
+    faults.healAll();
+    for (String volume : attachedVolumes) {
+      SimulatedFileSystem fileSystem = disks.getFileSystem(volume);
+      if (!fileSystem.isWatchable) {
+        retryRequest(() -> {
+          SimulatedDevice device = getClient(fileSystem.device);
+          return device.tryRequest(() -> device.volumes.rescanVolume(volume));
+        });
+      }
+    }
+    ReplicasConverge.await(world);
+    rollbacks.reset();
+  }
+
+  @Override
+  public void logAction(String message) {
+    logger.info("{} ms: {}", world.events.getNowMicros() / MILLISECOND, message);
+  }
+
+  /** Repeats {@code command}, which changes volumes or members, until it has succeeded. */
+  private void runCommand(int index, Consumer<SimulatedDevice> command) {
+    rollbacks.protectDevice(index);
+    world.machines.get(index).backup = null;
+    retryRequest(() -> {
+      SimulatedDevice device = getClient(index);
+      return device.tryRequest(() -> command.accept(device));
+    });
+  }
+
+  /** Heals the household if the first attempt fails. */
+  private void retryRequest(BooleanSupplier attempt) {
+    long deadlineMicros = world.events.getNowMicros() + REQUEST_TIMEOUT_MICROS;
+    while (!attempt.getAsBoolean()) {
+      if (world.events.getNowMicros() > deadlineMicros) {
+        throw new InvariantViolation(
+            "RequestsComplete", "a request fails 60 s after the last fault");
+      }
+      faults.healAll();
+      world.network.connectPeers();
+      world.events.runFor(STEP_MICROS);
+    }
+  }
+}

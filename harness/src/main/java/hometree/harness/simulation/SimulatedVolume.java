@@ -1,0 +1,112 @@
+package hometree.harness.simulation;
+
+import hometree.scan.disk.FileName;
+import hometree.scan.disk.FileStatus;
+import hometree.scan.disk.VolumeFileSystem;
+import hometree.scan.disk.VolumePath;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The scanner's access to a {@link SimulatedFileSystem}.
+ *
+ * @param disks may run a program's next system call before any of the scanner's
+ */
+record SimulatedVolume(
+    SimulatedFileSystem fileSystem,
+    SimulatedDisks disks,
+    SimulatedProcess process,
+    RandomGenerator random)
+    implements VolumeFileSystem {
+
+  @Override
+  public @Nullable FileStatus readStatus(VolumePath path) {
+    SimulatedInode inode = findInode(path);
+    return inode == null ? null : inode.toStatus();
+  }
+
+  /**
+   * Reads the names, then the status of each, so it can miss an entry that is renamed meanwhile.
+   */
+  @Override
+  public void listDirectory(VolumePath directory, BiConsumer<FileName, FileStatus> visitor)
+      throws IOException {
+    SimulatedInode inode = getInode(directory, true);
+    List<String> names = new ArrayList<>(inode.children.keySet());
+    Collections.shuffle(names, random);
+    for (String name : names) {
+      disks.interleaveSteps();
+      SimulatedInode child = inode.children.get(name);
+      if (child != null) {
+        visitor.accept(FileName.of(name), child.toStatus());
+      }
+    }
+  }
+
+  @Override
+  public OpenFile openFile(VolumePath path) throws IOException {
+    return new OpenInode(getInode(path, false), disks);
+  }
+
+  @Override
+  public byte @Nullable [] readMarker() {
+    return fileSystem.marker;
+  }
+
+  @Override
+  public void writeMarker(byte[] content) {
+    fileSystem.marker = content;
+  }
+
+  @Override
+  public Watcher startWatcher(ChangeListener listener) throws IOException {
+    if (!fileSystem.isWatchable) {
+      throw new IOException("the simulated file system has no notifications");
+    }
+    SimulatedWatcher watcher = new SimulatedWatcher(fileSystem, process, listener, random);
+    fileSystem.watchers.add(watcher);
+    return watcher;
+  }
+
+  private @Nullable SimulatedInode findInode(VolumePath path) {
+    disks.interleaveSteps();
+    return fileSystem.findInode(path);
+  }
+
+  private SimulatedInode getInode(VolumePath path, boolean isDirectory) throws NoSuchFileException {
+    SimulatedInode inode = findInode(path);
+    if (inode == null || inode.isDirectory != isDirectory) {
+      throw new NoSuchFileException(path.toString());
+    }
+    return inode;
+  }
+
+  private record OpenInode(SimulatedInode inode, SimulatedDisks disks) implements OpenFile {
+    @Override
+    public FileStatus readStatus() {
+      disks.interleaveSteps();
+      return inode.toStatus();
+    }
+
+    @Override
+    public int read(ByteBuffer target, long position) {
+      disks.interleaveSteps();
+      if (position >= inode.bytes.length) {
+        return -1;
+      }
+      int byteCount = Math.min(target.remaining(), inode.bytes.length - (int) position);
+      target.put(inode.bytes, (int) position, byteCount);
+      return byteCount;
+    }
+
+    @Override
+    public void close() {}
+  }
+}
