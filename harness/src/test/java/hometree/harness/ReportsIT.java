@@ -10,7 +10,7 @@ import hometree.harness.process.LocalHousehold;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
+import java.nio.file.StandardCopyOption;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -19,37 +19,43 @@ class ReportsIT {
   @TempDir Path directory;
 
   @Test
-  void reportsOfflineAndVerifiesThroughTheOwners() throws IOException {
+  void countsOnlyComparedCopiesAndReadsThroughThem() throws IOException {
     try (LocalHousehold household = LocalHousehold.start(directory, "nas", "laptop")) {
-      for (String name : new String[] {"nas", "laptop"}) {
-        Path volume = Files.createDirectory(directory.resolve(name + "-files"));
-        Files.writeString(volume.resolve("same.txt"), "0123456789");
-        Files.writeString(volume.resolve("differs.txt"), name.substring(0, 3));
-        household.getDevice(name).getClient().addVolume(volume, "home");
-        household.getDevice(name).getClient().rescanVolumes();
-        household.getDevice(name).waitUntilScanned(Duration.ofMinutes(1));
-      }
-      household.waitUntilConverged();
+      Path nasFiles = Files.createDirectory(directory.resolve("nas-files"));
+      Path laptopFiles = Files.createDirectory(directory.resolve("laptop-files"));
+      Path original = Files.writeString(nasFiles.resolve("same.txt"), "0123456789");
+      Files.copy(original, laptopFiles.resolve("renamed.txt"), StandardCopyOption.COPY_ATTRIBUTES);
+      Files.writeString(laptopFiles.resolve("differs.txt"), "lap");
+      Files.createLink(
+          nasFiles.resolve("linked.txt"),
+          Files.writeString(nasFiles.resolve("differs.txt"), "nas"));
       DeviceProcess laptop = household.getDevice("laptop");
+      household.getDevice("nas").getClient().addVolume(nasFiles, "home");
+      laptop.getClient().addVolume(laptopFiles, "home");
+      household.waitUntilConverged();
 
       laptop.getClient().pauseSync();
       assertThat(laptop.runCommand("du").requireSuccess().stdout())
           .containsPattern("13 B +2 +nas/")
           .containsPattern("26 B +4 +total");
-      assertThat(runJson(laptop, "duplicates", "--json").findValuesAsText("match"))
-          .containsExactly("likely", "likely");
-      CommandResult cutOff = laptop.runCommand("whereis", "/Devices/nas/home/same.txt", "--verify");
-      assertThat(cutOff.exitCode()).as(cutOff.stderr()).isEqualTo(3);
-      assertThat(cutOff.stdout()).contains("2 files of 10 B on 2 devices (likely copies)");
-
-      laptop.getClient().resumeSync();
-      household.waitUntilConnected();
-      JsonNode verified = runJson(laptop, "duplicates", "-kind:photo", "--verify", "--json");
-      assertThat(verified.findValuesAsText("match")).containsExactly("confirmed");
-      assertThat(verified.path("redundant_bytes").asLong()).isEqualTo(10);
+      JsonNode duplicates = runJson(laptop, "duplicates", "-kind:photo", "--verify", "--json");
+      assertThat(duplicates.findValuesAsText("match")).containsExactly("confirmed");
+      assertThat(duplicates.path("redundant_bytes").asLong()).isEqualTo(10);
       assertThat(laptop.runCommand("find", "copies:1").requireSuccess().stdout())
-          .contains("/Devices/nas/home/differs.txt", "/Devices/laptop/home/differs.txt")
-          .doesNotContain("same.txt");
+          .contains("/Devices/nas/home/linked.txt", "/Devices/laptop/home/differs.txt")
+          .doesNotContain("same.txt", "renamed.txt");
+      assertThat(
+              laptop
+                  .runCommand("whereis", "/Devices/nas/home/differs.txt")
+                  .requireSuccess()
+                  .stdout())
+          .contains("1 file of 3 B on 1 device")
+          .containsPattern("no copy \\(shared storage\\) +/Devices/nas/home/linked.txt");
+
+      assertThat(laptop.runCommand("cat", "/Devices/nas/home/same.txt").requireSuccess().stdout())
+          .isEqualTo("0123456789");
+      CommandResult refused = laptop.runCommand("cat", "/Devices/nas/home/differs.txt");
+      assertThat(refused.exitCode()).as(refused.stderr()).isEqualTo(3);
     }
   }
 

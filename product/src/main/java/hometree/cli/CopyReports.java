@@ -48,7 +48,7 @@ final class CopyReports {
                     Formats.formatCount(fileCount, "file"),
                     Formats.formatSize(group.path("size").asLong()),
                     Formats.formatCount(group.path("device_count").asLong(), "device"),
-                    fileCount == 1 ? "" : " (" + group.path("match").asText() + " copies)"));
+                    fileCount <= 1 ? "" : " (" + group.path("match").asText() + " copies)"));
     Table table = new Table();
     for (JsonNode entry : group.path("entries")) {
       table.addRow("", entry.path("availability").asText(), entry.path("path").asText());
@@ -56,6 +56,10 @@ final class CopyReports {
     long omittedCount = fileCount - group.path("entries").size();
     if (omittedCount > 0) {
       table.addRow("", "", "and " + Formats.formatCount(omittedCount) + " more");
+    }
+    for (JsonNode entry : group.path("other_entries")) {
+      String reason = entry.path("reason").asText().replace('_', ' ');
+      table.addRow("", "no copy (" + reason + ")", entry.path("path").asText());
     }
     table.printRows(context.getTerminal());
   }

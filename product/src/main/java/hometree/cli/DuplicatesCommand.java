@@ -9,8 +9,7 @@ import picocli.CommandLine.Parameters;
 
 @Command(
     name = "duplicates",
-    description =
-        "List files with the same name and size, by the space they take. Deletes nothing.")
+    description = "List files with the same content, by the space they take. Deletes nothing.")
 final class DuplicatesCommand implements Runnable {
   @Parameters(
       paramLabel = "RULE",

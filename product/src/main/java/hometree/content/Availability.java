@@ -6,7 +6,7 @@ import java.util.Locale;
 public enum Availability {
   /** On a volume attached to this device. */
   LOCAL,
-  /** Completely in this device's cache. */
+  /** Completely in this device's cache, or in a confirmed copy on this device. */
   CACHED,
   /** On a connected device. */
   ONLINE,

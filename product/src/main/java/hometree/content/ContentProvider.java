@@ -5,9 +5,12 @@ import hometree.content.cache.ChunkRun;
 import hometree.content.cache.ContentCache;
 import hometree.content.cache.ContentKey;
 import hometree.media.thumbnail.ThumbnailSize;
+import hometree.model.Body;
 import hometree.model.ErrorCode;
+import hometree.model.Fields;
 import hometree.model.HometreeException;
 import hometree.model.Id;
+import hometree.model.RecordKey;
 import hometree.model.Sha256;
 import hometree.replication.Replica;
 import hometree.scan.LocalFiles;
@@ -72,7 +75,9 @@ final class ContentProvider {
         digest.update(reader.read(position, position + ChunkRun.MAX_BYTES).data());
       }
       byte[] value = digest.digest();
-      DigestRecords.saveDigest(replica, key, value);
+      Body body = Digests.encodeBody(key.version(), value);
+      replica.write(transaction ->
+          Digests.putIfCurrent(transaction, new RecordKey(key.file(), Fields.SHA256), body));
       return value;
     }
   }

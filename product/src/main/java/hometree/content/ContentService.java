@@ -12,6 +12,7 @@ import hometree.replication.Replica;
 import hometree.scan.LocalFiles;
 import hometree.scan.ScanProgress;
 import hometree.tree.Entry;
+import hometree.tree.Tree;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -29,6 +30,7 @@ public final class ContentService implements AutoCloseable {
   private final ContentCache cache;
   private final ConnectionPool pool;
   private final Reachability reachability;
+  private final CopyFallback copies;
   private final FileOpener opener;
   private final Derivations derivations;
   private final ThumbnailRenderer renderer;
@@ -38,6 +40,7 @@ public final class ContentService implements AutoCloseable {
 
   ContentService(
       Replica replica,
+      Tree tree,
       LocalFiles localFiles,
       ContentPeers peers,
       Path cacheDirectory,
@@ -54,9 +57,11 @@ public final class ContentService implements AutoCloseable {
     reachability = new Reachability(replica, localFiles, peers, pool);
     ContentProvider provider = new ContentProvider(replica, localFiles, cache, thumbnails);
     RemoteFiles remoteFiles = new RemoteFiles(pool, cache, reachability, recentRefusals);
-    opener = new FileOpener(replica, localFiles, cache, provider, remoteFiles);
+    copies = new CopyFallback(tree, cache, reachability, pool);
+    opener = new FileOpener(replica, localFiles, cache, provider, remoteFiles, copies);
     derivations =
-        new Derivations(replica, localFiles, provider, pool, remoteFiles, reachability, thumbnails);
+        new Derivations(
+            replica, localFiles, provider, pool, remoteFiles, reachability, thumbnails, copies);
     server = new ContentServer(provider, throttle);
     pinCopier = new PinCopier(replica, cache, opener);
   }
@@ -64,12 +69,14 @@ public final class ContentService implements AutoCloseable {
   /** Loads the cache in {@code cacheDirectory}, which is created if needed. Starts no thread. */
   public static ContentService create(
       Replica replica,
+      Tree tree,
       LocalFiles localFiles,
       ContentPeers peers,
       Path cacheDirectory,
       ProgramRunner programRunner) {
     return new ContentService(
         replica,
+        tree,
         localFiles,
         peers,
         cacheDirectory,
@@ -93,9 +100,10 @@ public final class ContentService implements AutoCloseable {
       return Availability.LOCAL;
     }
     Availability availability = reachability.getVolumeAvailability(entry.volume(), host);
-    return availability != Availability.LOCAL && cache.findComplete(entry.contentVersion()) != null
-        ? Availability.CACHED
-        : availability;
+    if (availability != Availability.LOCAL && cache.findComplete(entry.contentVersion()) != null) {
+      return Availability.CACHED;
+    }
+    return availability == Availability.OFFLINE ? copies.getAvailability(entry) : availability;
   }
 
   /** Returns the scan of {@code volume} that {@code host} has recently reported. Never blocks. */

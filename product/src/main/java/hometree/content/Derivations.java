@@ -20,6 +20,7 @@ final class Derivations {
   private final RemoteFiles remoteFiles;
   private final Reachability reachability;
   private final ThumbnailCache thumbnails;
+  private final CopyFallback copies;
 
   Derivations(
       Replica replica,
@@ -28,7 +29,8 @@ final class Derivations {
       ConnectionPool pool,
       RemoteFiles remoteFiles,
       Reachability reachability,
-      ThumbnailCache thumbnails) {
+      ThumbnailCache thumbnails,
+      CopyFallback copies) {
     this.replica = replica;
     this.localFiles = localFiles;
     this.provider = provider;
@@ -36,6 +38,7 @@ final class Derivations {
     this.remoteFiles = remoteFiles;
     this.reachability = reachability;
     this.thumbnails = thumbnails;
+    this.copies = copies;
   }
 
   DerivedData getDigest(Id file, String path) {
@@ -50,7 +53,9 @@ final class Derivations {
             localFiles.isAvailable(listed.volumeId())
                 ? provider.getThumbnail(listed.getKey(), size)
                 : thumbnails.getThumbnail(
-                    listed.getKey(), size, () -> loadRemoteThumbnail(listed, size)));
+                    listed.getKey(),
+                    size,
+                    () -> copies.readFile(listed, source -> loadThumbnail(source, size))));
   }
 
   private DerivedData derive(Id file, String path, Function<ListedFile, byte[]> loader) {
@@ -77,7 +82,10 @@ final class Derivations {
         : askOwner(file, PeerRequest.ofDigest(key));
   }
 
-  private byte[] loadRemoteThumbnail(ListedFile file, ThumbnailSize size) {
+  private byte[] loadThumbnail(ListedFile file, ThumbnailSize size) {
+    if (localFiles.isAvailable(file.volumeId())) {
+      return provider.getThumbnail(file.getKey(), size);
+    }
     OpenedFile cached = remoteFiles.openCached(file);
     return cached != null
         ? thumbnails.renderThumbnail(cached, size)

@@ -23,18 +23,21 @@ final class FileOpener {
   private final ContentCache cache;
   private final ContentProvider provider;
   private final RemoteFiles remoteFiles;
+  private final CopyFallback copies;
 
   FileOpener(
       Replica replica,
       LocalFiles localFiles,
       ContentCache cache,
       ContentProvider provider,
-      RemoteFiles remoteFiles) {
+      RemoteFiles remoteFiles,
+      CopyFallback copies) {
     this.replica = replica;
     this.localFiles = localFiles;
     this.cache = cache;
     this.provider = provider;
     this.remoteFiles = remoteFiles;
+    this.copies = copies;
   }
 
   /** Opens a handle whose first chunk is loaded, restarting if the file changes before that. */
@@ -55,6 +58,10 @@ final class FileOpener {
 
   /** Opens the newest reachable revision of {@code file}. Errors do not name a path. */
   OpenedFile openNewest(ListedFile file, long firstPosition) {
+    return copies.openFile(file, source -> openSource(source, firstPosition));
+  }
+
+  private OpenedFile openSource(ListedFile file, long firstPosition) {
     if (!localFiles.isAvailable(file.volumeId())) {
       return remoteFiles.openNewest(file, firstPosition);
     }

@@ -38,6 +38,9 @@ public final class Fields {
   /** The 32-byte digest of the bytes of {@link Body#contentVersion}. */
   public static final String SHA256 = "sha256";
 
+  /** What the owner found when it compared the bytes of {@link Body#contentVersion}; binary. */
+  public static final String FINGERPRINT = "fingerprint";
+
   /** On a volume: the record's existence retires the volume, whatever its revisions say. */
   public static final String RETIRED = "retired";
 

@@ -13,6 +13,7 @@ import hometree.replication.SyncStatus;
 import hometree.runtime.ResourceBudget;
 import hometree.scan.ScanEnvironment;
 import hometree.scan.VolumeManager;
+import hometree.scan.compare.CopyComparer;
 import hometree.store.KeyValueStore;
 import hometree.store.index.FileImageStore;
 import hometree.store.index.OffHeapPageAllocator;
@@ -60,6 +61,7 @@ public final class Node implements AutoCloseable {
   private final BundleService bundles;
   private final PortableDrives drives;
   private final VolumeManager volumes;
+  private final CopyComparer comparer;
   private final ContentService content;
   private final PinManager pins;
 
@@ -126,11 +128,21 @@ public final class Node implements AutoCloseable {
                 drives,
                 Platform.detectPlatform()::openVolume,
                 firstPageTime));
+    comparer =
+        registerForClose(
+                new ComparerThread(
+                    replica,
+                    tree,
+                    volumes.getLocalFiles(),
+                    () -> engine.isRecovering() || volumes.isScanning(),
+                    firstPageTime))
+            .getComparer();
     Path cacheDirectory = directory.getPath().resolve("cache");
     content =
         registerForClose(
             ContentService.create(
                 replica,
+                tree,
                 volumes.getLocalFiles(),
                 transport,
                 cacheDirectory,
@@ -219,6 +231,7 @@ public final class Node implements AutoCloseable {
         recovering,
         transport.isPaused(),
         scanning,
+        !comparer.isIdle(),
         countFiles(snapshot),
         snapshot.getDigest(),
         local.addresses(),

@@ -2,6 +2,7 @@ package hometree.platform;
 
 import hometree.mount.Mount;
 import hometree.mount.MountSource;
+import hometree.platform.disk.IoPriority;
 import hometree.platform.disk.LinuxFileSystem;
 import hometree.platform.disk.NioFileSystem;
 import hometree.platform.fuse.FuseMount;
@@ -19,11 +20,16 @@ final class LinuxPlatform implements Platform {
 
   @Override
   public VolumeFileSystem openVolume(Path root) {
-    boolean hasSystemCalls =
-        System.getProperty("os.name").equals("Linux")
-            && Set.of("amd64", "aarch64").contains(System.getProperty("os.arch"))
-            && LinuxFileSystem.hasSystemCalls();
-    return hasSystemCalls ? new LinuxFileSystem(root) : new NioFileSystem(root);
+    return hasKnownSyscallNumbers() && LinuxFileSystem.hasSystemCalls()
+        ? new LinuxFileSystem(root)
+        : new NioFileSystem(root);
+  }
+
+  @Override
+  public void setIdleIoPriority() {
+    if (hasKnownSyscallNumbers()) {
+      IoPriority.setIdle();
+    }
   }
 
   @Override
@@ -40,5 +46,10 @@ final class LinuxPlatform implements Platform {
   public UserService getUserService(UserEnvironment environment) {
     return new SystemdService(
         environment.getXdgDirectory("XDG_CONFIG_HOME", ".config").resolve("systemd/user"));
+  }
+
+  private static boolean hasKnownSyscallNumbers() {
+    return System.getProperty("os.name").equals("Linux")
+        && Set.of("amd64", "aarch64").contains(System.getProperty("os.arch"));
   }
 }

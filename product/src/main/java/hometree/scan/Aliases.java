@@ -42,7 +42,9 @@ final class Aliases {
         table.findRecord(entry),
         row -> {
           String field = table.getField(table.getRecord(row));
-          if (!field.equals(Fields.ALIAS) && !field.equals(Fields.SHA256)) {
+          if (!field.equals(Fields.ALIAS)
+              && !field.equals(Fields.SHA256)
+              && !field.equals(Fields.FINGERPRINT)) {
             attributes.add(table.readState(row));
           }
         });

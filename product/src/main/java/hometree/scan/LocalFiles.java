@@ -37,6 +37,22 @@ public interface LocalFiles {
     void close();
   }
 
+  /**
+   * Where the bytes of a file are.
+   *
+   * @param inodeIdentity equal for hard links and snapshots; 0 without stable inodes
+   * @param isPlaceholder whether opening the file may make a cloud service download it
+   */
+  record Storage(long inodeIdentity, boolean isOnNetworkMount, boolean isPlaceholder) {}
+
+  /** Examines a batch of files without opening them. Not thread-safe. */
+  @FunctionalInterface
+  interface StorageProbe {
+    Storage readStorage(Id file);
+  }
+
+  StorageProbe createStorageProbe();
+
   /** Returns whether {@code volume} is attached to this device and present. Does no I/O. */
   boolean isAvailable(Id volume);
 

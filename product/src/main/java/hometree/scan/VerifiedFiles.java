@@ -36,6 +36,11 @@ final class VerifiedFiles implements LocalFiles {
   }
 
   @Override
+  public StorageProbe createStorageProbe() {
+    return new DiskStorageProbe(replica, scanners);
+  }
+
+  @Override
   public boolean isAvailable(Id volume) {
     VolumeScanner scanner = scanners.get(volume);
     return scanner != null

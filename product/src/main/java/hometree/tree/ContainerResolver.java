@@ -3,6 +3,7 @@ package hometree.tree;
 import static hometree.store.index.RecordTable.NONE;
 
 import hometree.model.HometreeException;
+import hometree.tree.copies.CopyGroups;
 import hometree.tree.identity.AnnotationIndex;
 import hometree.tree.rule.DirectoryResolver;
 import java.util.List;
@@ -42,6 +43,11 @@ final class ContainerResolver implements DirectoryResolver {
     int container = lookUpContainer(path);
     resolvedPaths.put(path, container);
     return container;
+  }
+
+  @Override
+  public CopyGroups getCopyGroups() {
+    return state.getCopyGroups();
   }
 
   @Override

@@ -118,6 +118,9 @@ final class Maintainer {
     boolean isStale = differsFrom(refreshedState, state, MAX_IGNORED_ROWS);
     releaseReplacedTable();
     state.getColumns();
+    if (!isBurst) {
+      state.getCopyGroups();
+    }
     if (isStale || isRequested) {
       List<CacheSlot> slots =
           selectSlots(state, isStale && !isBurst).stream()

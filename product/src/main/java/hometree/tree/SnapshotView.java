@@ -5,6 +5,7 @@ import hometree.model.HometreeException;
 import hometree.model.Id;
 import hometree.store.index.ReplicaSnapshot;
 import hometree.tree.column.RowColumns;
+import hometree.tree.copies.CopyGroups;
 import hometree.tree.rule.DirectoryResolver;
 import hometree.tree.rule.Rule;
 import java.util.Iterator;
@@ -46,6 +47,11 @@ final class SnapshotView implements TreeView {
   @Override
   public DirectoryResolver getDirectoryResolver() {
     return new ContainerResolver(state);
+  }
+
+  @Override
+  public CopyGroups getCopyGroups() {
+    return state.getCopyGroups();
   }
 
   @Override

@@ -3,6 +3,7 @@ package hometree.tree;
 import hometree.replication.Replica;
 import hometree.runtime.ResourceBudget;
 import hometree.store.index.ReplicaSnapshot;
+import hometree.tree.copies.CopyGroups;
 import java.time.InstantSource;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
@@ -10,6 +11,7 @@ import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The entry point to the tree of one replica. Thread-safe. */
 public final class Tree implements AutoCloseable {
@@ -93,6 +95,11 @@ public final class Tree implements AutoCloseable {
   /** Returns the tree of a snapshot at least as new as the replica's at the time of the call. */
   public TreeView getView() {
     return index.getView();
+  }
+
+  /** Returns the copies in the newest snapshot for which they are known, or null. Never waits. */
+  public @Nullable CopyGroups findRecentCopyGroups() {
+    return index.findRecentCopyGroups();
   }
 
   public TreeEditor getEditor() {

@@ -4,6 +4,7 @@ import hometree.runtime.ResourceBudget;
 import hometree.store.index.ReplicaSnapshot;
 import hometree.store.index.RowMapping;
 import hometree.tree.column.RowColumns;
+import hometree.tree.copies.CopyGroups;
 import java.time.InstantSource;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
@@ -87,10 +88,16 @@ final class TreeIndex {
     }
   }
 
+  @Nullable CopyGroups findRecentCopyGroups() {
+    TreeState state = newestState;
+    return state == null ? null : state.copyIndex.findNewestGroups();
+  }
+
   /** Derives the state of a compacted table, and returns the action that offers it to requests. */
   Runnable prepareIndex(ReplicaSnapshot compacted, RowMapping mapping) {
     TreeState state = createState(compacted);
     state.getColumns();
+    state.getCopyGroups();
     TreeState current = newestState;
     if (current != null && mapping.appliesTo(current.table)) {
       long deadline = clock.millis() + MAX_PREWARM_MILLIS;

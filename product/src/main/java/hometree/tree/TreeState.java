@@ -8,6 +8,9 @@ import hometree.store.index.Household;
 import hometree.store.index.RecordTable;
 import hometree.store.index.ReplicaSnapshot;
 import hometree.tree.column.RowColumns;
+import hometree.tree.copies.CopyGroups;
+import hometree.tree.copies.CopyIndex;
+import hometree.tree.copies.Placement;
 import hometree.tree.identity.AnnotationIndex;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.time.ZoneId;
@@ -34,6 +37,11 @@ final class TreeState {
   /** Increases whenever an existing directory may have changed its volume, or a volume its path. */
   final int placementEpoch;
 
+  /** Increases whenever an existing directory may have changed its volume. */
+  private final int layoutEpoch;
+
+  final CopyIndex copyIndex;
+  private volatile @Nullable CopyGroups copyGroups;
   private final boolean hasDeletedVolume;
   private final long hiddenFileCount;
 
@@ -48,6 +56,7 @@ final class TreeState {
     this.household = snapshot.getHousehold();
     this.columns = columns;
     this.cache = cache;
+    copyIndex = old == null ? new CopyIndex(table, columns.getExecutor()) : old.copyIndex;
 
     Changes changes = new Changes(old, snapshot);
     layout = DiskLayout.derive(old == null ? null : old.layout, snapshot, changes);
@@ -59,12 +68,13 @@ final class TreeState {
       links = Links.EMPTY.advance(snapshot, changes);
       folders = FolderTree.EMPTY.advance(snapshot, changes, Links.EMPTY, links);
       placementEpoch = 0;
+      layoutEpoch = 0;
     } else {
       links = old.links.advance(snapshot, changes);
       folders = old.folders.advance(snapshot, changes, old.links, links);
+      layoutEpoch = old.layoutEpoch + (layout.hasVolumeChanges(old.layout, changes) ? 1 : 0);
       boolean isMoved =
-          !namespace.volumes().equals(old.namespace.volumes())
-              || layout.hasVolumeChanges(old.layout, changes);
+          !namespace.volumes().equals(old.namespace.volumes()) || layoutEpoch != old.layoutEpoch;
       placementEpoch = old.placementEpoch + (isMoved ? 1 : 0);
     }
     annotations =
@@ -90,6 +100,16 @@ final class TreeState {
    */
   RowColumns getColumnsFor(RoaringBitmap rows) {
     return rows.isEmpty() || columns.covers(rows.last()) ? columns : getColumns();
+  }
+
+  /** Returns the groups of copies, which are also derived on first use. */
+  CopyGroups getCopyGroups() {
+    CopyGroups groups = copyGroups;
+    if (groups == null) {
+      groups = copyIndex.deriveGroups(new Placement(snapshot, layout::findVolume, layoutEpoch));
+      copyGroups = groups;
+    }
+    return groups;
   }
 
   /** Derives the state of a later snapshot of the same table. */

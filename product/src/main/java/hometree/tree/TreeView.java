@@ -3,6 +3,7 @@ package hometree.tree;
 import hometree.model.Id;
 import hometree.store.index.ReplicaSnapshot;
 import hometree.tree.column.RowColumns;
+import hometree.tree.copies.CopyGroups;
 import hometree.tree.rule.DirectoryResolver;
 import java.util.Iterator;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,8 @@ public interface TreeView {
 
   /** Returns the positions of the snapshot's volumes and directories. */
   DirectoryResolver getDirectoryResolver();
+
+  CopyGroups getCopyGroups();
 
   RowAccess getRowAccess();
 

@@ -712,12 +712,19 @@ components:
     Copies:
       type: object
       properties:
-        match: { enum: [likely, confirmed], description: "`likely`: the same name and size; `confirmed`: also the same digest" }
+        match: { enum: [likely, confirmed], description: "`likely`: the same size and samples; `confirmed`: also the same SHA-256" }
         size: { type: integer }
         file_count: { type: integer }
         device_count: { type: integer }
         redundant_bytes: { type: integer }
         entries: { type: array, maxItems: 100, items: { $ref: "#/components/schemas/Entry" } }
+        other_entries:
+          type: array
+          description: Files with this content that add no copy
+          items:
+            allOf:
+              - $ref: "#/components/schemas/Entry"
+              - { type: object, required: [reason], properties: { reason: { enum: [shared_storage, retired_device] } } }
     Id: { type: string, examples: [3fa9c2d417be0c55-1042] }
     Problem:
       type: object
@@ -876,6 +883,7 @@ components:
         tree_digest: { type: string }
         pin_count: { type: integer, description: "`/v1/pins` says whether they are ready" }
         scanning: { type: boolean, description: Covers the capture-date pass too }
+        comparing: { type: boolean, description: Whether files of this device are waiting to be compared with their possible copies }
         peers: { type: array, items: { $ref: "#/components/schemas/Device" } }
         device_id: { type: string }
         device_name: { type: string }

@@ -233,7 +233,13 @@ final class ContentHousehold implements AutoCloseable {
     /** Its refusals never expire, so that no test depends on how soon it asks again. */
     private ContentService createService() {
       return new ContentService(
-          replica, volume, this, cacheDirectory, TestPrograms.NONE, new RecentRefusals(() -> 0));
+          replica,
+          tree,
+          volume,
+          this,
+          cacheDirectory,
+          TestPrograms.NONE,
+          new RecentRefusals(() -> 0));
     }
 
     private void stop() {

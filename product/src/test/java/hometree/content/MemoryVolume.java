@@ -29,6 +29,7 @@ final class MemoryVolume implements LocalFiles {
 
   final AtomicInteger successfulOpenCount = new AtomicInteger();
   final AtomicLong readByteCount = new AtomicLong();
+  final Map<Id, Storage> storages = new ConcurrentHashMap<>();
   volatile boolean attached = true;
   volatile List<ScanProgress> runningScans = List.of();
   volatile Runnable beforeRead = () -> {};
@@ -64,6 +65,11 @@ final class MemoryVolume implements LocalFiles {
   void deleteFile(Id file) {
     Body tombstone = Body.ofTombstone(RecordType.FILE);
     replica.write(transaction -> transaction.put(RecordKey.ofEntity(file), tombstone));
+  }
+
+  @Override
+  public StorageProbe createStorageProbe() {
+    return file -> storages.getOrDefault(file, new Storage(0, false, false));
   }
 
   @Override

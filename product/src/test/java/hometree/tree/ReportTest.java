@@ -1,6 +1,5 @@
 package hometree.tree;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
@@ -14,6 +13,7 @@ import hometree.model.RecordKey;
 import hometree.model.RecordType;
 import hometree.model.Volume;
 import hometree.store.BodyCodec;
+import hometree.tree.copies.Fingerprint;
 import hometree.tree.report.Copies;
 import hometree.tree.report.DiskUsage;
 import hometree.tree.report.DiskUsage.Total;
@@ -25,6 +25,8 @@ import org.junit.jupiter.api.Test;
 class ReportTest extends TreeFixture {
   private static final DeviceId LAPTOP = new DeviceId(2, 2);
 
+  private static final Fingerprint SAMPLES = Fingerprint.ofSamples(computeDigest("samples"));
+
   private final Id home = create(BodyCodec.encodeVolume(new Volume("home", LAPTOP, false)));
   private final Id drive = create(BodyCodec.encodeVolume(new Volume("drive", NAS, true)));
   private final Id old = create(createBody(RecordType.DIRECTORY, volume, "old"));
@@ -35,8 +37,9 @@ class ReportTest extends TreeFixture {
   ReportTest() {
     addMember(LAPTOP, "laptop");
     create(createFileBody(old, "a.jpg", 7));
-    create(createFileBody(volume, "b.pdf", 30));
-    create(createFileBody(old, "b.pdf", 30));
+    List.of(photoOnNas, photoOnLaptop, photoOnDrive).forEach(file -> putFingerprint(file, SAMPLES));
+    putFingerprint(create(createFileBody(volume, "b.pdf", 30)), SAMPLES);
+    putFingerprint(create(createFileBody(old, "b.pdf", 30)), SAMPLES);
     create(createFileBody(volume, "empty", 0));
     create(createFileBody(home, "empty", 0));
     create(createBody(RecordType.SYMLINK, old, "link"));
@@ -96,14 +99,59 @@ class ReportTest extends TreeFixture {
     putDigest(photoOnDrive, 2);
     assertCopiesOfNasPhoto(2, true);
     assertThat(searchPaths("copies:1 size:100")).containsExactly("/Devices/drive/a.jpg");
-    put(RecordKey.ofEntity(photoOnDrive), createFileBody(drive, "a.jpg", 100));
+    Id version = put(RecordKey.ofEntity(photoOnDrive), createFileBody(drive, "a.jpg", 100));
+    assertCopiesOfNasPhoto(2, true);
+    put(new RecordKey(photoOnDrive, Fields.FINGERPRINT), SAMPLES.encodeBody(version));
     assertCopiesOfNasPhoto(3, false);
   }
 
   @Test
+  void trustsNoSamplesOnceDigestsDisagree() {
+    putDigest(photoOnLaptop, 1);
+    putDigest(photoOnDrive, 2);
+    putFingerprint(create(createFileBody(old, "c.jpg", 100)), SAMPLES);
+    assertCopiesOfNasPhoto(1, false);
+  }
+
+  @Test
+  void countsHardLinksAndSnapshotsOnce() {
+    for (Id parent : List.of(volume, old, old, home)) {
+      putFingerprint(create(createFileBody(parent, "c.mov", 1000)), SAMPLES.withStorage(7, false));
+    }
+    assertThat(searchPaths("copies:>1 size:1000")).isEmpty();
+    assertThat(Duplicates.findGroups(tree.getView(), null, 10).redundantBytes()).isEqualTo(230);
+    DiskUsage media = DiskUsage.measurePath(tree.getView(), MEDIA, 1);
+    assertThat(media.total()).isEqualTo(new Total(1167, 6));
+    assertThat(media.children().getFirst().total()).isEqualTo(new Total(1037, 3));
+    Copies copies = locatePath("/Devices/laptop/home/c.mov");
+    assertThat(copies.files()).extracting(Entry::device).containsExactly("laptop");
+    assertThat(copies.sharedFiles()).hasSize(3);
+  }
+
+  @Test
+  void countsNoNetworkMountOfAMembersDisk() {
+    putFingerprint(photoOnNas, SAMPLES.withStorage(1, true));
+    assertThat(locatePath("/Devices/drive/a.jpg").files())
+        .extracting(Entry::device)
+        .containsExactly("drive", "laptop");
+    putFingerprint(create(createFileBody(old, "other.jpg", 100)), SAMPLES.withStorage(2, true));
+    assertThat(locatePath("/Devices/drive/a.jpg").deviceCount()).isEqualTo(3);
+  }
+
+  @Test
+  void countsNoRetiredDevice() {
+    put(RecordKey.ofHousehold(Fields.RETIRED_PREFIX + LAPTOP), Body.ofText(""));
+    Copies copies = locatePath("/Devices/laptop/home/A.JPG");
+    assertThat(copies.deviceCount()).isEqualTo(2);
+    assertThat(copies.retiredFiles()).extracting(Entry::device).containsExactly("laptop");
+    assertThat(Duplicates.findGroups(tree.getView(), null, 10).redundantBytes()).isEqualTo(130);
+  }
+
+  @Test
   void countsDevicesAndFollowsRetirement() {
-    assertThat(searchPaths("copies:1"))
+    assertThat(searchPaths("copies:1 size:>0"))
         .containsExactlyInAnyOrder(MEDIA + "/old/a.jpg", MEDIA + "/b.pdf", MEDIA + "/old/b.pdf");
+    assertThat(searchPaths("copies:1 size:0")).hasSize(2);
     assertThat(searchPaths("copies:>=3")).hasSize(3);
     put(new RecordKey(drive, Fields.RETIRED), Body.ofText(""));
     assertThat(searchPaths("copies:>=3")).isEmpty();
@@ -118,7 +166,7 @@ class ReportTest extends TreeFixture {
   }
 
   private void assertCopiesOfNasPhoto(int fileCount, boolean isConfirmed) {
-    Copies copies = Copies.locateFile(tree.getView(), tree.getView().resolve(MEDIA + "/a.jpg"));
+    Copies copies = locatePath(MEDIA + "/a.jpg");
     assertThat(copies.files()).hasSize(fileCount);
     assertThat(copies.isConfirmed()).isEqualTo(isConfirmed);
   }
@@ -142,8 +190,7 @@ class ReportTest extends TreeFixture {
         new Body(RecordType.PROPERTY, false, Id.NONE, digest, 0, 0, Body.NO_DATE, file));
   }
 
-  private static Body createFileBody(Id parent, String name, long size) {
-    return new Body(
-        RecordType.FILE, false, parent, name.getBytes(UTF_8), size, 0, Body.NO_DATE, Id.NONE);
+  private Copies locatePath(String path) {
+    return Copies.locateFile(tree.getView(), tree.getView().resolve(path));
   }
 }

@@ -13,10 +13,12 @@ import hometree.model.Id;
 import hometree.model.Member;
 import hometree.model.RecordKey;
 import hometree.model.RecordType;
+import hometree.model.Sha256;
 import hometree.model.Volume;
 import hometree.replication.Replica;
 import hometree.store.BodyCodec;
 import hometree.store.MemoryKeyValueStore;
+import hometree.tree.copies.Fingerprint;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -61,6 +63,27 @@ abstract class TreeFixture {
 
   final Id createFile(Id parent, String name) {
     return create(createBody(RecordType.FILE, parent, name));
+  }
+
+  /** Creates a file of 100 bytes with the fingerprint and digest of {@code content}. */
+  final Id createComparedFile(Id parent, String name, String content) {
+    Id file = create(createFileBody(parent, name, 100));
+    putFingerprint(file, Fingerprint.ofWholeFile(computeDigest(content)));
+    return file;
+  }
+
+  /** Records a fingerprint of the first content version of {@code file}. */
+  final void putFingerprint(Id file, Fingerprint fingerprint) {
+    put(new RecordKey(file, Fields.FINGERPRINT), fingerprint.encodeBody(file));
+  }
+
+  static byte[] computeDigest(String content) {
+    return Sha256.computeDigest(content.getBytes(UTF_8));
+  }
+
+  static Body createFileBody(Id parent, String name, long size) {
+    return new Body(
+        RecordType.FILE, false, parent, name.getBytes(UTF_8), size, 0, Body.NO_DATE, Id.NONE);
   }
 
   static Body createBody(RecordType type, Id parent, String name) {

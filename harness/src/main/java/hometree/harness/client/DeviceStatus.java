@@ -4,7 +4,12 @@ import java.util.List;
 
 /** The documented fields of {@code GET /v1/status}. */
 public record DeviceStatus(
-    String state, long fileCount, String treeDigest, boolean scanning, List<Peer> peers) {
+    String state,
+    long fileCount,
+    String treeDigest,
+    boolean scanning,
+    boolean comparing,
+    List<Peer> peers) {
 
   /** The link to one other member. */
   public record Peer(String name, boolean connected, long bytesSent, long bytesReceived) {}

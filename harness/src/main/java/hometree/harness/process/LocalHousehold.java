@@ -132,7 +132,10 @@ public final class LocalHousehold implements AutoCloseable {
           String digest = group.getFirst().getClient().getStatus().treeDigest();
           return statuses.values().stream()
               .allMatch(status ->
-                  status.isReady() && !status.scanning() && status.treeDigest().equals(digest));
+                  status.isReady()
+                      && !status.scanning()
+                      && !status.comparing()
+                      && status.treeDigest().equals(digest));
         });
   }
 
@@ -140,11 +143,12 @@ public final class LocalHousehold implements AutoCloseable {
     StringBuilder text = new StringBuilder();
     statuses.forEach((name, status) ->
         text.append(
-            "%n  %s: state=%s scanning=%s file_count=%d connected_peers=%d tree_digest=%s"
+            "%n  %s: state=%s scanning=%s comparing=%s file_count=%d connected_peers=%d tree_digest=%s"
                 .formatted(
                     name,
                     status.state(),
                     status.scanning(),
+                    status.comparing(),
                     status.fileCount(),
                     status.countConnectedPeers(),
                     status.treeDigest())));

@@ -122,18 +122,17 @@ class HouseholdPagesIT extends WebPageFixture {
         " \"" + getDirectory("backup") + "/\" ",
         Keys.ENTER);
     browser.waitForText(".volume[data-name=backup]", "1 item", "scanned");
+    household.waitUntilConverged();
     browser.clickElement(".volume[data-name=backup] a");
 
     selectEntry("twin.txt");
     browser.clickElement("#copies summary");
-    browser.waitForText(
-        "#copies", "On 2 devices", "Likely copies", "/Devices/nas/originals/twin.txt");
+    browser.waitForText("#copies", "On 2 devices", "Identical", "/Devices/nas/originals/twin.txt");
     browser.openPage("storage");
     browser.clickElement(".usage", "laptop");
     browser.waitForText(".usage", "backup", "1 file", "10 B");
     browser.openPage("duplicates");
     browser.waitForText("article", "twin.txt", "2 copies of 10 B on 2 devices");
-    browser.clickElement("article button", "Verify");
     browser.waitForText("article", "twin.txt", "Identical");
   }
 

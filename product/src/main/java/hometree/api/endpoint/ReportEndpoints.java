@@ -21,6 +21,7 @@ import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
 
 /** Reports disk usage and copies, and has owners hash files to confirm them. */
 public final class ReportEndpoints implements Endpoints {
@@ -116,6 +117,15 @@ public final class ReportEndpoints implements Endpoints {
     json.writeNumberField("device_count", copies.deviceCount());
     json.writeNumberField("redundant_bytes", copies.getRedundantBytes());
     Json.writeObjects(json, "entries", copies.files(), entryWriter);
+    Json.writeObjects(
+        json,
+        "other_entries",
+        Stream.concat(copies.sharedFiles().stream(), copies.retiredFiles().stream()).toList(),
+        (item, entry) -> {
+          entryWriter.writeMembers(item, entry);
+          item.writeStringField(
+              "reason", copies.sharedFiles().contains(entry) ? "shared_storage" : "retired_device");
+        });
   }
 
   private static void writeTotal(JsonGenerator json, DiskUsage.Total total) throws IOException {

@@ -37,6 +37,7 @@ public final class StatusEndpoints implements Endpoints {
     json.writeStringField("tree_digest", status.treeDigest());
     json.writeNumberField("pin_count", node.getPinManager().getPinCount());
     json.writeBooleanField("scanning", status.scanning());
+    json.writeBooleanField("comparing", status.comparing());
     Json.writeObjects(json, "peers", status.peers(), DeviceEndpoints::writeDevice);
     json.writeStringField("device_id", status.id().toString());
     json.writeStringField("device_name", status.name());

@@ -81,9 +81,11 @@ final class RecordCatalog {
 
   int findRecord(RecordKey key) {
     int subject = findEntity(key.subject());
-    return key.isEntity() || subject == NONE
-        ? subject
-        : findProperty(subject, fields.findIndex(key.field()));
+    return key.isEntity() || subject == NONE ? subject : findProperty(subject, key.field());
+  }
+
+  int findProperty(int subject, String field) {
+    return findProperty(subject, fields.findIndex(field));
   }
 
   /** Returns the record of a packed ID. A checkpoint may refer to it before giving it a row. */

@@ -224,6 +224,12 @@ public final class RecordTable {
     return versions;
   }
 
+  /** Returns whether the winners of two rows have the same {@link Revision#contentVersion}. */
+  public boolean hasSameContentVersion(int row, int otherRow) {
+    return decodePackedVersion(row, contentVersions.get(row))
+        == decodePackedVersion(otherRow, contentVersions.get(otherRow));
+  }
+
   /** Returns {@link #getRevisionId} of each of {@code rows}. */
   public Id[] readRevisionIds(int[] rows) {
     return catalog.unpackAll(revisions.getAll(rows));
@@ -450,9 +456,12 @@ public final class RecordTable {
   }
 
   private Id decodeContentVersion(int row, long encoded) {
-    return encoded == 0
-        ? Id.NONE
-        : catalog.unpack(revisions.get(row) - (encoded > 0 ? encoded - 1 : encoded));
+    return encoded == 0 ? Id.NONE : catalog.unpack(decodePackedVersion(row, encoded));
+  }
+
+  /** Returns the packed content version, which is the revision itself if {@code encoded} is 0. */
+  private long decodePackedVersion(int row, long encoded) {
+    return revisions.get(row) - (encoded > 0 ? encoded - 1 : encoded);
   }
 
   private Revision decodeWinner(int row, ByteReader reader) {

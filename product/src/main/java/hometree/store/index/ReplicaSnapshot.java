@@ -133,6 +133,11 @@ public final class ReplicaSnapshot {
     return findRow(catalog.findRecord(key));
   }
 
+  /** Returns the current row of the property {@code field} of {@code record}, or NONE. */
+  public int findPropertyRow(int record, String field) {
+    return findRow(catalog.findProperty(record, field));
+  }
+
   public @Nullable RecordState findState(RecordKey key) {
     int row = findRow(key);
     return row == NONE ? null : table.readState(row);

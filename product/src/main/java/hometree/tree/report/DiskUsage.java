@@ -1,20 +1,24 @@
 package hometree.tree.report;
 
+import static hometree.store.index.RecordTable.NONE;
+
 import hometree.model.RecordType;
 import hometree.store.index.RecordTable;
 import hometree.tree.Entry;
 import hometree.tree.RowAccess;
 import hometree.tree.TreeView;
+import hometree.tree.copies.CopyGroups;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntConsumer;
+import org.roaringbitmap.RoaringBitmap;
 
 /**
- * The regular files below one path. A file that several virtual folders show counts once in {@code
- * total} and once in each child that shows it.
+ * The regular files below one path. A file with several names, as hard links and virtual folders
+ * give it, counts once in {@code total} and once in each child that shows it.
  *
  * @param childCount the number of children, of which {@code children} holds the largest
  */
@@ -32,7 +36,8 @@ public record DiskUsage(Total total, int childCount, List<Child> children) {
       return new DiskUsage(new Total(entry.size(), 1), 0, List.of());
     }
     RecordTable table = view.getSnapshot().getTable();
-    Walker walker = new Walker(table, view.getRowAccess());
+    CopyGroups groups = view.getCopyGroups();
+    Walker walker = new Walker(table, view.getRowAccess(), groups);
     RowAccess.Children children = view.getRowAccess().getChildren(path);
     Counter total = new Counter(table);
     List<Child> results = new ArrayList<>();
@@ -48,12 +53,15 @@ public record DiskUsage(Total total, int childCount, List<Child> children) {
                 .thenComparing(each -> table.getRecordId(table.getRecord(each.row()))));
     for (int row : children.rows()) {
       long[] sums = new long[2];
+      RoaringBitmap sharedRows = new RoaringBitmap();
       walker.visitRow(
           row,
           file -> {
-            sums[0] += table.getSize(file);
-            sums[1]++;
-            total.accept(file);
+            if (groups.findStorageRow(file) == NONE || sharedRows.checkedAdd(file)) {
+              sums[0] += table.getSize(file);
+              sums[1]++;
+              total.accept(file);
+            }
           });
       largest.addValue(new MeasuredRow(row, new Total(sums[0], sums[1])));
     }
@@ -95,8 +103,8 @@ public record DiskUsage(Total total, int childCount, List<Child> children) {
     }
   }
 
-  /** Visits the file rows at and below a path or row. */
-  private record Walker(RecordTable table, RowAccess access) {
+  /** Visits, for each file at and below a path or row, the row that stands for its storage. */
+  private record Walker(RecordTable table, RowAccess access, CopyGroups groups) {
     void visitPath(String path, IntConsumer action) {
       RowAccess.Children children = access.getChildren(path);
       children.subfolders().forEach(child -> visitPath(path + "/" + child.name(), action));
@@ -108,7 +116,8 @@ public record DiskUsage(Total total, int childCount, List<Child> children) {
       IntConsumer visitor =
           child -> {
             if (table.getType(child) == RecordType.FILE) {
-              action.accept(child);
+              int storageRow = groups.findStorageRow(child);
+              action.accept(storageRow == NONE ? child : storageRow);
             } else {
               pending.add(child);
             }

@@ -7,6 +7,7 @@ import hometree.tree.column.Kind;
 import hometree.tree.column.LocalTimes;
 import hometree.tree.column.Names;
 import hometree.tree.column.RowColumns;
+import hometree.tree.copies.CopyGroups;
 import hometree.tree.rule.Expression.Literal;
 import hometree.tree.rule.Expression.Range;
 import java.time.ZoneOffset;
@@ -90,9 +91,9 @@ final class ColumnFilters {
     };
   }
 
-  static RowFilter createCopiesFilter(byte[] extraDeviceCounts, Range range) {
+  static RowFilter createCopiesFilter(CopyGroups groups, Range range) {
     return RowFilter.ofPredicate(
-        row -> testRange(extraDeviceCounts[row] + 1, range.min(), range.max()) != 0);
+        row -> testRange(groups.getDeviceCount(row), range.min(), range.max()) != 0);
   }
 
   static RowFilter createNameFilter(RowColumns columns, Glob glob) {

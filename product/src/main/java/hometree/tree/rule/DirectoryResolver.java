@@ -1,5 +1,7 @@
 package hometree.tree.rule;
 
+import hometree.store.index.RecordTable;
+import hometree.tree.copies.CopyGroups;
 import hometree.tree.identity.AnnotationIndex;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +16,15 @@ public interface DirectoryResolver {
    */
   int getParentContainer(int containerRecord);
 
+  /** Returns the record at which following {@link #getParentContainer} ends. */
+  default int findVolume(int containerRecord) {
+    int root = containerRecord;
+    for (int next = root; next != RecordTable.NONE; next = getParentContainer(root)) {
+      root = next;
+    }
+    return root;
+  }
+
   /**
    * Returns the path of a volume, such as {@code /Devices/nas/media}, or null if the record is not
    * a volume that the tree shows. No file below such a record matches any rule.
@@ -25,6 +36,9 @@ public interface DirectoryResolver {
    * {@code RecordTable.NONE} if there is none.
    */
   int findContainer(String path);
+
+  /** Returns the copies among the files that the tree shows. */
+  CopyGroups getCopyGroups();
 
   /** Returns true only if every live file is on a volume that the tree shows. */
   boolean showsAllFiles();

@@ -21,7 +21,6 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
 /** Turns a rule into a filter over one snapshot, cheapest terms first. Thread-safe. */
@@ -36,7 +35,6 @@ final class FilterCompiler {
   private final boolean isFullScan;
   private final IdentityHashMap<RoaringBitmap, RowFilter> recordFilters = new IdentityHashMap<>();
   private final Map<String, Integer> containersByPath = new ConcurrentHashMap<>();
-  private byte @Nullable [] extraDeviceCounts;
 
   /** {@code isFullScan} enables preparations that pay off only over many rows. */
   FilterCompiler(
@@ -138,17 +136,10 @@ final class FilterCompiler {
   private RowFilter compileRange(Range range) {
     return switch (range.key()) {
       case SIZE -> ColumnFilters.createSizeFilter(table, range.min(), range.max());
-      case COPIES -> ColumnFilters.createCopiesFilter(getExtraDeviceCounts(), range);
+      case COPIES -> ColumnFilters.createCopiesFilter(resolver.getCopyGroups(), range);
       case RATING -> createRatingFilter(range.min(), range.max());
       default -> ColumnFilters.createDateFilter(table, times, range);
     };
-  }
-
-  private synchronized byte[] getExtraDeviceCounts() {
-    if (extraDeviceCounts == null) {
-      extraDeviceCounts = new CopyGroups(snapshot, columns, resolver).countExtraDevices();
-    }
-    return extraDeviceCounts;
   }
 
   private RowFilter createHiddenFilter() {

@@ -21,6 +21,9 @@ import hometree.store.index.PageAllocator;
 import hometree.store.index.RecordTable;
 import hometree.store.index.ReplicaSnapshot;
 import hometree.tree.column.Names;
+import hometree.tree.copies.CopyGroups;
+import hometree.tree.copies.CopyIndex;
+import hometree.tree.copies.Placement;
 import hometree.tree.identity.AnnotationIndex;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -107,7 +110,13 @@ final class IndexFixture {
       }
     }
     AnnotationIndex annotations = AnnotationIndex.EMPTY.advance(snapshot, annotationRows);
+    CopyIndex copyIndex = new CopyIndex(table, Runnable::run);
     return new DirectoryResolver() {
+      @Override
+      public CopyGroups getCopyGroups() {
+        return copyIndex.deriveGroups(new Placement(snapshot, this::findVolume, 0));
+      }
+
       @Override
       public AnnotationIndex getAnnotationIndex() {
         return annotations;

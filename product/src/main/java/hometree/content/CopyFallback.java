@@ -1,0 +1,193 @@
+package hometree.content;
+
+import static hometree.store.index.RecordTable.NONE;
+
+import hometree.content.cache.ChunkRun;
+import hometree.content.cache.ContentCache;
+import hometree.content.cache.ContentKey;
+import hometree.model.ErrorCode;
+import hometree.model.HometreeException;
+import hometree.model.Id;
+import hometree.model.RecordKey;
+import hometree.store.index.RecordTable;
+import hometree.store.index.ReplicaSnapshot;
+import hometree.tree.Entry;
+import hometree.tree.Tree;
+import hometree.tree.TreeView;
+import hometree.tree.copies.CopyGroups;
+import hometree.tree.copies.Fingerprint;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Reads a file whose owner is away from a confirmed copy. Thread-safe. */
+final class CopyFallback {
+  private static final Logger LOG = LoggerFactory.getLogger(CopyFallback.class);
+
+  /** A group can have thousands of members, and a page examines one group per entry. */
+  private static final int MAX_COPIES_PER_LISTED_ENTRY = 32;
+
+  /** After this long, waiting for another silent device would break the refusal timeout. */
+  private static final Duration UNCHECKED_ATTEMPT_TIMEOUT = Duration.ofMillis(300);
+
+  private record Copy(int row, ListedFile file, Availability availability, boolean isConfirmed) {}
+
+  private final Tree tree;
+  private final ContentCache cache;
+  private final Reachability reachability;
+  private final ConnectionPool pool;
+
+  CopyFallback(Tree tree, ContentCache cache, Reachability reachability, ConnectionPool pool) {
+    this.tree = tree;
+    this.cache = cache;
+    this.reachability = reachability;
+    this.pool = pool;
+  }
+
+  /** Returns the best availability among the confirmed copies of {@code entry}. Never blocks. */
+  Availability getAvailability(Entry entry) {
+    CopyGroups groups = tree.findRecentCopyGroups();
+    return groups == null
+        ? Availability.OFFLINE
+        : listReachableCopies(
+                groups, entry.recordId(), entry.contentVersion(), MAX_COPIES_PER_LISTED_ENTRY)
+            .stream()
+            .filter(Copy::isConfirmed)
+            // The file itself is not on an attached volume, so a pin must still store it.
+            .map(copy ->
+                copy.availability() == Availability.LOCAL
+                    ? Availability.CACHED
+                    : copy.availability())
+            .findFirst()
+            .orElse(Availability.OFFLINE);
+  }
+
+  /** Opens {@code file} with {@code opener}, or else a copy under the revision of {@code file}. */
+  OpenedFile openFile(ListedFile file, Function<ListedFile, OpenedFile> opener) {
+    return readFile(
+        file, source -> source.equals(file) ? opener.apply(file) : openCopy(file, source, opener));
+  }
+
+  /**
+   * Applies {@code reader} to {@code file} and, if its owner is unreachable, to one confirmed copy
+   * on each reachable volume. For a copy, {@code reader} must read exactly the given content
+   * version.
+   */
+  <T> T readFile(ListedFile file, Function<ListedFile, T> reader) {
+    Deadline uncheckedDeadline = Deadline.after(UNCHECKED_ATTEMPT_TIMEOUT);
+    try {
+      return reader.apply(file);
+    } catch (HometreeException refusal) {
+      if (refusal.getCode() != ErrorCode.OWNER_UNREACHABLE) {
+        throw refusal;
+      }
+      return readCopy(file.getKey(), reader, refusal, uncheckedDeadline);
+    }
+  }
+
+  private <T> T readCopy(
+      ContentKey key,
+      Function<ListedFile, T> reader,
+      HometreeException refusal,
+      Deadline uncheckedDeadline) {
+    TreeView view = tree.getView();
+    List<Copy> copies =
+        findFingerprintedRow(view.getSnapshot(), key.file(), key.version()) == NONE
+            ? List.of()
+            : listReachableCopies(
+                view.getCopyGroups(), key.file(), key.version(), Integer.MAX_VALUE);
+    Set<Id> triedVolumes = new HashSet<>();
+    for (Copy copy : copies) {
+      if (copy.isConfirmed()
+          && mayAnswer(copy, uncheckedDeadline)
+          && triedVolumes.add(copy.file().volumeId())) {
+        try {
+          return reader.apply(copy.file());
+        } catch (HometreeException e) {
+          LOG.debug("cannot read a copy of file {}: {}", key.file(), e.getMessage());
+        }
+      }
+    }
+    throw copies.stream()
+        .filter(copy -> !copy.isConfirmed() && mayAnswer(copy, uncheckedDeadline))
+        .findFirst()
+        .map(copy ->
+            new HometreeException(
+                ErrorCode.OWNER_UNREACHABLE,
+                "%s, or open \"%s\", a likely copy whose SHA-256 has not been compared"
+                    .formatted(
+                        refusal.getMessage(),
+                        view.getRowAccess().createEntries(copy.row()).getFirst().path())))
+        .orElse(refusal);
+  }
+
+  private boolean mayAnswer(Copy copy, Deadline uncheckedDeadline) {
+    return copy.availability() != Availability.ONLINE
+        || uncheckedDeadline.getRemaining().isPositive()
+        || pool.isResponsive(copy.file().volume().host());
+  }
+
+  private static OpenedFile openCopy(
+      ListedFile file, ListedFile copy, Function<ListedFile, OpenedFile> opener) {
+    OpenedFile opened = opener.apply(copy);
+    if (!ContentKey.of(opened.revision()).equals(copy.getKey())) {
+      opened.reader().close();
+      throw new HometreeException(
+          ErrorCode.REVISION_CHANGED, "the copy has changed since it was compared");
+    }
+    return new OpenedFile(
+        file.revision(), new CopyReader(opened.reader(), file.getKey().version()));
+  }
+
+  /** Returns those of up to {@code limit} copies that are not offline, the nearest first. */
+  private List<Copy> listReachableCopies(CopyGroups groups, Id file, Id version, int limit) {
+    ReplicaSnapshot snapshot = groups.getSnapshot();
+    RecordTable table = snapshot.getTable();
+    int row = findFingerprintedRow(snapshot, file, version);
+    List<Copy> copies = new ArrayList<>();
+    for (int other : row == NONE ? new int[0] : groups.getOtherMembers(row, limit)) {
+      ListedFile copy = ListedFile.resolve(snapshot, table.getRecordId(table.getRecord(other)));
+      Availability availability =
+          reachability.getVolumeAvailability(copy.volumeId(), copy.volume().host());
+      if (availability == Availability.OFFLINE
+          && cache.findComplete(copy.getKey().version()) != null) {
+        availability = Availability.CACHED;
+      }
+      if (availability != Availability.OFFLINE) {
+        copies.add(new Copy(other, copy, availability, groups.areConfirmed(row, other)));
+      }
+    }
+    copies.sort(Comparator.comparing(Copy::availability));
+    return copies;
+  }
+
+  /** Returns the row of {@code file} if it lists {@code version} with a fingerprint, or NONE. */
+  private static int findFingerprintedRow(ReplicaSnapshot snapshot, Id file, Id version) {
+    int row = snapshot.findRow(RecordKey.ofEntity(file));
+    return row != NONE
+            && Fingerprint.findCurrent(snapshot, row) != null
+            && snapshot.getTable().readWinner(row).contentVersion().equals(version)
+        ? row
+        : NONE;
+  }
+
+  /** Gives the verified chunks of a copy the checksums of the content version {@code version}. */
+  private record CopyReader(ChunkReader source, Id version) implements ChunkReader {
+    @Override
+    public ChunkRun read(long position, long end) {
+      ChunkRun run = source.read(position, end);
+      return ChunkRun.of(version, run.position(), run.data());
+    }
+
+    @Override
+    public void close() {
+      source.close();
+    }
+  }
+}

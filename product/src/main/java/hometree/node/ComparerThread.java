@@ -1,0 +1,84 @@
+package hometree.node;
+
+import hometree.platform.Platform;
+import hometree.replication.Replica;
+import hometree.scan.LocalFiles;
+import hometree.scan.compare.CopyComparer;
+import hometree.tree.Tree;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Drives a {@link CopyComparer} at the lowest processor and I/O priority. */
+final class ComparerThread implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(ComparerThread.class);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
+  private static final Duration FAILURE_DELAY = Duration.ofSeconds(30);
+  private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(3);
+
+  private final CopyComparer comparer;
+  private final Thread thread;
+  private volatile boolean isClosed;
+
+  /**
+   * Starts the thread, which leaves the processors to the first requests for {@code startDelay}.
+   */
+  @SuppressWarnings("ThreadPriorityCheck") // Only latency depends on the priority.
+  ComparerThread(
+      Replica replica,
+      Tree tree,
+      LocalFiles localFiles,
+      BooleanSupplier isPaused,
+      Duration startDelay) {
+    comparer =
+        new CopyComparer(
+            replica,
+            tree::getView,
+            localFiles,
+            () -> isClosed || isPaused.getAsBoolean(),
+            () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
+    thread =
+        Thread.ofPlatform()
+            .name("comparer")
+            .daemon()
+            .priority(Thread.MIN_PRIORITY)
+            .start(() -> runSteps(startDelay));
+  }
+
+  CopyComparer getComparer() {
+    return comparer;
+  }
+
+  @Override
+  public void close() {
+    isClosed = true;
+    LockSupport.unpark(thread);
+    try {
+      if (!thread.join(CLOSE_TIMEOUT)) {
+        LOG.warn("thread {} is blocked by a disk", thread.getName());
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private void runSteps(Duration startDelay) {
+    LockSupport.parkNanos(startDelay.toNanos());
+    Platform.detectPlatform().setIdleIoPriority();
+    while (!isClosed) {
+      Duration delay;
+      try {
+        delay = comparer.runStep() ? Duration.ZERO : POLL_INTERVAL;
+      } catch (RuntimeException | Error e) {
+        LOG.warn("cannot compare files; retrying in {} s", FAILURE_DELAY.toSeconds(), e);
+        delay = FAILURE_DELAY;
+      }
+      if (!isClosed) {
+        LockSupport.parkNanos(delay.toNanos());
+      }
+    }
+  }
+}

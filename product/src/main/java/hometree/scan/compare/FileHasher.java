@@ -1,0 +1,67 @@
+package hometree.scan.compare;
+
+import hometree.model.Id;
+import hometree.model.Revision;
+import hometree.model.Sha256;
+import hometree.scan.LocalFiles;
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** The SHA-256 of one content version, or of its samples, computed in resumable steps. */
+final class FileHasher {
+  /** The start, middle and end: where formats keep headers, payload and indexes. */
+  private static final int SAMPLE_COUNT = 3;
+
+  private static final int SAMPLE_BYTES = 64 << 10;
+
+  private final Id file;
+  private final Id contentVersion;
+  private final long size;
+  private final int rangeCount;
+  private final long rangeBytes;
+  private final MessageDigest digest = Sha256.createDigest();
+  private long hashedBytes;
+
+  private FileHasher(Revision revision, int rangeCount, long rangeBytes) {
+    this.file = revision.key().subject();
+    this.contentVersion = revision.contentVersion();
+    this.size = revision.body().size();
+    this.rangeCount = rangeCount;
+    this.rangeBytes = rangeBytes;
+  }
+
+  static FileHasher ofWholeFile(Revision revision) {
+    return new FileHasher(revision, 1, revision.body().size());
+  }
+
+  /** The file must be larger than its samples. */
+  static FileHasher ofSamples(Revision revision) {
+    return new FileHasher(revision, SAMPLE_COUNT, SAMPLE_BYTES);
+  }
+
+  /**
+   * Reads at least one {@code buffer}, and returns the digest, or null if {@code isExpired} came
+   * first. The file is closed between calls, so that its drive can be unmounted. Fails as {@link
+   * LocalFiles#open} does.
+   */
+  byte @Nullable [] continueHashing(
+      LocalFiles localFiles, ByteBuffer buffer, BooleanSupplier isExpired) {
+    long totalBytes = rangeCount * rangeBytes;
+    try (LocalFiles.Reader reader = localFiles.open(file, contentVersion)) {
+      while (hashedBytes < totalBytes) {
+        long offset = hashedBytes % rangeBytes;
+        long rangeStart =
+            hashedBytes / rangeBytes * (size - rangeBytes) / Math.max(1, rangeCount - 1);
+        buffer.clear().limit((int) Math.min(buffer.capacity(), rangeBytes - offset));
+        hashedBytes += reader.read(buffer, rangeStart + offset);
+        digest.update(buffer.flip());
+        if (isExpired.getAsBoolean()) {
+          break;
+        }
+      }
+    }
+    return hashedBytes < totalBytes ? null : digest.digest();
+  }
+}

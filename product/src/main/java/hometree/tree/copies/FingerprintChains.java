@@ -1,0 +1,127 @@
+package hometree.tree.copies;
+
+import static hometree.store.index.RecordTable.NONE;
+
+import hometree.model.Fields;
+import hometree.model.RecordType;
+import hometree.store.index.LongColumn;
+import hometree.store.index.RecordTable;
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.BitSet;
+
+/**
+ * An append-only, off-heap hash index of one table's fingerprint rows, live or not. Each row is a
+ * <i>node</i>, and the nodes with one 32-bit <i>key</i> form a chain from the newest to the oldest.
+ * Any number of threads may read while none extends it.
+ */
+final class FingerprintChains {
+  private static final int MIN_SLOT_COUNT = 256;
+
+  private final RecordTable table;
+
+  /** Per node: the row in the upper half, and the previous node in the lower. */
+  private final LongColumn nodes;
+
+  private final BitSet heads = new BitSet();
+
+  /** Open addressing: a key in the upper half, and its newest node plus one in the lower. */
+  private LongColumn slots;
+
+  private int slotCount;
+  private int keyCount;
+  private int nodeCount;
+  private int rowCount;
+
+  FingerprintChains(RecordTable table) {
+    this.table = table;
+    nodes = table.createLongColumn();
+    slots = table.createLongColumn();
+  }
+
+  /** Indexes the rows below {@code newRowCount}. */
+  void extendTo(int newRowCount) {
+    for (; rowCount < newRowCount; rowCount++) {
+      if (table.getType(rowCount) == RecordType.PROPERTY
+          && hasKey(rowCount)
+          && table.getField(table.getRecord(rowCount)).equals(Fields.FINGERPRINT)) {
+        addNode(rowCount);
+      }
+    }
+  }
+
+  int getNodeCount() {
+    return nodeCount;
+  }
+
+  boolean isHead(int node) {
+    return heads.get(node);
+  }
+
+  /** Returns the head of the chain of the fingerprint {@code row}; NONE for NONE or a deletion. */
+  int findHead(int row) {
+    return row == NONE || !hasKey(row) ? NONE : (int) slots.get(findSlot(readKey(row))) - 1;
+  }
+
+  int getRow(int node) {
+    return (int) (nodes.get(node) >>> Integer.SIZE);
+  }
+
+  /** Returns the next older node of the chain, or NONE. */
+  int getPreviousNode(int node) {
+    return (int) nodes.get(node);
+  }
+
+  private boolean hasKey(int row) {
+    return table.getDataLength(row) >= Long.BYTES;
+  }
+
+  private int readKey(int row) {
+    return (int) Fingerprint.decodeSampleHash(table.readData(row));
+  }
+
+  private void addNode(int row) {
+    if (keyCount >= slotCount / 4 * 3) {
+      growSlots();
+    }
+    int key = readKey(row);
+    int slot = findSlot(key);
+    int previous = (int) slots.get(slot) - 1;
+    nodes.set(nodeCount, packHalves(row, previous));
+    if (previous == NONE) {
+      keyCount++;
+    } else {
+      heads.clear(previous);
+    }
+    heads.set(nodeCount++);
+    slots.set(slot, packHalves(key, nodeCount));
+  }
+
+  private int findSlot(int key) {
+    for (int slot = HashCommon.mix(key); ; slot++) {
+      long value = slots.get(slot & (slotCount - 1));
+      if (value == 0 || (int) (value >>> Integer.SIZE) == key) {
+        return slot & (slotCount - 1);
+      }
+    }
+  }
+
+  private void growSlots() {
+    LongColumn oldSlots = slots;
+    int oldCount = slotCount;
+    int newCount = Math.max(MIN_SLOT_COUNT, 2 * oldCount);
+    LongColumn newSlots = table.createLongColumn();
+    newSlots.set(newCount - 1, 0);
+    slots = newSlots;
+    slotCount = newCount;
+    for (int slot = 0; slot < oldCount; slot++) {
+      long value = oldSlots.get(slot);
+      if (value != 0) {
+        slots.set(findSlot((int) (value >>> Integer.SIZE)), value);
+      }
+    }
+  }
+
+  private static long packHalves(int upper, int lower) {
+    return (long) upper << Integer.SIZE | Integer.toUnsignedLong(lower);
+  }
+}

@@ -1,0 +1,66 @@
+package hometree.tree.copies;
+
+import hometree.model.Id;
+import hometree.model.Volume;
+import hometree.store.index.Household;
+import hometree.store.index.ReplicaSnapshot;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The device or portable drive that holds each directory of one snapshot. Immutable. */
+public final class Placement {
+  /**
+   * What a volume is stored on.
+   *
+   * @param device the ID of the host, or of the volume if it is portable
+   * @param isActive whether the host is not retired
+   */
+  record Holder(Object device, boolean isActive) {}
+
+  final ReplicaSnapshot snapshot;
+  private final IntUnaryOperator findVolume;
+  private final int epoch;
+  private final Map<Integer, Holder> holdersByVolume = new HashMap<>();
+
+  /**
+   * Creates the placement.
+   *
+   * @param findVolume maps a container's record to that of its volume, or of the household if none
+   * @param epoch differs between two snapshots if a directory has changed its volume
+   */
+  public Placement(ReplicaSnapshot snapshot, IntUnaryOperator findVolume, int epoch) {
+    this.snapshot = snapshot;
+    this.findVolume = findVolume;
+    this.epoch = epoch;
+    Household household = snapshot.getHousehold();
+    for (Map.Entry<Id, Volume> entry : household.volumes().entrySet()) {
+      Volume volume = entry.getValue();
+      if (!household.retiredVolumes().contains(entry.getKey())) {
+        holdersByVolume.put(
+            snapshot.getTable().findRecord(entry.getKey()),
+            new Holder(
+                volume.portable() ? entry.getKey() : volume.host(),
+                !household.retiredDevices().contains(volume.host())));
+      }
+    }
+  }
+
+  /** Returns the holder of the record {@code container}, or null if no shown volume has it. */
+  @Nullable Holder findHolder(int container) {
+    return holdersByVolume.get(findVolume.applyAsInt(container));
+  }
+
+  /** Returns whether each directory that both snapshots have has the same holder in both. */
+  boolean agreesWith(Placement other) {
+    int commonRecordCount = Math.min(snapshot.getRecordCount(), other.snapshot.getRecordCount());
+    return epoch == other.epoch
+        && Stream.concat(holdersByVolume.keySet().stream(), other.holdersByVolume.keySet().stream())
+            .filter(volume -> volume < commonRecordCount)
+            .allMatch(volume ->
+                Objects.equals(holdersByVolume.get(volume), other.holdersByVolume.get(volume)));
+  }
+}

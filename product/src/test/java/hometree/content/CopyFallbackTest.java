@@ -1,0 +1,69 @@
+package hometree.content;
+
+import static hometree.content.ContentHousehold.createBytes;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import hometree.content.cache.ContentKey;
+import hometree.model.ErrorCode;
+import hometree.model.Id;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class CopyFallbackTest extends CopyTestBase {
+  private final byte[] bytes = createBytes(1, LARGE_BYTES);
+  private Id original;
+  private Id copy;
+
+  @BeforeEach
+  void createLikelyCopies() {
+    original = nas.volume.createFile("film.mov", bytes);
+    copy = laptop.volume.createFile("backup.mov", bytes);
+    runRound();
+    nas.setConnected(false);
+  }
+
+  @Test
+  void namesALikelyCopyAndDoesNotReadIt() {
+    assertFailure(
+        () -> phone.openFile(original),
+        ErrorCode.OWNER_UNREACHABLE,
+        "device \"nas\"",
+        "\"/Devices/laptop/disk/backup.mov\"");
+    assertThat(phone.getAvailability(original)).isEqualTo(Availability.OFFLINE);
+  }
+
+  @Test
+  void readsAConfirmedCopyUnderTheRevisionOfTheOriginal() {
+    runRound();
+    assertThat(phone.readRevision(original, original)).isEqualTo(bytes);
+    assertThat(phone.getAvailability(original)).isEqualTo(Availability.ONLINE);
+    assertThat(laptop.readFile(original)).isEqualTo(bytes);
+    assertThat(laptop.getAvailability(original)).isEqualTo(Availability.CACHED);
+  }
+
+  @Test
+  void readsAConfirmedCopyWhenTheOwnerIsSilent() {
+    runRound();
+    nas.setConnected(true);
+    nas.frozen = true;
+    assertThat(phone.readFile(original)).isEqualTo(bytes);
+  }
+
+  @Test
+  void refusesACopyThatChangedUnnoticed() {
+    runRound();
+    laptop.volume.overwriteFile(copy, changeUnsampledByte(bytes));
+    assertFailure(() -> phone.openFile(original), ErrorCode.OWNER_UNREACHABLE, "device \"nas\"");
+    assertFailure(() -> laptop.openFile(original), ErrorCode.OWNER_UNREACHABLE, "device \"nas\"");
+  }
+
+  @Test
+  void pinsAFileFromItsCopy() {
+    runRound();
+    phone.content.copyPinned(new ContentKey(original, original, LARGE_BYTES), () -> false);
+    laptop.volume.deleteFile(copy);
+    household.replicateAll();
+    phone.setConnected(false);
+    assertThat(phone.readFile(original)).isEqualTo(bytes);
+  }
+}
