@@ -156,7 +156,8 @@ public final class ApiServer implements AutoCloseable {
 
   private void startServing() {
     node.getReplica().addListener(_ -> changes.signalChange());
-    startListener(listener, new RequestGuard(HostPolicy.LOOPBACK, () -> List.of(owner)));
+    List<Credential> credentials = List.of(owner, Credential.deriveReader(owner.token()));
+    startListener(listener, new RequestGuard(HostPolicy.LOOPBACK, () -> credentials));
     node.getStateDirectory()
         .writeFile(
             ADDRESS_FILE,

@@ -2,6 +2,7 @@ package hometree.api;
 
 import hometree.api.access.RequestGuard;
 import hometree.api.endpoint.RequestMetrics;
+import hometree.api.endpoint.TreeEndpoints;
 import hometree.http.Exchange;
 import hometree.http.Query;
 import hometree.http.Route;
@@ -68,7 +69,12 @@ final class Dispatcher extends Handler.Abstract {
       if (route.checksSession()) {
         sessions.awaitReadable(requestToken, allowStale);
       }
-      route.handler().handle(new Exchange(request, response, path, query, session));
+      try (Exchange exchange = new Exchange(request, response, path, query, session)) {
+        if (route.parameters().contains("limit")) {
+          exchange.reservePage(TreeEndpoints.parseLimit(query));
+        }
+        route.handler().handle(exchange);
+      }
       metrics.recordRequest(routePath, response.getStatus(), request.getBeginNanoTime());
       callback.succeeded();
     } catch (IOException e) {

@@ -11,6 +11,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,7 +23,12 @@ final class ApiMountSource implements MountSource {
   /** A frozen device must not hang the programs that use the mount. */
   private static final Duration LOOKUP_TIMEOUT = Duration.ofSeconds(3);
 
+  /** File managers poll the size of every mount, and a total visits every file. */
+  private static final Duration TOTAL_REFRESH_INTERVAL = Duration.ofMinutes(1);
+
   private final ApiClient client;
+  private final AtomicLong totalDueNanos = new AtomicLong(System.nanoTime());
+  private volatile long totalBytes;
 
   ApiMountSource(ApiClient client) {
     this.client = client;
@@ -57,6 +63,23 @@ final class ApiMountSource implements MountSource {
   public OpenFile openFile(String path, Entry entry) {
     return new RemoteFile(
         client, ApiRequest.get("/v1/content").withParameter("id", entry.id()), path);
+  }
+
+  @Override
+  public long getTotalBytes() {
+    long nowNanos = System.nanoTime();
+    long dueNanos = totalDueNanos.get();
+    if (nowNanos - dueNanos >= 0
+        && totalDueNanos.compareAndSet(dueNanos, nowNanos + TOTAL_REFRESH_INTERVAL.toNanos())) {
+      try {
+        ApiRequest request =
+            ApiRequest.get("/v1/du").withPath("/Devices").withReadTimeout(LOOKUP_TIMEOUT);
+        totalBytes = client.sendRequest(request).path("byte_count").asLong();
+      } catch (CommandException e) {
+        // The last total stays, because a stopped device must not make "df" fail.
+      }
+    }
+    return totalBytes;
   }
 
   @Override

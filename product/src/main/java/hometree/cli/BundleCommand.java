@@ -3,14 +3,9 @@ package hometree.cli;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.channels.Channels;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.time.Duration;
-import java.util.UUID;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -80,19 +75,12 @@ final class BundleCommand {
 
   /** The file appears complete and durable or not at all, because its drive leaves next. */
   private long downloadFile(ApiRequest request, Path file) throws IOException {
-    Path temporary = file.resolveSibling(".hometree-" + UUID.randomUUID() + ".part");
-    temporary.toFile().deleteOnExit();
-    try (InputStream input = context.getClient().openResponse(request).getInputStream()) {
-      long byteCount;
-      try (FileChannel channel =
-          FileChannel.open(temporary, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
-        byteCount = input.transferTo(Channels.newOutputStream(channel));
-        channel.force(true);
-      }
-      Files.move(temporary, file, StandardCopyOption.ATOMIC_MOVE);
+    try (InputStream input = context.getClient().openResponse(request).getInputStream();
+        OutputFile output = new OutputFile(file, 0666)) {
+      long byteCount = input.transferTo(output.getOutput());
+      output.publishFile(true);
+      OutputFile.syncDirectory(file.resolveSibling("."), context.getTerminal());
       return byteCount;
-    } finally {
-      Files.deleteIfExists(temporary);
     }
   }
 }

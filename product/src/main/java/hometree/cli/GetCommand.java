@@ -2,18 +2,12 @@ package hometree.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
-import java.nio.channels.Channels;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
-import java.nio.file.attribute.FileTime;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.UUID;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -44,7 +38,6 @@ final class GetCommand implements Callable<Integer> {
 
   private long totalBytes;
   private long copiedBytes;
-  private volatile @Nullable Path partialFile;
 
   private final CommandContext context;
 
@@ -66,7 +59,6 @@ final class GetCommand implements Callable<Integer> {
     }
     List<Download> downloads = new ArrayList<>();
     planDownloads(new Download(Entries.normalizePath(path), entry, target), downloads);
-    Runtime.getRuntime().addShutdownHook(new Thread(this::deletePartialFile));
 
     int unavailableCount = 0;
     int copiedCount = 0;
@@ -90,6 +82,10 @@ final class GetCommand implements Callable<Integer> {
         }
       }
     }
+    downloads.stream()
+        .map(download -> download.target().resolveSibling("."))
+        .distinct()
+        .forEach(directory -> OutputFile.syncDirectory(directory, context.getTerminal()));
     context.printResult(
         Json.createObject()
             .put("destination", target.toString())
@@ -139,40 +135,25 @@ final class GetCommand implements Callable<Integer> {
     }
   }
 
-  /** The target appears only once it is complete and durable. */
   private void copyFile(Download download, ProgressBar progress) throws IOException {
-    Path temporary = download.target().resolveSibling(".hometree-" + UUID.randomUUID() + ".part");
-    if (!Files.isDirectory(temporary.resolveSibling("."))) {
-      throw new CommandException(temporary.getParent() + " is not a directory: create it first");
+    if (!Files.isDirectory(download.target().resolveSibling("."))) {
+      throw new CommandException(
+          download.target().getParent() + " is not a directory: create it first");
     }
     ApiRequest request =
         ApiRequest.get("/v1/content")
             .withParameter("id", download.entry().path("id").asText())
             .withParameter("revision", revision);
-    partialFile = temporary;
-    try {
-      try (RemoteFile file = new RemoteFile(context.getClient(), request, download.path());
-          FileChannel channel =
-              FileChannel.open(
-                  temporary, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
-        file.copyTo(
-            Channels.newOutputStream(channel),
-            position -> showProgress(progress, download, copiedBytes + position));
-        // The listed modification time belongs to the listed revision only.
-        if (download.entry().path("revision").asText().equals(file.getRevision())) {
-          Files.setLastModifiedTime(
-              temporary, FileTime.from(Instant.parse(download.entry().path("modified").asText())));
-        }
-        channel.force(true);
-        copiedBytes += channel.position();
+    try (RemoteFile file = new RemoteFile(context.getClient(), request, download.path());
+        OutputFile output = new OutputFile(download.target(), file.getPermissions())) {
+      file.copyTo(
+          output.getOutput(), position -> showProgress(progress, download, copiedBytes + position));
+      // The listed modification time belongs to the listed revision only.
+      if (download.entry().path("revision").asText().equals(file.getRevision())) {
+        output.setModified(Instant.parse(download.entry().path("modified").asText()));
       }
-      if (force) {
-        Files.move(temporary, download.target(), StandardCopyOption.ATOMIC_MOVE);
-      } else {
-        Files.move(temporary, download.target());
-      }
-    } finally {
-      deletePartialFile();
+      output.publishFile(force);
+      copiedBytes += file.getSize();
     }
   }
 
@@ -188,17 +169,6 @@ final class GetCommand implements Callable<Integer> {
             + Formats.formatSize(bytesPerSecond)
             + "/s  "
             + Entries.getName(download.entry()));
-  }
-
-  private void deletePartialFile() {
-    Path file = partialFile;
-    try {
-      if (file != null) {
-        Files.deleteIfExists(file);
-      }
-    } catch (IOException e) {
-      context.getTerminal().printError("warning: " + Formats.formatIoFailure(e));
-    }
   }
 
   /** Names come from other devices, so one that would leave {@code directory} is refused. */

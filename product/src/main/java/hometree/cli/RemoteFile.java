@@ -1,11 +1,13 @@
 package hometree.cli;
 
+import hometree.http.ContentSender;
 import hometree.model.ErrorCode;
 import hometree.mount.MountSource;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.HttpURLConnection;
 import java.time.Instant;
+import java.util.Objects;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +23,7 @@ final class RemoteFile implements MountSource.OpenFile {
   private final String path;
   private final long size;
   private final Instant modified;
+  private final int permissions;
   private final String entityTag;
   private final @Nullable String revision;
   private @Nullable HttpURLConnection response;
@@ -34,7 +37,13 @@ final class RemoteFile implements MountSource.OpenFile {
     this.path = path;
     this.response = firstResponse;
     this.size = firstResponse.getContentLengthLong();
-    this.modified = Instant.ofEpochMilli(firstResponse.getLastModified());
+    this.modified =
+        Instant.ofEpochMilli(firstResponse.getHeaderFieldDate(ContentSender.MODIFIED_HEADER, 0));
+    this.permissions =
+        Integer.parseInt(
+            Objects.requireNonNullElse(
+                firstResponse.getHeaderField(ContentSender.PERMISSIONS_HEADER), "644"),
+            8);
     this.entityTag = String.valueOf(firstResponse.getHeaderField("ETag"));
     this.revision = firstResponse.getHeaderField("Hometree-Revision");
     if (size < 0) {
@@ -51,6 +60,11 @@ final class RemoteFile implements MountSource.OpenFile {
   @Override
   public Instant getModified() {
     return modified;
+  }
+
+  /** Returns the permission bits on the owner's disk; the user can always read the copy. */
+  int getPermissions() {
+    return permissions | 0400;
   }
 
   @Nullable String getRevision() {

@@ -1,6 +1,7 @@
 package hometree.cli;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import hometree.api.access.Credential;
 import picocli.CommandLine.Command;
 
 @Command(
@@ -19,11 +20,12 @@ final class WebDavCommand implements Runnable {
     // Reports a stopped device, whose address may be outdated.
     client.sendRequest(ApiRequest.get("/v1/status"));
     String url = client.getUrl() + "/dav/";
+    String password = Credential.deriveReader(client.getToken()).token();
     Table table = new Table();
     table.addRow("WebDAV:", url);
-    table.addRow("Password:", client.getToken() + " (with any user name)");
-    table.addRow("Phones:", "use \"hometree lan pair NAME\"; this password gives full control");
-    ObjectNode share = Json.createObject().put("url", url).put("password", client.getToken());
+    table.addRow("Password:", password + " (read-only, with any user name)");
+    table.addRow("Phones:", "use \"hometree lan pair NAME\"");
+    ObjectNode share = Json.createObject().put("url", url).put("password", password);
     context.printResult(share, () -> table.printRows(context.getTerminal()));
   }
 }

@@ -10,6 +10,7 @@ import hometree.tree.Entry;
 import hometree.tree.EntryType;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.text.Normalizer;
 import org.eclipse.jetty.http.ByteRange;
 import org.eclipse.jetty.http.HttpDateTime;
 import org.eclipse.jetty.http.HttpFields;
@@ -20,6 +21,12 @@ import org.jspecify.annotations.Nullable;
 /** Answers GET and HEAD for a file, with the ranges and preconditions of RFC 9110. Thread-safe. */
 public final class ContentSender {
   public static final String REVISION_HEADER = "Hometree-Revision";
+
+  /** The mtime as an HTTP date. Unlike {@code Last-Modified}, it may be in the future. */
+  public static final String MODIFIED_HEADER = "Hometree-Modified";
+
+  /** The file's POSIX permission bits, in octal. */
+  public static final String PERMISSIONS_HEADER = "Hometree-Permissions";
 
   /** How often a read starts, when the file keeps changing before its first byte is sent. */
   private static final int MAX_ATTEMPTS = 3;
@@ -46,6 +53,17 @@ public final class ContentSender {
   /** Returns the strong entity tag of a content version. */
   public static String formatEntityTag(Id contentVersion) {
     return "\"" + contentVersion + "\"";
+  }
+
+  /** Returns a {@code Content-Disposition}, with an ASCII name for clients such as curl. */
+  public static String formatDisposition(String name, boolean isAttachment) {
+    String asciiName =
+        Normalizer.normalize(name, Normalizer.Form.NFD)
+            .replaceAll("\\p{M}", "")
+            .replaceAll("[^ -~]|[\"\\\\%/]", "_");
+    return "%s; filename=\"%s\"; filename*=UTF-8''%s"
+        .formatted(
+            isAttachment ? "attachment" : "inline", asciiName, PercentEncoding.encodeSegment(name));
   }
 
   /**
@@ -94,7 +112,7 @@ public final class ContentSender {
       boolean isAttachment)
       throws IOException {
     String entityTag = formatEntityTag(handle.getRevision().contentVersion());
-    String ifMatch = exchange.findHeader("If-Match");
+    String ifMatch = exchange.findListHeader("If-Match");
     if (ifMatch != null && !containsEntityTag(ifMatch, entityTag)) {
       throw new HometreeException(
           ErrorCode.PRECONDITION_FAILED,
@@ -110,24 +128,23 @@ public final class ContentSender {
     headers.put(HttpHeader.CACHE_CONTROL, "private, no-cache");
     headers.put(POLICY_HEADER, type.equals("application/pdf") ? PDF_POLICY : SANDBOX_POLICY);
     headers.put(HttpHeader.CONTENT_LENGTH, handle.getSize());
-    String ifNoneMatch = exchange.findHeader("If-None-Match");
+    String ifNoneMatch = exchange.findListHeader("If-None-Match");
     if (ifNoneMatch != null && containsEntityTag(ifNoneMatch.replace("W/", ""), entityTag)) {
       exchange.setStatus(HttpStatus.NOT_MODIFIED_304);
       return;
     }
     headers.put(HttpHeader.ACCEPT_RANGES, "bytes");
+    long modifiedMillis = handle.getRevision().body().modifiedMillis();
+    headers.put(MODIFIED_HEADER, Timestamps.formatHttpDate(modifiedMillis));
     headers.put(
         HttpHeader.LAST_MODIFIED,
-        Timestamps.formatHttpDate(handle.getRevision().body().modifiedMillis()));
-    headers.put(
-        "Content-Disposition",
-        (isAttachment ? "attachment" : "inline")
-            + "; filename*=UTF-8''"
-            + PercentEncoding.encodeSegment(name));
-
+        Timestamps.formatHttpDate(Math.min(modifiedMillis, headers.getDateField(HttpHeader.DATE))));
+    headers.put("Content-Disposition", formatDisposition(name, isAttachment));
     // A date in If-Range never matches: a file can be rewritten with the same mtime.
     String ifRange = exchange.findHeader("If-Range");
-    if (requestedRange == null || (ifRange != null && !ifRange.equals(entityTag))) {
+    if (requestedRange == null
+        || requestedRange.selectsEmptyFile(handle.getSize())
+        || (ifRange != null && !ifRange.equals(entityTag))) {
       OutputStream body = exchange.openBody(HttpStatus.OK_200, type);
       if (!exchange.isHead()) {
         handle.transferTo(0, handle.getSize(), body);

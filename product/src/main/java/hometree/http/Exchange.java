@@ -3,28 +3,50 @@ package hometree.http;
 import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
 import hometree.node.SessionGate;
+import hometree.runtime.BytePool.Reservation;
+import hometree.tree.PageRequest;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.io.SequenceInputStream;
 import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Supplier;
 import org.eclipse.jetty.http.HttpFields;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.http.HttpStatus;
+import org.eclipse.jetty.io.AbstractEndPoint;
 import org.eclipse.jetty.io.Content;
+import org.eclipse.jetty.io.EndPoint;
+import org.eclipse.jetty.server.ConnectionMetaData;
 import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.server.Response;
 import org.jspecify.annotations.Nullable;
 
 /** One authorized request and its response, with blocking I/O. Used by one thread. */
-public final class Exchange {
+public final class Exchange implements AutoCloseable {
   public static final int MAX_BODY_BYTES = 16 << 20;
+
+  /** Covers a body, its parsed form and the changes that it makes. */
+  private static final int HEAP_BYTES_PER_BODY_BYTE = 16;
+
+  /** Read before reserving, because a chunked body does not state its length. */
+  private static final int BODY_PREFIX_BYTES = 4096;
+
+  private static final int HEAP_BYTES_PER_PAGE_ENTRY = 1024;
+
+  /** A client that stalls must release its bulk reservation before the others' wait ends. */
+  private static final Duration BULK_IDLE_TIMEOUT = Duration.ofSeconds(20);
 
   private final Request request;
   private final Response response;
   private final String path;
   private final Query query;
   private final Supplier<String> sessionSupplier;
+  private final List<Reservation> reservations = new ArrayList<>();
 
   /**
    * @param path the percent-encoded path that selected the route
@@ -65,6 +87,12 @@ public final class Exchange {
     return request.getHeaders().get(name);
   }
 
+  /** Returns the values of all lines of the list header {@code name}, joined by commas. */
+  public @Nullable String findListHeader(String name) {
+    List<String> values = request.getHeaders().getValuesList(name);
+    return values.isEmpty() ? null : String.join(",", values);
+  }
+
   public HttpFields.Mutable getResponseHeaders() {
     return response.getHeaders();
   }
@@ -79,10 +107,27 @@ public final class Exchange {
     return Request.asInputStream(request);
   }
 
+  /** Reserves the heap for a page of {@code entryCount} entries until the response ends. */
+  public void reservePage(int entryCount) {
+    long byteCount = (long) entryCount * HEAP_BYTES_PER_PAGE_ENTRY;
+    if (entryCount <= PageRequest.DEFAULT_LIMIT) {
+      reservations.add(RequestMemory.PROCESS.reserveBytes(byteCount));
+    } else {
+      reserveBulkBytes(byteCount);
+    }
+  }
+
   /** Reads the request body, and refuses one longer than {@code maxBytes}. */
   public byte[] readBody(int maxBytes) throws IOException {
     if (request.getLength() <= maxBytes) {
-      byte[] body = openRequestBody().readNBytes(maxBytes + 1);
+      InputStream input = openRequestBody();
+      byte[] body = input.readNBytes(BODY_PREFIX_BYTES);
+      if (body.length == BODY_PREFIX_BYTES) {
+        long length = request.getLength() < 0 ? maxBytes : request.getLength();
+        reserveBulkBytes(length * HEAP_BYTES_PER_BODY_BYTE);
+        body =
+            new SequenceInputStream(new ByteArrayInputStream(body), input).readNBytes(maxBytes + 1);
+      }
       if (body.length <= maxBytes) {
         return body;
       }
@@ -97,14 +142,16 @@ public final class Exchange {
     return Json.parseObject(readBody(MAX_BODY_BYTES), "the request body").restrictTo(memberNames);
   }
 
-  /** Sends 200 with an object. Nothing is sent if {@code writer} throws. */
+  /** Sends 200 with an object. If {@code writer} throws, the response is unsent or aborted. */
   public void sendJson(Json.MemberWriter writer) throws IOException {
     sendJson(writer, 0);
   }
 
   /** As {@link #sendJson(Json.MemberWriter)}, for an object of about {@code expectedBytes}. */
   public void sendJson(Json.MemberWriter writer, int expectedBytes) throws IOException {
-    sendBuffer("application/json", Json.encodeObject(writer, expectedBytes));
+    BufferedBody body = new BufferedBody(this, "application/json", expectedBytes);
+    Json.writeObject(writer, body);
+    body.finishBody();
   }
 
   /** Sends 200 with an empty object. */
@@ -117,7 +164,7 @@ public final class Exchange {
     sendBuffer(contentType, ByteBuffer.wrap(body));
   }
 
-  private void sendBuffer(String contentType, ByteBuffer body) throws IOException {
+  void sendBuffer(String contentType, ByteBuffer body) throws IOException {
     setStatus(HttpStatus.OK_200);
     response.getHeaders().put(HttpHeader.CONTENT_TYPE, contentType);
     response.getHeaders().put(HttpHeader.CONTENT_LENGTH, body.remaining());
@@ -149,5 +196,23 @@ public final class Exchange {
         Content.Sink.write(response, false, ByteBuffer.wrap(bytes, offset, length));
       }
     };
+  }
+
+  /** Releases the reserved heap. */
+  @Override
+  public void close() {
+    reservations.forEach(Reservation::close);
+  }
+
+  private void reserveBulkBytes(long byteCount) {
+    reservations.addAll(RequestMemory.PROCESS.reserveBulkBytes(byteCount));
+    ConnectionMetaData connection = request.getConnectionMetaData();
+    AbstractEndPoint endPoint = (AbstractEndPoint) connection.getConnection().getEndPoint();
+    AbstractEndPoint socket =
+        endPoint instanceof EndPoint.Wrapper tls ? (AbstractEndPoint) tls.unwrap() : endPoint;
+    socket.notIdle(); // The wait for the reservation is not the client's idle time.
+    socket.setIdleTimeout(BULK_IDLE_TIMEOUT.toMillis());
+    Request.addCompletionListener(
+        request, _ -> socket.setIdleTimeout(connection.getConnector().getIdleTimeout()));
   }
 }

@@ -25,9 +25,16 @@ import org.jspecify.annotations.Nullable;
 
 /** One listening socket with its own threads, so that one listener cannot starve another. */
 public final class HttpListener implements AutoCloseable {
-  private static final int MAX_THREADS = 256;
+
   private static final int MIN_THREADS = 4;
   private static final int MAX_CONNECTIONS = 2048;
+
+  /**
+   * A handler blocks while its client stalls, so each connection can have a thread, besides those
+   * of Jetty itself. Threads start on demand; reservations of heap bound the requests that run
+   * long.
+   */
+  private static final int MAX_THREADS = MAX_CONNECTIONS + 64;
 
   /** Holds a percent-encoded path that is 200 directories deep. */
   private static final int MAX_HEADER_BYTES = 256 * 1024;

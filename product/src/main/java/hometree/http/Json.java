@@ -10,11 +10,10 @@ import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.core.exc.StreamConstraintsException;
 import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
-import it.unimi.dsi.fastutil.io.FastByteArrayOutputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -56,23 +55,22 @@ public final class Json {
 
   /** Returns one object in UTF-8. */
   public static byte[] encodeObject(MemberWriter writer) {
-    ByteBuffer encoded = encodeObject(writer, 0);
-    byte[] bytes = new byte[encoded.remaining()];
-    encoded.get(bytes);
-    return bytes;
-  }
-
-  /** Returns one object in UTF-8, without a copy if it fits in {@code expectedBytes}. */
-  static ByteBuffer encodeObject(MemberWriter writer, int expectedBytes) {
-    FastByteArrayOutputStream output = new FastByteArrayOutputStream(expectedBytes);
-    try (JsonGenerator json = FACTORY.createGenerator((OutputStream) output)) {
-      json.writeStartObject();
-      writer.writeMembers(json);
-      json.writeEndObject();
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    try {
+      writeObject(writer, output);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    return ByteBuffer.wrap(output.array, 0, output.length);
+    return output.toByteArray();
+  }
+
+  /** Writes one object in UTF-8. If {@code writer} throws, the object stays unterminated. */
+  static void writeObject(MemberWriter writer, OutputStream output) throws IOException {
+    JsonGenerator json = FACTORY.createGenerator(output);
+    json.writeStartObject();
+    writer.writeMembers(json);
+    json.writeEndObject();
+    json.close();
   }
 
   /** Writes the member {@code name} as an array with one object per item. */

@@ -28,6 +28,11 @@ record RequestedRange(long first, long last) {
     return first > last ? null : new RequestedRange(first, last);
   }
 
+  /** Returns whether this is a suffix of an empty file: satisfiable, but not expressible as 206. */
+  boolean selectsEmptyFile(long size) {
+    return size == 0 && first == SUFFIX && last > 0;
+  }
+
   /** Returns the positions in a file of {@code size} bytes, or null if there is none. */
   @Nullable ByteRange resolvePositions(long size) {
     long start = first == SUFFIX ? Math.max(0, size - last) : first;

@@ -29,6 +29,8 @@ public record Route(
   public enum Role {
     /** Has no credentials. */
     ANONYMOUS,
+    /** Reads the WebDAV share, and nothing else. */
+    READER,
     /** Reads and edits the tree: a paired phone. */
     GUEST,
     /** Also administers the device: the user who owns its state directory. */

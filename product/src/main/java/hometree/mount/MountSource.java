@@ -39,6 +39,9 @@ public interface MountSource {
   /** Opens the newest content version of {@code entry}, which was found at {@code path}. */
   OpenFile openFile(String path, Entry entry);
 
+  /** Returns a recent total of the files' sizes, or 0 if none is known. Never fails. */
+  long getTotalBytes();
+
   /** Returns whether {@code failure} means that the file changed while it was opened or read. */
   boolean isFileChange(RuntimeException failure);
 }

@@ -40,7 +40,12 @@ record PropertyRequest(Form form, List<Property> properties, List<QName> unknown
     factory.setProperty(XMLInputFactory.SUPPORT_DTD, false);
     factory.setProperty(XMLConstants.ACCESS_EXTERNAL_DTD, "");
     try {
-      return readDocument(factory.createXMLStreamReader(new ByteArrayInputStream(body)));
+      XMLStreamReader reader = factory.createXMLStreamReader(new ByteArrayInputStream(body));
+      PropertyRequest request = readDocument(reader);
+      while (reader.hasNext()) {
+        reader.next(); // The rest must be well-formed too.
+      }
+      return request;
     } catch (XMLStreamException e) {
       throw new HometreeException(
           ErrorCode.INVALID_REQUEST,

@@ -1,10 +1,13 @@
 package hometree.webdav;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import hometree.http.ContentSender;
 import hometree.http.Endpoints;
 import hometree.http.Exchange;
 import hometree.http.PercentEncoding;
 import hometree.http.Route;
+import hometree.http.RouteTable;
 import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
 import hometree.node.Node;
@@ -13,10 +16,10 @@ import hometree.tree.EntryType;
 import hometree.tree.TreeView;
 import java.io.IOException;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import javax.xml.stream.XMLStreamException;
 import org.eclipse.jetty.http.HttpStatus;
 
@@ -25,9 +28,16 @@ import org.eclipse.jetty.http.HttpStatus;
  * a client that copies a directory would fail on each.
  */
 public final class WebDavEndpoints implements Endpoints {
-  public static final String ROUTE_PATH = "/dav/*";
-
   private static final String PREFIX = "/dav";
+  private static final String ROUTE_PATH = PREFIX + "/*";
+  private static final String XML_TYPE = "application/xml; charset=utf-8";
+  private static final String FINITE_DEPTH_ERROR =
+      "<?xml version=\"1.0\" encoding=\"utf-8\"?><error xmlns=\"DAV:\"><propfind-finite-depth/></error>";
+
+  @FunctionalInterface
+  private interface ChildWriter {
+    void writeChildren(MultistatusWriter writer) throws XMLStreamException, IOException;
+  }
 
   private final Node node;
 
@@ -37,10 +47,34 @@ public final class WebDavEndpoints implements Endpoints {
 
   @Override
   public List<Route> getRoutes() {
-    return List.of(
-        Route.of("OPTIONS", ROUTE_PATH, WebDavEndpoints::sendOptions).withoutSessionCheck(),
-        Route.of("PROPFIND", ROUTE_PATH, this::sendProperties),
-        Route.of("GET", ROUTE_PATH, this::sendContent));
+    return Stream.of(
+            Route.of("OPTIONS", ROUTE_PATH, WebDavEndpoints::sendOptions).withoutSessionCheck(),
+            Route.of("PROPFIND", ROUTE_PATH, this::sendProperties),
+            Route.of("GET", ROUTE_PATH, this::sendContent),
+            // Explorer probes the server's root before it mounts a path below it.
+            Route.of("OPTIONS", "/*", WebDavEndpoints::sendServerOptions).withoutSessionCheck(),
+            Route.of("PROPFIND", "/*", this::sendServerProperties))
+        .map(route -> route.withRequiredRole(Route.Role.READER))
+        .toList();
+  }
+
+  private static void sendServerOptions(Exchange exchange) {
+    requireServerRoot(exchange);
+    sendOptions(exchange);
+  }
+
+  /** Describes the server's root as a collection whose only member is the share. */
+  private void sendServerProperties(Exchange exchange) throws IOException {
+    requireServerRoot(exchange);
+    PropertyRequest request = readRequest(exchange);
+    Entry root = node.getTree().getView().resolve("/");
+    sendMultistatus(exchange, request, "", root, writer -> writer.writeResource(PREFIX, root));
+  }
+
+  private static void requireServerRoot(Exchange exchange) {
+    if (!exchange.getPath().equals("/")) {
+      throw RouteTable.createNotFound(exchange.getPath());
+    }
   }
 
   private static void sendOptions(Exchange exchange) {
@@ -52,53 +86,67 @@ public final class WebDavEndpoints implements Endpoints {
   private void sendContent(Exchange exchange) throws IOException {
     String path = formatTreePath(decodeSegments(exchange));
     Entry entry = resolveResource(node.getTree().getView(), path);
-    new ContentSender(node.getContentService()).sendFile(exchange, entry, path, null, false);
+    if (entry.isDirectory()) {
+      exchange.sendBytes(
+          "text/plain; charset=utf-8", "Open this address in a WebDAV client.\n".getBytes(UTF_8));
+    } else {
+      new ContentSender(node.getContentService()).sendFile(exchange, entry, path, null, false);
+    }
   }
 
   private void sendProperties(Exchange exchange) throws IOException {
-    PropertyRequest request =
-        PropertyRequest.parseBody(exchange.readBody(PropertyRequest.MAX_BYTES));
+    PropertyRequest request = readRequest(exchange);
     List<String> segments = decodeSegments(exchange);
     String path = formatTreePath(segments);
     TreeView view = node.getTree().getView();
-    Entry entry = resolveResource(view, path);
-    Iterator<Entry> children =
-        entry.isDirectory() && includesChildren(exchange)
-            ? view.iterate(path, 0)
-            : Collections.emptyIterator();
     String href =
         segments.stream()
             .map(segment -> "/" + PercentEncoding.encodeSegment(segment))
             .collect(Collectors.joining("", PREFIX, ""));
-    try {
-      MultistatusWriter writer =
-          new MultistatusWriter(
-              exchange.openBody(HttpStatus.MULTI_STATUS_207, "application/xml; charset=utf-8"),
-              request);
-      writer.writeResource(href, entry);
-      while (children.hasNext()) {
-        Entry child = children.next();
-        if (child.type() != EntryType.SYMLINK) {
-          writer.writeResource(href + "/" + PercentEncoding.encodeSegment(child.name()), child);
-        }
-      }
-      writer.finishDocument();
-    } catch (XMLStreamException e) {
-      throw new IllegalStateException("cannot write the multistatus document", e);
-    }
+    sendMultistatus(
+        exchange,
+        request,
+        href,
+        resolveResource(view, path),
+        writer -> {
+          for (Iterator<Entry> children = view.iterate(path, 0); children.hasNext(); ) {
+            Entry child = children.next();
+            if (child.type() != EntryType.SYMLINK) {
+              writer.writeResource(href + "/" + PercentEncoding.encodeSegment(child.name()), child);
+            }
+          }
+        });
   }
 
-  private static boolean includesChildren(Exchange exchange) {
-    String depth = exchange.findHeader("Depth");
+  private static PropertyRequest readRequest(Exchange exchange) throws IOException {
+    return PropertyRequest.parseBody(exchange.readBody(PropertyRequest.MAX_BYTES));
+  }
+
+  private static void sendMultistatus(
+      Exchange exchange, PropertyRequest request, String href, Entry entry, ChildWriter children)
+      throws IOException {
+    String depth = entry.isDirectory() ? exchange.findHeader("Depth") : "0";
     if (depth == null || depth.equalsIgnoreCase("infinity")) {
-      throw new HometreeException(
-          ErrorCode.FORBIDDEN, "PROPFIND with infinite depth is refused; send Depth: 0 or 1");
+      exchange
+          .openBody(HttpStatus.FORBIDDEN_403, XML_TYPE)
+          .write(FINITE_DEPTH_ERROR.getBytes(UTF_8));
+      return;
     }
     if (!depth.equals("0") && !depth.equals("1")) {
       throw new HometreeException(
           ErrorCode.INVALID_REQUEST, "Depth is \"" + depth + "\"; expected 0 or 1");
     }
-    return depth.equals("1");
+    try {
+      MultistatusWriter writer =
+          new MultistatusWriter(exchange.openBody(HttpStatus.MULTI_STATUS_207, XML_TYPE), request);
+      writer.writeResource(href, entry);
+      if (depth.equals("1")) {
+        children.writeChildren(writer);
+      }
+      writer.finishDocument();
+    } catch (XMLStreamException e) {
+      throw new IllegalStateException("cannot write the multistatus document", e);
+    }
   }
 
   private static Entry resolveResource(TreeView view, String path) {

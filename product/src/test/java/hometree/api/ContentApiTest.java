@@ -31,7 +31,10 @@ class ContentApiTest {
   @BeforeAll
   static void startDevice(@TempDir Path directory) throws IOException {
     disk = Files.createDirectory(directory.resolve("disk"));
-    for (String name : new String[] {"digits", "changing", "a.html", "a.svg", "a.js", "\r\nX: y"}) {
+    for (String name :
+        new String[] {
+          "digits", "changing", "future", "Café \"1\".txt", "a.html", "a.svg", "a.js", "\r\nX: y"
+        }) {
       Files.writeString(disk.resolve(name), "0123456789");
     }
     Files.createFile(disk.resolve("empty"));
@@ -155,7 +158,45 @@ class ContentApiTest {
     assertThat(reply.getText()).isEqualTo("0123456789");
     assertThat(reply.getHeader("X")).isEmpty();
     assertThat(reply.getHeader("Content-Disposition"))
-        .matches("attachment; filename\\*=UTF-8''[%\\w]+X%3A%20y");
+        .matches("attachment; filename=\"_+X: y\"; filename\\*=UTF-8''[%\\w]+X%3A%20y");
+  }
+
+  @Test
+  void plainFileNameIsAsciiWithoutQuotes() {
+    assertThat(
+            client
+                .get(CONTENT + TestClient.encodeValue("Café \"1\".txt"))
+                .getHeader("Content-Disposition"))
+        .isEqualTo("inline; filename=\"Cafe _1_.txt\"; filename*=UTF-8''Caf%C3%A9%20%221%22.txt");
+  }
+
+  @Test
+  void suffixRangeOfAnEmptyFileIsTheWholeFile() {
+    Reply reply = client.withHeader("Range", "bytes=-5").get(CONTENT + "empty");
+    assertThat(reply.getStatus()).isEqualTo(200);
+    assertThat(reply.getHeader("Content-Length")).isEqualTo("0");
+  }
+
+  @Test
+  void lastModifiedIsNeverAfterTheResponseDate() throws IOException {
+    Files.setLastModifiedTime(
+        disk.resolve("future"), FileTime.from(Instant.parse("2099-01-01T00:00:00Z")));
+    Reply reply = client.get(CONTENT + "future");
+    assertThat(reply.getHeader("Last-Modified")).isEqualTo(reply.getHeader("Date"));
+    assertThat(reply.getHeader("Hometree-Modified")).isEqualTo("Thu, 01 Jan 2099 00:00:00 GMT");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"If-Match, 200", "If-None-Match, 304"})
+  void everyLineOfAListHeaderCounts(String header, int status) throws IOException {
+    String entityTag = client.get(CONTENT + "digits").getHeader("ETag");
+    assertThat(
+            device.sendRawRequest(
+                "GET " + CONTENT + "digits HTTP/1.1",
+                "Host: localhost",
+                header + ": \"other\"",
+                header + ": " + entityTag))
+        .startsWith("HTTP/1.1 " + status);
   }
 
   @Test

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
+import hometree.api.access.Credential;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -181,8 +182,8 @@ class CommandLineTest {
 
     assertThat(runCommand("webdav", "--json").output().strip())
         .isEqualTo(
-            "{\"url\":\"http://127.0.0.1:%d/dav/\",\"password\":\"t\"}"
-                .formatted(server.getAddress().getPort()));
+            "{\"url\":\"http://127.0.0.1:%d/dav/\",\"password\":\"%s\"}"
+                .formatted(server.getAddress().getPort(), Credential.deriveReader("t").token()));
   }
 
   @Test

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import hometree.api.TestClient;
 import hometree.api.TestClient.Reply;
 import hometree.api.TestDevice;
+import hometree.api.access.Credential;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.net.URI;
@@ -107,6 +108,41 @@ class WebDavTest {
   }
 
   @Test
+  void documentedRcloneRecipeWorksWithAPasswordThatOnlyReads() throws Exception {
+    String password = Credential.deriveReader(device.server().getToken()).token();
+    String configuration = "--config=" + workDirectory.resolve("rclone.conf");
+    runProcess(
+        List.of(
+            configuration,
+            "config",
+            "create",
+            "hometree",
+            "webdav",
+            "url=" + device.server().getUrl() + "/dav/",
+            "user=me",
+            "pass=" + password));
+
+    assertThat(
+            runProcess(
+                List.of(configuration, "cat", "hometree:Devices/laptop/disk/printable/CON/CON")))
+        .isEqualTo("content of CON");
+    TestClient reader = device.getAnonymousClient().withToken(password);
+    for (String path : List.of("edits", "invitations", "login-codes", "volumes", "bundle")) {
+      reader.send("POST", "/v1/" + path, "").assertProblem(403, "forbidden");
+    }
+  }
+
+  @Test
+  void serverRootAndCollectionsAnswerProbes() throws Exception {
+    assertThat(client.send("OPTIONS", "/", "").getHeader("DAV")).isEqualTo("1");
+    assertThat(getTexts(parseMultistatus(client.send("PROPFIND", "/", "")), "href"))
+        .containsExactly("/", "/dav/");
+    assertThat(client.send("HEAD", DAV, "").getStatus()).isEqualTo(200);
+    client.send("PROPFIND", "/other", "").assertProblem(404, "not_found");
+    device.getAnonymousClient().send("PROPFIND", "/", "").assertProblem(401, "unauthorized");
+  }
+
+  @Test
   void everyUnusualNameIsWellFormedAndReadable() throws Exception {
     List<String> hrefs =
         getTexts(parseMultistatus(client.send("PROPFIND", DAV + "unusual", "")), "href");
@@ -147,10 +183,10 @@ class WebDavTest {
     for (String method : List.of("PUT", "DELETE", "MKCOL", "MOVE", "COPY", "PROPPATCH", "LOCK")) {
       client.send(method, DAV + "printable/empty", "").assertProblem(405, "method_not_allowed");
     }
-    client
-        .withHeader("Depth", "infinity")
-        .send("PROPFIND", DAV, "")
-        .assertProblem(403, "forbidden");
+    Reply unbounded = client.withHeader("Depth", "infinity").send("PROPFIND", DAV, "");
+    assertThat(unbounded.getStatus()).isEqualTo(403);
+    assertThat(unbounded.getText())
+        .endsWith("<error xmlns=\"DAV:\"><propfind-finite-depth/></error>");
     client.withHeader("Depth", "2").send("PROPFIND", DAV, "").assertProblem(400, "invalid_request");
     client
         .send("PROPFIND", DAV, " ".repeat(PropertyRequest.MAX_BYTES + 1))
@@ -159,7 +195,14 @@ class WebDavTest {
         "<!DOCTYPE p [<!ENTITY e SYSTEM '%s'>]><propfind xmlns='DAV:'><prop>&e;</prop></propfind>"
             .formatted(disk.resolve("printable/empty").toUri());
     for (String body :
-        List.of("<", "<a/>", "<propfind xmlns='DAV:'/>", "<propfind xmlns='DAV:'><x>", entity)) {
+        List.of(
+            "<",
+            "<a/>",
+            "<propfind xmlns='DAV:'/>",
+            "<propfind xmlns='DAV:'><x>",
+            "<propfind xmlns='DAV:'><allprop/>",
+            "<propfind xmlns='DAV:'><prop><getetag/></prop></propfind><",
+            entity)) {
       client.send("PROPFIND", DAV, body).assertProblem(400, "invalid_request");
     }
   }

@@ -101,6 +101,49 @@ class MountIT {
   }
 
   @Test
+  void directoryThatTwoFoldersLinkIsCopiedTwice() {
+    for (String folder : List.of("/Albums", "/Albums/Nested")) {
+      laptop.runCommand("folder", "create", folder).requireSuccess();
+      laptop.runCommand("folder", "link", folder, "/Devices/nas/disk/static").requireSuccess();
+    }
+
+    runScript(
+            directory,
+            "cp -r mount/Albums albums && diff -r albums/static disk/static && diff -r albums/Nested/static disk/static")
+        .requireSuccess();
+  }
+
+  @Test
+  void fileSystemStatusHasTheTotalSizeAndTheNameLimit() {
+    String[] fields =
+        runScript(mounted, "stat -fc '%l %S %a %b' .")
+            .requireSuccess()
+            .stdout()
+            .strip()
+            .split(" ", -1);
+
+    assertThat(fields).startsWith("1024", "4096", "0");
+    assertThat(Long.parseLong(fields[3]) * 4096).isGreaterThanOrEqualTo(LARGE_FILE_BYTES);
+  }
+
+  @Test
+  void renamedFileKeepsItsAttributesOnlyForProgramsThatHaveItOpen() throws IOException {
+    Files.writeString(disk.resolve("old name"), "content");
+    publishChanges();
+
+    try (RandomAccessFile file = new RandomAccessFile(mounted.resolve("old name").toFile(), "r")) {
+      Files.move(disk.resolve("old name"), disk.resolve("new name"));
+      publishChanges();
+      Concurrency.waitUntil(
+          "the old name to disappear",
+          TIMEOUT,
+          () -> runScript(mounted, "LC_ALL=C stat 'old name'").stderr().contains("No such file"));
+
+      assertThat(file.length()).isEqualTo(7);
+    }
+  }
+
+  @Test
   void seeksInARemoteFile() throws IOException {
     byte[] expected = createBytes(1, LARGE_FILE_BYTES);
     try (RandomAccessFile file =

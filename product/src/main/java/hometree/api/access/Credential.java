@@ -30,6 +30,13 @@ public record Credential(String token, Route.Role role) {
     return Base64.getUrlEncoder().encodeToString(secret);
   }
 
+  /** Returns the credential that WebDAV clients may save in place of {@code ownerToken}. */
+  public static Credential deriveReader(String ownerToken) {
+    // rclone takes a password that is valid Base64 as already obscured. The dot prevents that.
+    String secret = new Credential(ownerToken, Route.Role.OWNER).deriveSecret("reader");
+    return new Credential("read." + secret, Route.Role.READER);
+  }
+
   /** Returns {@code /b/KEY/}. */
   String getBrowserPath() {
     return BROWSER_PATH_PREFIX + deriveSecret("path") + "/";

@@ -6,7 +6,6 @@ import hometree.http.HeaderException;
 import hometree.http.Route;
 import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
-import hometree.webdav.WebDavEndpoints;
 import java.util.Base64;
 import java.util.List;
 import java.util.function.Predicate;
@@ -65,13 +64,13 @@ public final class RequestGuard {
       return;
     }
     // Browsers resend a Basic password by themselves, so it opens nothing but read-only WebDAV.
-    boolean isWebDav = route.path().equals(WebDavEndpoints.ROUTE_PATH);
+    boolean isWebDav = route.requiredRole() == Route.Role.READER;
     Route.Role role = authenticateClient(request, isWebDav);
     if (role == Route.Role.ANONYMOUS) {
       throw new HeaderException(
           ErrorCode.UNAUTHORIZED,
           isWebDav
-              ? "the password is missing or wrong; use the token from api.json or from pairing"
+              ? "the password is missing or wrong; use the one from \"hometree webdav\" or from pairing"
               : "the token is missing or wrong; send \"Authorization: Bearer\" with the token from"
                   + " api.json, or run \"hometree open\" to sign a browser in",
           "WWW-Authenticate",
@@ -86,7 +85,9 @@ public final class RequestGuard {
     if (role.compareTo(route.requiredRole()) < 0) {
       throw new HometreeException(
           ErrorCode.FORBIDDEN,
-          "a paired client cannot use " + route.path() + "; do this on the device itself");
+          role == Route.Role.READER
+              ? "the WebDAV password cannot use " + route.path() + "; send the token from api.json"
+              : "a paired client cannot use " + route.path() + "; do this on the device itself");
     }
   }
 

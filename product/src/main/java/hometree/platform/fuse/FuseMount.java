@@ -33,7 +33,6 @@ public final class FuseMount implements Mount {
       "ro,auto_unmount,fsname=hometree,subtype=hometree,negative_timeout=0,entry_timeout=%1$s,attr_timeout=%1$s"
           .formatted(TreeFileSystem.ATTRIBUTE_TIMEOUT.toMillis() / 1000.0);
 
-  /** Half of the threads with which the device answers requests. */
   private static final int MAX_THREAD_COUNT = 128;
 
   private final Fuse fuse;
@@ -56,7 +55,8 @@ public final class FuseMount implements Mount {
       }
     }
     Path realMountPoint = mountPoint.toRealPath();
-    Fuse fuse = builder.build(new TreeFileSystem(source, builder.errno()));
+    FuseCaller caller = new FuseCaller(loadSymbols(library), realMountPoint);
+    Fuse fuse = builder.build(new TreeFileSystem(source, builder.errno(), caller));
     try {
       fuse.mount("hometree", mountPoint, "-o", OPTIONS + formatThreadOption(library));
     } catch (FuseMountFailedException e) {
@@ -90,13 +90,18 @@ public final class FuseMount implements Mount {
     MethodHandle getVersion =
         Linker.nativeLinker()
             .downcallHandle(
-                SymbolLookup.libraryLookup(library, Arena.global()).findOrThrow("fuse_version"),
+                loadSymbols(library).findOrThrow("fuse_version"),
                 FunctionDescriptor.of(ValueLayout.JAVA_INT));
     try {
       return (int) getVersion.invokeExact() >= 312 ? ",max_threads=" + MAX_THREAD_COUNT : "";
     } catch (Throwable e) {
       throw new IllegalStateException("cannot call fuse_version in " + library, e);
     }
+  }
+
+  @SuppressWarnings("restricted")
+  private static SymbolLookup loadSymbols(Path library) {
+    return SymbolLookup.libraryLookup(library, Arena.global());
   }
 
   private static Path findLibrary() {

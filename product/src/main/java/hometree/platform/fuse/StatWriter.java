@@ -34,8 +34,9 @@ final class StatWriter {
 
   private StatWriter() {}
 
-  static void writeStat(MountSource.Entry entry, ByteBuffer stat) {
-    stat.putLong(INO_OFFSET, computeInodeNumber(entry.id()));
+  /** The inode number is a hash of {@code inodeKey}. */
+  static void writeStat(MountSource.Entry entry, String inodeKey, ByteBuffer stat) {
+    stat.putLong(INO_OFFSET, computeInodeNumber(inodeKey));
     // Writable modes, so that copies are writable; the mount itself is read-only.
     stat.putInt(MODE_OFFSET, entry.directory() ? Stat.S_IFDIR | 0755 : Stat.S_IFREG | 0644);
     // For a directory, 1 tells programs that the number of subdirectories is unknown.

@@ -24,6 +24,7 @@ import org.cryptomator.jfuse.api.FuseConfig;
 import org.cryptomator.jfuse.api.FuseConnInfo;
 import org.cryptomator.jfuse.api.FuseOperations;
 import org.cryptomator.jfuse.api.Stat;
+import org.cryptomator.jfuse.api.Statvfs;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -50,18 +51,25 @@ final class TreeFileSystem implements FuseOperations {
   /** Linux's ESTALE, which NFS also returns for a file that was replaced while it was open. */
   private static final int ESTALE = 116;
 
+  private static final int BLOCK_BYTES = 4096;
+
+  /** An open file, with the path and the attributes that it had when it was opened. */
+  private record FileHandle(String path, Entry entry, OpenFile file) {}
+
   private final MountSource source;
+  private final FuseCaller caller;
   private final Errno errno;
   private final PathLookups lookups;
   private final ReportedEntries reportedEntries =
       new ReportedEntries(ATTRIBUTE_TIMEOUT.multipliedBy(10));
   private final OpenedAttributes openedAttributes = new OpenedAttributes(System::nanoTime);
   private final AtomicLong lastHandle = new AtomicLong();
-  private final Map<Long, OpenFile> files = new ConcurrentHashMap<>();
+  private final Map<Long, FileHandle> files = new ConcurrentHashMap<>();
   private final Map<Long, DirectoryHandle> directories = new ConcurrentHashMap<>();
 
-  TreeFileSystem(MountSource source, Errno errno) {
+  TreeFileSystem(MountSource source, Errno errno, FuseCaller caller) {
     this.source = source;
+    this.caller = caller;
     this.errno = errno;
     this.lookups = new PathLookups(source::findEntry, Thread::startVirtualThread, System::nanoTime);
   }
@@ -75,6 +83,7 @@ final class TreeFileSystem implements FuseOperations {
   public Set<Operation> supportedOperations() {
     return EnumSet.of(
         Operation.INIT,
+        Operation.STATFS,
         Operation.GET_ATTR,
         Operation.GET_XATTR,
         Operation.OPEN_DIR,
@@ -104,9 +113,35 @@ final class TreeFileSystem implements FuseOperations {
               lookups.findEntry(
                   path, directories.values().stream().map(DirectoryHandle::getPath).toList());
           if (entry == null) {
+            entry = findOpenEntry(path);
+          }
+          if (entry == null) {
             return -errno.enoent();
           }
           reportEntry(path, "", entry, NativeFields.getBuffer(stat));
+          return 0;
+        });
+  }
+
+  /** Returns the attributes of a file that the caller opened as {@code path} before it left. */
+  private @Nullable Entry findOpenEntry(String path) {
+    return files.values().stream()
+        .filter(handle -> handle.path().equals(path))
+        .findAny()
+        .filter(_ -> caller.hasOpenFile(path))
+        .map(FileHandle::entry)
+        .orElse(null);
+  }
+
+  @Override
+  public int statfs(String path, Statvfs status) {
+    return runOperation(
+        path,
+        () -> {
+          status.setBsize(BLOCK_BYTES);
+          status.setFrsize(BLOCK_BYTES);
+          status.setBlocks(Math.ceilDiv(source.getTotalBytes(), BLOCK_BYTES));
+          status.setNameMax(DirectoryHandle.MAX_NAME_BYTES);
           return 0;
         });
   }
@@ -188,7 +223,7 @@ final class TreeFileSystem implements FuseOperations {
             waitForAttributeExpiry();
           }
           info.setFh(lastHandle.incrementAndGet());
-          files.put(info.getFh(), file);
+          files.put(info.getFh(), new FileHandle(path, opened, file));
           return 0;
         });
   }
@@ -210,7 +245,7 @@ final class TreeFileSystem implements FuseOperations {
     return runOperation(
         path,
         () -> {
-          OpenFile file = Objects.requireNonNull(files.get(info.getFh()));
+          OpenFile file = Objects.requireNonNull(files.get(info.getFh())).file();
           int length = Math.clamp(file.getSize() - offset, 0, (int) count);
           byte[] bytes = new byte[length];
           file.readFully(offset, bytes, length);
@@ -224,7 +259,7 @@ final class TreeFileSystem implements FuseOperations {
     return runOperation(
         path,
         () -> {
-          Objects.requireNonNull(files.remove(info.getFh())).close();
+          Objects.requireNonNull(files.remove(info.getFh())).file().close();
           return 0;
         });
   }
@@ -232,7 +267,9 @@ final class TreeFileSystem implements FuseOperations {
   private void reportEntry(String pathPrefix, String name, Entry listed, ByteBuffer stat) {
     Entry entry = openedAttributes.resolveEntry(listed);
     reportedEntries.putEntry(pathPrefix, name, entry);
-    StatWriter.writeStat(entry, stat);
+    // cp, du and find take two directories with one inode number for a hard link or a cycle.
+    boolean mayBeLinked = entry.directory() && !pathPrefix.startsWith("/Devices/");
+    StatWriter.writeStat(entry, mayBeLinked ? pathPrefix + name : entry.id(), stat);
   }
 
   /** An exception that reaches libfuse would end the process. */

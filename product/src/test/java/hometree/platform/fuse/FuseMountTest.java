@@ -68,6 +68,11 @@ class FuseMountTest {
     }
 
     @Override
+    public long getTotalBytes() {
+      return 0;
+    }
+
+    @Override
     public boolean isFileChange(RuntimeException failure) {
       return failure instanceof ConcurrentModificationException;
     }
