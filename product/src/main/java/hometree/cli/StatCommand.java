@@ -15,6 +15,7 @@ final class StatCommand implements Runnable {
           "size",
           "modified",
           "taken",
+          "taken_source",
           "device",
           "availability",
           "revision",

@@ -10,11 +10,13 @@ import hometree.media.date.CaptureDate;
 import hometree.media.date.CaptureDateReader;
 import hometree.media.date.Sidecars;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -39,7 +41,6 @@ class CaptureDateReaderTest {
         encode() { ffmpeg -v error -f lavfi -i testsrc=s=176x144:d=0.2 "$@"; }
         tag() { exiftool -q -overwrite_original "$@"; }
         date='2019:12:31 23:30:05'
-        user_data=17ee8c60f84d11d98cd60800200c9a66+MDPM0123456789A
         utc='-metadata creation_time=2020-01-01T07:30:05Z'
         encode -frames:v 1 plain.png
         mkdir dated && cd dated
@@ -51,8 +52,7 @@ class CaptureDateReaderTest {
         vips gaussnoise ../noise.v 1000 1000; vips cast ../noise.v exif.large.png uchar
         encode $utc utc.mp4 $utc utc.mov $utc utc.3gp $utc utc.mkv $utc utc.webm $utc utc.wmv \\
           -metadata date='Tue Dec 31 23:30:05 2019' ctime.avi -metadata "date=$date" camera.avi \\
-          -c:v libx264 -bsf:v filter_units=remove_types=6,h264_metadata=sei_user_data=$user_data \\
-          -mpegts_m2ts_mode 1 -f mpegts camcorder.mts
+          -c:v libx264 -mpegts_m2ts_mode 1 -f mpegts camcorder.mts
         LC_ALL=C sed -i s/ICRD/IDIT/ ./*.avi
         cp utc.mov apple.mov; cp utc.mp4 camera.mp4; cp utc.mp4 xmp.mp4
         tag "-EXIF:DateTimeOriginal=$date" '-EXIF:ModifyDate=2024:01:01 00:00:00' exif.* \\
@@ -65,11 +65,12 @@ class CaptureDateReaderTest {
         cp exif.heic exif.hif
         tag -XMP:DateTimeOriginal=1985:06 ../corrected.xmp
         """);
-    // ffmpeg writes only text as user data, so the binary date replaces a placeholder.
+    // ffmpeg cannot write a camcorder's user data, so it replaces the start of x264's.
     Path video = directory.resolve("dated/camcorder.mts");
-    String date = "\2\030\0\040\031\022\031\061\043\060\5";
-    Files.writeString(
-        video, Files.readString(video, ISO_8859_1).replace("0123456789A", date), ISO_8859_1);
+    byte[] userData =
+        HexFormat.of().parseHex("17ee8c60f84d11d98cd60800200c9a664d44504d0218002019121931233005");
+    int offset = Files.readString(video, ISO_8859_1).indexOf("x264 - core") - 16;
+    Files.write(video, ByteBuffer.wrap(Files.readAllBytes(video)).put(offset, userData).array());
   }
 
   @Test

@@ -19,6 +19,7 @@ import hometree.tree.Page;
 import hometree.tree.PageRequest;
 import hometree.tree.SortKey;
 import hometree.tree.TreeView;
+import hometree.tree.column.TakenSources;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -125,6 +126,10 @@ public final class TreeEndpoints implements Endpoints {
         id == null ? view.stat(exchange.getQuery().requireString("path")) : view.statById(id);
     exchange.sendJson(json -> {
       entryWriter.writeEntry(json, details.entry(), details.path());
+      if (!details.entry().isDirectory()) {
+        json.writeStringField(
+            "taken_source", TakenSources.getSource(view.getSnapshot(), details.entry().recordId()));
+      }
       writeTextMap(json, "attributes", details.attributes());
       writeTextMap(json, "attribute_revisions", details.revisions());
       Json.writeStrings(json, "tags", details.tags());
