@@ -208,9 +208,10 @@ paths:
         default: { $ref: "#/components/responses/Problem" }
   /v1/thumbnail:
     get:
-      summary: A JPEG of at most 320 pixels per edge, for the listed content version of an image
+      summary: An upright JPEG of the listed content version of a photo or video
       description: It stays available offline once seen. 415 `unsupported_media` for other files; 503 `owner_unreachable`.
       parameters:
+        - { name: size, in: query, description: "At most 320 or 1,600 pixels per edge", schema: { type: string, enum: [thumbnail, preview], default: thumbnail } }
         - $ref: "#/components/parameters/path"
         - $ref: "#/components/parameters/id"
       responses:
@@ -773,6 +774,7 @@ components:
         - type: object
           properties:
             attributes: { type: object, additionalProperties: { type: string } }
+            taken_source: { type: string, enum: [metadata, sidecar, name, modified], description: "Where a file's `taken` comes from" }
             attribute_revisions: { type: object, description: For `base_revisions`, additionalProperties: { $ref: "#/components/schemas/Id" } }
             tags: { type: array, items: { type: string } }
             links: { type: array, description: The folders that it is linked into, items: { type: string } }
@@ -881,6 +883,10 @@ components:
         state: { enum: [ready, recovering] }
         file_count: { type: integer }
         tree_digest: { type: string }
+        missing_programs:
+          type: array
+          description: Optional decoders that are not installed on this device
+          items: { type: object, properties: { name: { type: string }, package: { type: string }, purpose: { type: string } } }
         pin_count: { type: integer, description: "`/v1/pins` says whether they are ready" }
         scanning: { type: boolean, description: Covers the capture-date pass too }
         comparing: { type: boolean, description: Whether files of this device are waiting to be compared with their possible copies }

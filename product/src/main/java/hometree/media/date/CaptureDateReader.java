@@ -43,8 +43,11 @@ public final class CaptureDateReader {
     parseLeniently(() -> collectEmbeddedDates(source, dates));
     source.rethrowReadFailure();
     for (String sidecarName : Sidecars.listNames(name)) {
-      if (dates.accepts(Sidecars.getEvidence(sidecarName))
-          && sidecars.findSidecar(sidecarName) instanceof byte[] sidecar) {
+      byte[] sidecar =
+          dates.accepts(Sidecars.getEvidence(sidecarName))
+              ? sidecars.findSidecar(sidecarName)
+              : null;
+      if (sidecar != null) {
         parseLeniently(() -> Sidecars.collectDates(sidecarName, sidecar, dates));
       }
     }

@@ -126,8 +126,11 @@ final class Rendering {
   /** Returns the EXIF orientation of the main image of {@code source}, or 0 if it has none. */
   private static int readOrientation(MediaSource source, FileType type) throws IOException {
     for (var directory : MediaMetadata.readMetadata(source, type).getDirectories()) {
-      if ((directory instanceof ExifIFD0Directory || directory instanceof PanasonicRawIFD0Directory)
-          && directory.getInteger(ExifIFD0Directory.TAG_ORIENTATION) instanceof Integer value) {
+      Integer value =
+          directory instanceof ExifIFD0Directory || directory instanceof PanasonicRawIFD0Directory
+              ? directory.getInteger(ExifIFD0Directory.TAG_ORIENTATION)
+              : null;
+      if (value != null) {
         return value;
       }
     }
