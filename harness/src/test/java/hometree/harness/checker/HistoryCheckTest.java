@@ -139,6 +139,7 @@ class HistoryCheckTest {
 
   @Test
   void mountMayRefuseReadsInTimeButMustList() {
+events.add(new Fault(0, "KILL", false, 0, 9 * SECOND));
     events.add(new Failure(1, 0, "read", false, Failure.MOUNT_ERROR, "", 0, 2 * SECOND));
     assertThat(checkWithFinalMarks()).isEmpty();
     events.add(new Failure(1, 0, "read", false, Failure.MOUNT_ERROR, "", 0, 4 * SECOND));
@@ -149,6 +150,7 @@ class HistoryCheckTest {
 
   @Test
   void brokenReadMustFailWithinThreeSecondsOfItsLastBytes() {
+events.add(new Fault(0, "KILL", false, 0, 9 * SECOND));
     Map.of("read", Failure.MOUNT_ERROR, "transfer", Failure.NO_RESPONSE)
         .forEach((operation, code) -> {
           events.add(
@@ -163,42 +165,81 @@ class HistoryCheckTest {
   }
 
   @Test
-  void responseOfAConnectedOwnerMayBreakOffLate() {
-    events.add(
-        new Failure(1, 0, "transfer", false, Failure.NO_RESPONSE, "", 0, 100, 0, 0, 8 * SECOND));
-    events.add(new Event.Disconnection(List.of(1), List.of(2), 0, 9 * SECOND));
-    assertThat(checkWithFinalMarks()).isEmpty();
-    events.add(new Event.Disconnection(List.of(1), List.of(0), 4 * SECOND, 9 * SECOND));
+  void responseBreaksOffOnlyPromptlyAndForAFileThatChanged() {
+    events.add(new Event.Disconnection(List.of(1), List.of(2), 0, 90 * SECOND));
+    events.add(new Event.Rewrite(0, 4, 1, SECOND, SECOND));
+    assertThat(checkWithFailedRead("transfer", Failure.NO_RESPONSE, 59)).containsExactly("P2");
+    assertThat(checkWithFailedRead("transfer", Failure.NO_RESPONSE, 2)).containsExactly("P2");
+
+    events.add(new Event.Rewrite(0, 3, 1, SECOND, SECOND));
+    assertThat(checkWithFailedRead("transfer", Failure.NO_RESPONSE, 2)).isEmpty();
+    assertThat(checkWithFailedRead("transfer", Failure.NO_RESPONSE, 4)).containsExactly("P2");
+  }
+
+  @Test
+  void changeIsReportedOnlySoonAfterARewrite() {
+    assertThat(checkWithFailedRead("read", "revision_changed", 600)).containsExactly("P2");
+    assertThat(checkWithFailedRead("read", "revision_changed", 1)).containsExactly("P2");
+
+    events.add(new Event.Rewrite(0, 3, 1, 5 * SECOND, 5 * SECOND));
+    events.add(new Event.Rewrite(0, 3, 2, 599 * SECOND, 599 * SECOND));
+    assertThat(checkWithFailedRead("read", "revision_changed", 8)).isEmpty();
+    assertThat(checkWithFailedRead("read", "revision_changed", 9)).containsExactly("P2");
+    assertThat(checkWithFailedRead("read", "revision_changed", 600)).containsExactly("P2");
+  }
+
+  @Test
+  void laterDisconnectionDoesNotExcuseAStall() {
+    events.add(new Event.Disconnection(List.of(1), List.of(0), 100 * SECOND, 110 * SECOND));
+
+    assertThat(checkWithFailedRead("read", "owner_unreachable", 102)).containsExactly("P2");
+    assertThat(checkWithFailedRead("transfer", Failure.NO_RESPONSE, 102)).containsExactly("P2");
+  }
+
+  @Test
+  void disconnectionsThatAreOneMillisecondApartCountAsOne() {
+    for (long start = 0; start < 30 * SECOND; start += 2 * SECOND) {
+      events.add(new Event.Disconnection(List.of(1), List.of(0), start, start + 2 * SECOND - 1000));
+    }
+
+    assertThat(checkWithFailedRead("read", "owner_unreachable", 3)).isEmpty();
+    assertThat(checkWithFailedRead("read", "owner_unreachable", 29)).containsExactly("P2");
+    events.add(new Read(1, 0, 0, "r1", 0, "r1", "e1", 1, 100, "", 0, 31 * SECOND));
     assertThat(checkWithFinalMarks()).containsExactly("P2");
   }
 
   @Test
-  void connectedOwnerMayRefuseLateOnlyWhileItRecovers() {
-    events.add(new Failure(1, 0, "read", false, "owner_unreachable", "", 0, 0, 0, 0, 4 * SECOND));
-    events.add(new Event.Disconnection(List.of(1), List.of(2), 0, 9 * SECOND));
-    events.add(new Event.StatusChange(0, "recovering", "", 0));
-    assertThat(checkWithFinalMarks()).isEmpty();
-    events.add(new Event.StatusChange(0, "ready", "", SECOND));
-    assertThat(checkWithFinalMarks()).containsExactly("P2");
-    events.set(events.size() - 1, new Event.Disconnection(List.of(1), List.of(0), 0, 9 * SECOND));
-    assertThat(checkWithFinalMarks()).containsExactly("P2");
+  void connectedOwnerRefusesOnlyWhileItRecoversAndPromptly() {
+    events.add(new Fault(0, "KILL", false, -20 * SECOND, -10 * SECOND));
+    events.add(new Fault(2, "KILL", false, 0, 9 * SECOND));
+    events.add(new Event.StatusChange(0, "recovering", "", -10 * SECOND));
+    events.add(new Event.StatusChange(0, "ready", "", -8 * SECOND));
+    assertThat(checkWithFailedRead("read", "owner_unreachable", 0)).containsExactly("P2");
+    assertThat(checkWithFailedRead("read", Failure.MOUNT_ERROR, 1)).containsExactly("P2");
+
+    events.removeLast();
+    assertThat(checkWithFailedRead("read", "owner_unreachable", 1)).isEmpty();
+    assertThat(checkWithFailedRead("read", "owner_unreachable", 4)).containsExactly("P2");
   }
 
   @Test
   void refusalIsDueThreeSecondsAfterTheOwnerIsDisconnected() {
-    events.add(new Failure(1, 0, "read", false, "owner_unreachable", "", 0, 0, 0, 0, 8 * SECOND));
-    events.add(new Event.Disconnection(List.of(1), List.of(2), 5 * SECOND, 9 * SECOND));
-    assertThat(checkWithFinalMarks()).containsExactly("P2");
-    events.add(new Event.Disconnection(List.of(0), List.of(1), 5 * SECOND, 9 * SECOND));
-    assertThat(checkWithFinalMarks()).isEmpty();
-    events.add(new Event.Disconnection(List.of(0), List.of(1), 0, 2 * SECOND));
-    assertThat(checkWithFinalMarks()).isEmpty();
-    events.add(new Event.Disconnection(List.of(0), List.of(1), 4 * SECOND, 6 * SECOND));
-    assertThat(checkWithFinalMarks()).containsExactly("P2");
+    events.add(new Event.Disconnection(List.of(1), List.of(2), 3 * SECOND, 9 * SECOND));
+    assertThat(checkWithFailedRead("read", "owner_unreachable", 6)).containsExactly("P2");
+
+    events.add(new Event.Disconnection(List.of(0), List.of(1), 3 * SECOND, 9 * SECOND));
+    assertThat(checkWithFailedRead("read", "owner_unreachable", 6)).isEmpty();
+
+    events.add(new Event.Disconnection(List.of(0), List.of(1), 0, SECOND));
+    assertThat(checkWithFailedRead("read", "owner_unreachable", 6)).isEmpty();
+
+    events.add(new Event.Disconnection(List.of(0), List.of(1), 2 * SECOND, 4 * SECOND));
+    assertThat(checkWithFailedRead("read", "owner_unreachable", 6)).containsExactly("P2");
   }
 
   @Test
   void readMustNotOutlastADisconnectionOfOverThreeSeconds() {
+events.add(new Event.Rewrite(0, 0, 1, 8 * SECOND, 8 * SECOND));
     Event success = new Read(1, 0, 0, "r1", 0, "r1", "e1", 1, 100, "", 0, 9 * SECOND);
     Event failure =
         new Failure(1, 0, "read", false, "revision_changed", "", 0, 0, 0, 0, 9 * SECOND);
@@ -234,6 +275,15 @@ class HistoryCheckTest {
     assertThat(checkWithFinalMarks()).containsExactly("P4");
     events.set(events.size() - 1, new Event.SyntheticListing(1, 2, 5, 7, 9));
     assertThat(checkWithFinalMarks()).containsExactly("P4");
+  }
+
+  /** Checks the history with a read of file 3 of device 0, by device 1, from time 0. */
+  private Set<String> checkWithFailedRead(String operation, String code, int endSeconds) {
+    int byteCount = operation.equals("transfer") ? 100 : 0;
+    events.add(new Failure(1, 0, operation, false, code, "/Content/d0-3.dat", 0, byteCount, 0, 0, endSeconds * SECOND));
+    Set<String> violatedPromises = checkWithFinalMarks();
+    events.removeLast();
+    return violatedPromises;
   }
 
   private long advanceClock() {
