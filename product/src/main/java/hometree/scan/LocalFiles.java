@@ -1,5 +1,7 @@
 package hometree.scan;
 
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 import hometree.model.Id;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -10,9 +12,7 @@ import java.util.List;
  * <p>Failures are {@link hometree.model.HometreeException}s with these codes:
  *
  * <ul>
- *   <li>{@code REVISION_CHANGED}: the disk does not hold the requested content version. What it
- *       holds has been recorded and is visible in the replica, so the caller can look the file up
- *       again. The first read of a file that was renamed or copied may also end this way, because
+ *   <li>{@code REVISION_CHANGED}: the disk does not hold the requested content version. After {@link #open} has failed so, what it holds is visible in the replica, and the caller can look the file up again. The first read of a file that was renamed or copied may also end this way, because
  *       its ctime no longer proves that the bytes are the same.
  *   <li>{@code NOT_FOUND}: the file is deleted, or not on a volume attached here.
  *   <li>{@code NOT_A_FILE}: the record is a directory or a symbolic link.
@@ -23,6 +23,9 @@ public interface LocalFiles {
   /** One content version of one file, open for reading. Thread-safe. */
   interface Reader extends AutoCloseable {
     long getSize();
+
+/** Returns the nine POSIX permission bits that the file had when it was opened. */
+int getPermissions();
 
     /**
      * Fills {@code target} from {@code position}, or up to the end of the file, and verifies before
@@ -55,6 +58,12 @@ public interface LocalFiles {
 
   /** Returns whether {@code volume} is attached to this device and present. Does no I/O. */
   boolean isAvailable(Id volume);
+
+  /**
+   * Returns a directory on the same file system as {@code file}: the nearest mount point above it in
+   * its volume, or the volume's root. Returns null if it is on no attached volume. Does no I/O.
+   */
+  @Nullable Path findMountDirectory(Id file);
 
   /** Returns the full scans that are running. Does no I/O. */
   List<ScanProgress> listRunningScans();

@@ -1,5 +1,6 @@
 package hometree.scan;
 
+import java.nio.file.Path;
 import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
 import hometree.model.Id;
@@ -46,6 +47,26 @@ final class VerifiedFiles implements LocalFiles {
     return scanner != null
         && scanner.getState() != VolumeStatus.State.UNAVAILABLE
         && scanner.getState() != VolumeStatus.State.OLD_COPY;
+  }
+
+  @Override
+  public @Nullable Path findMountDirectory(Id file) {
+    ReplicaSnapshot snapshot = replica.getSnapshot();
+    Records.Location location = Records.findLocation(snapshot, file);
+    VolumeScanner scanner = location == null ? null : scanners.get(location.volume());
+    if (location == null || scanner == null) {
+      return null;
+    }
+    VolumePath path = location.path();
+    for (Id id = file; !path.isRoot(); path = path.getParent()) {
+      Baseline baseline = scanner.context.baselines().find(id);
+      Revision winner = Records.findLiveWinner(snapshot, id);
+      if (winner == null || (baseline != null && baseline.hasFlag(Baseline.MOUNT_POINT))) {
+        return scanner.attachment.root().resolve(path.toString());
+      }
+      id = winner.body().parent();
+    }
+    return scanner.attachment.root();
   }
 
   @Override
@@ -105,7 +126,7 @@ final class VerifiedFiles implements LocalFiles {
         return null;
       }
       VerifiedReader reader =
-          new VerifiedReader(scanner, id, winner.contentVersion(), path, file, status);
+          new VerifiedReader(scanner, id, winner.contentVersion(), path, file, status, file.readPermissions());
       if (!status.hasChangeTime()) {
         awaitNextMtimeStep(scanner.context.environment(), status);
         if (!reader.isUnchanged()) {
@@ -167,8 +188,12 @@ final class VerifiedFiles implements LocalFiles {
       Id contentVersion,
       VolumePath path,
       OpenFile file,
-      FileStatus status)
-      implements Reader {
+      FileStatus status, int permissions) implements Reader {
+    @Override
+    public int getPermissions() {
+      return permissions;
+    }
+
     @Override
     public long getSize() {
       return status.size();
@@ -178,7 +203,8 @@ final class VerifiedFiles implements LocalFiles {
     public int read(ByteBuffer target, long position) {
       int length = Math.clamp(status.size() - position, 0, target.remaining());
       if (!tryRead(target.slice(target.position(), length), position)) {
-        refreshFile(scanner, id, path);
+        // The scanner may be busy for seconds, and the result does not depend on it.
+        var _ = scanner.refreshFile(id);
         throw createChangeFailure(path);
       }
       target.position(target.position() + length);

@@ -1,5 +1,6 @@
 package hometree.platform.disk;
 
+import java.util.Set;
 import static hometree.platform.disk.Syscall.closeDescriptor;
 import static hometree.platform.disk.Syscall.isAbsence;
 import static hometree.platform.disk.Syscall.requireSuccess;
@@ -31,6 +32,7 @@ public final class LinuxFileSystem extends DirectoryFileSystem {
   private static final int O_DIRECTORY = Syscall.isArm() ? 0x4000 : 0x10000;
   private static final int O_NOFOLLOW = Syscall.isArm() ? 0x8000 : 0x20000;
   private static final int RESOLVE_NO_SYMLINKS = 4;
+  private static final int SEEK_DATA = 3;
   private static final int OPEN_HOW_BYTES = 24;
   private static final int MAX_PATH_BYTES = 4095;
 
@@ -46,6 +48,8 @@ public final class LinuxFileSystem extends DirectoryFileSystem {
   private static final int WRITE_BACK_FLAGS = 1 | 2 | 4;
 
   // Offsets in struct statx and struct linux_dirent64.
+  private static final int STX_NLINK = 16;
+  private static final int STX_UID_AND_GID = 20;
   private static final int STX_MODE = 28;
   private static final int STX_INO = 32;
   private static final int STX_SIZE = 40;
@@ -62,6 +66,10 @@ public final class LinuxFileSystem extends DirectoryFileSystem {
   private static final int LISTING_BYTES = 4096;
   private static final long MSDOS_MAGIC = 0x4d44;
   private static final long EXFAT_MAGIC = 0x2011bab0;
+
+  /** ext4, XFS, Btrfs, F2FS, ZFS and tmpfs, which only this kernel writes. */
+  private static final Set<Long> LOCAL_MAGICS =
+      Set.of(0xef53L, 0x58465342L, 0x9123683eL, 0xf2f52010L, 0x2fc12fc1L, 0x01021994L);
 
   /** Smaller files can live inside their inode, without any block. */
   private static final long MIN_PLACEHOLDER_BYTES = 4096;
@@ -141,10 +149,11 @@ public final class LinuxFileSystem extends DirectoryFileSystem {
     int descriptor = requireSuccess(openPath(path, O_NONBLOCK | O_NOCTTY), path);
     OpenFile file = new LinuxOpenFile(this, descriptor, path);
     try {
-      file.readStatus();
+      awaitRunningWrite(descriptor, file);
       // A write through a shared mapping updates the ctime only if its page is clean. A failure is
       // ignored, because it concerns the writer and the cached pages are still readable.
       Syscall.SYNC_FILE_RANGE.invoke(descriptor, 0, 0, WRITE_BACK_FLAGS, 0);
+      watchInode(descriptor, path);
       return file;
     } catch (IOException e) {
       file.close();
@@ -166,6 +175,46 @@ public final class LinuxFileSystem extends DirectoryFileSystem {
   @Override
   VolumeFileSystem openOther(Path otherRoot) {
     return new LinuxFileSystem(otherRoot);
+  }
+
+  /**
+   * Waits for the end of a buffered write, which holds the inode's lock and has already set the
+   * ctime. ext4, Btrfs, F2FS and tmpfs take that lock for {@code SEEK_DATA}, and XFS for a read.
+   */
+  private static void awaitRunningWrite(int descriptor, OpenFile file) throws IOException {
+    // Both offsets are past the end of the file, so neither call reads the disk.
+    long offset = file.readStatus().size();
+    Syscall.LSEEK.invoke(descriptor, offset, SEEK_DATA, 0, 0);
+    file.read(ByteBuffer.allocate(1), offset);
+  }
+
+  private static void watchInode(int descriptor, VolumePath path) throws IOException {
+    try (NativeBuffer buffer = NativeBuffer.allocate(STATX_BYTES + 1)) {
+      requireSuccess(Syscall.FSTATFS.invoke(descriptor, buffer.address(), 0, 0, 0), path);
+      boolean isLocal = LOCAL_MAGICS.contains(buffer.bytes().getLong(0));
+      InodeWatches.PROCESS.watchFile(descriptor, readInodeKey(statDescriptor(descriptor, buffer, path)), isLocal,
+ () -> readSample(statDescriptor(descriptor, buffer, path)));
+}
+  }
+
+  private static long readChangeTime(ByteBuffer statx) {
+    InodeWatches.InodeKey key = readInodeKey(statx);
+    return InodeWatches.PROCESS.isWatched(key)
+        ? InodeWatches.PROCESS.correctChangeTime(key, readSample(statx))
+        : readNanos(statx, STX_CTIME);
+  }
+
+  private static InodeWatches.InodeKey readInodeKey(ByteBuffer statx) {
+    return new InodeWatches.InodeKey(statx.getLong(STX_DEV), statx.getLong(STX_INO));
+  }
+
+  private static InodeWatches.Sample readSample(ByteBuffer statx) {
+    return new InodeWatches.Sample(
+        readNanos(statx, STX_CTIME),
+        readNanos(statx, STX_MTIME),
+        statx.getLong(STX_SIZE),
+        new InodeWatches.Metadata(
+            statx.getChar(STX_MODE), statx.getLong(STX_UID_AND_GID), statx.getInt(STX_NLINK)));
   }
 
   /** Returns a descriptor or a negated error code. Only the root may be a symbolic link. */
@@ -220,6 +269,21 @@ public final class LinuxFileSystem extends DirectoryFileSystem {
     }
   }
 
+  static int readPermissions(long descriptor, VolumePath path) throws IOException {
+    try (NativeBuffer buffer = NativeBuffer.allocate(STATX_BYTES + 1)) {
+      return statDescriptor(descriptor, buffer, path).getChar(STX_MODE) & 0777;
+    }
+  }
+
+  /** Fills {@code buffer}, which has one zero byte after the structure. */
+  private static ByteBuffer statDescriptor(long descriptor, NativeBuffer buffer, VolumePath path)
+      throws IOException {
+    long emptyName = buffer.address() + STATX_BYTES;
+    requireSuccess(
+        Syscall.STATX.invoke(descriptor, emptyName, STATX_FLAGS, STATX_MASK, buffer.address()), path);
+    return buffer.bytes();
+  }
+
   /** Reads the entry named at {@code nameOffset}, or with an empty name {@code parent} itself. */
   private @Nullable FileStatus readEntry(
       long parent, NativeBuffer buffer, int nameOffset, VolumePath path) throws IOException {
@@ -249,7 +313,7 @@ public final class LinuxFileSystem extends DirectoryFileSystem {
             size,
             statx.getLong(STX_MTIME) * 1000 + statx.getInt(STX_MTIME + Long.BYTES) / 1_000_000,
             readNanos(statx, STX_MTIME),
-            readNanos(statx, STX_CTIME),
+ readChangeTime(statx),
             (statx.getInt(0) & STATX_BTIME) == 0 ? 0 : readNanos(statx, STX_BTIME),
             statx.getLong(STX_INO),
             mountId,

@@ -47,6 +47,16 @@ final class LinuxOpenFile implements VolumeFileSystem.OpenFile {
   }
 
   @Override
+  public int readPermissions() throws IOException {
+    lock.lock();
+    try {
+      return LinuxFileSystem.readPermissions(getDescriptor(), path);
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  @Override
   public int read(ByteBuffer target, long position) throws IOException {
     int length = target.remaining();
     if (length == 0) {

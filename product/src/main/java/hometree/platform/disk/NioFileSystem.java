@@ -82,6 +82,11 @@ public final class NioFileSystem extends DirectoryFileSystem {
       }
 
       @Override
+      public int readPermissions() throws IOException {
+        return (Integer) Files.getAttribute(resolve(path), "unix:mode", NOFOLLOW_LINKS) & 0777;
+      }
+
+      @Override
       public int read(ByteBuffer target, long position) throws IOException {
         return channel.read(target, position);
       }

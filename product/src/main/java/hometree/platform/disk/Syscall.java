@@ -22,6 +22,7 @@ enum Syscall {
   READ(0, 63),
   WRITE(1, 64),
   CLOSE(3, 57),
+  LSEEK(8, 62),
   PREAD64(17, 67),
   FSTATFS(138, 44),
   GETXATTR(191, 8),

@@ -19,10 +19,18 @@ public interface VolumeFileSystem {
   /** The directory in the root that holds the marker; the only one that hometree writes to. */
   String MARKER_DIRECTORY = ".hometree";
 
+  /** The permissions that apply where the real ones are unknown. */
+  int PRIVATE_PERMISSIONS = 0600;
+
   /** A regular file, open for reading. Thread-safe. */
   interface OpenFile extends AutoCloseable {
     /** Returns the current status of the file that was opened. */
     FileStatus readStatus() throws IOException;
+
+    /** Returns the nine POSIX permission bits. */
+    default int readPermissions() throws IOException {
+      return PRIVATE_PERMISSIONS;
+    }
 
     /** Reads at {@code position} and returns the byte count, or -1 at the end of the file. */
     int read(ByteBuffer target, long position) throws IOException;
@@ -118,7 +126,7 @@ public interface VolumeFileSystem {
       throws IOException;
 
   /**
-   * Opens the regular file at {@code path}.
+   * Opens the regular file at {@code path}. If its change stamp then equals one that was read before this call, any later change of its bytes changes the stamp.
    *
    * @throws java.nio.file.NoSuchFileException if there is none
    */
