@@ -3,8 +3,12 @@ package hometree.content;
 import hometree.content.cache.ChunkRun;
 import hometree.model.HometreeException;
 import hometree.model.Revision;
+import hometree.runtime.BytePool;
+import hometree.runtime.HeapShare;
+import hometree.runtime.ResourceBudget;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.time.Duration;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +17,10 @@ final class BufferedHandle implements ContentHandle {
   /** A mount's parallel reads arrive out of order by less than this. */
   private static final long SEQUENTIAL_DISTANCE_BYTES = 1 << 20;
 
+  private static final Duration RESERVATION_TIMEOUT = Duration.ofSeconds(1);
+
+  private final int maxRunBytes;
+  private final BytePool.Reservation reservation;
   private final Revision revision;
   private final ChunkReader reader;
   private final @Nullable String path;
@@ -27,12 +35,28 @@ final class BufferedHandle implements ContentHandle {
     this.revision = file.revision();
     this.reader = file.reader();
     this.path = path;
+    // Stalled clients keep their runs, so once half of the pool is taken, new handles get one
+    // chunk.
+    BytePool pool = ResourceBudget.PROCESS.getPool(HeapShare.CONTENT);
+    boolean isScarce = pool.getAvailableBytes() < pool.getCapacityBytes() / 2;
+    maxRunBytes = isScarce ? ChunkRun.CHUNK_BYTES : ChunkRun.MAX_BYTES;
+    try {
+      reservation = pool.reserveBytes(Math.min(2L * maxRunBytes, getSize()), RESERVATION_TIMEOUT);
+    } catch (HometreeException e) {
+      reader.close();
+      throw e;
+    }
   }
 
   /** Returns {@code error} with the path in front of its cause. */
   static HometreeException addPath(String path, HometreeException error) {
     return new HometreeException(
         error.getCode(), "cannot read " + path + ": " + error.getMessage(), error);
+  }
+
+  @Override
+  public int getPermissions() {
+    return reader.getPermissions();
   }
 
   @Override
@@ -82,6 +106,7 @@ final class BufferedHandle implements ContentHandle {
   public synchronized void close() {
     if (!closed) {
       closed = true;
+      reservation.close();
       reader.close();
     }
   }
@@ -104,8 +129,10 @@ final class BufferedHandle implements ContentHandle {
       return previousRun;
     }
     try {
-      ChunkRun run =
-          reader.read(ChunkRun.alignDown(position), ChunkRun.alignUp(Math.min(end, getSize())));
+      long start = ChunkRun.alignDown(position);
+      // A reader's read-ahead arrives in runs of any length up to the maximum.
+      long limit = maxRunBytes < ChunkRun.MAX_BYTES ? start + maxRunBytes : end;
+      ChunkRun run = reader.read(start, ChunkRun.alignUp(Math.min(limit, getSize())));
       previousRun = latestRun;
       latestRun = run;
       return run;

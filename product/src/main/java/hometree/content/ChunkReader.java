@@ -14,6 +14,9 @@ interface ChunkReader extends AutoCloseable {
    */
   ChunkRun read(long position, long end);
 
+  /** Returns the POSIX permission bits that the owner last reported. */
+  int getPermissions();
+
   @Override
   void close();
 }

@@ -82,7 +82,7 @@ final class ConnectionPool implements AutoCloseable {
 
   /**
    * Like {@link #send}, but replaces streams that time out for as long as {@code device} is heard
-   * and {@code isNeeded}, up to {@link Protocol#BUSY_TIMEOUT}.
+   * and {@code isNeeded}, up to the deadline of {@code request}.
    *
    * @param deadline before which the device's silence does not end the wait
    */
@@ -90,12 +90,12 @@ final class ConnectionPool implements AutoCloseable {
       DeviceId device, PeerRequest request, Deadline deadline, BooleanSupplier isNeeded)
       throws IOException {
     SilenceLimit limit = SilenceLimit.ofRefusal(peers, device, deadline);
-    Deadline retryDeadline = Deadline.after(Protocol.BUSY_TIMEOUT);
+
     while (true) {
       try {
         return send(request, limit);
       } catch (SocketTimeoutException e) {
-        if (limit.isExceeded() || retryDeadline.hasPassed() || !isNeeded.getAsBoolean()) {
+        if (limit.isExceeded() || request.deadline().hasPassed() || !isNeeded.getAsBoolean()) {
           throw e;
         }
       }

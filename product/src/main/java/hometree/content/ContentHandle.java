@@ -17,6 +17,9 @@ public interface ContentHandle extends AutoCloseable {
    */
   Revision getRevision();
 
+  /** Returns the POSIX permission bits that the owner last reported, or 0600 if none is known. */
+  int getPermissions();
+
   default long getSize() {
     return getRevision().body().size();
   }

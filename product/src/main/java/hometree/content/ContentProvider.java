@@ -22,9 +22,6 @@ import java.util.Map;
 
 /** What this device can supply without the network, to its own clients and to other devices. */
 final class ContentProvider {
-  /** How often an open follows a file that keeps changing before it fails. */
-  private static final int MAX_OPEN_ATTEMPTS = 4;
-
   private final Replica replica;
   private final LocalFiles localFiles;
   private final ContentCache cache;
@@ -38,22 +35,15 @@ final class ContentProvider {
     this.thumbnails = thumbnails;
   }
 
-  /** Returns whether attempt number {@code attempt} should be repeated on the new revision. */
-  static boolean shouldRestart(HometreeException error, int attempt) {
-    return error.getCode() == ErrorCode.REVISION_CHANGED && attempt < MAX_OPEN_ATTEMPTS;
-  }
-
   /** Opens what the disk holds now, on a revision no older than {@code listedRevision}. */
   OpenedFile openNewest(Id file, Id listedRevision) {
-    for (int attempt = 1; ; attempt++) {
-      ListedFile current = resolveAttached(file, listedRevision);
-      try {
-        return new OpenedFile(current.revision(), new LocalReader(localFiles, current.getKey()));
-      } catch (HometreeException e) {
-        if (!shouldRestart(e, attempt)) {
-          throw e;
-        }
+    try {
+      return openRecorded(file, listedRevision);
+    } catch (HometreeException e) {
+      if (e.getCode() != ErrorCode.REVISION_CHANGED) {
+        throw e;
       }
+      return openRecorded(file, listedRevision); // The failed open has recorded the change.
     }
   }
 
@@ -98,6 +88,11 @@ final class ContentProvider {
         .map(Map.Entry::getKey)
         .filter(volume -> !localFiles.isAvailable(volume))
         .toList();
+  }
+
+  private OpenedFile openRecorded(Id file, Id listedRevision) {
+    ListedFile current = resolveAttached(file, listedRevision);
+    return new OpenedFile(current.revision(), new LocalReader(localFiles, current.getKey()));
   }
 
   private OpenedFile openAttached(ContentKey key) {

@@ -1,13 +1,15 @@
 package hometree.content;
 
 import hometree.model.DeviceId;
+import hometree.runtime.ResourceBudget;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
 /** Runs a {@link ServerSession} for each inbound stream. Thread-safe. */
 final class ContentServer implements AutoCloseable {
   /** Each stream takes a thread and up to one run of heap. */
-  static final int MAX_STREAM_COUNT = Math.clamp(Runtime.getRuntime().maxMemory() >> 21, 128, 1024);
+  static final int MAX_STREAM_COUNT =
+      Math.clamp(ResourceBudget.PROCESS.getHeapBytes() >> 21, 128, 1024);
 
   private final ContentProvider provider;
   private final ContentThrottle throttle;

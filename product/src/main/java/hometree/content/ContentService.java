@@ -14,8 +14,11 @@ import hometree.scan.ScanProgress;
 import hometree.tree.Entry;
 import hometree.tree.Tree;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ContentService implements AutoCloseable {
   private final Replica replica;
+  private final LocalFiles localFiles;
   private final ContentCache cache;
   private final ConnectionPool pool;
   private final Reachability reachability;
@@ -47,6 +51,7 @@ public final class ContentService implements AutoCloseable {
       ProgramRunner programRunner,
       RecentRefusals recentRefusals) {
     this.replica = replica;
+    this.localFiles = localFiles;
     settings = ContentSettings.loadFrom(replica.getStore());
     // The directory names carry the version of the cache format.
     cache = new ContentCache(cacheDirectory.resolve("files-1"), settings.cacheBytes());
@@ -161,6 +166,18 @@ public final class ContentService implements AutoCloseable {
    */
   public void copyPinned(ContentKey key, BooleanSupplier isCancelled) {
     pinCopier.copyPinned(key, isCancelled);
+  }
+
+  /**
+   * Returns a test of whether a file is on the disk of the state directory, which this device
+   * cannot leave behind. It remembers its results per mount, so use it briefly and on one thread.
+   */
+  public Predicate<Id> createSystemDiskTest() {
+    Map<Path, Boolean> resultsByMount = new HashMap<>();
+    return file -> {
+      Path mount = localFiles.findMountDirectory(file);
+      return mount != null && resultsByMount.computeIfAbsent(mount, cache::isOnSameDisk);
+    };
   }
 
   /** Returns the connected devices and online volumes, to detect when a retry may succeed. */

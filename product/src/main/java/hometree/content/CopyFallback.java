@@ -186,6 +186,11 @@ final class CopyFallback {
     }
 
     @Override
+    public int getPermissions() {
+      return source.getPermissions() & 0700; // The original may be private.
+    }
+
+    @Override
     public void close() {
       source.close();
     }

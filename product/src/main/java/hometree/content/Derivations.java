@@ -59,15 +59,13 @@ final class Derivations {
   }
 
   private DerivedData derive(Id file, String path, Function<ListedFile, byte[]> loader) {
-    for (int attempt = 1; ; attempt++) {
-      try {
+    try {
+      return Restarts.runWithRestarts(_ -> {
         ListedFile listed = ListedFile.resolve(replica.getSnapshot(), file);
         return new DerivedData(listed.revision().contentVersion(), loader.apply(listed));
-      } catch (HometreeException e) {
-        if (!ContentProvider.shouldRestart(e, attempt)) {
-          throw BufferedHandle.addPath(path, e);
-        }
-      }
+      });
+    } catch (HometreeException e) {
+      throw BufferedHandle.addPath(path, e);
     }
   }
 

@@ -42,28 +42,26 @@ final class FileOpener {
 
   /** Opens a handle whose first chunk is loaded, restarting if the file changes before that. */
   ContentHandle openHandle(ReadRequest request) {
-    for (int attempt = 1; ; attempt++) {
-      BufferedHandle handle = new BufferedHandle(openRequested(request), request.path());
+    return Restarts.runWithRestarts(deadline -> {
+      BufferedHandle handle = new BufferedHandle(openRequested(request, deadline), request.path());
       try {
-        handle.prefetch(request.firstPosition());
+        handle.prefetch(request.firstPosition().applyAsLong(handle.getRevision()));
         return handle;
-      } catch (HometreeException e) {
+      } catch (RuntimeException e) {
         handle.close();
-        if (!ContentProvider.shouldRestart(e, attempt)) {
-          throw e;
-        }
+        throw e;
       }
-    }
+    });
   }
 
   /** Opens the newest reachable revision of {@code file}. Errors do not name a path. */
-  OpenedFile openNewest(ListedFile file, long firstPosition) {
-    return copies.openFile(file, source -> openSource(source, firstPosition));
+  OpenedFile openNewest(ListedFile file, long firstPosition, Deadline deadline) {
+    return copies.openFile(file, source -> openSource(source, firstPosition, deadline));
   }
 
-  private OpenedFile openSource(ListedFile file, long firstPosition) {
+  private OpenedFile openSource(ListedFile file, long firstPosition, Deadline deadline) {
     if (!localFiles.isAvailable(file.volumeId())) {
-      return remoteFiles.openNewest(file, firstPosition);
+      return remoteFiles.openNewest(file, firstPosition, deadline);
     }
     try {
       return provider.openNewest(file.getKey().file(), file.revision().id());
@@ -78,27 +76,32 @@ final class FileOpener {
     }
   }
 
-  private OpenedFile openRequested(ReadRequest request) {
+  private OpenedFile openRequested(ReadRequest request, Deadline deadline) {
     try {
       ReplicaSnapshot snapshot = replica.getSnapshot();
       ListedFile file = ListedFile.resolve(snapshot, request.file());
       Id revision = request.revision();
+      long firstPosition = request.firstPosition().applyAsLong(file.revision());
       return revision == null
-          ? openNewest(file, request.firstPosition())
-          : openRevision(snapshot, file, revision, request.firstPosition());
+          ? openNewest(file, firstPosition, deadline)
+          : openRevision(snapshot, file, revision, firstPosition, deadline);
     } catch (HometreeException e) {
       throw BufferedHandle.addPath(request.path(), e);
     }
   }
 
   private OpenedFile openRevision(
-      ReplicaSnapshot snapshot, ListedFile file, Id revision, long firstPosition) {
+      ReplicaSnapshot snapshot,
+      ListedFile file,
+      Id revision,
+      long firstPosition,
+      Deadline deadline) {
     Revision known = findRevision(snapshot, file, revision);
     Id version = known == null ? revision : known.contentVersion();
     Revision current = file.revision();
     // A revision that this replica has not yet received may be one that the owner has named.
     if (version.equals(current.contentVersion()) || !snapshot.covers(revision)) {
-      OpenedFile opened = openNewest(file, firstPosition);
+      OpenedFile opened = openNewest(file, firstPosition, deadline);
       current = opened.revision();
       if (current.id().equals(revision) || current.contentVersion().equals(version)) {
         return opened;

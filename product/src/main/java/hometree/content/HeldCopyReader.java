@@ -26,6 +26,11 @@ final class HeldCopyReader implements ChunkReader {
   }
 
   @Override
+  public int getPermissions() {
+    return lease.getPermissions();
+  }
+
+  @Override
   public void close() {
     lease.close();
   }

@@ -38,7 +38,7 @@ final class HolderSearch {
 
   void askHolder(DeviceId device, ContentKey key) {
     attempts.add(
-        startAttempt(device, PeerRequest.ofOpenExact(key), false)
+        startAttempt(device, PeerRequest.ofOpenExact(key, deadline), false)
             .completeOnTimeout(false, deadline.getRemaining().toMillis(), TimeUnit.MILLISECONDS));
   }
 

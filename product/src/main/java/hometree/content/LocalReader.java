@@ -6,22 +6,41 @@ import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
 import hometree.scan.LocalFiles;
 import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
-/** Reads a file on an attached volume and computes its checksums. */
+/**
+ * Reads a file on an attached volume and computes its checksums. An open file blocks the unmounting
+ * of its drive, so the file is closed while its client stalls, and verified again at the next read.
+ */
 final class LocalReader implements ChunkReader {
+  private static final Duration IDLE_CHECK_INTERVAL = Duration.ofMillis(500);
+  private static final Executor IDLE_TIMER =
+      CompletableFuture.delayedExecutor(
+          IDLE_CHECK_INTERVAL.toMillis(), TimeUnit.MILLISECONDS, Thread::startVirtualThread);
+
+  private final LocalFiles localFiles;
   private final ContentKey key;
-  private final LocalFiles.Reader reader;
+  private final int permissions;
+
+  // Guarded by this.
+  private LocalFiles.@Nullable Reader reader;
+  private boolean wasUsed;
 
   LocalReader(LocalFiles localFiles, ContentKey key) {
+    this.localFiles = localFiles;
     this.key = key;
-    this.reader = localFiles.open(key.file(), key.version());
+    this.permissions = ensureOpen().getPermissions();
   }
 
   @Override
-  public ChunkRun read(long position, long end) {
+  public synchronized ChunkRun read(long position, long end) {
     long length = Math.min(Math.min(end, key.size()) - position, ChunkRun.MAX_BYTES);
     byte[] data = new byte[(int) length];
-    if (reader.read(ByteBuffer.wrap(data), position) != length) {
+    if (ensureOpen().read(ByteBuffer.wrap(data), position) != length) {
       throw new HometreeException(
           ErrorCode.REVISION_CHANGED,
           "the file is shorter than its listed " + key.size() + " bytes; read it again");
@@ -30,7 +49,33 @@ final class LocalReader implements ChunkReader {
   }
 
   @Override
-  public void close() {
-    reader.close();
+  public int getPermissions() {
+    return permissions;
+  }
+
+  @Override
+  public synchronized void close() {
+    if (reader != null) {
+      reader.close();
+      reader = null;
+    }
+  }
+
+  private synchronized LocalFiles.Reader ensureOpen() {
+    wasUsed = true;
+    if (reader == null) {
+      reader = localFiles.open(key.file(), key.version());
+      IDLE_TIMER.execute(this::closeIfIdle);
+    }
+    return reader;
+  }
+
+  private synchronized void closeIfIdle() {
+    if (wasUsed && reader != null) {
+      wasUsed = false;
+      IDLE_TIMER.execute(this::closeIfIdle);
+    } else {
+      close();
+    }
   }
 }

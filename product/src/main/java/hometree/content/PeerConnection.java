@@ -10,7 +10,6 @@ import hometree.model.HometreeException;
 import hometree.store.ByteWriter;
 import java.io.IOException;
 import java.net.ProtocolException;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.function.Consumer;
@@ -60,7 +59,7 @@ final class PeerConnection implements AutoCloseable {
     Header receipt = channel.readHeader(Protocol.MAX_RESPONSE_BYTES);
     limit.recordReply(sentNanos);
     roundTrip.addSample(System.nanoTime() - sentNanos);
-    Header header = awaitAnswer(receipt, request.busyTimeout());
+    Header header = awaitAnswer(receipt, request.deadline());
     if (header.type() != FrameType.RESULT) {
       throw new ProtocolException("expected a result but got " + header);
     }
@@ -76,7 +75,12 @@ final class PeerConnection implements AutoCloseable {
    * @param sink receives every run that arrives, including those requested before a seek
    */
   ChunkRun read(
-      ContentKey key, long position, long end, SilenceLimit limit, Consumer<ChunkRun> sink)
+      ContentKey key,
+      long position,
+      long end,
+      SilenceLimit limit,
+      Deadline deadline,
+      Consumer<ChunkRun> sink)
       throws IOException {
     input.setLimit(limit);
     while (true) {
@@ -91,7 +95,7 @@ final class PeerConnection implements AutoCloseable {
       }
       channel.flush();
       long sentNanos = pendingReads.getFirst().sentNanos();
-      ChunkRun run = receiveRun(key);
+      ChunkRun run = receiveRun(key, deadline);
       limit.recordReply(sentNanos);
       sink.accept(run);
       if (run.contains(position)) {
@@ -146,12 +150,11 @@ final class PeerConnection implements AutoCloseable {
     pendingReads.addLast(new PendingRead(position, length, inFlightBytes, System.nanoTime()));
   }
 
-  private ChunkRun receiveRun(ContentKey key) throws IOException {
+  private ChunkRun receiveRun(ContentKey key, Deadline deadline) throws IOException {
     midResponse = true;
     PendingRead read = pendingReads.removeFirst();
     inFlightBytes -= read.length();
-    Header header =
-        awaitAnswer(channel.readHeader(Protocol.MAX_RESPONSE_BYTES), Protocol.BUSY_TIMEOUT);
+    Header header = awaitAnswer(channel.readHeader(Protocol.MAX_RESPONSE_BYTES), deadline);
     int byteCount = Math.clamp(key.size() - read.position(), 0, read.length());
     ChunkRun run = channel.readRun(header, read.position(), byteCount);
     if (!run.isIntact(key.version())) {
@@ -169,13 +172,12 @@ final class PeerConnection implements AutoCloseable {
     return run;
   }
 
-  private Header awaitAnswer(Header first, Duration busyTimeout) throws IOException {
-    Deadline deadline = Deadline.after(busyTimeout);
+  private Header awaitAnswer(Header first, Deadline deadline) throws IOException {
     Header header = first;
     while (header.type() == FrameType.HEARTBEAT) {
       if (deadline.hasPassed()) {
         throw new HometreeException(
-            ErrorCode.OWNER_UNREACHABLE, "no answer within " + busyTimeout.toSeconds() + " s");
+            ErrorCode.OWNER_UNREACHABLE, "its disk has not answered in time");
       }
       channel.readPayload(header.length());
       header = channel.readHeader(Protocol.MAX_RESPONSE_BYTES);

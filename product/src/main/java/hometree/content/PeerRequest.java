@@ -11,20 +11,20 @@ import java.time.Duration;
  * A request that has a result.
  *
  * @param readPosition with {@code readEnd}, the range to read without waiting for the result
- * @param busyTimeout how long the server may work on it while sending heartbeats
+ * @param deadline until when the server may work on it, on all streams that it is sent on
  */
 record PeerRequest(
-    FrameType type, ByteWriter payload, long readPosition, long readEnd, Duration busyTimeout) {
+    FrameType type, ByteWriter payload, long readPosition, long readEnd, Deadline deadline) {
   private static final long SLOWEST_DISK_BYTES_PER_SECOND = 1 << 20;
 
-  static PeerRequest ofOpenNewest(Revision listed, long readPosition, long readEnd) {
+  static PeerRequest ofOpenNewest(
+      Revision listed, long readPosition, long readEnd, Deadline deadline) {
     ByteWriter payload = new ByteWriter().writeId(listed.key().subject()).writeId(listed.id());
-    return new PeerRequest(
-        FrameType.OPEN_NEWEST, payload, readPosition, readEnd, Protocol.BUSY_TIMEOUT);
+    return new PeerRequest(FrameType.OPEN_NEWEST, payload, readPosition, readEnd, deadline);
   }
 
-  static PeerRequest ofOpenExact(ContentKey key) {
-    return of(FrameType.OPEN_EXACT, Protocol.encodeKey(key), Protocol.BUSY_TIMEOUT);
+  static PeerRequest ofOpenExact(ContentKey key, Deadline deadline) {
+    return new PeerRequest(FrameType.OPEN_EXACT, Protocol.encodeKey(key), 0, 0, deadline);
   }
 
   static PeerRequest ofDigest(ContentKey key) {
@@ -41,10 +41,10 @@ record PeerRequest(
   }
 
   static PeerRequest ofReportVolumes() {
-    return of(FrameType.REPORT_VOLUMES, new ByteWriter(), Protocol.SILENCE_TIMEOUT);
+    return of(FrameType.REPORT_VOLUMES, new ByteWriter(), Protocol.BUSY_TIMEOUT);
   }
 
   private static PeerRequest of(FrameType type, ByteWriter payload, Duration busyTimeout) {
-    return new PeerRequest(type, payload, 0, 0, busyTimeout);
+    return new PeerRequest(type, payload, 0, 0, Deadline.after(busyTimeout));
   }
 }

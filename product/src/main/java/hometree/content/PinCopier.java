@@ -25,7 +25,11 @@ final class PinCopier {
   /** See {@link ContentService#copyPinned}. */
   void copyPinned(ContentKey key, BooleanSupplier isCancelled) {
     // Opening first creates no cache file for content that is out of reach.
-    OpenedFile source = opener.openNewest(ListedFile.resolve(replica.getSnapshot(), key.file()), 0);
+    OpenedFile source =
+        opener.openNewest(
+            ListedFile.resolve(replica.getSnapshot(), key.file()),
+            0,
+            Deadline.after(Protocol.BUSY_TIMEOUT));
     try (ChunkReader reader = source.reader();
         CacheLease lease = cache.acquireLease(key)) {
       if (!ContentKey.of(source.revision()).equals(key)) {
@@ -36,6 +40,7 @@ final class PinCopier {
         throw new IOException("the cache file cannot be opened");
       }
       lease.startPin();
+      lease.setPermissions(reader.getPermissions());
       if (copyChunks(reader, lease, isCancelled)) {
         lease.commitPin();
       }

@@ -20,7 +20,7 @@ import java.util.Arrays;
  * framing.
  */
 final class Protocol {
-  static final int VERSION = 1;
+  static final int VERSION = 3;
 
   /** When a device has sent nothing for this long during a request, other devices are asked. */
   static final Duration SILENCE_TIMEOUT = Duration.ofMillis(1200);
@@ -49,9 +49,12 @@ final class Protocol {
 
   /** Ordinals are part of the protocol. */
   enum FrameType {
-    /** File ID and listed revision ID. The result is the owner's current revision. */
+    /**
+     * File ID and listed revision ID. The result is the permissions and the owner's current
+     * revision.
+     */
     OPEN_NEWEST,
-    /** A content key, served from a volume or the cache. The result is empty. */
+    /** A content key, served from a volume or the cache. The result is the permissions. */
     OPEN_EXACT,
     /** Aligned position and length. The answer is {@link #DATA}, cut at the end of the file. */
     READ,
@@ -90,9 +93,10 @@ final class Protocol {
     return position;
   }
 
-  static byte[] encodeRevision(Revision revision) {
+  static byte[] encodeOpenedFile(OpenedFile file) {
+    Revision revision = file.revision();
     Body body = revision.body();
-    return new ByteWriter()
+    return encodePermissions(file.reader())
         .writeId(revision.id())
         .writeSignedVarint(revision.timestamp())
         .writeId(body.parent())
@@ -104,8 +108,15 @@ final class Protocol {
         .toByteArray();
   }
 
-  static Revision decodeRevision(Id file, byte[] bytes) {
-    ByteReader reader = new ByteReader(bytes);
+  static ByteWriter encodePermissions(ChunkReader reader) {
+    return new ByteWriter().writeVarint(reader.getPermissions());
+  }
+
+  static int decodePermissions(ByteReader reader) {
+    return reader.readCount(0777);
+  }
+
+  static Revision decodeRevision(Id file, ByteReader reader) {
     return new Revision(
         RecordKey.ofEntity(file),
         reader.readId(),

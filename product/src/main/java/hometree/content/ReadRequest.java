@@ -1,6 +1,8 @@
 package hometree.content;
 
 import hometree.model.Id;
+import hometree.model.Revision;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,9 +11,15 @@ import org.jspecify.annotations.Nullable;
  * @param file the ID of a file record, with aliases already resolved
  * @param path the name of the file in error messages
  * @param revision the exact revision to read, or null for the newest
- * @param firstPosition where the caller expects to start; any position may be read later
+ * @param firstPosition where the caller will start on a given revision; any position may be read
+ *     later
  */
-public record ReadRequest(Id file, String path, @Nullable Id revision, long firstPosition) {
+public record ReadRequest(
+    Id file, String path, @Nullable Id revision, ToLongFunction<Revision> firstPosition) {
+  public ReadRequest(Id file, String path, @Nullable Id revision, long firstPosition) {
+    this(file, path, revision, _ -> firstPosition);
+  }
+
   /** Returns a request for the newest revision, from its first byte. */
   public static ReadRequest of(Id file, String path) {
     return new ReadRequest(file, path, null, 0);

@@ -9,23 +9,13 @@ import hometree.model.DeviceId;
 import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
 import hometree.model.Revision;
-import java.io.IOException;
-import java.time.Duration;
-import java.util.Set;
+import hometree.store.ByteReader;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Opens files that are not on an attached volume: from the owner, the cache or a holder. */
 final class RemoteFiles {
-  /** The least time that holders get to answer. */
-  private static final Duration SEARCH_TIMEOUT =
-      Protocol.REFUSAL_TIMEOUT.minus(Protocol.SILENCE_TIMEOUT);
-
   /** Requested together with the open, so that a small file takes one round trip. */
   private static final int FIRST_READ_BYTES = 2 * ChunkRun.CHUNK_BYTES;
-
-  private static final Logger LOG = LoggerFactory.getLogger(RemoteFiles.class);
 
   private final ConnectionPool pool;
   private final ContentCache cache;
@@ -44,8 +34,8 @@ final class RemoteFiles {
   }
 
   /** Opens the owner's current revision or, if the owner is unreachable, the listed one. */
-  OpenedFile openNewest(ListedFile file, long firstPosition) {
-    Deadline deadline = Deadline.after(Protocol.REFUSAL_TIMEOUT);
+  OpenedFile openNewest(ListedFile file, long firstPosition, Deadline deadline) {
+    SourceSearch search = startSearch(file);
     ContentKey key = file.getKey();
     long readStart = ChunkRun.alignDown(Math.min(firstPosition, key.size()));
     long readEnd =
@@ -57,120 +47,67 @@ final class RemoteFiles {
     if (refusal != null && !pool.isResponsive(owner)) {
       throw refusal;
     }
-    PeerRequest request = PeerRequest.ofOpenNewest(file.revision(), readStart, readEnd);
-    String ownerRefusal = null;
-    try {
-      return openFromOwner(file, pool.send(request, pool.startWait(owner)));
-    } catch (IOException e) {
-      LOG.debug("the owner of {} is unreachable: {}", key, e.toString());
-    } catch (HometreeException e) {
-      rethrowUnlessUnreachable(e);
-      ownerRefusal = e.getMessage();
+    PeerRequest request = PeerRequest.ofOpenNewest(file.revision(), readStart, readEnd, deadline);
+    Response response = search.tryOwner(request);
+    if (response == null) {
+      OpenedFile cached = openCached(file);
+      if (cached != null) {
+        return cached;
+      }
+      response = search.askAllDevices(request);
     }
-    OpenedFile cached = openCached(file);
-    if (cached != null) {
-      return cached;
-    }
-    Response response = searchDevices(file, request, Set.of(), deadline, ownerRefusal);
-    return response.connection().getDevice().equals(owner)
-        ? openFromOwner(file, response)
-        : createOpenedFile(file, cache.acquireLease(key), response.connection());
+    return openResponse(file, response);
   }
 
   /** Opens the revision of {@code file} if all of its bytes are cached, or else returns null. */
   @Nullable OpenedFile openCached(ListedFile file) {
     CacheLease lease = cache.acquireCompleteLease(file.getKey());
-    return lease == null ? null : createOpenedFile(file, lease, null);
+    return lease == null ? null : createOpenedFile(file, lease.getPermissions(), lease, null);
   }
 
-  /** Returns a connection on which the content version of {@code file} is open. */
-  PeerConnection connect(ListedFile file, Set<DeviceId> excludedDevices, Deadline deadline) {
-    DeviceId owner = file.volume().host();
-    String ownerRefusal = null;
-    if (!excludedDevices.contains(owner)) {
-      try {
-        return pool.send(PeerRequest.ofOpenExact(file.getKey()), pool.startWait(owner))
-            .connection();
-      } catch (IOException e) {
-        LOG.debug("the owner of {} is unreachable: {}", file.getKey(), e.toString());
-      } catch (HometreeException e) {
-        rethrowUnlessUnreachable(e);
-        ownerRefusal = e.getMessage();
-      }
+  SourceSearch startSearch(ListedFile file) {
+    return new SourceSearch(pool, reachability, file);
+  }
+
+  /** Notes that a transfer of {@code file} has ended with {@code error}. */
+  void recordFailure(ListedFile file, HometreeException error) {
+    if (error.getCode() == ErrorCode.OWNER_UNREACHABLE) {
+      recentRefusals.addRefusal(file.getKey().file(), error);
     }
-    return findHolder(file, excludedDevices, deadline, ownerRefusal);
   }
 
-  private OpenedFile openFromOwner(ListedFile listed, Response response) {
+  /** Opens the revision that the owner has named, or from a holder the listed one. */
+  private OpenedFile openResponse(ListedFile listed, Response response) {
     PeerConnection connection = response.connection();
     try {
-      Revision revision = Protocol.decodeRevision(listed.getKey().file(), response.result());
+      ByteReader result = new ByteReader(response.result());
+      int permissions = Protocol.decodePermissions(result);
+      Revision revision =
+          connection.getDevice().equals(listed.volume().host())
+              ? Protocol.decodeRevision(listed.getKey().file(), result)
+              : listed.revision();
       ListedFile current = new ListedFile(revision, listed.volumeId(), listed.volume());
       CacheLease lease = cache.acquireLease(current.getKey());
-      if (lease != null && lease.isComplete()) {
-        pool.releaseConnection(connection);
-        return createOpenedFile(current, lease, null);
+      if (lease != null) {
+        lease.setPermissions(permissions);
+        if (lease.isComplete()) {
+          pool.releaseConnection(connection);
+          return createOpenedFile(current, permissions, lease, null);
+        }
       }
-      return createOpenedFile(current, lease, connection);
+      return createOpenedFile(current, permissions, lease, connection);
     } catch (RuntimeException e) {
       connection.close();
       throw e;
     }
   }
 
-  /** Like {@link #connect}, but asks the owner and all other connected devices at once. */
-  PeerConnection findHolder(
-      ListedFile file,
-      Set<DeviceId> excludedDevices,
-      Deadline deadline,
-      @Nullable String ownerRefusal) {
-    PeerRequest request = PeerRequest.ofOpenExact(file.getKey());
-    try {
-      return searchDevices(file, request, excludedDevices, deadline, ownerRefusal).connection();
-    } catch (HometreeException e) {
-      if (e.getCode() == ErrorCode.OWNER_UNREACHABLE) {
-        recentRefusals.addRefusal(file.getKey().file(), e);
-      }
-      throw e;
-    }
-  }
-
-  /**
-   * Includes an owner that has timed out but not refused, because a new stream ends a stall that
-   * TCP's retransmission backoff would prolong.
-   */
-  private Response searchDevices(
-      ListedFile file,
-      PeerRequest ownerRequest,
-      Set<DeviceId> excludedDevices,
-      Deadline deadline,
-      @Nullable String ownerRefusal) {
-    HolderSearch search = new HolderSearch(pool, deadline.extendTo(SEARCH_TIMEOUT));
-    for (DeviceId device : reachability.listConnectedDevices()) {
-      if (excludedDevices.contains(device)) {
-        continue;
-      }
-      if (!device.equals(file.volume().host())) {
-        search.askHolder(device, file.getKey());
-      } else if (ownerRefusal == null) {
-        search.askOwner(device, ownerRequest);
-      }
-    }
-    Response response = search.awaitResponse();
-    if (response == null) {
-      throw reachability.createRefusal(file, ownerRefusal);
-    }
-    return response;
-  }
-
   private OpenedFile createOpenedFile(
-      ListedFile file, @Nullable CacheLease lease, @Nullable PeerConnection connection) {
-    return new OpenedFile(file.revision(), new RemoteReader(this, pool, file, lease, connection));
-  }
-
-  private static void rethrowUnlessUnreachable(HometreeException error) {
-    if (error.getCode() != ErrorCode.OWNER_UNREACHABLE) {
-      throw error;
-    }
+      ListedFile file,
+      int permissions,
+      @Nullable CacheLease lease,
+      @Nullable PeerConnection connection) {
+    return new OpenedFile(
+        file.revision(), new RemoteReader(this, pool, file, permissions, lease, connection));
   }
 }

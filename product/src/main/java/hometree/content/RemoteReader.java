@@ -3,13 +3,10 @@ package hometree.content;
 import hometree.content.cache.CacheLease;
 import hometree.content.cache.ChunkRun;
 import hometree.content.cache.ContentKey;
-import hometree.model.DeviceId;
 import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
 import java.io.IOException;
 import java.net.SocketTimeoutException;
-import java.util.HashSet;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,6 +22,7 @@ final class RemoteReader implements ChunkReader {
   private final ConnectionPool pool;
   private final ListedFile file;
   private final ContentKey key;
+  private final int permissions;
   private final @Nullable CacheLease lease;
   private @Nullable PeerConnection connection;
 
@@ -33,12 +31,14 @@ final class RemoteReader implements ChunkReader {
       RemoteFiles remoteFiles,
       ConnectionPool pool,
       ListedFile file,
+      int permissions,
       @Nullable CacheLease lease,
       @Nullable PeerConnection connection) {
     this.remoteFiles = remoteFiles;
     this.pool = pool;
     this.file = file;
     this.key = file.getKey();
+    this.permissions = permissions;
     this.lease = lease;
     this.connection = connection;
   }
@@ -57,6 +57,11 @@ final class RemoteReader implements ChunkReader {
   }
 
   @Override
+  public int getPermissions() {
+    return permissions;
+  }
+
+  @Override
   public void close() {
     releaseConnection();
     if (lease != null) {
@@ -65,17 +70,18 @@ final class RemoteReader implements ChunkReader {
   }
 
   private ChunkRun fetchRun(long position, long end) {
-    Deadline deadline = Deadline.after(Protocol.REFUSAL_TIMEOUT);
-    Deadline retryDeadline = Deadline.after(Protocol.BUSY_TIMEOUT);
-    Set<DeviceId> failedDevices = new HashSet<>();
+    Deadline deadline = Deadline.after(Protocol.BUSY_TIMEOUT);
+    SourceSearch search = remoteFiles.startSearch(file);
     boolean reconnected = false;
+    boolean isTimeout = false;
     while (true) {
       PeerConnection source =
-          connection != null ? connection : remoteFiles.connect(file, failedDevices, deadline);
+          connection != null ? connection : connect(search, isTimeout, deadline);
       connection = source;
       try {
         ChunkRun run =
-            source.read(key, position, end, pool.startWait(source.getDevice()), this::storeRun);
+            source.read(
+                key, position, end, pool.startWait(source.getDevice()), deadline, this::storeRun);
         if (run.getEnd() == key.size()) {
           releaseConnection();
         }
@@ -90,15 +96,24 @@ final class RemoteReader implements ChunkReader {
         }
         // Neither a stall nor a stream that was closed while this handle was idle says anything
         // about the device. The search finds out whether it is silent.
-        boolean isTimeout = e instanceof SocketTimeoutException;
-        if (retryDeadline.hasPassed() || (reconnected && !isTimeout)) {
-          failedDevices.add(source.getDevice());
+        isTimeout = e instanceof SocketTimeoutException;
+        if (deadline.hasPassed() || (reconnected && !isTimeout)) {
+          search.excludeDevice(source.getDevice());
         }
         reconnected |= !isTimeout;
-        if (isTimeout) {
-          connection = remoteFiles.findHolder(file, failedDevices, deadline, null);
-        }
       }
+    }
+  }
+
+  /** With {@code followsTimeout}, no time is left to ask the owner before the others. */
+  private PeerConnection connect(SourceSearch search, boolean followsTimeout, Deadline deadline) {
+    PeerRequest request = PeerRequest.ofOpenExact(key, deadline);
+    try {
+      ConnectionPool.Response response = followsTimeout ? null : search.tryOwner(request);
+      return (response != null ? response : search.askAllDevices(request)).connection();
+    } catch (HometreeException e) {
+      remoteFiles.recordFailure(file, e);
+      throw e;
     }
   }
 

@@ -110,12 +110,12 @@ final class ServerSession {
       case OPEN_NEWEST -> {
         OpenedFile opened = provider.openNewest(request.readId(), request.readId());
         openFile = new OpenFile(ContentKey.of(opened.revision()), opened.reader());
-        yield Protocol.encodeRevision(opened.revision());
+        yield Protocol.encodeOpenedFile(opened);
       }
       case OPEN_EXACT -> {
         ContentKey key = Protocol.decodeKey(request);
         openFile = new OpenFile(key, provider.openExact(key));
-        yield new byte[0];
+        yield Protocol.encodePermissions(openFile.reader()).toByteArray();
       }
       case DIGEST -> provider.computeDigest(Protocol.decodeKey(request));
       case THUMBNAIL ->

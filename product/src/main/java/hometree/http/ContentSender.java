@@ -6,6 +6,7 @@ import hometree.content.ReadRequest;
 import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
 import hometree.model.Id;
+import hometree.model.Revision;
 import hometree.tree.Entry;
 import hometree.tree.EntryType;
 import java.io.IOException;
@@ -27,9 +28,6 @@ public final class ContentSender {
 
   /** The file's POSIX permission bits, in octal. */
   public static final String PERMISSIONS_HEADER = "Hometree-Permissions";
-
-  /** How often a read starts, when the file keeps changing before its first byte is sent. */
-  private static final int MAX_ATTEMPTS = 3;
 
   /** What {@link HttpDateTime#parseToEpoch} returns for a malformed date. */
   private static final long INVALID_DATE = -1;
@@ -81,35 +79,36 @@ public final class ContentSender {
           ErrorCode.NOT_A_FILE,
           "cannot read %s: it is a %s, not a file".formatted(path, file.type().getWireName()));
     }
-    RequestedRange range =
-        exchange.isHead() ? null : RequestedRange.parseHeader(exchange.findHeader("Range"));
+
     ReadRequest request =
         new ReadRequest(
-            file.recordId(), path, revision, range == null ? 0 : Math.max(0, range.first()));
-    for (int attempt = 1; ; attempt++) {
-      try (ContentHandle handle = content.open(request)) {
-        sendRevision(exchange, handle, file.name(), range, isAttachment);
-        return;
-      } catch (HometreeException e) {
-        boolean canRestart =
-            e.getCode() == ErrorCode.REVISION_CHANGED
-                && revision == null
-                && !exchange.isCommitted();
-        if (!canRestart || attempt == MAX_ATTEMPTS) {
-          throw e;
-        }
-        exchange.getResponseHeaders().remove(HttpHeader.CONTENT_RANGE);
-        exchange.getResponseHeaders().remove(HttpHeader.CONTENT_LENGTH);
-      }
+            file.recordId(), path, revision, opened -> getFirstPosition(exchange, opened));
+    try (ContentHandle handle = content.open(request)) {
+      sendRevision(exchange, handle, file.name(), isAttachment);
     }
   }
 
+  /** Returns the range that applies to {@code revision}, or null if all of it is sent. */
+  private static @Nullable RequestedRange findRange(Exchange exchange, Revision revision) {
+    RequestedRange range = RequestedRange.parseHeader(exchange.findHeader("Range"));
+    // A date in If-Range never matches: a file can be rewritten with the same mtime.
+    String ifRange = exchange.findHeader("If-Range");
+    return range == null
+            || exchange.isHead()
+            || range.selectsEmptyFile(revision.body().size())
+            || (ifRange != null && !ifRange.equals(formatEntityTag(revision.contentVersion())))
+        ? null
+        : range;
+  }
+
+  private static long getFirstPosition(Exchange exchange, Revision revision) {
+    RequestedRange range = findRange(exchange, revision);
+    ByteRange positions = range == null ? null : range.resolvePositions(revision.body().size());
+    return positions == null ? 0 : positions.first();
+  }
+
   private static void sendRevision(
-      Exchange exchange,
-      ContentHandle handle,
-      String name,
-      @Nullable RequestedRange requestedRange,
-      boolean isAttachment)
+      Exchange exchange, ContentHandle handle, String name, boolean isAttachment)
       throws IOException {
     String entityTag = formatEntityTag(handle.getRevision().contentVersion());
     String ifMatch = exchange.findListHeader("If-Match");
@@ -140,11 +139,9 @@ public final class ContentSender {
         HttpHeader.LAST_MODIFIED,
         Timestamps.formatHttpDate(Math.min(modifiedMillis, headers.getDateField(HttpHeader.DATE))));
     headers.put("Content-Disposition", formatDisposition(name, isAttachment));
-    // A date in If-Range never matches: a file can be rewritten with the same mtime.
-    String ifRange = exchange.findHeader("If-Range");
-    if (requestedRange == null
-        || requestedRange.selectsEmptyFile(handle.getSize())
-        || (ifRange != null && !ifRange.equals(entityTag))) {
+    headers.put(PERMISSIONS_HEADER, Integer.toOctalString(handle.getPermissions()));
+    RequestedRange requestedRange = findRange(exchange, handle.getRevision());
+    if (requestedRange == null) {
       OutputStream body = exchange.openBody(HttpStatus.OK_200, type);
       if (!exchange.isHead()) {
         handle.transferTo(0, handle.getSize(), body);

@@ -147,7 +147,7 @@ public final class Node implements AutoCloseable {
                 transport,
                 cacheDirectory,
                 Platform.detectPlatform().getProgramRunner()));
-    pins = registerForClose(PinManager.start(store, tree::getView, content));
+    pins = registerForClose(PinManager.start(replica, tree::getView, content));
     startSyncing(threads, Futures.awaitResult(key).getPublicKey());
   }
 

@@ -1,10 +1,10 @@
 package hometree.scan;
 
-import java.nio.file.Path;
-import org.jspecify.annotations.Nullable;
 import hometree.model.Id;
 import java.nio.ByteBuffer;
+import java.nio.file.Path;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Verified reads of the files on this device's volumes. Thread-safe.
@@ -12,8 +12,10 @@ import java.util.List;
  * <p>Failures are {@link hometree.model.HometreeException}s with these codes:
  *
  * <ul>
- *   <li>{@code REVISION_CHANGED}: the disk does not hold the requested content version. After {@link #open} has failed so, what it holds is visible in the replica, and the caller can look the file up again. The first read of a file that was renamed or copied may also end this way, because
- *       its ctime no longer proves that the bytes are the same.
+ *   <li>{@code REVISION_CHANGED}: the disk does not hold the requested content version. After
+ *       {@link #open} has failed so, what it holds is visible in the replica, and the caller can
+ *       look the file up again. The first read of a file that was renamed or copied may also end
+ *       this way, because its ctime no longer proves that the bytes are the same.
  *   <li>{@code NOT_FOUND}: the file is deleted, or not on a volume attached here.
  *   <li>{@code NOT_A_FILE}: the record is a directory or a symbolic link.
  *   <li>{@code OWNER_UNREACHABLE}: the volume or the file is unavailable or unreadable.
@@ -24,8 +26,8 @@ public interface LocalFiles {
   interface Reader extends AutoCloseable {
     long getSize();
 
-/** Returns the nine POSIX permission bits that the file had when it was opened. */
-int getPermissions();
+    /** Returns the nine POSIX permission bits that the file had when it was opened. */
+    int getPermissions();
 
     /**
      * Fills {@code target} from {@code position}, or up to the end of the file, and verifies before
@@ -60,8 +62,8 @@ int getPermissions();
   boolean isAvailable(Id volume);
 
   /**
-   * Returns a directory on the same file system as {@code file}: the nearest mount point above it in
-   * its volume, or the volume's root. Returns null if it is on no attached volume. Does no I/O.
+   * Returns a directory on the same file system as {@code file}: the nearest mount point above it
+   * in its volume, or the volume's root. Returns null if it is on no attached volume. Does no I/O.
    */
   @Nullable Path findMountDirectory(Id file);
 

@@ -45,5 +45,13 @@ public interface ScanEnvironment {
   /** Blocks a caller from outside the schedulers and pools until {@code future} is complete. */
   <T> T awaitResult(CompletableFuture<T> future);
 
+  /**
+   * Like {@link #awaitResult}, but may give up after {@code timeout}. Returns whether it is done.
+   */
+  default boolean awaitCompletion(CompletableFuture<?> future, Duration timeout) {
+    awaitResult(future);
+    return true;
+  }
+
   void sleep(Duration duration) throws InterruptedException;
 }

@@ -70,6 +70,14 @@ final class SystemEnvironment implements ScanEnvironment {
   }
 
   @Override
+  public boolean awaitCompletion(CompletableFuture<?> future, Duration timeout) {
+    return awaitResult(
+        future
+            .handle((_, _) -> true)
+            .completeOnTimeout(false, timeout.toNanos(), TimeUnit.NANOSECONDS));
+  }
+
+  @Override
   public void sleep(Duration duration) throws InterruptedException {
     Thread.sleep(duration);
   }

@@ -1,6 +1,5 @@
 package hometree.scan;
 
-import java.nio.file.Path;
 import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
 import hometree.model.Id;
@@ -15,9 +14,11 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Serves a file only while it matches the baseline of the revision that the replica lists. */
@@ -27,6 +28,8 @@ final class VerifiedFiles implements LocalFiles {
 
   /** The kernel's clock for file times lags by up to one tick. */
   private static final long KERNEL_TICK_MILLIS = 10;
+
+  private static final Duration RECOVERY_POLL_INTERVAL = Duration.ofMillis(100);
 
   private final Replica replica;
   private final Map<Id, VolumeScanner> scanners;
@@ -126,7 +129,8 @@ final class VerifiedFiles implements LocalFiles {
         return null;
       }
       VerifiedReader reader =
-          new VerifiedReader(scanner, id, winner.contentVersion(), path, file, status, file.readPermissions());
+          new VerifiedReader(
+              scanner, id, winner.contentVersion(), path, file, status, file.readPermissions());
       if (!status.hasChangeTime()) {
         awaitNextMtimeStep(scanner.context.environment(), status);
         if (!reader.isUnchanged()) {
@@ -167,7 +171,17 @@ final class VerifiedFiles implements LocalFiles {
   }
 
   private static void refreshFile(VolumeScanner scanner, Id file, VolumePath path) {
-    if (!scanner.context.environment().awaitResult(scanner.refreshFile(file))) {
+    ScanEnvironment environment = scanner.context.environment();
+    CompletableFuture<Boolean> refresh = scanner.refreshFile(file);
+    try {
+      // The scanner would give the same answer, but its commits wait behind the recovery.
+      do {
+        scanner.context.guard().requireRecovered();
+      } while (!environment.awaitCompletion(refresh, RECOVERY_POLL_INTERVAL));
+    } catch (ScanStoppedException e) {
+      throw createUnavailableFailure(path, String.valueOf(e.getMessage()));
+    }
+    if (!environment.awaitResult(refresh)) {
       throw createUnavailableFailure(path, String.valueOf(scanner.getMessage()));
     }
   }
@@ -188,7 +202,9 @@ final class VerifiedFiles implements LocalFiles {
       Id contentVersion,
       VolumePath path,
       OpenFile file,
-      FileStatus status, int permissions) implements Reader {
+      FileStatus status,
+      int permissions)
+      implements Reader {
     @Override
     public int getPermissions() {
       return permissions;

@@ -71,7 +71,8 @@ paths:
       summary: The bytes of a file, named by exactly one of `path` and `id`
       description: |
         `HEAD`, a single `Range`, `If-Range`, `If-Match` and `If-None-Match` work. `ETag` names the content version and
-        `Hometree-Revision` the revision. A failure after the first byte closes the connection short of `Content-Length`.
+        `Hometree-Revision` the revision. `Hometree-Permissions` has the file's permission bits in octal, and `Hometree-Modified`
+        its modification time, even in the future. A failure after the first byte closes the connection short of `Content-Length`.
         503 `owner_unreachable` names the device or drive needed; 409 `revision_changed`.
       parameters:
         - $ref: "#/components/parameters/path"
@@ -79,8 +80,8 @@ paths:
         - { name: revision, in: query, description: Read only this revision, schema: { $ref: "#/components/schemas/Id" } }
         - { name: download, in: query, description: Ask a browser to save the file, schema: { type: boolean, default: false } }
       responses:
-        "200": { description: The whole file }
-        "206": { description: The requested range }
+        "200": { description: The whole file, content: { "*/*": {} } }
+        "206": { description: The requested range, content: { "*/*": {} } }
         "304": { description: "`If-None-Match` names the current content version" }
         default: { $ref: "#/components/responses/Problem" }
   /v1/archive:
@@ -155,7 +156,7 @@ paths:
         - $ref: "#/components/parameters/limit"
       responses:
         "200":
-          description: "`total_count` counts all children. Each of `entries` also has `byte_count` and `file_count`"
+          description: "`total_count` counts all children"
           content:
             application/json:
               schema:
@@ -164,7 +165,12 @@ paths:
                   byte_count: { type: integer }
                   file_count: { type: integer }
                   total_count: { type: integer }
-                  entries: { type: array, items: { $ref: "#/components/schemas/Entry" } }
+                  entries:
+                    type: array
+                    items:
+                      allOf:
+                        - $ref: "#/components/schemas/Entry"
+                        - { type: object, required: [byte_count, file_count], properties: { byte_count: { type: integer }, file_count: { type: integer } } }
         default: { $ref: "#/components/responses/Problem" }
   /v1/duplicates:
     get:
@@ -221,11 +227,13 @@ paths:
   /v1/pins:
     get:
       summary: This device's pins, and whether their content has arrived
+      x-owner-only: true
       responses:
         "200": { $ref: "#/components/responses/Pins" }
         default: { $ref: "#/components/responses/Problem" }
     put:
       summary: Pin a file, directory or folder; its content is fetched in the background
+      x-owner-only: true
       description: 413 `limit_exceeded` names the size needed if it does not fit the pin budget or the disk.
       parameters:
         - $ref: "#/components/parameters/requiredPath"
@@ -234,6 +242,7 @@ paths:
         default: { $ref: "#/components/responses/Problem" }
     delete:
       summary: Remove a pin
+      x-owner-only: true
       parameters:
         - $ref: "#/components/parameters/requiredPath"
       responses:
@@ -301,6 +310,7 @@ paths:
     post:
       summary: Move or rename a virtual folder
       requestBody:
+        required: true
         content:
           application/json:
             schema:
@@ -315,14 +325,14 @@ paths:
   /v1/folders/link:
     post:
       summary: Add entries to a virtual folder by hand
-      requestBody: { content: { application/json: { schema: { $ref: "#/components/schemas/Links" } } } }
+      requestBody: { required: true, content: { application/json: { schema: { $ref: "#/components/schemas/Links" } } } }
       responses:
         "200": { $ref: "#/components/responses/Empty" }
         default: { $ref: "#/components/responses/Problem" }
   /v1/folders/unlink:
     post:
       summary: Remove links from a virtual folder
-      requestBody: { content: { application/json: { schema: { $ref: "#/components/schemas/Links" } } } }
+      requestBody: { required: true, content: { application/json: { schema: { $ref: "#/components/schemas/Links" } } } }
       responses:
         "200": { $ref: "#/components/responses/Empty" }
         default: { $ref: "#/components/responses/Problem" }
@@ -348,6 +358,7 @@ paths:
     post:
       summary: Settle a conflict by naming the revision to keep and those to discard
       requestBody:
+        required: true
         content:
           application/json:
             schema:
@@ -379,6 +390,7 @@ paths:
       summary: Index a directory of this device; the scan starts in the background
       x-owner-only: true
       requestBody:
+        required: true
         content:
           application/json:
             schema:
@@ -570,7 +582,7 @@ paths:
       summary: Exchange a one-time code for a cookie that is valid below the returned path
       security: []
       x-always-answers: true
-      requestBody: { content: { application/json: { schema: { type: object, required: [code], properties: { code: { type: string } } } } } }
+      requestBody: { required: true, content: { application/json: { schema: { type: object, required: [code], properties: { code: { type: string } } } } } }
       responses:
         "200":
           description: The cookie is set. `path` is `/b/KEY/`; the web page and every operation are also served below it.
@@ -604,7 +616,7 @@ paths:
       summary: Pair a client, or get a new sign-in link for a paired one
       x-owner-only: true
       x-always-answers: true
-      requestBody: { content: { application/json: { schema: { type: object, required: [name], properties: { name: { type: string, maxLength: 64 } } } } } }
+      requestBody: { required: true, content: { application/json: { schema: { type: object, required: [name], properties: { name: { type: string, maxLength: 64 } } } } } }
       responses:
         "200":
           description: The client's credentials

@@ -130,13 +130,13 @@ final class ContentHousehold implements AutoCloseable {
       tree = new Tree(replica);
       cacheDirectory = directory.resolve(name);
       content = createService();
-      pins = PinManager.start(replica.getStore(), tree::getView, content);
+      pins = PinManager.start(replica, tree::getView, content);
     }
 
     void restart() {
       stop();
       content = createService();
-      pins = PinManager.start(replica.getStore(), tree::getView, content);
+      pins = PinManager.start(replica, tree::getView, content);
     }
 
     void setConnected(boolean value) {

@@ -19,7 +19,7 @@ class ContentProtocolTest extends ContentTestBase {
 
   /** An unknown version, an unknown type, an excessive length and a negative length. */
   @ParameterizedTest
-  @ValueSource(strings = {"020000000000", "017f00000000", "01007fffffff", "0100ffffffff"})
+  @ValueSource(strings = {"020000000000", "037f00000000", "03007fffffff", "0300ffffffff"})
   void invalidFrameClosesOnlyItsStream(String frame) throws IOException {
     Id file = publishFile("a", BYTES);
     try (ContentStream stream = openStream()) {
@@ -54,7 +54,10 @@ class ContentProtocolTest extends ContentTestBase {
     try (ConnectionPool pool =
         new ConnectionPool(laptop, new ContentThrottle(laptop, System::nanoTime))) {
       assertFailure(
-          () -> pool.fetchResult(nas.replica.getDeviceId(), PeerRequest.ofOpenExact(future)),
+          () ->
+              pool.fetchResult(
+                  nas.replica.getDeviceId(),
+                  PeerRequest.ofOpenExact(future, Deadline.after(Protocol.BUSY_TIMEOUT))),
           ErrorCode.OWNER_UNREACHABLE,
           "not yet caught up");
     }

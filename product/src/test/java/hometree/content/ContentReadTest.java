@@ -210,6 +210,38 @@ class ContentReadTest extends ContentTestBase {
   }
 
   @Test
+  void stalledReadsKeepNoFileOpenAndContinueOnTheirVersionOnly() {
+    Id unchanged = publishFile("a", OLD_BYTES);
+    Id changed = publishFile("b", NEW_BYTES);
+    ContentHandle remote = laptop.openFile(unchanged);
+    ContentHandle local = nas.openFile(changed);
+
+    waitUntil(
+        "both files are closed",
+        () -> nas.volume.closeCount.get() == nas.volume.successfulOpenCount.get());
+    nas.volume.overwriteFile(changed, OLD_BYTES);
+
+    assertThat(readAll(remote)).isEqualTo(OLD_BYTES);
+    assertFailure(() -> readAll(local), REVISION_CHANGED, "/file");
+  }
+
+  @Test
+  void permissionsTravelThroughCachesAndHolders() {
+    Id file = publishFile("a", OLD_BYTES);
+    laptop.readFile(file);
+    nas.volume.permissions = 0750;
+    laptop.readFile(file);
+    nas.setConnected(false);
+    laptop.restart();
+
+    for (ContentHousehold.Device device : List.of(nas, laptop, phone)) {
+      ContentHandle handle = device.openFile(file);
+      assertThat(handle.getPermissions()).isEqualTo(0750);
+      assertThat(readAll(handle)).isEqualTo(OLD_BYTES);
+    }
+  }
+
+  @Test
   void holderServesAnIntactCopyOnly() throws IOException {
     laptop.content.setSettings(new ContentSettings(0, 0));
     Id file = publishFile("a", OLD_BYTES);

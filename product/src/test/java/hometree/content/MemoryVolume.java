@@ -14,6 +14,7 @@ import hometree.scan.LocalFiles;
 import hometree.scan.ScanProgress;
 import hometree.store.BodyCodec;
 import java.nio.ByteBuffer;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -28,8 +29,11 @@ final class MemoryVolume implements LocalFiles {
   private record DiskFile(String name, byte[] bytes, Id version) {}
 
   final AtomicInteger successfulOpenCount = new AtomicInteger();
+  final AtomicInteger closeCount = new AtomicInteger();
   final AtomicLong readByteCount = new AtomicLong();
   final Map<Id, Storage> storages = new ConcurrentHashMap<>();
+  volatile int permissions = 0644;
+  volatile Path mountDirectory = Path.of(System.getProperty("java.io.tmpdir"));
   volatile boolean attached = true;
   volatile List<ScanProgress> runningScans = List.of();
   volatile Runnable beforeRead = () -> {};
@@ -78,6 +82,11 @@ final class MemoryVolume implements LocalFiles {
   }
 
   @Override
+  public Path findMountDirectory(Id file) {
+    return mountDirectory;
+  }
+
+  @Override
   public List<ScanProgress> listRunningScans() {
     return runningScans;
   }
@@ -93,6 +102,11 @@ final class MemoryVolume implements LocalFiles {
       }
 
       @Override
+      public int getPermissions() {
+        return permissions;
+      }
+
+      @Override
       public int read(ByteBuffer target, long position) {
         beforeRead.run();
         verifyFile(file, contentVersion);
@@ -103,7 +117,9 @@ final class MemoryVolume implements LocalFiles {
       }
 
       @Override
-      public void close() {}
+      public void close() {
+        closeCount.incrementAndGet();
+      }
     };
   }
 

@@ -12,7 +12,10 @@ import hometree.model.ErrorCode;
 import hometree.model.Id;
 import hometree.model.RecordState;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -144,6 +147,53 @@ class PinTest extends ContentTestBase {
     waitUntilReady(phone);
     phone.volume.attached = false;
     assertThat(phone.readFile(portable)).isEqualTo(OLD_BYTES);
+  }
+
+  @Test
+  void ownVolumeOnAnotherDiskIsCopied() {
+    Id file = publishFile("a", OLD_BYTES);
+    nas.volume.mountDirectory = Path.of("/proc");
+
+    nas.pins.addPin("/Devices/nas");
+    waitUntilReady(nas);
+    nas.volume.attached = false;
+
+    assertThat(nas.pins.createReport().ready()).isTrue();
+    assertThat(nas.readFile(file)).isEqualTo(OLD_BYTES);
+  }
+
+  @Test
+  void pinnedMonthFollowsTheRenameOfItsFolder() {
+    Id file = publishFile("a.pdf", OLD_BYTES);
+    laptop.tree.getEditor().putFolder("/Trip", "ext:pdf", List.of("year", "month"));
+    String month = "/1970/" + laptop.tree.getView().iterate("/Trip/1970", 0).next().name();
+    laptop.pins.addPin("/Trip" + month);
+
+    laptop.tree.getEditor().moveFolder("/Trip", "/Journey");
+    laptop.restart();
+    waitUntilReady(laptop);
+    laptop.setConnected(false);
+
+    assertThat(laptop.pins.createReport().pins())
+        .extracting(PinStatus::path)
+        .containsExactly("/Journey" + month);
+    assertThat(laptop.readFile(file)).isEqualTo(OLD_BYTES);
+  }
+
+  @Test
+  void pinWhoseCacheFileWasDeletedIsNotReadyUntilItIsFetchedAgain() throws IOException {
+    publishFile("a", OLD_BYTES);
+    laptop.pins.addPin("/Devices/nas");
+    waitUntilReady(laptop);
+    laptop.setConnected(false);
+
+    try (Stream<Path> files = Files.list(laptop.cacheDirectory.resolve("files-1"))) {
+      Files.delete(files.findAny().orElseThrow());
+    }
+
+    waitUntil("the pin is not ready", () -> !laptop.pins.createReport().ready());
+    laptop.setConnected(true);
+    waitUntilReady(laptop);
   }
 
   @Test

@@ -61,6 +61,7 @@ class FatRewriteTest extends ScanTestBase {
       rewriteWithQueuedNotification();
 
       assertFailure(ErrorCode.REVISION_CHANGED, () -> reader.read(ByteBuffer.allocate(1), 1));
+      assertFailure(ErrorCode.REVISION_CHANGED, () -> laptop.open(original));
       assertRecordedAsNewVersion();
       assertFailure(ErrorCode.REVISION_CHANGED, () -> reader.read(ByteBuffer.allocate(1), 1));
     }

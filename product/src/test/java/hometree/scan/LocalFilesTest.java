@@ -1,5 +1,6 @@
 package hometree.scan;
 
+import static hometree.transport.Waiting.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hometree.model.ErrorCode;
@@ -65,6 +66,9 @@ class LocalFilesTest extends ScanTestBase {
       writeFile("document", content);
       assertFailure(ErrorCode.REVISION_CHANGED, () -> reader.read(ByteBuffer.allocate(4), 4));
     }
+    waitUntil(
+        "the change is recorded",
+        () -> laptop.findEntry("document").body().size() == content.length());
     assertThat(laptop.readText(laptop.findEntry("document"))).isEqualTo(content);
   }
 

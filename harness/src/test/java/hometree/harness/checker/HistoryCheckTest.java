@@ -139,7 +139,7 @@ class HistoryCheckTest {
 
   @Test
   void mountMayRefuseReadsInTimeButMustList() {
-events.add(new Fault(0, "KILL", false, 0, 9 * SECOND));
+    events.add(new Fault(0, "KILL", false, 0, 9 * SECOND));
     events.add(new Failure(1, 0, "read", false, Failure.MOUNT_ERROR, "", 0, 2 * SECOND));
     assertThat(checkWithFinalMarks()).isEmpty();
     events.add(new Failure(1, 0, "read", false, Failure.MOUNT_ERROR, "", 0, 4 * SECOND));
@@ -150,7 +150,7 @@ events.add(new Fault(0, "KILL", false, 0, 9 * SECOND));
 
   @Test
   void brokenReadMustFailWithinThreeSecondsOfItsLastBytes() {
-events.add(new Fault(0, "KILL", false, 0, 9 * SECOND));
+    events.add(new Fault(0, "KILL", false, 0, 9 * SECOND));
     Map.of("read", Failure.MOUNT_ERROR, "transfer", Failure.NO_RESPONSE)
         .forEach((operation, code) -> {
           events.add(
@@ -239,7 +239,7 @@ events.add(new Fault(0, "KILL", false, 0, 9 * SECOND));
 
   @Test
   void readMustNotOutlastADisconnectionOfOverThreeSeconds() {
-events.add(new Event.Rewrite(0, 0, 1, 8 * SECOND, 8 * SECOND));
+    events.add(new Event.Rewrite(0, 0, 1, 8 * SECOND, 8 * SECOND));
     Event success = new Read(1, 0, 0, "r1", 0, "r1", "e1", 1, 100, "", 0, 9 * SECOND);
     Event failure =
         new Failure(1, 0, "read", false, "revision_changed", "", 0, 0, 0, 0, 9 * SECOND);
@@ -280,7 +280,19 @@ events.add(new Event.Rewrite(0, 0, 1, 8 * SECOND, 8 * SECOND));
   /** Checks the history with a read of file 3 of device 0, by device 1, from time 0. */
   private Set<String> checkWithFailedRead(String operation, String code, int endSeconds) {
     int byteCount = operation.equals("transfer") ? 100 : 0;
-    events.add(new Failure(1, 0, operation, false, code, "/Content/d0-3.dat", 0, byteCount, 0, 0, endSeconds * SECOND));
+    events.add(
+        new Failure(
+            1,
+            0,
+            operation,
+            false,
+            code,
+            "/Content/d0-3.dat",
+            0,
+            byteCount,
+            0,
+            0,
+            endSeconds * SECOND));
     Set<String> violatedPromises = checkWithFinalMarks();
     events.removeLast();
     return violatedPromises;

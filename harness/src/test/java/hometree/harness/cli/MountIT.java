@@ -140,6 +140,8 @@ class MountIT {
           () -> runScript(mounted, "LC_ALL=C stat 'old name'").stderr().contains("No such file"));
 
       assertThat(file.length()).isEqualTo(7);
+      file.seek(3);
+      assertThat(file.readLine()).isEqualTo("tent");
     }
   }
 

@@ -12,6 +12,7 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
@@ -32,6 +33,10 @@ class OfflineContentIT {
     for (int index = 0; index < DOCUMENT_COUNT; index++) {
       writeFile(disk.resolve(index + ".pdf"), index * index * 1001);
     }
+    Files.setPosixFilePermissions(
+        disk.resolve("2.pdf"), PosixFilePermissions.fromString("rwx------"));
+    Files.setPosixFilePermissions(
+        disk.resolve("3.pdf"), PosixFilePermissions.fromString("rw-------"));
     writeFile(disk.resolve("unpinned.txt"), 10);
     BufferedImage photo = new BufferedImage(1200, 900, BufferedImage.TYPE_INT_RGB);
     ImageIO.write(photo, "jpg", disk.resolve("photo.jpg").toFile());
@@ -69,6 +74,12 @@ class OfflineContentIT {
 
       assertThat(laptop.runCommand("status").stdout()).contains("/Trip", "Offline use: ready.");
       assertFolderEqualsDisk(laptop, disk);
+      Path copy = directory.resolve("copy");
+      laptop.runCommand("get", "/Trip", copy.toString()).requireSuccess();
+      for (String name : List.of("2.pdf", "3.pdf", "4.pdf")) {
+        assertThat(Files.getPosixFilePermissions(copy.resolve(name)))
+            .isEqualTo(Files.getPosixFilePermissions(disk.resolve(name)));
+      }
       byte[] thumbnail = laptop.getClient().sendGet(THUMBNAIL).requireSuccess().getBody();
       assertThat(ImageIO.read(new ByteArrayInputStream(thumbnail)).getHeight()).isEqualTo(240);
       CommandResult missing = laptop.runCommand("pin", "--wait", "/Devices/nas/disk/unpinned.txt");

@@ -12,6 +12,7 @@ import hometree.http.Route;
 import hometree.node.Node;
 import java.io.IOException;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Adds, removes and reports this device's pins. */
 public final class PinEndpoints implements Endpoints {
@@ -23,10 +24,13 @@ public final class PinEndpoints implements Endpoints {
 
   @Override
   public List<Route> getRoutes() {
-    return List.of(
-        Route.of("GET", "/v1/pins", this::sendReport),
-        Route.of("PUT", "/v1/pins", this::addPin).withParameters("path"),
-        Route.of("DELETE", "/v1/pins", this::removePin).withParameters("path"));
+    // A pin stores nothing on a paired phone, so its state would mislead there.
+    return Stream.of(
+            Route.of("GET", "/v1/pins", this::sendReport),
+            Route.of("PUT", "/v1/pins", this::addPin).withParameters("path"),
+            Route.of("DELETE", "/v1/pins", this::removePin).withParameters("path"))
+        .map(route -> route.withRequiredRole(Route.Role.OWNER))
+        .toList();
   }
 
   private void addPin(Exchange exchange) throws IOException {

@@ -67,6 +67,18 @@ final class CacheDirectory {
     }
   }
 
+  boolean hasFullLength(CacheEntry entry) {
+    return getPath(entry).toFile().length() >= entry.key.size();
+  }
+
+  boolean isOnSameDisk(Path path) {
+    try {
+      return Files.getFileStore(path).name().equals(Files.getFileStore(directory).name());
+    } catch (IOException e) {
+      return false;
+    }
+  }
+
   long getUsableBytes() {
     return directory.toFile().getUsableSpace();
   }

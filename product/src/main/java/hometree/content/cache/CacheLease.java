@@ -72,6 +72,18 @@ public final class CacheLease implements AutoCloseable {
     }
   }
 
+  public int getPermissions() {
+    return file.getPermissions();
+  }
+
+  public void setPermissions(int permissions) {
+    try {
+      file.setPermissions(permissions);
+    } catch (IOException e) {
+      LOG.warn("cannot write the permissions of {} to the cache: {}", entry.key, e.toString());
+    }
+  }
+
   /** Exempts the entry from eviction and from the capacity, also after a restart. */
   public void startPin() throws IOException {
     cache.startPin(entry);

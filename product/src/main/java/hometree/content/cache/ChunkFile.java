@@ -2,6 +2,7 @@ package hometree.content.cache;
 
 import static hometree.content.cache.ChunkRun.CHUNK_BYTES;
 
+import hometree.scan.disk.VolumeFileSystem;
 import java.io.Closeable;
 import java.io.EOFException;
 import java.io.IOException;
@@ -15,8 +16,8 @@ import org.jspecify.annotations.Nullable;
  * The sparse file of one cache entry. Thread-safe.
  *
  * <p>Format: one big-endian 32-bit checksum per chunk, zero while the chunk is absent, followed by
- * the content. Writes are not ordered or synced: a chunk that a crash has torn fails its checksum
- * and becomes absent.
+ * the content and, if they are known, the 16-bit permissions. Writes are not ordered or synced: a
+ * chunk that a crash has torn fails its checksum and becomes absent.
  */
 final class ChunkFile implements Closeable {
   private static final int TABLE_BUFFER_ENTRIES = 4096;
@@ -25,6 +26,7 @@ final class ChunkFile implements Closeable {
   private final int chunkCount;
   private final BitSet presentChunks = new BitSet();
   private int presentCount;
+  private int permissions;
 
   // Not a FileChannel, which an interrupt of one reader would close for all of them.
   private final RandomAccessFile file;
@@ -35,12 +37,16 @@ final class ChunkFile implements Closeable {
     this.chunkCount = ChunkRun.countChunks(key.size());
     this.file = new RandomAccessFile(path.toFile(), "rw");
     try {
-      if (complete && file.length() == getDataOffset(key.size())) {
+      if (complete && file.length() >= getDataOffset(key.size())) {
         presentChunks.set(0, chunkCount);
       } else {
         loadPresentChunks();
       }
       presentCount = presentChunks.cardinality();
+      if (file.length() == getDataOffset(key.size()) + Character.BYTES) {
+        file.seek(getDataOffset(key.size()));
+        permissions = file.readChar();
+      }
     } catch (IOException e) {
       file.close();
       throw e;
@@ -104,6 +110,18 @@ final class ChunkFile implements Closeable {
     int end = first + run.checksums().length;
     presentCount += end - first - presentChunks.get(first, end).cardinality();
     presentChunks.set(first, end);
+  }
+
+  synchronized int getPermissions() {
+    return permissions == 0 ? VolumeFileSystem.PRIVATE_PERMISSIONS : permissions;
+  }
+
+  synchronized void setPermissions(int newPermissions) throws IOException {
+    if (newPermissions != permissions) {
+      file.seek(getDataOffset(key.size()));
+      file.write(ByteBuffer.allocate(Character.BYTES).putChar((char) newPermissions).array());
+      permissions = newPermissions;
+    }
   }
 
   void sync() throws IOException {

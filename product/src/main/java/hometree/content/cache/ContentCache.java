@@ -2,6 +2,7 @@ package hometree.content.cache;
 
 import hometree.content.cache.CacheEntry.State;
 import hometree.model.Id;
+import hometree.runtime.ResourceBudget;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Iterator;
@@ -24,7 +25,7 @@ public final class ContentCache {
 
   /** An entry takes about 250 bytes, so this many take 3% of the heap: 32,768 on a phone. */
   public static final int MAX_ENTRY_COUNT =
-      Math.clamp(Runtime.getRuntime().maxMemory() / 8192, 1024, 500_000);
+      Math.clamp(ResourceBudget.PROCESS.getHeapBytes() / 8192, 1024, 500_000);
 
   private static final Logger LOG = LoggerFactory.getLogger(ContentCache.class);
 
@@ -90,6 +91,23 @@ public final class ContentCache {
         .filter(entry -> !entry.state.isEvictable())
         .map(entry -> entry.key)
         .toList();
+  }
+
+  /** Marks the pinned entries as incomplete whose files another program has deleted or cut. */
+  public void detectLostPins() {
+    for (CacheEntry entry : entriesByVersion.values()) {
+      if (entry.state == State.PINNED && !directory.hasFullLength(entry)) {
+        CacheLease lease = acquireLease(entry.key); // Opening counts the chunks again.
+        if (lease != null) {
+          lease.close();
+        }
+      }
+    }
+  }
+
+  /** Returns whether {@code path} is on the cache's disk, and so present whenever the cache is. */
+  public boolean isOnSameDisk(Path path) {
+    return directory.isOnSameDisk(path);
   }
 
   /** Opens the entry of {@code key}, creating it if needed. Returns null if the disk refuses. */

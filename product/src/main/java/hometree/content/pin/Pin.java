@@ -1,5 +1,7 @@
 package hometree.content.pin;
 
+import hometree.model.ErrorCode;
+import hometree.model.HometreeException;
 import hometree.model.Id;
 import hometree.store.ByteReader;
 import hometree.store.ByteWriter;
@@ -7,38 +9,71 @@ import hometree.store.KeySpace;
 import hometree.store.KeyValueStore;
 import hometree.tree.Entry;
 import hometree.tree.TreeView;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One pin.
  *
- * @param target the pinned record, which the pin follows through renames, or {@link Id#NONE} for an
- *     entry that has none, such as a device or a group
+ * @param entryId the {@link Entry#id} that the pin follows through renames, or empty if unknown
  * @param path the path when it was pinned
  */
-record Pin(Id target, String path) {
-  private static final byte[] KEY = KeySpace.CONTENT.startKey().writeByte('p').toByteArray();
+record Pin(String entryId, String path) {
+  private static final byte[] KEY = KeySpace.CONTENT.startKey().writeByte('e').toByteArray();
 
-  static List<Pin> loadAll(KeyValueStore store) {
+  /** Version 0.1.0 stored record IDs, which devices and groups lack. */
+  private static final byte[] RECORD_PINS_KEY =
+      KeySpace.CONTENT.startKey().writeByte('p').toByteArray();
+
+  static List<Pin> loadAll(KeyValueStore store, Supplier<TreeView> views) {
     byte[] value = store.get(KEY);
-    return value == null
-        ? new ArrayList<>()
-        : new ByteReader(value).readList(reader -> new Pin(reader.readId(), reader.readString()));
+    if (value != null) {
+      return new ByteReader(value)
+          .readList(reader -> new Pin(reader.readString(), reader.readString()));
+    }
+    byte[] recordPins = store.get(RECORD_PINS_KEY);
+    if (recordPins == null) {
+      return List.of();
+    }
+    List<Pin> pins =
+        new ByteReader(recordPins).readList(reader -> convertRecordPin(reader, views.get()));
+    try {
+      saveAll(store, pins);
+    } catch (HometreeException e) {
+      // A device starts on a full disk too, and converts the pins again at its next start.
+    }
+    return pins;
   }
 
   static void saveAll(KeyValueStore store, List<Pin> pins) {
     ByteWriter value =
         new ByteWriter()
-            .writeList(pins, (writer, pin) -> writer.writeId(pin.target).writeString(pin.path));
+            .writeList(
+                pins, (writer, pin) -> writer.writeString(pin.entryId).writeString(pin.path));
     store.putDurably(KEY, value.toByteArray());
+  }
+
+  private static Pin convertRecordPin(ByteReader reader, TreeView view) {
+    Id target = reader.readId();
+    String path = reader.readString();
+    if (!target.isNone()) {
+      return new Pin(target.toString(), path);
+    }
+    Entry entry = view.find(path);
+    return new Pin(entry == null ? "" : entry.id(), path);
   }
 
   /** Returns the pinned entry, or whatever has replaced it at its path, or null. */
   @Nullable Entry findEntry(TreeView view) {
-    Entry entry = target.isNone() ? null : view.findById(target);
-    return entry != null ? entry : view.find(path);
+    try {
+      return entryId.isEmpty() ? view.find(path) : view.resolveId(entryId);
+    } catch (HometreeException e) {
+      if (e.getCode() != ErrorCode.NOT_FOUND) {
+        throw e;
+      }
+      return view.find(path);
+    }
   }
 
   String getCurrentPath(Entry entry) {

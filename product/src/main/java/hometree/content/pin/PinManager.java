@@ -3,6 +3,7 @@ package hometree.content.pin;
 import hometree.content.ContentService;
 import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
+import hometree.replication.Replica;
 import hometree.store.KeyValueStore;
 import hometree.tree.Entry;
 import hometree.tree.EntryType;
@@ -23,19 +24,20 @@ public final class PinManager implements AutoCloseable {
   private final PinReporter reporter;
   private final PinWorker worker;
 
-  private PinManager(KeyValueStore store, Supplier<TreeView> views, ContentService content) {
-    this.store = store;
+  private PinManager(Replica replica, Supplier<TreeView> views, ContentService content) {
+    this.store = replica.getStore();
     this.views = views;
     this.content = content;
     PinFetcher fetcher = new PinFetcher(content);
     reporter = new PinReporter(content.getCache(), fetcher.getErrors());
-    worker = new PinWorker(views, content, fetcher, Pin.loadAll(store));
+    worker =
+        new PinWorker(replica.getJobMonitor(), views, content, fetcher, Pin.loadAll(store, views));
   }
 
-  /** Loads the pins from {@code store} and resumes their downloads. */
+  /** Loads the pins from the store of {@code replica} and resumes their downloads. */
   public static PinManager start(
-      KeyValueStore store, Supplier<TreeView> views, ContentService content) {
-    PinManager manager = new PinManager(store, views, content);
+      Replica replica, Supplier<TreeView> views, ContentService content) {
+    PinManager manager = new PinManager(replica, views, content);
     manager.worker.start();
     return manager;
   }
@@ -56,7 +58,7 @@ public final class PinManager implements AutoCloseable {
     if (pins.stream().anyMatch(pin -> isPinOf(pin, entry, view))) {
       return;
     }
-    pins.add(new Pin(entry.recordId(), path));
+    pins.add(new Pin(entry.id(), path));
     String excess = describeExcess(new PinPlan(view, content, pins));
     if (excess != null) {
       throw new HometreeException(ErrorCode.LIMIT_EXCEEDED, "cannot pin " + path + ": " + excess);
@@ -84,6 +86,7 @@ public final class PinManager implements AutoCloseable {
 
   /** Compares the current tree with the cache, in time proportional to the pinned files. */
   public PinReport createReport() {
+    content.getCache().detectLostPins();
     PinReport report = reporter.createReport(new PinPlan(views.get(), content, worker.getPins()));
     if (report.queuedFileCount() > 0) {
       worker.requestPass(); // A damaged chunk or a lost disk changes no record.

@@ -17,6 +17,7 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /** The files that a list of pins covers in one view of the tree. */
 final class PinPlan {
@@ -30,12 +31,13 @@ final class PinPlan {
    * The files of one pin.
    *
    * @param exists whether its target is in the tree
-   * @param files without those on this device's fixed disks, which need no copy
+   * @param files without those on the disk of the state directory, which need no copy
    */
   record PlannedPin(String path, boolean exists, long localFileCount, List<PlannedFile> files) {}
 
   private final TreeView view;
   private final ContentService content;
+  private final Predicate<Id> isOnSystemDisk;
   private final List<PlannedPin> pins = new ArrayList<>();
   private final Map<Id, PlannedFile> filesById = new LinkedHashMap<>();
   private boolean truncated;
@@ -43,6 +45,7 @@ final class PinPlan {
   PinPlan(TreeView view, ContentService content, List<Pin> pinList) {
     this.view = view;
     this.content = content;
+    isOnSystemDisk = content.createSystemDiskTest();
     for (Pin pin : pinList) {
       Entry entry = pin.findEntry(view);
       pins.add(
@@ -109,7 +112,10 @@ final class PinPlan {
   private boolean addFile(Entry entry, String path, Map<Id, PlannedFile> files) {
     Availability availability = content.getAvailability(entry);
     Volume volume = view.getSnapshot().getHousehold().volumes().get(entry.volume());
-    if (volume != null && !volume.portable() && availability == Availability.LOCAL) {
+    if (volume != null
+        && !volume.portable()
+        && availability == Availability.LOCAL
+        && isOnSystemDisk.test(entry.recordId())) {
       return false;
     }
     if (filesById.size() == MAX_FILE_COUNT && !filesById.containsKey(entry.recordId())) {

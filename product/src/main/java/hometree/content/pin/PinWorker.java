@@ -3,6 +3,7 @@ package hometree.content.pin;
 import hometree.content.ContentService;
 import hometree.content.ContentSettings;
 import hometree.content.Sources;
+import hometree.runtime.JobMonitor;
 import hometree.store.index.ReplicaSnapshot;
 import hometree.tree.TreeView;
 import java.lang.ref.WeakReference;
@@ -13,8 +14,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** The background thread that keeps the cache in step with the pins and the tree. */
 final class PinWorker implements AutoCloseable {
@@ -28,7 +27,7 @@ final class PinWorker implements AutoCloseable {
   /** Waiting this many times the duration of planning caps it at 5% of a core. */
   private static final int PLANNING_PAUSE_FACTOR = 20;
 
-  private static final Logger LOG = LoggerFactory.getLogger(PinWorker.class);
+  private final JobMonitor jobs;
 
   private final Supplier<TreeView> views;
   private final ContentService content;
@@ -50,7 +49,13 @@ final class PinWorker implements AutoCloseable {
   private long retryNanos = System.nanoTime();
   private long planningNanos;
 
-  PinWorker(Supplier<TreeView> views, ContentService content, PinFetcher fetcher, List<Pin> pins) {
+  PinWorker(
+      JobMonitor jobs,
+      Supplier<TreeView> views,
+      ContentService content,
+      PinFetcher fetcher,
+      List<Pin> pins) {
+    this.jobs = jobs;
     this.views = views;
     this.content = content;
     this.fetcher = fetcher;
@@ -94,11 +99,8 @@ final class PinWorker implements AutoCloseable {
       while (!closed) {
         pinsChanged |= wakeUps.drainPermits() > 0;
         List<Pin> current = pins;
-        try {
-          runPassIfDue(current, pinsChanged);
-        } catch (RuntimeException e) {
-          LOG.warn("cannot update the pinned content", e);
-        }
+        boolean hasNewPins = pinsChanged;
+        jobs.runJob("updating the pinned content", () -> runPassIfDue(current, hasNewPins));
         long pauseNanos =
             current.isEmpty()
                 ? Long.MAX_VALUE

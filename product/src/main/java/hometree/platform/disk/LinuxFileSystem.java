@@ -1,6 +1,5 @@
 package hometree.platform.disk;
 
-import java.util.Set;
 import static hometree.platform.disk.Syscall.closeDescriptor;
 import static hometree.platform.disk.Syscall.isAbsence;
 import static hometree.platform.disk.Syscall.requireSuccess;
@@ -15,6 +14,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -192,9 +192,12 @@ public final class LinuxFileSystem extends DirectoryFileSystem {
     try (NativeBuffer buffer = NativeBuffer.allocate(STATX_BYTES + 1)) {
       requireSuccess(Syscall.FSTATFS.invoke(descriptor, buffer.address(), 0, 0, 0), path);
       boolean isLocal = LOCAL_MAGICS.contains(buffer.bytes().getLong(0));
-      InodeWatches.PROCESS.watchFile(descriptor, readInodeKey(statDescriptor(descriptor, buffer, path)), isLocal,
- () -> readSample(statDescriptor(descriptor, buffer, path)));
-}
+      InodeWatches.PROCESS.watchFile(
+          descriptor,
+          readInodeKey(statDescriptor(descriptor, buffer, path)),
+          isLocal,
+          () -> readSample(statDescriptor(descriptor, buffer, path)));
+    }
   }
 
   private static long readChangeTime(ByteBuffer statx) {
@@ -280,7 +283,8 @@ public final class LinuxFileSystem extends DirectoryFileSystem {
       throws IOException {
     long emptyName = buffer.address() + STATX_BYTES;
     requireSuccess(
-        Syscall.STATX.invoke(descriptor, emptyName, STATX_FLAGS, STATX_MASK, buffer.address()), path);
+        Syscall.STATX.invoke(descriptor, emptyName, STATX_FLAGS, STATX_MASK, buffer.address()),
+        path);
     return buffer.bytes();
   }
 
@@ -313,7 +317,7 @@ public final class LinuxFileSystem extends DirectoryFileSystem {
             size,
             statx.getLong(STX_MTIME) * 1000 + statx.getInt(STX_MTIME + Long.BYTES) / 1_000_000,
             readNanos(statx, STX_MTIME),
- readChangeTime(statx),
+            readChangeTime(statx),
             (statx.getInt(0) & STATX_BTIME) == 0 ? 0 : readNanos(statx, STX_BTIME),
             statx.getLong(STX_INO),
             mountId,

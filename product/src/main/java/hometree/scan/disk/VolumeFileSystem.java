@@ -126,7 +126,8 @@ public interface VolumeFileSystem {
       throws IOException;
 
   /**
-   * Opens the regular file at {@code path}. If its change stamp then equals one that was read before this call, any later change of its bytes changes the stamp.
+   * Opens the regular file at {@code path}. If its change stamp then equals one that was read
+   * before this call, any later change of its bytes changes the stamp.
    *
    * @throws java.nio.file.NoSuchFileException if there is none
    */

@@ -33,7 +33,8 @@ final class FailureCheck {
 
   private static void checkOtherFailure(Failure failure, FaultTimeline timeline, Report report) {
     long runningMicros =
-        timeline.measureRunningMicros(failure.device(), new Interval(failure.startMicros(), failure.endMicros()));
+        timeline.measureRunningMicros(
+            failure.device(), new Interval(failure.startMicros(), failure.endMicros()));
     boolean isAllowed =
         switch (failure.code()) {
           // A killed device does not respond, and a restarted one has lost its cursors.

@@ -41,7 +41,8 @@ final class ReadFailureCheck {
     Interval interval = new Interval(read.startMicros(), read.endMicros());
     boolean hasOutage = timeline.hasOutage(read.device(), read.owner(), interval);
     report.addCount("reads that could not have been refused", hasOutage ? 0 : 1);
-    for (Interval disconnection : timeline.listDisconnections(read.device(), read.owner(), interval)) {
+    for (Interval disconnection :
+        timeline.listDisconnections(read.device(), read.owner(), interval)) {
       // A read that ends during it has its bytes from a cache or a holder, whose link may be slow.
       if (disconnection.endMicros() < read.endMicros()) {
         checkDisconnection(read, read.device(), disconnection);
@@ -65,11 +66,13 @@ final class ReadFailureCheck {
     if (failure.code().equals("revision_changed")
         && failure.byteCount() == 0
         && timeline.measureRunningMicros(failure.device(), stall) <= OPEN_DEADLINE_MICROS) {
-      long startMicros = Math.clamp(rewriteMicros.orElse(0), stall.startMicros(), stall.endMicros());
+      long startMicros =
+          Math.clamp(rewriteMicros.orElse(0), stall.startMicros(), stall.endMicros());
       stall = new Interval(startMicros, stall.endMicros());
     }
     long connectedMicros = measureConnectedMicros(failure, stall);
-    report.raiseMaximum("longest wait for a connected owner before a failure, ms", connectedMicros / 1000);
+    report.raiseMaximum(
+        "longest wait for a connected owner before a failure, ms", connectedMicros / 1000);
     if (connectedMicros > REFUSAL_DEADLINE_MICROS) {
       report.addViolation("P2", "stalled for " + connectedMicros / 1000 + " ms: " + failure);
     }
@@ -99,7 +102,8 @@ final class ReadFailureCheck {
             failure.startMicros() - FaultTimeline.CLOCK_TOLERANCE_MICROS,
             failure.endMicros() + FaultTimeline.CLOCK_TOLERANCE_MICROS);
     return rewrites.stream()
-        .filter(rewrite -> rewrite.device() == failure.owner() && (file < 0 || rewrite.file() == file))
+        .filter(
+            rewrite -> rewrite.device() == failure.owner() && (file < 0 || rewrite.file() == file))
         .filter(rewrite -> interval.overlaps(rewrite.startMicros(), rewrite.endMicros()))
         .mapToLong(Rewrite::endMicros)
         .max();
@@ -108,7 +112,8 @@ final class ReadFailureCheck {
   private long measureConnectedMicros(Failure failure, Interval stall) {
     return timeline.measureRunningMicros(failure.device(), stall)
         - timeline.listDisconnections(failure.device(), failure.owner(), stall).stream()
-            .mapToLong(disconnection -> timeline.measureRunningMicros(failure.device(), disconnection))
+            .mapToLong(
+                disconnection -> timeline.measureRunningMicros(failure.device(), disconnection))
             .sum();
   }
 
