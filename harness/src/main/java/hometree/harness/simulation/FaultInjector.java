@@ -30,6 +30,7 @@ final class FaultInjector {
     CLONE,
     DAMAGE,
     DAMAGED_IMAGE,
+    DAMAGED_INDEX,
     WRONG_CLOCK
   }
 
@@ -80,6 +81,7 @@ final class FaultInjector {
       case CLONE -> cloneMachine(machine);
       case DAMAGE -> restart(machine, () -> damage(machine));
       case DAMAGED_IMAGE -> restart(machine, machine.imageStore::damageFile);
+      case DAMAGED_INDEX -> damageIndex(machine);
       case WRONG_CLOCK ->
           machine.clockOffsetMillis =
               random.nextLong(-MAX_CLOCK_ERROR_MILLIS, MAX_CLOCK_ERROR_MILLIS);
@@ -140,6 +142,14 @@ final class FaultInjector {
     SimulatedProcess process = machine.process;
     if (process != null) {
       process.freezeFor(random.nextLong(30 * SECOND));
+    }
+  }
+
+  private static void damageIndex(Machine machine) {
+    SimulatedProcess process = machine.process;
+    if (process != null) {
+      machine.imageStore.damageMappedPage();
+      process.indexDamage.recordDamage();
     }
   }
 

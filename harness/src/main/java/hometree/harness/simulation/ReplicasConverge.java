@@ -22,6 +22,7 @@ final class ReplicasConverge {
   /** Runs the healed world until it has converged, and returns how many seconds that took. */
   static long await(World world) {
     long healedAt = world.events.getNowMicros();
+    DamagedIndexIsRepaired.awaitRepairs(world);
     int stableSeconds = 0;
     long elapsed = 0;
     while (stableSeconds < STABLE_SECONDS) {

@@ -3,10 +3,12 @@ package hometree.harness.simulation;
 import hometree.harness.identity.DeviceClient;
 import hometree.harness.identity.DeviceState;
 import hometree.harness.identity.DeviceState.Leaf;
+import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
 import hometree.model.Id;
 import hometree.scan.DriveBundles;
 import hometree.scan.VolumeManager;
+import hometree.scan.compare.CopyComparer;
 import hometree.tree.Edit;
 import hometree.tree.Entry;
 import hometree.tree.TreeEditor;
@@ -17,6 +19,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** One process with its scanners, as a client reaches it. */
@@ -24,8 +27,20 @@ final class SimulatedDevice implements DeviceClient {
   /** The parent of every volume's root. Nothing reads it from the real file system. */
   static final Path MOUNT_DIRECTORY = Path.of("/simulated");
 
+  /** The refusals that a fault, or a change after the client's last read, explains. */
+  private static final Set<ErrorCode> EXPECTED_CODES =
+      Set.of(
+          ErrorCode.STORAGE_FAILURE,
+          ErrorCode.REPLICA_BEHIND,
+          ErrorCode.EDIT_CONFLICT,
+          ErrorCode.NOT_FOUND);
+
+  private static final long COMPARISON_INTERVAL_MICROS = 250 * EventQueue.MILLISECOND;
+
   final SimulatedProcess process;
   final VolumeManager volumes;
+
+  private final CopyComparer comparer;
 
   SimulatedDevice(World world, SimulatedProcess process, SimulatedDisks disks) {
     this.process = process;
@@ -43,6 +58,14 @@ final class SimulatedDevice implements DeviceClient {
                     process,
                     world.random),
             Duration.ofMillis(world.random.nextInt(2000)));
+    comparer =
+        new CopyComparer(
+            process.replica,
+            process.tree::getView,
+            volumes.getLocalFiles(),
+            () -> process.engine.isRecovering() || volumes.isScanning(),
+            () -> world.getMonotonicNanos() / 1_000_000);
+    scheduleComparison();
   }
 
   boolean isServing() {
@@ -57,18 +80,21 @@ final class SimulatedDevice implements DeviceClient {
     try {
       process.runBlockingTask(request);
       return process.isAlive();
-    } catch (HometreeException e) {
-      return switch (e.getCode()) {
-        // The last two follow from a change that arrived after the client's read.
-        case STORAGE_FAILURE, REPLICA_BEHIND, EDIT_CONFLICT, NOT_FOUND -> false;
-        default -> throw e;
-      };
+    } catch (RuntimeException e) {
+      if (process.indexDamage.isSuspect()
+          || (e instanceof HometreeException refusal
+              && EXPECTED_CODES.contains(refusal.getCode()))) {
+        return false;
+      }
+      throw e;
     }
   }
 
   @Override
   public @Nullable DeviceState readState() {
-    return isServing() ? DeviceStateReader.readState(process.tree.getView()) : null;
+    return isServing() && !process.indexDamage.isSuspect()
+        ? DeviceStateReader.readState(process.tree.getView())
+        : null;
   }
 
   @Override
@@ -128,6 +154,16 @@ final class SimulatedDevice implements DeviceClient {
   @Override
   public boolean dismissMissing(String missingId) {
     return false;
+  }
+
+  private void scheduleComparison() {
+    process.schedule(
+        COMPARISON_INTERVAL_MICROS,
+        () -> {
+          process.runBlockingTask(
+              () -> process.replica.getJobMonitor().runJob("comparing files", comparer::runStep));
+          scheduleComparison();
+        });
   }
 
   private TreeEditor getEditor() {

@@ -28,6 +28,7 @@ final class SimulatedDisk implements KeyValueStore {
   private KeyValueStore current = new MemoryKeyValueStore();
   private int writesUntilPowerLoss = -1;
   private boolean isFull;
+  private boolean hasLostPower;
 
   /** {@code batchObserver} sees every batch that is written to the log, durably or not. */
   SimulatedDisk(RandomGenerator random, Consumer<byte[]> batchObserver) {
@@ -53,6 +54,14 @@ final class SimulatedDisk implements KeyValueStore {
     current = new MemoryKeyValueStore();
     current.write(readAll(durable, new byte[0]), true);
     writesUntilPowerLoss = -1;
+    hasLostPower = false;
+  }
+
+  /** Throws until the next {@link #crash}, also for a process that has caught the first error. */
+  void requirePower() {
+    if (hasLostPower) {
+      throw new PowerLoss();
+    }
   }
 
   /** Returns a disk with what is durable on this one now, as a backup or an image would. */
@@ -91,6 +100,7 @@ final class SimulatedDisk implements KeyValueStore {
 
   @Override
   public void write(List<Mutation> mutations, boolean sync) {
+    requirePower();
     // A refused write may still have reached the disk.
     if (!isFull || random.nextInt(4) == 0) {
       for (Mutation mutation : mutations) {
@@ -106,7 +116,8 @@ final class SimulatedDisk implements KeyValueStore {
       throw new HometreeException(ErrorCode.STORAGE_FAILURE, "the simulated disk is full");
     }
     if (writesUntilPowerLoss >= 0 && writesUntilPowerLoss-- == 0) {
-      throw new PowerLoss();
+      hasLostPower = true;
+      requirePower();
     }
     if (sync) {
       syncWrites();

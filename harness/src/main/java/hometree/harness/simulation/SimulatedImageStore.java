@@ -6,6 +6,7 @@ import hometree.store.index.Page;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -18,9 +19,13 @@ import org.jspecify.annotations.Nullable;
  * can leave an image that is older or newer than the store.
  */
 final class SimulatedImageStore implements ImageStore {
+  /** About as many as one index has. Older pages belong to tables that have been replaced. */
+  private static final int MAX_MAPPED_PAGES = 48;
+
   private final RandomGenerator random;
   private final Counters counters;
   private final Map<Long, byte[]> pages = new TreeMap<>();
+  private final List<byte[]> mappedPages = new ArrayList<>();
   private byte @Nullable [] manifest;
   private Set<Long> imagePageIds = Set.of();
   private long nextPageId;
@@ -42,6 +47,15 @@ final class SimulatedImageStore implements ImageStore {
       if (random.nextInt(4) == 0) {
         Arrays.fill(file, (byte) 0);
       }
+    }
+  }
+
+  /** Flips one bit in the written part of a page that the running process has mapped. */
+  void damageMappedPage() {
+    if (!mappedPages.isEmpty()) {
+      byte[] page = mappedPages.get(random.nextInt(mappedPages.size()));
+      int bit = random.nextInt(Math.max(1, BitSet.valueOf(page).length()));
+      page[bit / Byte.SIZE] ^= (byte) (1 << (bit % Byte.SIZE));
     }
   }
 
@@ -68,7 +82,7 @@ final class SimulatedImageStore implements ImageStore {
     if (isWrittenThrough) {
       pages.put(id, bytes);
     }
-    return new Page(id, ByteBuffer.wrap(bytes), isWrittenThrough);
+    return new Page(id, mapPage(bytes), isWrittenThrough);
   }
 
   @Override
@@ -80,7 +94,7 @@ final class SimulatedImageStore implements ImageStore {
   @Override
   public Page readPage(long id, int byteCount) {
     byte[] bytes = Arrays.copyOf(pages.getOrDefault(id, new byte[0]), byteCount);
-    return new Page(id, ByteBuffer.wrap(bytes), false);
+    return new Page(id, mapPage(bytes), false);
   }
 
   @Override
@@ -105,5 +119,13 @@ final class SimulatedImageStore implements ImageStore {
   @Override
   public void deleteManifest() {
     manifest = null;
+  }
+
+  private ByteBuffer mapPage(byte[] bytes) {
+    mappedPages.add(bytes);
+    if (mappedPages.size() > MAX_MAPPED_PAGES) {
+      mappedPages.removeFirst();
+    }
+    return ByteBuffer.wrap(bytes);
   }
 }

@@ -23,6 +23,7 @@ final class SimulatedProcess {
   final Replica replica;
   final SyncEngine engine;
   final Tree tree;
+  final DamagedIndexIsRepaired indexDamage;
   @Nullable RecordTable publishedTable;
 
   private final World world;
@@ -30,6 +31,7 @@ final class SimulatedProcess {
   private boolean isAlive = true;
   private boolean isInBlockingTask;
   private boolean isApplying;
+  private @Nullable Error applyThreadError;
   private long frozenUntilMicros;
 
   SimulatedProcess(World world, Machine machine) {
@@ -49,6 +51,7 @@ final class SimulatedProcess {
     engine = new SyncEngine(replica);
     updateKnownMembers();
     tree = new Tree(replica);
+    indexDamage = new DamagedIndexIsRepaired(replica, world.counters);
     schedule(world.random.nextLong(100 * MILLISECOND), this::tick);
     schedule(1000 * MILLISECOND, engine::endStartupGrace);
   }
@@ -117,7 +120,10 @@ final class SimulatedProcess {
         runApplyTasks(Integer.MAX_VALUE);
       }
       task.run();
+      rethrowApplyThreadError();
+      machine.disk.requirePower();
     } catch (SimulatedDisk.PowerLoss e) {
+      isInBlockingTask = false;
       if (isAlive) {
         world.crash(machine);
         world.scheduleStart(machine);
@@ -137,12 +143,35 @@ final class SimulatedProcess {
   }
 
   private void runApplyTasks(int maxCount) {
+    rethrowApplyThreadError();
     if (!isApplying) {
       isApplying = true;
       for (int count = 0; count < maxCount && !applyTasks.isEmpty(); count++) {
-        applyTasks.remove().run();
+        runApplyTask(applyTasks.remove());
       }
       isApplying = false;
+    }
+  }
+
+  private void runApplyTask(Runnable task) {
+    try {
+      task.run();
+    } catch (Error e) {
+      applyThreadError = e;
+    } catch (RuntimeException e) {
+      // A process exits when its apply thread fails, which only a damaged index excuses.
+      applyThreadError =
+          indexDamage.isSuspect()
+              ? new SimulatedDisk.PowerLoss()
+              : new AssertionError("the apply thread of " + machine + " failed", e);
+    }
+    rethrowApplyThreadError();
+  }
+
+  /** A background job that waits for a commit catches every error, so it is raised again. */
+  private void rethrowApplyThreadError() {
+    if (applyThreadError != null) {
+      throw applyThreadError;
     }
   }
 

@@ -145,6 +145,9 @@ final class World {
   }
 
   private void check(SimulatedProcess process, ReplicaSnapshot snapshot) {
+    if (process.indexDamage.isSuspect()) {
+      return;
+    }
     counters.increment("checked states");
     try {
       countTransfers(process, snapshot);

@@ -1,0 +1,84 @@
+package hometree.harness.simulation;
+
+import static hometree.harness.simulation.EventQueue.SECOND;
+
+import hometree.harness.Counters;
+import hometree.harness.InvariantViolation;
+import hometree.replication.Replica;
+import hometree.store.index.DamagedIndexException;
+import hometree.store.index.RecordTable;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A process finds a flipped bit in its index by itself, and rebuilds the index. Until then its own
+ * listings are exempt from the checks; what it stores, writes and sends is not.
+ */
+final class DamagedIndexIsRepaired {
+  private static final int DEADLINE_SECONDS = 30;
+
+  private final Replica replica;
+  private final Counters counters;
+
+  /** The table that {@link #isSuspect} describes; null if no page was ever damaged. */
+  private @Nullable RecordTable examinedTable;
+
+  private boolean isSuspect;
+
+  DamagedIndexIsRepaired(Replica replica, Counters counters) {
+    this.replica = replica;
+    this.counters = counters;
+  }
+
+  /** Runs the healed {@code world} until no process has a damaged index. */
+  static void awaitRepairs(World world) {
+    for (int second = 0; second < DEADLINE_SECONDS && !listSuspects(world).isEmpty(); second++) {
+      world.network.connectPeers();
+      world.events.runFor(SECOND);
+    }
+    for (SimulatedProcess process : listSuspects(world)) {
+      process.indexDamage.verifyTable();
+      if (process.indexDamage.isSuspect) {
+        throw new InvariantViolation(
+            "DamagedIndexIsRepaired",
+            process.machine
+                + " has a damaged index "
+                + DEADLINE_SECONDS
+                + " s after the last fault");
+      }
+    }
+    world.machines.forEach(world::start);
+  }
+
+  void recordDamage() {
+    examinedTable = replica.getSnapshot().getTable();
+    isSuspect = true;
+  }
+
+  /** Returns whether the current table may be damaged. The page may belong to a later table. */
+  boolean isSuspect() {
+    if (examinedTable != null && !examinedTable.equals(replica.getSnapshot().getTable())) {
+      if (examinedTable.isDamaged()) {
+        counters.increment("damaged indexes repaired");
+      }
+      verifyTable();
+    }
+    return isSuspect;
+  }
+
+  private static List<SimulatedProcess> listSuspects(World world) {
+    return world.getRunningProcesses().stream()
+        .filter(process -> process.indexDamage.isSuspect())
+        .toList();
+  }
+
+  private void verifyTable() {
+    examinedTable = replica.getSnapshot().getTable();
+    try {
+      examinedTable.verifyPages(() -> {});
+      isSuspect = examinedTable.isDamaged();
+    } catch (DamagedIndexException e) {
+      isSuspect = true;
+    }
+  }
+}
