@@ -29,6 +29,12 @@ public final class Fields {
    */
   public static final String ANCHOR = "anchor";
 
+  /** On an annotated entry: the 8-byte identity of its inode, as its owner last saw it. */
+  public static final String INODE = "inode";
+
+  /** On an annotated directory: the encoded paths and sizes of a few files below it. */
+  public static final String SAMPLE = "sample";
+
   /**
    * On a deleted entry: {@link Body#parent} is the entry that its ID resolves to. Only version
    * 0.1.0 wrote it.

@@ -22,7 +22,7 @@ final class LinuxPlatform implements Platform {
   public VolumeFileSystem openVolume(Path root) {
     return hasKnownSyscallNumbers() && LinuxFileSystem.hasSystemCalls()
         ? new LinuxFileSystem(root)
-        : new NioFileSystem(root);
+        : new NioFileSystem(root, /* hasBirthTimes= */ false);
   }
 
   @Override

@@ -18,7 +18,7 @@ final class MacOsPlatform implements Platform {
 
   @Override
   public VolumeFileSystem openVolume(Path root) {
-    return new NioFileSystem(root);
+    return new NioFileSystem(root, /* hasBirthTimes= */ true);
   }
 
   @Override

@@ -1,5 +1,7 @@
 package hometree.scan;
 
+import java.util.function.Consumer;
+
 import static hometree.model.ErrorCode.ALREADY_EXISTS;
 import static hometree.model.ErrorCode.INVALID_PATH;
 import static hometree.model.ErrorCode.NOT_FOUND;
@@ -41,7 +43,7 @@ final class AttachedVolumes implements VolumeManager {
   private final DriveBundles bundles;
   private final Function<Path, VolumeFileSystem> fileSystems;
   private final Map<Id, VolumeScanner> scanners = new ConcurrentHashMap<>();
-  private final InheritanceService inheritance;
+  private final IdentityService identities;
 
   AttachedVolumes(
       Replica replica,
@@ -58,11 +60,11 @@ final class AttachedVolumes implements VolumeManager {
     this.isRecovering = isRecovering;
     this.bundles = bundles;
     this.fileSystems = fileSystems;
+identities = new IdentityService(replica, environment, scanners, isRecovering);
     for (Attachment attachment : Attachment.loadAll(replica.getStore())) {
       startScanner(attachment, fileSystems.apply(attachment.root()), startDelay);
     }
-    inheritance =
-        new InheritanceService(replica, environment, scanners.keySet(), isRecovering, startDelay);
+    identities.start(startDelay);
   }
 
   @Override
@@ -95,7 +97,7 @@ final class AttachedVolumes implements VolumeManager {
       forgetRemovedVolumes(root);
       stopScanner(attachment.volume());
       VolumeScanner scanner = startScanner(attachment, fileSystem, Duration.ZERO);
-      inheritance.reset();
+      
       return scanner.getStatus();
     } catch (IOException e) {
       throw new HometreeException(
@@ -166,9 +168,7 @@ final class AttachedVolumes implements VolumeManager {
     if (scanner != null) {
       detachVolume(scanner.attachment, retires);
     }
-    if (retires) {
-      AttributeInheritor.orphanAnnotatedFiles(replica, id);
-    }
+    
   }
 
   @Override
@@ -207,13 +207,18 @@ final class AttachedVolumes implements VolumeManager {
   }
 
   @Override
+public void setDigestRequester(Consumer<Id> requester) {
+    identities.setDigestRequester(requester);
+  }
+
+  @Override
   public void close() {
     locatorThread.close();
     stopServices();
   }
 
   private synchronized void stopServices() {
-    inheritance.close();
+    identities.close();
     scanners.keySet().forEach(this::stopScanner);
   }
 
@@ -231,7 +236,7 @@ final class AttachedVolumes implements VolumeManager {
       }
     }
     requireRecovered();
-    inheritance.processChanges();
+    identities.matchAfterRescan();
     targets.stream().map(VolumeScanner::flushBundle).toList().forEach(environment::awaitResult);
   }
 
@@ -245,7 +250,7 @@ final class AttachedVolumes implements VolumeManager {
     VolumeScanner scanner =
         new VolumeScanner(
             replica,
-            environment,
+            environment, identities,
             attachment,
             fileSystem,
             excluded,

@@ -20,9 +20,13 @@ record Baseline(long identity, long changeStamp, int revisionHash, int flags) {
   /** A write was notified, which the change stamp may not show. */
   static final int WRITTEN = 8;
 
+  /** The opposite of {@link FileStatus#hasUniqueIdentity}. */
+  static final int AMBIGUOUS_IDENTITY = 32;
+
   /** Returns a baseline that belongs to no revision yet. */
   static Baseline of(FileStatus status, int flags) {
-    return new Baseline(status.identity(), status.changeStamp(), 0, flags);
+    int identityFlag = status.hasUniqueIdentity() ? 0 : AMBIGUOUS_IDENTITY;
+return new Baseline(status.identity(), status.changeStamp(), 0, flags | identityFlag);
   }
 
   Baseline bindTo(Id revision) {

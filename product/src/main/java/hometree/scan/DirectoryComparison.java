@@ -57,7 +57,7 @@ final class DirectoryComparison {
       if (!contestedNames.isEmpty() && contestedNames.contains(entry.name())) {
         findings.addRecheck(entry);
       } else if (row == NONE) {
-        matcher.matchUnknownName(entry);
+        matcher.matchUnknownName(entry, records);
       } else {
         matcher.matchKnownName(entry, records.getTable(), row, recursive);
       }

@@ -1,5 +1,7 @@
 package hometree.scan;
 
+import java.util.Set;
+
 import hometree.scan.disk.FileName;
 import hometree.scan.disk.FileStatus;
 import hometree.scan.disk.VolumePath;
@@ -12,5 +14,14 @@ record DiskEntry(Directory directory, FileName name, FileStatus status) {
 
   boolean isMountPoint() {
     return status.isDirectory() && status.mountId() != directory.status.mountId();
+  }
+
+  boolean isBelowAny(Set<VolumePath> directories) {
+    for (VolumePath path = directory.path; !directories.isEmpty() && !path.isRoot(); path = path.getParent()) {
+      if (directories.contains(path)) {
+        return true;
+      }
+    }
+    return false;
   }
 }

@@ -99,7 +99,7 @@ final class EditBatch {
 
   void putProperty(RecordKey key, Body body) {
     filling.records.add(key.subject());
-    addEdit(transaction -> Records.putResolved(transaction, key, body));
+    addEdit(transaction -> transaction.putResolved(key, body));
   }
 
   /** Adds a change that is local to this device. */

@@ -5,27 +5,25 @@ import hometree.model.RecordType;
 import hometree.model.Revision;
 import hometree.scan.disk.FileName;
 import hometree.scan.disk.FileStatus;
-import hometree.scan.disk.VolumePath;
 import hometree.store.index.RecordTable;
-import hometree.tree.column.Names;
-import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which record an entry on the disk is: the one with its identity if that has left its
- * path, otherwise the one with its name, otherwise a new one.
+ * path, otherwise the one that has or had its name, otherwise a new one.
  */
 final class EntryMatcher {
   private final ScanContext context;
   private final Findings findings;
   private final EntryRecorder recorder;
+  private final MoveDetector moves;
 
-  EntryMatcher(ScanContext context, Findings findings, EntryRecorder recorder) {
+  EntryMatcher(ScanContext context, Findings findings, EntryRecorder recorder, MoveDetector moves) {
     this.context = context;
     this.findings = findings;
     this.recorder = recorder;
+    this.moves = moves;
   }
 
   /** Handles an entry whose directory has a record with its name and type in {@code row}. */
@@ -43,145 +41,85 @@ final class EntryMatcher {
     Revision winner = Records.findWinner(context.getSnapshot(), id);
     if (winner == null || !winner.id().equals(revision) || context.batch().isPending(id)) {
       findings.addRecheck(entry);
-    } else if (baseline == null
-        || baseline.identity() == status.identity()
-        || isCopyOf(winner, status)) {
+    } else if ((baseline != null && baseline.identity() == status.identity())
+        || ((baseline == null || isCopyOf(winner, status)) && !isKnownInode(status))) {
       recorder.recordEntry(entry, winner, recursive);
     } else {
       findings.replacements.add(new Findings.Replacement(entry, id, recursive));
     }
   }
 
-  /** Handles an entry whose name no record in its directory has. */
-  void matchUnknownName(DiskEntry entry) {
+  /** Handles an entry whose name none of {@code siblings} has. */
+  void matchUnknownName(DiskEntry entry, KnownEntries siblings) {
     List<Id> candidates = context.baselines().findByIdentity(entry.status().identity());
     if (candidates.isEmpty()) {
-      recorder.recordNewEntry(entry);
+      matchUnknownInode(entry, siblings);
       return;
     }
     if (candidates.stream().anyMatch(context.batch()::isPending)) {
       // A pending edit may give a candidate another path, or another identity.
       context.batch().commit();
-      candidates = context.baselines().findByIdentity(entry.status().identity());
     }
-    List<Revision> winners = listWinners(candidates, entry.status().type());
-    if (winners.stream().anyMatch(winner -> EntryRecorder.isAt(winner, entry))) {
+    if (moves.listWinners(entry).stream().anyMatch(winner -> EntryRecorder.isAt(winner, entry))) {
       return;
     }
-    Revision source = findSource(winners, entry);
+    Revision source = moves.findSource(entry);
     // The listing may predate a second move, and the source may be where the entry is now.
     FileStatus current = context.tryReadStatus(entry.getPath());
     if (current == null || current.identity() != entry.status().identity()) {
       findings.addRecheck(entry);
     } else if (source == null) {
-      recorder.recordNewEntry(entry);
-    } else {
+      matchUnknownInode(entry, siblings);
+    } else if (!reclaimFromBackup(entry, siblings, source)) {
       recorder.recordEntry(new DiskEntry(entry.directory(), entry.name(), current), source, true);
     }
   }
 
-  private boolean isCopyOf(Revision winner, FileStatus status) {
-    return !status.isDirectory()
-        && winner.body().size() == status.size()
-        && winner.body().modifiedMillis() == status.modifiedMillis()
-        && context.baselines().findByIdentity(status.identity()).isEmpty();
+  private void matchUnknownInode(DiskEntry entry, KnownEntries siblings) {
+    if (reclaimFromBackup(entry, siblings, null)) {
+      return;
+    }
+    Id returned = context.identities().findReturnedEntry(context, entry);
+    Revision deletion =
+        returned == null || context.batch().isPending(returned)
+            ? null
+            : Records.findWinner(context.getSnapshot(), returned);
+    if (deletion != null && deletion.body().deleted()) {
+      recorder.recordEntry(entry, deletion, true);
+    } else {
+      recorder.recordNewEntry(entry);
+    }
   }
 
-  private List<Revision> listWinners(List<Id> ids, RecordType type) {
-    List<Revision> winners = new ArrayList<>();
-    for (Id id : ids) {
-      Revision winner = Records.findWinner(context.getSnapshot(), id);
-      if (winner != null && winner.body().type() == type) {
-        winners.add(winner);
-      }
-    }
-    return winners;
-  }
-
-  /** Returns the record that moved to {@code entry}, or a deleted one that is back, or null. */
-  private @Nullable Revision findSource(List<Revision> winners, DiskEntry entry) {
-    boolean hasLiveRecord = winners.stream().anyMatch(winner -> !winner.body().deleted());
-    for (Revision winner : winners) {
-      Id id = winner.key().subject();
-      boolean isSource =
-          winner.body().deleted()
-              ? !hasLiveRecord && Records.findAliasTarget(context.getSnapshot(), id) == null
-              : hasLeftPath(id, entry);
-      if (isSource && !(entry.status().isDirectory() && isAncestor(id, entry.directory()))) {
-        return winner;
-      }
-    }
-    return null;
-  }
-
-  private boolean hasLeftPath(Id id, DiskEntry entry) {
-    VolumePath oldPath = context.findPath(id);
-    if (oldPath == null) {
-      return true;
-    }
-    try {
-      FileStatus oldPathStatus = context.fileSystem().readStatus(oldPath);
-      if (oldPathStatus == null) {
-        return true;
-      }
-      boolean isSibling = oldPath.getParent().equals(entry.directory().path);
-      if (oldPathStatus.identity() != entry.status().identity()) {
-        return !(isSibling && isEditorBackup(entry));
-      }
-      // A hard link, unless the file system ignores case and only the case has changed.
-      return isSibling && differsOnlyInCase(oldPath.getName(), entry.name()) && !isListed(oldPath);
-    } catch (IOException e) {
+  /**
+   * Completes a save whose first step, the rename to a backup name, an earlier pass has recorded:
+   * the ID returns to the name, and the backup gets a new one.
+   *
+   * @param source the record of the inode of {@code entry}, if there is one
+   */
+  private boolean reclaimFromBackup(
+      DiskEntry entry, KnownEntries siblings, @Nullable Revision source) {
+    Revision backup =
+        entry.status().type() == RecordType.FILE ? siblings.findRenamedBackup(entry.name()) : null;
+    if (backup == null
+        || !backup.equals(context.getSnapshot().findWinner(backup.key()))
+        || context.batch().isPending(backup.key().subject())
+        || (source != null && !TemporaryFiles.isTemporaryFor(context, source, backup))) {
       return false;
     }
+    recorder.recordEntry(entry, backup, true);
+    findings.rechecks.add(
+        new Findings.Recheck(entry.directory(), new FileName(backup.body().data())));
+    return true;
   }
 
-  private boolean isListed(VolumePath path) throws IOException {
-    List<FileName> matches = new ArrayList<>();
-    context
-        .fileSystem()
-        .listDirectory(
-            path.getParent(),
-            (name, _) -> {
-              if (name.equals(path.getName())) {
-                matches.add(name);
-              }
-            });
-    return !matches.isEmpty();
+  private boolean isKnownInode(FileStatus status) {
+    return !context.baselines().findByIdentity(status.identity()).isEmpty();
   }
 
-  /** Returns whether moving {@code id} into {@code directory} would form a cycle of records. */
-  private boolean isAncestor(Id id, Directory directory) {
-    Id ancestor = findNearestId(directory);
-    for (int depth = 0; ancestor != null && depth < Records.MAX_DEPTH; depth++) {
-      if (ancestor.equals(id)) {
-        return true;
-      }
-      Directory pendingParent = context.batch().findPendingParent(ancestor);
-      if (pendingParent != null) {
-        ancestor = findNearestId(pendingParent);
-      } else {
-        Revision winner = Records.findWinner(context.getSnapshot(), ancestor);
-        ancestor = winner == null ? null : winner.body().parent();
-      }
-    }
-    return false;
-  }
-
-  private static @Nullable Id findNearestId(Directory directory) {
-    Directory nearest = directory;
-    while (nearest.id == null && nearest.parent != null) {
-      nearest = nearest.parent;
-    }
-    return nearest.id;
-  }
-
-  /** Some editors save by renaming the original aside. The ID then stays with the name. */
-  private static boolean isEditorBackup(DiskEntry entry) {
-    String name = entry.name().toString();
-    return !entry.status().isDirectory() && (name.endsWith("~") || name.startsWith("~"));
-  }
-
-  private static boolean differsOnlyInCase(FileName first, FileName second) {
-    return Names.foldText(first.toString()).equals(Names.foldText(second.toString()));
+  private static boolean isCopyOf(Revision winner, FileStatus status) {
+    return !status.isDirectory()
+        && winner.body().size() == status.size()
+        && winner.body().modifiedMillis() == status.modifiedMillis();
   }
 }

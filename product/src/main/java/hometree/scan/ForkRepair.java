@@ -1,5 +1,8 @@
 package hometree.scan;
 
+import hometree.scan.identity.InodeRecords;
+import hometree.tree.identity.Edges;
+
 import static hometree.store.index.RecordTable.NONE;
 
 import hometree.model.Body;
@@ -33,7 +36,25 @@ final class ForkRepair {
     return new KnownEntries(context.getSnapshot(), directory);
   }
 
-  /** Makes each dropped record an alias of the kept one, which gets its children and attributes. */
+  /**
+   * Gives annotated entries that this device has never seen the identity that their previous host
+   * recorded, so that they keep their IDs if they were renamed since.
+   */
+  static void adoptRecordedIdentities(ScanContext context) {
+    InodeRecords.forEachIdentity(
+        context.getSnapshot(),
+        (id, identity) -> {
+          if (context.baselines().find(id) == null
+              && context.baselines().findByIdentity(identity).isEmpty()
+              && context.findPath(id) != null) {
+            context.batch().putBaseline(id, new Baseline(identity, 0, 0, Baseline.UNVERIFIED));
+            context.batch().commitIfDue();
+          }
+        });
+    context.batch().commit();
+  }
+
+  /** Deletes each dropped record, and gives its children and its ID to the kept one. */
   private static void mergeDuplicates(
       ScanContext context, List<KnownEntries.Duplicate> duplicates) {
     ReplicaSnapshot snapshot = context.getSnapshot();
@@ -51,8 +72,8 @@ final class ForkRepair {
       transferObservation(context, droppedWinner, kept);
       Body deletion = droppedWinner.body().asDeleted();
       edits.add(transaction -> {
-        Records.putResolved(transaction, RecordKey.ofEntity(dropped), deletion);
-        Aliases.createAlias(transaction, dropped, kept);
+        transaction.putResolved(RecordKey.ofEntity(dropped), deletion);
+        Edges.mergeDuplicate(transaction, dropped, kept);
       });
     }
     Records.writeInBatches(context.replica(), edits);
@@ -83,7 +104,7 @@ final class ForkRepair {
     RecordState position = snapshot.findState(key);
     if (position != null && !position.conflicts().isEmpty()) {
       Body latest = ScanPosition.findLatest(snapshot, context.volume()).encodeBody();
-      edits.add(transaction -> Records.putResolved(transaction, key, latest));
+      edits.add(transaction -> transaction.putResolved(key, latest));
     }
     Records.writeInBatches(context.replica(), edits);
   }
@@ -134,7 +155,6 @@ final class ForkRepair {
   }
 
   private static void putCopy(Transaction transaction, Revision winner, Id parent) {
-    Records.putResolved(
-        transaction, winner.key(), Records.carryBody(winner, parent, winner.body().takenSeconds()));
+    transaction.putResolved(winner.key(), Records.carryBody(winner, parent, winner.body().takenSeconds()));
   }
 }

@@ -1,5 +1,14 @@
 package hometree.scan;
 
+import hometree.model.Revision;
+import hometree.scan.identity.BackupNames;
+import hometree.scan.identity.EntryHistory;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
 import static hometree.store.index.RecordTable.NONE;
 
 import hometree.model.Id;
@@ -24,7 +33,9 @@ final class KnownEntries {
   private final int[] hashes;
   private final BitSet unseenSlots = new BitSet();
   private final List<Duplicate> duplicates = new ArrayList<>();
+  private final IntList backupRows = new IntArrayList();
   private byte[] nameBuffer = new byte[64];
+  private @Nullable Map<FileName, Revision> backupsByOriginalName;
 
   KnownEntries(ReplicaSnapshot snapshot, Id directory) {
     this(snapshot.getTable(), Records.listChildRows(snapshot, directory).toIntArray());
@@ -63,6 +74,25 @@ final class KnownEntries {
     unseenSlots.stream().forEach(slot -> action.accept(Records.getId(table, rows[slot])));
   }
 
+  /** Returns the file that was last renamed from {@code name} to a backup name, or null. */
+  @Nullable Revision findRenamedBackup(FileName name) {
+    if (backupsByOriginalName == null) {
+      backupsByOriginalName = indexBackups();
+    }
+    return backupsByOriginalName.isEmpty() ? null : backupsByOriginalName.get(name);
+  }
+
+  private Map<FileName, Revision> indexBackups() {
+    Map<FileName, Revision> backups = new HashMap<>();
+    backupRows.forEach(row -> {
+      EntryHistory.BackupRename rename = EntryHistory.readFrom(table, row).findBackupRename();
+      if (rename != null && table.getType(row) == RecordType.FILE) {
+        backups.put(rename.originalName(), table.readWinner(row));
+      }
+    });
+    return backups;
+  }
+
   private void addRow(int row) {
     FileName name = new FileName(table.readData(row));
     int slot = findSlot(name, table.getType(row));
@@ -78,6 +108,9 @@ final class KnownEntries {
     rows[slot] = row;
     hashes[slot] = name.hashCode();
     unseenSlots.set(slot);
+    if (BackupNames.isBackupName(name.bytes())) {
+      backupRows.add(row);
+    }
     if (name.bytes().length > nameBuffer.length) {
       nameBuffer = new byte[name.bytes().length];
     }

@@ -96,9 +96,10 @@ final class Pass {
     lastSearchNanos = context.environment().getMonotonicNanos();
     firstChangeNanos = lastSearchNanos;
     EntryRecorder recorder = new EntryRecorder(context, findings, kind == Kind.ACCEPTING);
-    matcher = new EntryMatcher(context, findings, recorder);
+    MoveDetector moves = new MoveDetector(context);
+matcher = new EntryMatcher(context, findings, recorder, moves);
     checker = new NameChecker(context, findings, matcher, rules);
-    resolver = new ReplacementResolver(context, findings, matcher, recorder);
+    resolver = new ReplacementResolver(context, findings, moves, recorder);
     missingEntries =
         new MissingEntries(
             context,

@@ -1,5 +1,7 @@
 package hometree.scan;
 
+import hometree.tree.column.Kind;
+
 import hometree.model.Id;
 import hometree.scan.disk.VolumePath;
 import hometree.store.index.ReplicaSnapshot;
@@ -79,6 +81,7 @@ final class PassScheduler {
 
   /** Does the next step of every pass, and returns whether more can be done at once. */
   boolean advance() {
+context.assumedSaves().correctSavesIfDue(context);
     startDuePasses();
     boolean isBusy = false;
     for (int i = passes.size() - 1; i >= 0; i--) {
@@ -141,6 +144,9 @@ final class PassScheduler {
     context.report().startFullScan();
     rules.reloadFiles();
     Baseline rootBaseline = context.baselines().find(context.volume());
+    if (rootBaseline == null || (mayHaveForks && context.isPortable())) {
+      ForkRepair.adoptRecordedIdentities(context);
+    }
     if (root.isCopy
         || rootBaseline == null
         || rootBaseline.changeStamp() != root.status.changeStamp()) {
@@ -163,12 +169,13 @@ final class PassScheduler {
         mayHaveForks = requestedKind != null;
       }
       ReplicaSnapshot snapshot = context.getSnapshot();
-      context.baselines().expire(id -> Records.isDeleted(snapshot, id));
+      context.baselines().expire(id -> Records.isDeleted(snapshot, id) && !Records.isComponentMember(snapshot, id));
       context.baselines().requeueCaptureDates();
     }
     context.batch().commitWithPosition();
     if (pass.isFull) {
       context.report().finishFullScan(context.environment().getWallClockMillis());
+context.identities().requestFullRound();
     }
     if (passes.size() == 1 && requestedKind == null && unmatchedMoves.isEmpty()) {
       AbsentDriveRepair.recordCompleteScan(context);

@@ -1,5 +1,7 @@
 package hometree.scan;
 
+import hometree.scan.identity.Members;
+
 import static hometree.store.index.RecordTable.NONE;
 
 import hometree.model.Body;
@@ -88,10 +90,9 @@ final class Records {
     return rows;
   }
 
-  /** Returns the entry that the deleted entry {@code id} was merged into, or null. */
-  static @Nullable Id findAliasTarget(ReplicaSnapshot snapshot, Id id) {
-    Revision alias = snapshot.findWinner(new RecordKey(id, Fields.ALIAS));
-    return alias == null || alias.body().deleted() ? null : alias.body().parent();
+  /** Returns whether {@code id} has, or had, an annotation or an edge. */
+  static boolean isComponentMember(ReplicaSnapshot snapshot, Id id) {
+    return Members.isMember(snapshot, snapshot.getTable().findRecord(id));
   }
 
   /** Returns the body of {@code winner} with its content version, for a later revision to carry. */
@@ -115,20 +116,13 @@ final class Records {
   /** Returns the deletion of {@code row}. Directories and annotated files retain their body. */
   static Body createDeletion(ReplicaSnapshot snapshot, int row) {
     RecordTable table = snapshot.getTable();
-    IntList properties = new IntArrayList();
-    snapshot.forEachProperty(table.getRecord(row), properties::add);
-    return table.getType(row) == RecordType.DIRECTORY || !properties.isEmpty()
+    
+    return table.getType(row) == RecordType.DIRECTORY || Members.isMember(snapshot, table.getRecord(row))
         ? table.readWinner(row).body().asDeleted()
         : Body.ofTombstone(table.getType(row));
   }
 
-  /** Writes a revision that supersedes every leaf, and returns its ID. */
-  static Id putResolved(Transaction transaction, RecordKey key, Body body) {
-    RecordState state = transaction.findState(key);
-    List<Id> leaves =
-        state == null ? List.of() : state.leaves().stream().map(Revision::id).toList();
-    return transaction.put(key, body, leaves);
-  }
+  
 
   /** Runs {@code edits} in order, in as many transactions as keep each of them short. */
   static void writeInBatches(Replica replica, List<Consumer<Transaction>> edits) {

@@ -2,62 +2,70 @@ package hometree.scan;
 
 import hometree.model.Id;
 import hometree.model.Revision;
-import hometree.scan.Findings.Replacement;
 import hometree.scan.disk.FileName;
 import hometree.scan.disk.FileStatus;
+import hometree.scan.disk.VolumePath;
 import hometree.store.index.RecordTable;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
+
+import hometree.scan.Findings.Replacement;
 
 /**
- * Settles the names that got another inode, once the pass has seen where the old inodes went. If
- * the old inode has a new name (a swap, or a chain of renames), IDs follow the inodes. Otherwise
- * the file was saved by renaming another over it, and the ID stays with the name.
+ * Settles the names that got another inode, once the pass has seen where the old inodes went. IDs
+ * follow inodes. Only if a new or temporary file has replaced an inode that is gone was the entry
+ * saved, and its ID stays with the name.
  */
 final class ReplacementResolver {
   private final ScanContext context;
   private final Findings findings;
-  private final EntryMatcher matcher;
+  private final MoveDetector moves;
   private final EntryRecorder recorder;
 
   ReplacementResolver(
-      ScanContext context, Findings findings, EntryMatcher matcher, EntryRecorder recorder) {
+      ScanContext context, Findings findings, MoveDetector moves, EntryRecorder recorder) {
     this.context = context;
     this.findings = findings;
-    this.matcher = matcher;
+    this.moves = moves;
     this.recorder = recorder;
   }
 
   void resolveReplacements() {
     context.batch().commit();
-    List<Replacement> unrecordedNames = new ArrayList<>();
-    Set<Replacement> recordedNames = new LinkedHashSet<>();
-    Map<Long, Replacement> byOldIdentity = new HashMap<>();
-    for (Replacement replacement : takeCurrentReplacements()) {
-      if (replacement.known().isNone()) {
-        unrecordedNames.add(replacement);
-        continue;
-      }
-      recordedNames.add(replacement);
-      Baseline baseline = context.baselines().find(replacement.known());
-      if (baseline != null && baseline.identity() != replacement.entry().status().identity()) {
-        byOldIdentity.put(baseline.identity(), replacement);
+    List<Replacement> replacements = takeCurrentReplacements();
+    deferNestedReplacements(replacements);
+    Map<Replacement, Id> sources = findSources(replacements);
+    Set<Id> movedIds = new HashSet<>(sources.values());
+    sources.keySet().stream()
+        .map(Replacement::known)
+        .filter(known -> !known.isNone() && !movedIds.contains(known))
+        .forEach(known -> MissingEntries.deleteSubtree(context, known));
+    context.batch().commit();
+    // One commit holds all moves, so that no state has two records with one name.
+    Set<Id> recordedIds = new HashSet<>();
+    List<Replacement> savedNames = new ArrayList<>();
+    for (Replacement replacement : replacements) {
+      Id source = sources.get(replacement);
+      if (source != null && recordedIds.add(source)) {
+        Revision winner = Objects.requireNonNull(Records.findWinner(context.getSnapshot(), source));
+        recorder.recordEntry(replacement.entry(), winner, true);
+      } else if (source != null
+          || replacement.known().isNone()
+          || movedIds.contains(replacement.known())) {
+        findings.addRecheck(replacement.entry());
+      } else {
+        savedNames.add(replacement);
       }
     }
-    unrecordedNames.forEach(start -> followInodes(start, byOldIdentity, recordedNames));
-    for (Replacement start : findCycles(byOldIdentity, recordedNames)) {
-      recordedNames.remove(start);
-      followInodes(start, byOldIdentity, recordedNames);
-      // If a further rename broke the cycle, two records have this name.
-      findings.addRecheck(start.entry());
-    }
-    recordedNames.forEach(this::keepName);
+    savedNames.forEach(this::keepName);
   }
 
   /** Returns each name once, as the disk and the records have it now; a free name has no ID. */
@@ -98,33 +106,46 @@ final class ReplacementResolver {
     }
   }
 
-  /** Gives the name of {@code start} to its inode's record, which frees the next name. */
-  private void followInodes(
-      Replacement start, Map<Long, Replacement> byOldIdentity, Set<Replacement> recordedNames) {
-    Replacement next = start;
-    do {
-      matcher.matchUnknownName(next.entry());
-      next = byOldIdentity.get(next.entry().status().identity());
-    } while (next != null && context.batch().isPending(next.known()) && recordedNames.remove(next));
-    context.batch().commitIfDue();
-  }
-
-  /** Returns one member of each cycle of inodes that took each other's names. */
-  private static List<Replacement> findCycles(
-      Map<Long, Replacement> byOldIdentity, Set<Replacement> recordedNames) {
-    List<Replacement> cycles = new ArrayList<>();
-    Map<Replacement, Replacement> walkStarts = new HashMap<>();
-    for (Replacement start : recordedNames) {
-      Replacement next = start;
-      while (next != null && recordedNames.contains(next) && !walkStarts.containsKey(next)) {
-        walkStarts.put(next, start);
-        next = byOldIdentity.get(next.entry().status().identity());
-        if (next != null && start.equals(walkStarts.get(next))) {
-          cycles.add(next);
-        }
+  /** Returns, for each name that the inode of another record has taken, that record. */
+  private Map<Replacement, Id> findSources(List<Replacement> replacements) {
+    Map<Replacement, Revision> winners = new LinkedHashMap<>();
+    Set<Id> movedIds = new HashSet<>();
+    Set<Id> displacedIds = new HashSet<>();
+    for (Replacement replacement : replacements) {
+      Baseline baseline = context.baselines().find(replacement.known());
+      Revision source =
+          baseline != null && baseline.identity() == replacement.entry().status().identity()
+              ? null
+              : moves.findSource(replacement.entry());
+      if (source != null) {
+        winners.put(replacement, source);
+        movedIds.add(source.key().subject());
+        displacedIds.add(replacement.known());
       }
     }
-    return cycles;
+    Map<Replacement, Id> sources = new LinkedHashMap<>();
+    winners.forEach((replacement, source) -> {
+      Revision target = Records.findLiveWinner(context.getSnapshot(), replacement.known());
+      boolean isInChain =
+          movedIds.contains(replacement.known()) || displacedIds.contains(source.key().subject());
+      if (target == null || isInChain || !TemporaryFiles.isTemporaryFor(context, source, target)) {
+        sources.put(replacement, source.key().subject());
+      }
+    });
+    return sources;
+  }
+
+  /** Defers the names below a replaced directory, whose own record may move or be deleted. */
+  private void deferNestedReplacements(List<Replacement> replacements) {
+    Set<VolumePath> directories = new HashSet<>();
+    for (Replacement replacement : replacements) {
+      if (replacement.entry().status().isDirectory()) {
+        directories.add(replacement.entry().getPath());
+      }
+    }
+    Predicate<Replacement> isNested = found -> found.entry().isBelowAny(directories);
+    replacements.stream().filter(isNested).map(Replacement::entry).forEach(findings::addRecheck);
+    replacements.removeIf(isNested);
   }
 
   private void keepName(Replacement replacement) {
@@ -134,6 +155,7 @@ final class ReplacementResolver {
         || !EntryRecorder.isAt(winner, replacement.entry())) {
       findings.addRecheck(replacement.entry());
     } else {
+      context.assumedSaves().addSave(context, winner, replacement.entry().status());
       recorder.recordEntry(replacement.entry(), winner, replacement.recursive());
       context.batch().commitIfDue();
     }

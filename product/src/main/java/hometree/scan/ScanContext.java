@@ -24,6 +24,7 @@ record ScanContext(
     VolumeFileSystem fileSystem,
     VolumeGuard guard,
     BaselineTable baselines,
+ IdentityService identities, AssumedSaves assumedSaves,
     EditBatch batch,
     DirtyPaths dirtyPaths,
     VolumeWatcher watcher,

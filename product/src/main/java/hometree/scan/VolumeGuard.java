@@ -156,7 +156,7 @@ final class VolumeGuard {
     return transaction -> {
       if (isWritten || latest.generation() == 0) {
         seenPositions.add(
-            Records.putResolved(transaction, key, (isWritten ? next : unmarked).encodeBody()));
+            transaction.putResolved(key, (isWritten ? next : unmarked).encodeBody()));
       }
     };
   }
@@ -177,8 +177,7 @@ final class VolumeGuard {
     Consumer<Transaction> positionWriter = advancePosition(root);
     replica.write(transaction -> {
       positionWriter.accept(transaction);
-      return Records.putResolved(
-          transaction, RecordKey.ofEntity(attachment.volume()), BodyCodec.encodeVolume(claimed));
+      return transaction.putResolved(RecordKey.ofEntity(attachment.volume()), BodyCodec.encodeVolume(claimed));
     });
   }
 

@@ -2,6 +2,8 @@ package hometree.scan;
 
 import hometree.model.Id;
 import hometree.model.Volume;
+import java.util.function.Consumer;
+
 import hometree.replication.Replica;
 import hometree.scan.disk.VolumeFileSystem;
 import hometree.scan.disk.VolumeFileSystemProvider;
@@ -99,6 +101,9 @@ public interface VolumeManager extends AutoCloseable {
   Id resolveVolume(String volume);
 
   LocalFiles getLocalFiles();
+
+  /** Sets what queues the hashing of a local file, by which annotations follow its content. */
+  void setDigestRequester(Consumer<Id> requester);
 
   /** Stops all scanning. The next start resumes it. */
   @Override

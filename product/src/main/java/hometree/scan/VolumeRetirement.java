@@ -39,6 +39,6 @@ final class VolumeRetirement {
 
   private static void writeRecord(Replica replica, Id volume, Body body) {
     replica.write(transaction ->
-        Records.putResolved(transaction, new RecordKey(volume, Fields.RETIRED), body));
+        transaction.putResolved(new RecordKey(volume, Fields.RETIRED), body));
   }
 }

@@ -57,7 +57,7 @@ final class VolumeScanner implements AutoCloseable {
 
   VolumeScanner(
       Replica replica,
-      ScanEnvironment environment,
+      ScanEnvironment environment, IdentityService identities,
       Attachment attachment,
       VolumeFileSystem fileSystem,
       @Nullable VolumePath stateDirectory,
@@ -79,9 +79,7 @@ final class VolumeScanner implements AutoCloseable {
             environment,
             attachment.volume(),
             fileSystem,
-            guard,
-            baselines,
-            batch,
+            guard, baselines, identities, new AssumedSaves(), batch,
             dirtyPaths,
             new VolumeWatcher(fileSystem, dirtyPaths),
             new ScanReport());

@@ -52,6 +52,12 @@ abstract class ScanTestBase {
     return devices.getLast();
   }
 
+  TestDevice createSyncedDevice(String name) {
+    TestDevice device = createDevice(name);
+    device.syncWith(laptop);
+    return device;
+  }
+
   /** Writes each file with its path as its content, and attaches the disk to the laptop. */
   VolumeStatus attachFiles(String... paths) throws IOException {
     for (String path : paths) {

@@ -1,5 +1,8 @@
 package hometree.scan;
 
+import hometree.tree.identity.AnnotationWriter;
+import hometree.tree.identity.Component;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -161,14 +164,16 @@ final class TestDevice implements AutoCloseable {
   }
 
   void addTag(Id file, String tag) {
-    replica.write(transaction ->
-        transaction.put(new RecordKey(file, Fields.TAG_PREFIX + tag), Body.ofText("")));
+    replica.write(transaction -> {
+      new AnnotationWriter(transaction, file).putValue(Fields.TAG_PREFIX + tag, Body.ofText(""));
+      return file;
+    });
   }
 
   List<String> listTags(Id file) {
-    return Aliases.listAttributes(replica.getSnapshot(), file).stream()
-        .filter(attribute -> !attribute.winner().body().deleted())
-        .map(attribute -> attribute.key().field().substring(Fields.TAG_PREFIX.length()))
+    return Component.of(replica.getSnapshot(), file).readAnnotations().values().stream()
+        .filter(annotation -> !annotation.winner().body().deleted())
+        .map(annotation -> annotation.key().field().substring(Fields.TAG_PREFIX.length()))
         .toList();
   }
 

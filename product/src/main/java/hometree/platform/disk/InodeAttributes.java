@@ -48,9 +48,7 @@ public record InodeAttributes(
         modifiedMillis,
         identity | 1,
         combine(combine(inode, changedNanos), content),
-        mountId,
-        hasStableInode,
-        placeholder);
+        mountId, hasStableInode, hasStableInode && birthNanos != 0, placeholder);
   }
 
   private static long combine(long first, long second) {

@@ -34,10 +34,17 @@ public final class NioFileSystem extends DirectoryFileSystem {
       "unix:mode,size,lastModifiedTime,ctime,creationTime,ino,dev";
 
   private final Path root;
+private final boolean hasBirthTimes;
 
-  public NioFileSystem(Path root) {
+  /**
+   * Opens {@code root}.
+   *
+   * @param hasBirthTimes false where {@code creationTime} may be the mtime, which the JDK
+   *     substitutes on a Linux kernel without {@code statx}
+   */
+  public NioFileSystem(Path root, boolean hasBirthTimes) {
     super(root);
-    this.root = root;
+    this.root = root; this.hasBirthTimes = hasBirthTimes;
   }
 
   @Override
@@ -109,7 +116,7 @@ public final class NioFileSystem extends DirectoryFileSystem {
 
   @Override
   VolumeFileSystem openOther(Path otherRoot) {
-    return new NioFileSystem(otherRoot);
+    return new NioFileSystem(otherRoot, hasBirthTimes);
   }
 
   private FileStatus readFileStatus(VolumePath path) throws IOException {
@@ -136,7 +143,7 @@ public final class NioFileSystem extends DirectoryFileSystem {
     return directory;
   }
 
-  private static @Nullable FileStatus readAttributes(Path path, LinkOption... options)
+  private @Nullable FileStatus readAttributes(Path path, LinkOption... options)
       throws IOException {
     Map<String, Object> attributes;
     try {
@@ -156,7 +163,7 @@ public final class NioFileSystem extends DirectoryFileSystem {
             modified.toInstant().toEpochMilli(),
             toNanos(modified),
             toNanos((FileTime) requireNonNull(attributes.get("ctime"))),
-            toNanos(created),
+            hasBirthTimes ? toNanos(created) : 0,
             (Long) requireNonNull(attributes.get("ino")),
             (Long) requireNonNull(attributes.get("dev")),
             /* hasStableInode= */ true,

@@ -12,6 +12,8 @@ import hometree.model.RecordType;
  * @param mountId differs from that of the parent directory exactly at a mount point
  * @param hasChangeTime whether {@code changeStamp} survives remounting and detects a write that
  *     restores the mtime; false on FAT
+ * @param hasUniqueIdentity false where other entries may have {@code identity} too, because the
+ *     file system lacks birth times or stable inode numbers
  * @param placeholder whether opening the file may make a cloud service download it
  */
 public record FileStatus(
@@ -21,7 +23,7 @@ public record FileStatus(
     long identity,
     long changeStamp,
     long mountId,
-    boolean hasChangeTime,
+    boolean hasChangeTime, boolean hasUniqueIdentity,
     boolean placeholder) {
   /** FAT stores mtimes in steps of 2 s. */
   public static final long FAT_MTIME_STEP_MILLIS = 2000;
@@ -29,7 +31,7 @@ public record FileStatus(
   /** Returns the status of an entry on a single file system with reliable change stamps. */
   public static FileStatus of(
       RecordType type, long size, long modifiedMillis, long identity, long changeStamp) {
-    return new FileStatus(type, size, modifiedMillis, identity, changeStamp, 0, true, false);
+    return new FileStatus(type, size, modifiedMillis, identity, changeStamp, 0, true, true, false);
   }
 
   public boolean isDirectory() {

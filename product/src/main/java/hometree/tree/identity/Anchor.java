@@ -105,12 +105,13 @@ public record Anchor(Body body) {
     return body.contentVersion();
   }
 
-  /** Makes this the only anchor of {@code id}; writes nothing if it already is. */
+  /** Makes this the only anchor of {@code id}, unless it already is, and samples a directory. */
   public void writeTo(Transaction transaction, Id id) {
     RecordKey key = new RecordKey(id, Fields.ANCHOR);
     RecordState state = transaction.findState(key);
     if (state == null || !state.winner().body().equals(body) || !state.conflicts().isEmpty()) {
       transaction.putResolved(key, body);
     }
+DirectorySample.sampleDirectory(transaction.getSnapshot(), id).writeTo(transaction, id);
   }
 }

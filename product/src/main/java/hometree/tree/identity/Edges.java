@@ -15,11 +15,14 @@ import org.jspecify.annotations.Nullable;
  * finds the other without an index. It holds while both exist and neither has a deletion as a leaf.
  */
 public final class Edges {
+  /** The value of an alias whose annotations were not copied; that of version 0.1.0 is empty. */
+  private static final byte[] DUPLICATE_ALIAS_DATA = {1};
+
   private Edges() {}
 
   /**
    * Returns whether a scanner may connect two disk entries. It may not if they are connected
-   * already, a person has detached their components, either is an alias, or the result would exceed
+   * already, a person has detached their components, either is an alias of version 0.1.0, or the result would exceed
    * {@link Component#MAX_MEMBERS}.
    */
   public static boolean canConnect(ReplicaSnapshot snapshot, Id first, Id second) {
@@ -33,8 +36,7 @@ public final class Edges {
         && !firstComponent.containsMember(second)
         && !firstComponent.isDetachedFrom(secondComponent)
         && memberCount <= Component.MAX_MEMBERS
-        && findAliasTarget(snapshot, first) == null
-        && findAliasTarget(snapshot, second) == null;
+        && !isLegacyAlias(snapshot, first) && !isLegacyAlias(snapshot, second);
   }
 
   /** Writes an edge for a scanner, if {@link #canConnect}, and returns whether it did. */
@@ -46,6 +48,19 @@ public final class Edges {
     }
     writeEdge(transaction, first, second);
     return true;
+  }
+
+  /**
+   * Redirects {@code dropped} to {@code kept}, the other ID that a fork gave to one entry. A fork
+   * can double a whole volume, so only an entry with annotations or edges gets an edge too.
+   */
+  public static void mergeDuplicate(Transaction transaction, Id dropped, Id kept) {
+    Component component = Component.of(transaction.getSnapshot(), dropped);
+    if (component.getMemberCount() > 1 || component.isAnnotated()) {
+      connectEntries(transaction, dropped, kept);
+    }
+    transaction.putResolved(
+        new RecordKey(dropped, Fields.ALIAS), Body.of(RecordType.PROPERTY, kept, DUPLICATE_ALIAS_DATA));
   }
 
   /** Writes an edge for a person. It supersedes an earlier rejection. */
@@ -60,7 +75,7 @@ public final class Edges {
     transaction.putResolved(createKey(second, first), createBody(first).asDeleted());
   }
 
-  /** Returns the entry to which version 0.1.0 redirected {@code id}, or null. */
+  /** Returns the entry to which an alias redirects {@code id}, or null. */
   public static @Nullable Id findAliasTarget(ReplicaSnapshot snapshot, Id id) {
     Revision alias = snapshot.findWinner(new RecordKey(id, Fields.ALIAS));
     return alias == null || alias.body().deleted() ? null : alias.body().parent();
@@ -68,6 +83,11 @@ public final class Edges {
 
   static RecordKey createKey(Id subject, Id neighbor) {
     return new RecordKey(subject, Fields.EDGE_PREFIX + neighbor);
+  }
+
+  private static boolean isLegacyAlias(ReplicaSnapshot snapshot, Id id) {
+    Revision alias = snapshot.findWinner(new RecordKey(id, Fields.ALIAS));
+    return alias != null && !alias.body().deleted() && alias.body().data().length == 0;
   }
 
   private static Body createBody(Id neighbor) {

@@ -8,7 +8,11 @@ public final class TestFileSystems {
   private TestFileSystems() {}
 
   public static VolumeFileSystem openPortable(Path root) {
-    return new NioFileSystem(root);
+    return new NioFileSystem(root, /* hasBirthTimes= */ true); }
+
+  /** Returns what a Linux kernel without {@code statx} gets. */
+  public static VolumeFileSystem openWithoutBirthTimes(Path root) {
+    return new NioFileSystem(root, /* hasBirthTimes= */ false);
   }
 
   /** Leaves {@code watchCount} watches, until the result is run. */

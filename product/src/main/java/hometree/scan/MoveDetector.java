@@ -1,0 +1,195 @@
+package hometree.scan;
+
+import hometree.model.Body;
+import hometree.model.Id;
+import hometree.model.RecordType;
+import hometree.model.Revision;
+import hometree.scan.disk.FileName;
+import hometree.scan.disk.FileStatus;
+import hometree.scan.disk.VolumePath;
+import hometree.scan.identity.BackupNames;
+import hometree.store.index.ReplicaSnapshot;
+import hometree.tree.column.Names;
+import hometree.tree.identity.Edges;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the record whose inode has moved to an entry, or has returned there after its deletion. */
+final class MoveDetector {
+  private static final int MAX_COMPARED_CHILDREN = 16;
+
+  private final ScanContext context;
+
+  /** New directories that repeat the identities of others: snapshots and bind mounts. */
+  private final Set<VolumePath> clonePaths = new HashSet<>();
+
+  MoveDetector(ScanContext context) {
+    this.context = context;
+  }
+
+  /** Returns the winners, deleted ones included, that have the identity and type of {@code entry}. */
+  List<Revision> listWinners(DiskEntry entry) {
+    List<Revision> winners = new ArrayList<>();
+    for (Id id : context.baselines().findByIdentity(entry.status().identity())) {
+      Revision winner = Records.findWinner(context.getSnapshot(), id);
+      if (winner != null && winner.body().type() == entry.status().type()) {
+        winners.add(winner);
+      }
+    }
+    return winners;
+  }
+
+  /** Returns the record that moved to {@code entry}, or a deleted one that is back, or null. */
+  @Nullable Revision findSource(DiskEntry entry) {
+    if (entry.isBelowAny(clonePaths)) {
+      return null;
+    }
+    List<Revision> winners = listWinners(entry);
+    // Of several records with one identity, the likeliest has kept its name or its directory.
+    winners.sort(
+        Comparator.comparing((Revision winner) -> !hasName(winner, entry.name()))
+            .thenComparing(winner -> !winner.body().parent().equals(entry.directory().id)));
+    boolean hasLiveRecord = winners.stream().anyMatch(winner -> !winner.body().deleted());
+    for (Revision winner : winners) {
+      Id id = winner.key().subject();
+      boolean isFree =
+          winner.body().deleted()
+              ? !hasLiveRecord && Edges.findAliasTarget(context.getSnapshot(), id) == null
+              : hasLeftPath(winner, entry);
+      if (isFree
+          && (entry.status().hasUniqueIdentity()
+              || resemblesRecord(winner, entry.getPath(), entry.status()))
+          && !formsCycle(id, entry)) {
+        return winner;
+      }
+    }
+    if (isClone(entry)) {
+      clonePaths.add(entry.getPath());
+    }
+    return null;
+  }
+
+  /** Returns whether moving {@code id} to {@code entry} would make it its own ancestor. */
+  private boolean formsCycle(Id id, DiskEntry entry) {
+    Id ancestor = entry.status().isDirectory() ? findNearestId(entry.directory()) : null;
+    for (int depth = 0; ancestor != null && depth < Records.MAX_DEPTH; depth++) {
+      if (ancestor.equals(id)) {
+        return true;
+      }
+      Directory pendingParent = context.batch().findPendingParent(ancestor);
+      if (pendingParent != null) {
+        ancestor = findNearestId(pendingParent);
+      } else {
+        Revision winner = Records.findWinner(context.getSnapshot(), ancestor);
+        ancestor = winner == null ? null : winner.body().parent();
+      }
+    }
+    return false;
+  }
+
+  /** A directory has no hard links, so a second one with its identity is a clone. */
+  private boolean isClone(DiskEntry entry) {
+    return entry.status().isDirectory()
+        && entry.status().hasUniqueIdentity()
+        && context.baselines().findByIdentity(entry.status().identity()).stream()
+            .map(context::openDirectory)
+            .anyMatch(original -> original != null && !original.path.equals(entry.getPath()));
+  }
+
+  private boolean hasLeftPath(Revision winner, DiskEntry entry) {
+    VolumePath oldPath = context.findPath(winner.key().subject());
+    if (oldPath == null) {
+      return true;
+    }
+    try {
+      FileStatus oldPathStatus = context.fileSystem().readStatus(oldPath);
+      if (oldPathStatus == null) {
+        return true;
+      }
+      boolean isSibling = winner.body().parent().equals(entry.directory().id);
+      if (oldPathStatus.identity() == entry.status().identity()) {
+        // A hard link, unless the file system ignores case and only the case has changed.
+        return isSibling && differsOnlyInCase(oldPath.getName(), entry.name()) && !isListed(oldPath);
+      }
+      // Some editors save by renaming the original to a backup name. The ID stays with the name.
+      boolean isBackup =
+          isSibling
+              && oldPathStatus.type() == RecordType.FILE
+              && entry.status().type() == RecordType.FILE
+              && BackupNames.isBackupOf(entry.name().bytes(), winner.body().data());
+      return !isBackup
+          && (oldPathStatus.hasUniqueIdentity() || !resemblesRecord(winner, oldPath, oldPathStatus));
+    } catch (IOException e) {
+      return false;
+    }
+  }
+
+  /** Returns whether more than an identity suggests that {@code path} holds {@code winner}. */
+  private boolean resemblesRecord(Revision winner, VolumePath path, FileStatus status) {
+    Body body = winner.body();
+    if (!status.isDirectory() || body.type() != RecordType.DIRECTORY) {
+      return body.isCompactTombstone() || hasSizeAndTime(body, status);
+    }
+    ReplicaSnapshot snapshot = context.getSnapshot();
+    IntList rows = Records.listChildRows(snapshot, winner.key().subject());
+    if (rows.isEmpty()) {
+      return hasName(winner, path.getName()) || hasSizeAndTime(body, status);
+    }
+    int comparedCount = Math.min(rows.size(), MAX_COMPARED_CHILDREN);
+    long presentCount =
+        rows.intStream()
+            .limit(comparedCount)
+            .filter(row -> containsChild(path, snapshot.getTable().readWinner(row).body()))
+            .count();
+    return presentCount * 2 >= comparedCount;
+  }
+
+  private boolean containsChild(VolumePath directory, Body child) {
+    FileName name = new FileName(child.data());
+    FileStatus status = name.isValid() ? context.tryReadStatus(directory.resolve(name)) : null;
+    return status != null
+        && status.type() == child.type()
+        && (status.isDirectory() || hasSizeAndTime(child, status));
+  }
+
+  private boolean isListed(VolumePath path) throws IOException {
+    List<FileName> matches = new ArrayList<>();
+    context
+        .fileSystem()
+        .listDirectory(
+            path.getParent(),
+            (name, _) -> {
+              if (name.equals(path.getName())) {
+                matches.add(name);
+              }
+            });
+    return !matches.isEmpty();
+  }
+
+  private static boolean hasSizeAndTime(Body body, FileStatus status) {
+    return body.size() == status.size() && body.modifiedMillis() == status.modifiedMillis();
+  }
+
+  private static boolean hasName(Revision winner, FileName name) {
+    return Arrays.equals(winner.body().data(), name.bytes());
+  }
+
+  private static @Nullable Id findNearestId(Directory directory) {
+    Directory nearest = directory;
+    while (nearest.id == null && nearest.parent != null) {
+      nearest = nearest.parent;
+    }
+    return nearest.id;
+  }
+
+  private static boolean differsOnlyInCase(FileName first, FileName second) {
+    return Names.foldText(first.toString()).equals(Names.foldText(second.toString()));
+  }
+}

@@ -1,0 +1,49 @@
+package hometree.scan;
+
+import hometree.model.RecordType;
+import hometree.model.Revision;
+import hometree.scan.disk.FileName;
+import hometree.scan.disk.VolumePath;
+import hometree.scan.identity.BackupNames;
+import hometree.scan.identity.EntryHistory;
+import hometree.scan.identity.Members;
+import hometree.store.index.RecordTable;
+import hometree.store.index.ReplicaSnapshot;
+
+/** Distinguishes the last step of a save from the rename of an unrelated file. */
+final class TemporaryFiles {
+  private TemporaryFiles() {}
+
+  /** Returns whether {@code file}, which took the name of {@code target}, is its next version. */
+  static boolean isTemporaryFor(ScanContext context, Revision file, Revision target) {
+    ReplicaSnapshot snapshot = context.getSnapshot();
+    RecordTable table = snapshot.getTable();
+    int row = snapshot.findRow(file.key());
+    if (file.key().equals(target.key())
+        || file.body().type() == RecordType.DIRECTORY
+        || Members.isMember(snapshot, table.getRecord(row))) {
+      return false;
+    }
+    if (isDerivedName(file.body().data(), target.body().data())) {
+      return true;
+    }
+    VolumePath targetPath = context.findPath(target.key().subject());
+    EntryHistory history = EntryHistory.readFrom(table, row);
+    return !file.body().deleted()
+        && !(targetPath != null && context.dirtyPaths().isMoveSource(targetPath))
+        && history.getCreationMillis()
+            > EntryHistory.readFrom(table, snapshot.findRow(target.key())).getCreationMillis()
+        && history.hasAppearedSince(
+            context.environment().getWallClockMillis() - EntryHistory.SAVE_WINDOW_MILLIS);
+  }
+
+  /** For {@code a.txt}: {@code a.txt.new}, {@code .a.txt.Xy12} or the backup {@code a.txt~}. */
+  private static boolean isDerivedName(byte[] name, byte[] targetName) {
+    String text = new FileName(name).toString();
+    String prefix = new FileName(targetName) + ".";
+    return text.equals(prefix + "new")
+        || text.startsWith(prefix + "tmp")
+        || text.startsWith("." + prefix)
+        || BackupNames.isBackupOf(name, targetName);
+  }
+}

@@ -1,0 +1,45 @@
+package hometree.scan.identity;
+
+import java.util.Arrays;
+import java.util.stream.Stream;
+
+import java.util.List;
+import java.util.Locale;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+/** Recognizes the names to which editors and scripts rename the previous version of an entry. */
+public final class BackupNames {
+  private static final byte[][] SUFFIXES =
+      Stream.of("~", ".bak", ".BAK", ".old", ".orig", ".backup", ".save", ".blend1", "___jb_old___")
+          .map(suffix -> suffix.getBytes(ISO_8859_1))
+          .toArray(byte[][]::new);
+
+  private BackupNames() {}
+
+  public static boolean isBackupName(byte[] name) {
+    for (byte[] suffix : SUFFIXES) {
+      int start = name.length - suffix.length;
+      if (start >= 0 && Arrays.equals(name, start, name.length, suffix, 0, suffix.length)) {
+        return true;
+      }
+    }
+    return name.length > 0 && name[0] == '~';
+  }
+
+  /** Returns whether {@code name} is what a program would call a backup of {@code original}. */
+  public static boolean isBackupOf(byte[] name, byte[] original) {
+    if (!isBackupName(name) || isBackupName(original)) {
+      return false;
+    }
+    String text = decodeName(name);
+    String originalText = decodeName(original);
+    int dotIndex = originalText.lastIndexOf('.');
+    return text.startsWith("~")
+        || text.contains(dotIndex > 0 ? originalText.substring(0, dotIndex) : originalText);
+  }
+
+  private static String decodeName(byte[] name) {
+    return new String(name, ISO_8859_1);
+  }
+}

@@ -1,0 +1,155 @@
+package hometree.scan.identity;
+
+import hometree.model.Body;
+import hometree.model.Id;
+import hometree.model.RecordType;
+import hometree.model.Revision;
+import hometree.scan.disk.FileName;
+import hometree.scan.disk.VolumePath;
+import hometree.store.index.RecordTable;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+import static hometree.store.index.RecordTable.NONE;
+
+import hometree.scan.identity.Matches.Evidence;
+
+/**
+ * Joins the deleted and the live files of one nonzero size. Each candidate matches only the sources
+ * with which it shares the strongest evidence, so duplicates that move together stay apart.
+ */
+final class ContentMatcher {
+  /** Bounds the work for thousands of annotated duplicates. */
+  private static final int MAX_SOURCES_PER_KEY = 16;
+
+  private final MatchContext context;
+  private final long size;
+  private final Matches matches;
+  private final LongSet identities = new LongOpenHashSet();
+
+  /** By name, and by directory name and name. */
+  private final Map<List<FileName>, List<Source>> sourcesByNames = new HashMap<>();
+
+  private final Map<String, List<Source>> sourcesByDigest = new HashMap<>();
+  private long earliestDigestDeletionMillis = Long.MAX_VALUE;
+  private boolean isDigestPending;
+
+  ContentMatcher(MatchContext context, long size, List<Source> sources, Matches matches) {
+    this.context = context;
+    this.size = size;
+    this.matches = matches;
+    sources.stream()
+        .sorted(Comparator.comparingLong(Source::deletionMillis).reversed())
+        .forEach(this::indexSource);
+  }
+
+  /** Returns whether a candidate that may be a moved source waits for its digest. */
+  boolean isDigestPending() {
+    return isDigestPending;
+  }
+
+  void matchCandidate(Candidate candidate) {
+    if (identities.contains(context.disks().findIdentity(candidate.getId()))) {
+      return;
+    }
+    String digest = context.findDigest(candidate.getId(), candidate.getWinner().contentVersion());
+    if (digest == null && requestDigestIfDecisive(candidate)) {
+      return;
+    }
+    if (!matchByName(candidate, digest, Evidence.CONTENT_NAME_AND_DIRECTORY)
+        && !matchByName(candidate, digest, Evidence.CONTENT_AND_NAME)) {
+      for (Source source : sourcesByDigest.getOrDefault(digest, List.of())) {
+        if (!source.hasCoexistedWith(candidate)) {
+          matches.addMatch(source, candidate, Evidence.CONTENT);
+        }
+      }
+    }
+  }
+
+  private void indexSource(Source source) {
+    VolumePath path = source.path();
+    addBounded(sourcesByNames, List.of(path.getName()), source);
+    addBounded(sourcesByNames, List.of(path.getParent().getName(), path.getName()), source);
+    if (source.identity() != AttachedDisks.UNKNOWN_IDENTITY) {
+      identities.add(source.identity());
+    }
+    if (source.digest() != null) {
+      addBounded(sourcesByDigest, source.digest(), source);
+      earliestDigestDeletionMillis = source.deletionMillis();
+    }
+  }
+
+  private boolean requestDigestIfDecisive(Candidate candidate) {
+    Body body = candidate.getWinner().body();
+    boolean mayBeMoved =
+        candidate
+            .history()
+            .hasAppearedSince(earliestDigestDeletionMillis - EntryHistory.MOVE_WINDOW_MILLIS);
+    boolean isDecisive =
+        body.size() == size
+            && (mayBeMoved
+                || sourcesByNames.getOrDefault(List.of(candidate.getName()), List.of()).stream()
+                    .anyMatch(source ->
+                        source.digest() != null && source.hasModifiedMillis(body.modifiedMillis())))
+            && !context.disks().isPlaceholder(candidate.getId());
+    if (isDecisive) {
+      context.disks().requestDigest(candidate.getId());
+      isDigestPending |= mayBeMoved;
+    }
+    return isDecisive;
+  }
+
+  /** Earlier revisions count too: the candidate may have changed before the annotation arrived. */
+  private boolean matchByName(Candidate candidate, @Nullable String digest, Evidence evidence) {
+    Set<Id> matchedSources = new HashSet<>();
+    for (Revision revision : candidate.history().listLiveRevisions()) {
+      Body body = revision.body();
+      FileName name = new FileName(body.data());
+      List<FileName> key =
+          evidence == Evidence.CONTENT_AND_NAME
+              ? List.of(name)
+              : List.of(readDirectoryName(body.parent()), name);
+      for (Source source : sourcesByNames.getOrDefault(key, List.of())) {
+        if (hasSameContent(source, candidate, body, digest) && matchedSources.add(source.id())) {
+          matches.addMatch(source, candidate, evidence);
+        }
+      }
+    }
+    return !matchedSources.isEmpty();
+  }
+
+  private boolean hasSameContent(
+      Source source, Candidate candidate, Body body, @Nullable String digest) {
+    boolean hasSameTime = source.hasModifiedMillis(body.modifiedMillis());
+    Body current = candidate.getWinner().body();
+    boolean isCurrentContent =
+        body.size() == current.size() && body.modifiedMillis() == current.modifiedMillis();
+    if (source.digest() == null || digest == null || !isCurrentContent) {
+      return body.size() == size && hasSameTime;
+    }
+    return digest.equals(source.digest()) && (hasSameTime || !source.hasCoexistedWith(candidate));
+  }
+
+  private FileName readDirectoryName(Id directory) {
+    RecordTable table = context.snapshot().getTable();
+    int row = context.snapshot().findRow(table.findRecord(directory));
+    return row == NONE || table.getType(row) != RecordType.DIRECTORY
+        ? VolumePath.ROOT.getName()
+        : new FileName(table.readData(row));
+  }
+
+  private static <K> void addBounded(Map<K, List<Source>> sourcesByKey, K key, Source source) {
+    List<Source> sources = sourcesByKey.computeIfAbsent(key, _ -> new ArrayList<>(1));
+    if (sources.size() < MAX_SOURCES_PER_KEY) {
+      sources.add(source);
+    }
+  }
+}

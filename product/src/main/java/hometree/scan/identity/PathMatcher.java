@@ -1,0 +1,101 @@
+package hometree.scan.identity;
+
+import hometree.model.RecordKey;
+import hometree.model.RecordType;
+import hometree.scan.disk.FileName;
+import hometree.store.index.RecordTable;
+import hometree.store.index.ReplicaSnapshot;
+import hometree.tree.identity.Component;
+import hometree.tree.identity.DirectorySample;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+import static hometree.scan.identity.EntryHistory.MOVE_WINDOW_MILLIS;
+import static hometree.scan.identity.EntryHistory.SAVE_WINDOW_MILLIS;
+import static hometree.store.index.RecordTable.NONE;
+
+/** Finds the entry that has replaced a source at its path, whatever its content. */
+final class PathMatcher {
+  private final MatchContext context;
+  private final ReplicaSnapshot snapshot;
+  private final ChildIndex children;
+
+  PathMatcher(MatchContext context) {
+    this.context = context;
+    this.snapshot = context.snapshot();
+    this.children = new ChildIndex(snapshot);
+  }
+
+  /**
+   * Returns the replacement at the last path of {@code source}, or at the path that it had before it
+   * or an ancestor was renamed to a backup name. Returns null if its content has moved elsewhere.
+   */
+  @Nullable Candidate findReplacement(Source source) {
+    Candidate replacement = findReplacementAt(source, source.path().getNames(), source.deletionMillis());
+    RecordTable table = snapshot.getTable();
+    int row = source.row();
+    for (int index = source.path().getNames().size() - 1;
+        replacement == null && index >= 0 && row != NONE;
+        index--) {
+      EntryHistory.BackupRename rename = EntryHistory.readFrom(table, row).findBackupRename();
+      if (rename != null) {
+        List<FileName> names = new ArrayList<>(source.path().getNames());
+        names.set(index, rename.originalName());
+        replacement = findReplacementAt(source, names, rename.timestampMillis());
+      }
+      row = snapshot.findRow(table.getParentRecord(row));
+    }
+    return replacement == null || hasReappeared(source) ? null : replacement;
+  }
+
+  private @Nullable Candidate findReplacementAt(
+      Source source, List<FileName> names, long vacatedMillis) {
+    int row = children.findDescendant(snapshot.findRow(RecordKey.ofEntity(source.volume())), names);
+    Candidate candidate = context.findCandidate(row, source.type());
+    if (candidate == null || source.isCreatedNoEarlierThan(candidate)) {
+      return null;
+    }
+    // The files of a directory that replaces another are written before it is renamed.
+    boolean isInSameDirectory =
+        source.history().listLiveRevisions().stream()
+            .limit(1)
+            .allMatch(revision -> revision.body().parent().equals(candidate.getWinner().body().parent()));
+    long startMillis = vacatedMillis - (isInSameDirectory ? SAVE_WINDOW_MILLIS : MOVE_WINDOW_MILLIS);
+    return candidate.history().hasAppearedBetween(startMillis, vacatedMillis + SAVE_WINDOW_MILLIS)
+            || (candidate.history().hasAppearedSince(startMillis) && hasSampledName(source, row))
+        ? candidate
+        : null;
+  }
+
+  /** Returns whether a directory that returned late has a file of the sample, if there is any. */
+  private boolean hasSampledName(Source source, int row) {
+    List<DirectorySample.SampledFile> files =
+        DirectorySample.readStored(snapshot, source.id()).files();
+    return source.type() == RecordType.DIRECTORY
+        && (files.isEmpty()
+            || files.stream()
+                .map(file -> file.names().stream().map(FileName::new).toList())
+                .anyMatch(names -> children.findDescendant(row, names) != NONE));
+  }
+
+  private boolean hasReappeared(Source source) {
+    return Component.of(snapshot, source.id())
+        .streamMemberRows()
+        .anyMatch(row -> row != source.row() && isSuccessor(source, row));
+  }
+
+  /** Returns whether the member in {@code row} is where {@code source} moved, and no backup. */
+  private boolean isSuccessor(Source source, int row) {
+    RecordTable table = snapshot.getTable();
+    boolean hasSameInode =
+        source.identity() != AttachedDisks.UNKNOWN_IDENTITY
+            && source.identity() == context.disks().findIdentity(table.getRecordId(table.getRecord(row)));
+    long startMillis =
+        Math.max(
+            source.deletionMillis() - (hasSameInode ? MOVE_WINDOW_MILLIS : SAVE_WINDOW_MILLIS),
+            source.history().getCreationMillis() + 1);
+    return !BackupNames.isBackupName(table.readData(row))
+        && EntryHistory.readFrom(table, row).mayHaveAppearedSince(startMillis);
+  }
+}

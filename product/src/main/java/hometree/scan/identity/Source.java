@@ -1,0 +1,119 @@
+package hometree.scan.identity;
+
+import hometree.model.Id;
+import hometree.model.RecordType;
+import hometree.model.Revision;
+import hometree.scan.disk.FileName;
+import hometree.scan.disk.FileStatus;
+import hometree.scan.disk.VolumePath;
+import hometree.store.index.RecordTable;
+import hometree.store.index.ReplicaSnapshot;
+import hometree.tree.identity.Anchor;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+import static hometree.store.index.RecordTable.NONE;
+
+/**
+ * What was last known of a deleted or retired entry.
+ *
+ * @param row the entry's current row
+ * @param identity its inode identity, or {@link AttachedDisks#UNKNOWN_IDENTITY}
+ * @param digest its SHA-256 in hexadecimal, or null if none was recorded
+ * @param deletionMillis never after this device's clock, with which candidates are stamped
+ */
+record Source(
+    Id id,
+    int row,
+    RecordType type,
+    Id volume,
+    VolumePath path,
+    long size,
+    long modifiedMillis,
+    long identity,
+    @Nullable String digest,
+    EntryHistory history,
+    long deletionMillis) {
+
+  /** Returns the entry {@code record} as a source, or null if it is live or undescribed. */
+  static @Nullable Source findSource(MatchContext context, int record) {
+    ReplicaSnapshot snapshot = context.snapshot();
+    RecordTable table = snapshot.getTable();
+    int row = snapshot.findRow(record);
+    Long deletionMillis = row == NONE ? null : context.roles().findDeletionMillis(snapshot, row);
+    if (deletionMillis == null) {
+      return null;
+    }
+    Id id = table.getRecordId(record);
+    Anchor anchor = Anchor.findLatest(snapshot, id);
+    VolumePath path = anchor == null ? null : parsePath(anchor.getPath());
+    if (anchor == null || path == null) {
+      return null;
+    }
+    EntryHistory history = EntryHistory.readFrom(table, row);
+    // An anchor that was written offline may be older than the owner's last observation.
+    Revision last = findLastObservation(table, row, history);
+    if (last != null && new FileName(last.body().data()).isValid()) {
+      path = path.getParent().resolve(new FileName(last.body().data()));
+    }
+    long identity = context.disks().findIdentity(id);
+    return new Source(
+        id,
+        row,
+        table.getType(row),
+        anchor.getVolume(),
+        path,
+        last == null ? anchor.getSize() : last.body().size(),
+        last == null ? anchor.getModifiedMillis() : last.body().modifiedMillis(),
+        identity != AttachedDisks.UNKNOWN_IDENTITY ? identity : InodeRecords.findIdentity(snapshot, id),
+        context.findDigest(id, last == null ? anchor.getContentVersion() : last.contentVersion()),
+        history,
+        Math.min(deletionMillis, context.nowMillis()));
+  }
+
+  /** Returns whether {@code millis} is the mtime, or a copy to FAT or over SMB rounds it so. */
+  boolean hasModifiedMillis(long millis) {
+    return millis == modifiedMillis
+        || ((millis % 1000 == 0 || modifiedMillis % 1000 == 0)
+            && Math.abs(millis - modifiedMillis) < FileStatus.FAT_MTIME_STEP_MILLIS);
+  }
+
+  /** Returns whether {@code candidate} existed beside this entry for longer than a move takes. */
+  boolean hasCoexistedWith(Candidate candidate) {
+    return isCreatedNoEarlierThan(candidate)
+        || !candidate.history().hasAppearedSince(deletionMillis - EntryHistory.MOVE_WINDOW_MILLIS);
+  }
+
+  /** Compares only within a volume, where one clock stamped both entries. */
+  boolean isCreatedNoEarlierThan(Candidate candidate) {
+    return candidate.volume().equals(volume)
+        && !candidate.history().hasAppearedSince(history.getCreationMillis() + 1);
+  }
+
+  /** A bare tombstone ends the history, but the rows before it remain until a compaction. */
+  private static @Nullable Revision findLastObservation(
+      RecordTable table, int currentRow, EntryHistory history) {
+    for (int row = currentRow; row != NONE; row = table.getPreviousRow(row)) {
+      if (!table.isDeleted(row)) {
+        return table.readWinner(row);
+      }
+    }
+    return history.listLiveRevisions().stream().findFirst().orElse(null);
+  }
+
+  private static @Nullable VolumePath parsePath(byte[] bytes) {
+    VolumePath path = VolumePath.ROOT;
+    int start = 0;
+    for (int end = 0; end <= bytes.length; end++) {
+      if (end == bytes.length || bytes[end] == '/') {
+        FileName name = new FileName(Arrays.copyOfRange(bytes, start, end));
+        if (!name.isValid()) {
+          return null;
+        }
+        path = path.resolve(name);
+        start = end + 1;
+      }
+    }
+    return path;
+  }
+}
