@@ -1,5 +1,7 @@
 package hometree.scan;
 
+import java.util.stream.IntStream;
+
 import hometree.model.Body;
 import hometree.model.Id;
 import hometree.model.Revision;
@@ -65,20 +67,29 @@ final class AssumedSaves {
 
   /** An older entry with the inode is a hard link or a snapshot. */
   private static boolean hasMoved(ScanContext context, Save save) {
-    List<Id> entries = context.identities().getDisks().listEntries(save.baseline().identity());
+    
     ReplicaSnapshot snapshot = context.getSnapshot();
     RecordTable table = snapshot.getTable();
     long startMillis =
         Math.max(
             save.replaced().timestamp(), save.savedMillis() - EntryHistory.MOVE_WINDOW_MILLIS);
-    return entries.stream()
-        .mapToInt(id -> Records.findRow(snapshot, id))
+    return streamLiveRows(context, snapshot, save.baseline().identity())
         .anyMatch(row ->
-            row != RecordTable.NONE
-                && snapshot.isLive(row)
-                && !BackupNames.isBackupName(table.readData(row))
-                
-                && EntryHistory.readFrom(table, row).getCreationMillis() > startMillis);
+            !BackupNames.isBackupName(table.readData(row))
+                && EntryHistory.readFrom(table, row).getCreationMillis() > startMillis
+                && !isInClonedDirectory(context, snapshot, row));
+  }
+
+  private static boolean isInClonedDirectory(ScanContext context, ReplicaSnapshot snapshot, int row) {
+    Id directory = snapshot.getTable().getRecordId(snapshot.getTable().getParentRecord(row));
+    long identity = context.identities().getDisks().findIdentity(directory);
+    return streamLiveRows(context, snapshot, identity).count() > 1;
+  }
+
+  private static IntStream streamLiveRows(ScanContext context, ReplicaSnapshot snapshot, long identity) {
+    return context.identities().getDisks().listEntries(identity).stream()
+        .mapToInt(id -> Records.findRow(snapshot, id))
+        .filter(row -> row != RecordTable.NONE && snapshot.isLive(row));
   }
 
   private static void deleteMovedRecord(ScanContext context, Save save) {

@@ -34,6 +34,9 @@ final class BaselineTable {
   /** Bounds the work for a file that has thousands of hard links. */
   private static final int MAX_IDENTITY_MATCHES = 16;
 
+  /** About 1.5 MB in the store. */
+  private static final int MIN_RETAINED_DELETIONS = 65_536;
+
   private final KeyValueStore store;
   private final Id volume;
   private final LongColumn streams;
@@ -163,19 +166,16 @@ final class BaselineTable {
   }
 
   /**
-   * Frees the slots of the records that were already deleted at the previous call. Until then, a
-   * deleted entry that reappears gets its ID back.
+   * Frees the slots of the records that were already deleted at the previous call, if many are
+   * deleted. Until then, a deleted entry that reappears gets its ID back.
    */
   synchronized void expire(Predicate<Id> isDeleted) {
     BitSet deletedSlots = new BitSet();
-    for (int slot = usedSlots.nextSetBit(0); slot >= 0; slot = usedSlots.nextSetBit(slot + 1)) {
-      if (isDeleted.test(getId(slot))) {
-        if (expiringSlots.get(slot)) {
-          freeSlot(slot);
-        } else {
-          deletedSlots.set(slot);
-        }
-      }
+    usedSlots.stream().filter(slot -> isDeleted.test(getId(slot))).forEach(deletedSlots::set);
+    if (deletedSlots.cardinality() > MIN_RETAINED_DELETIONS) {
+      expiringSlots.and(deletedSlots);
+      expiringSlots.stream().forEach(this::freeSlot);
+      deletedSlots.andNot(expiringSlots);
     }
     expiringSlots = deletedSlots;
   }
