@@ -137,7 +137,7 @@ public final class Node implements AutoCloseable {
                     () -> engine.isRecovering() || volumes.isScanning(),
                     firstPageTime))
             .getComparer();
-volumes.setDigestRequester(comparer::requestDigest);
+    volumes.setDigestRequester(comparer::requestDigest);
     Path cacheDirectory = directory.getPath().resolve("cache");
     content =
         registerForClose(

@@ -1,7 +1,5 @@
 package hometree.scan;
 
-import java.util.stream.IntStream;
-
 import hometree.model.Body;
 import hometree.model.Id;
 import hometree.model.Revision;
@@ -14,7 +12,7 @@ import hometree.store.index.ReplicaSnapshot;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,7 +33,9 @@ final class AssumedSaves {
 
   void addSave(ScanContext context, Revision replaced, FileStatus status) {
     Baseline baseline = context.baselines().find(replaced.key().subject());
-    if (baseline == null || baseline.identity() == status.identity() || !status.hasUniqueIdentity()) {
+    if (baseline == null
+        || baseline.identity() == status.identity()
+        || !status.hasUniqueIdentity()) {
       return;
     }
     if (saves.size() == MAX_SAVES) {
@@ -50,7 +50,8 @@ final class AssumedSaves {
   /** Corrects the saves that have turned out to be moves, at most twice a second. */
   void correctSavesIfDue(ScanContext context) {
     long nowNanos = context.environment().getMonotonicNanos();
-    if (saves.isEmpty() || (checkedNanos != null && nowNanos - checkedNanos < CHECK_INTERVAL_NANOS)) {
+    if (saves.isEmpty()
+        || (checkedNanos != null && nowNanos - checkedNanos < CHECK_INTERVAL_NANOS)) {
       return;
     }
     checkedNanos = nowNanos;
@@ -67,12 +68,11 @@ final class AssumedSaves {
 
   /** An older entry with the inode is a hard link or a snapshot. */
   private static boolean hasMoved(ScanContext context, Save save) {
-    
+
     ReplicaSnapshot snapshot = context.getSnapshot();
     RecordTable table = snapshot.getTable();
     long startMillis =
-        Math.max(
-            save.replaced().timestamp(), save.savedMillis() - EntryHistory.MOVE_WINDOW_MILLIS);
+        Math.max(save.replaced().timestamp(), save.savedMillis() - EntryHistory.MOVE_WINDOW_MILLIS);
     return streamLiveRows(context, snapshot, save.baseline().identity())
         .anyMatch(row ->
             !BackupNames.isBackupName(table.readData(row))
@@ -80,13 +80,15 @@ final class AssumedSaves {
                 && !isInClonedDirectory(context, snapshot, row));
   }
 
-  private static boolean isInClonedDirectory(ScanContext context, ReplicaSnapshot snapshot, int row) {
+  private static boolean isInClonedDirectory(
+      ScanContext context, ReplicaSnapshot snapshot, int row) {
     Id directory = snapshot.getTable().getRecordId(snapshot.getTable().getParentRecord(row));
     long identity = context.identities().getDisks().findIdentity(directory);
     return streamLiveRows(context, snapshot, identity).count() > 1;
   }
 
-  private static IntStream streamLiveRows(ScanContext context, ReplicaSnapshot snapshot, long identity) {
+  private static IntStream streamLiveRows(
+      ScanContext context, ReplicaSnapshot snapshot, long identity) {
     return context.identities().getDisks().listEntries(identity).stream()
         .mapToInt(id -> Records.findRow(snapshot, id))
         .filter(row -> row != RecordTable.NONE && snapshot.isLive(row));

@@ -1,7 +1,5 @@
 package hometree.scan;
 
-import java.util.function.Consumer;
-
 import static hometree.model.ErrorCode.ALREADY_EXISTS;
 import static hometree.model.ErrorCode.INVALID_PATH;
 import static hometree.model.ErrorCode.NOT_FOUND;
@@ -30,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 
@@ -60,7 +59,7 @@ final class AttachedVolumes implements VolumeManager {
     this.isRecovering = isRecovering;
     this.bundles = bundles;
     this.fileSystems = fileSystems;
-identities = new IdentityService(replica, environment, scanners, isRecovering);
+    identities = new IdentityService(replica, environment, scanners, isRecovering);
     for (Attachment attachment : Attachment.loadAll(replica.getStore())) {
       startScanner(attachment, fileSystems.apply(attachment.root()), startDelay);
     }
@@ -97,7 +96,7 @@ identities = new IdentityService(replica, environment, scanners, isRecovering);
       forgetRemovedVolumes(root);
       stopScanner(attachment.volume());
       VolumeScanner scanner = startScanner(attachment, fileSystem, Duration.ZERO);
-      
+
       return scanner.getStatus();
     } catch (IOException e) {
       throw new HometreeException(
@@ -168,7 +167,6 @@ identities = new IdentityService(replica, environment, scanners, isRecovering);
     if (scanner != null) {
       detachVolume(scanner.attachment, retires);
     }
-    
   }
 
   @Override
@@ -207,7 +205,7 @@ identities = new IdentityService(replica, environment, scanners, isRecovering);
   }
 
   @Override
-public void setDigestRequester(Consumer<Id> requester) {
+  public void setDigestRequester(Consumer<Id> requester) {
     identities.setDigestRequester(requester);
   }
 
@@ -250,7 +248,8 @@ public void setDigestRequester(Consumer<Id> requester) {
     VolumeScanner scanner =
         new VolumeScanner(
             replica,
-            environment, identities,
+            environment,
+            identities,
             attachment,
             fileSystem,
             excluded,

@@ -26,7 +26,7 @@ record Baseline(long identity, long changeStamp, int revisionHash, int flags) {
   /** Returns a baseline that belongs to no revision yet. */
   static Baseline of(FileStatus status, int flags) {
     int identityFlag = status.hasUniqueIdentity() ? 0 : AMBIGUOUS_IDENTITY;
-return new Baseline(status.identity(), status.changeStamp(), 0, flags | identityFlag);
+    return new Baseline(status.identity(), status.changeStamp(), 0, flags | identityFlag);
   }
 
   Baseline bindTo(Id revision) {

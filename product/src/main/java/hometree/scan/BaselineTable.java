@@ -96,7 +96,7 @@ final class BaselineTable {
   }
 
   synchronized int getSize() {
-    return usedSlots.cardinality();
+    return usedSlots.cardinality() - expiringSlots.cardinality();
   }
 
   synchronized @Nullable Baseline find(Id id) {

@@ -1,10 +1,9 @@
 package hometree.scan;
 
-import java.util.Set;
-
 import hometree.scan.disk.FileName;
 import hometree.scan.disk.FileStatus;
 import hometree.scan.disk.VolumePath;
+import java.util.Set;
 
 /** An entry that was seen on the disk. */
 record DiskEntry(Directory directory, FileName name, FileStatus status) {
@@ -17,7 +16,9 @@ record DiskEntry(Directory directory, FileName name, FileStatus status) {
   }
 
   boolean isBelowAny(Set<VolumePath> directories) {
-    for (VolumePath path = directory.path; !directories.isEmpty() && !path.isRoot(); path = path.getParent()) {
+    for (VolumePath path = directory.path;
+        !directories.isEmpty() && !path.isRoot();
+        path = path.getParent()) {
       if (directories.contains(path)) {
         return true;
       }

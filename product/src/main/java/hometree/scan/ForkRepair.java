@@ -1,8 +1,5 @@
 package hometree.scan;
 
-import hometree.scan.identity.InodeRecords;
-import hometree.tree.identity.Edges;
-
 import static hometree.store.index.RecordTable.NONE;
 
 import hometree.model.Body;
@@ -12,8 +9,10 @@ import hometree.model.RecordState;
 import hometree.model.RecordType;
 import hometree.model.Revision;
 import hometree.replication.Transaction;
+import hometree.scan.identity.InodeRecords;
 import hometree.store.index.RecordTable;
 import hometree.store.index.ReplicaSnapshot;
+import hometree.tree.identity.Edges;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -155,6 +154,7 @@ final class ForkRepair {
   }
 
   private static void putCopy(Transaction transaction, Revision winner, Id parent) {
-    transaction.putResolved(winner.key(), Records.carryBody(winner, parent, winner.body().takenSeconds()));
+    transaction.putResolved(
+        winner.key(), Records.carryBody(winner, parent, winner.body().takenSeconds()));
   }
 }

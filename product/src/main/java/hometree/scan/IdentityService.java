@@ -67,7 +67,11 @@ final class IdentityService implements AutoCloseable {
 
   @Nullable Id findReturnedEntry(ScanContext context, DiskEntry entry) {
     return matcher.findReturnedEntry(
-        context.volume(), context.fileSystem(), entry.directory().path, entry.name(), entry.status());
+        context.volume(),
+        context.fileSystem(),
+        entry.directory().path,
+        entry.name(),
+        entry.status());
   }
 
   @Override

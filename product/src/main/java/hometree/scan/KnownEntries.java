@@ -1,27 +1,26 @@
 package hometree.scan;
 
-import hometree.model.Revision;
-import hometree.scan.identity.BackupNames;
-import hometree.scan.identity.EntryHistory;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntList;
-import java.util.HashMap;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-
 import static hometree.store.index.RecordTable.NONE;
 
 import hometree.model.Id;
 import hometree.model.RecordType;
+import hometree.model.Revision;
 import hometree.scan.disk.FileName;
+import hometree.scan.identity.BackupNames;
+import hometree.scan.identity.EntryHistory;
 import hometree.store.index.RecordTable;
 import hometree.store.index.ReplicaSnapshot;
 import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The live records in one directory of one snapshot, by name, in at most 32 bytes for each. */
 final class KnownEntries {

@@ -34,7 +34,9 @@ final class MoveDetector {
     this.context = context;
   }
 
-  /** Returns the winners, deleted ones included, that have the identity and type of {@code entry}. */
+  /**
+   * Returns the winners, deleted ones included, that have the identity and type of {@code entry}.
+   */
   List<Revision> listWinners(DiskEntry entry) {
     List<Revision> winners = new ArrayList<>();
     for (Id id : context.baselines().findByIdentity(entry.status().identity())) {
@@ -116,7 +118,9 @@ final class MoveDetector {
       boolean isSibling = winner.body().parent().equals(entry.directory().id);
       if (oldPathStatus.identity() == entry.status().identity()) {
         // A hard link, unless the file system ignores case and only the case has changed.
-        return isSibling && differsOnlyInCase(oldPath.getName(), entry.name()) && !isListed(oldPath);
+        return isSibling
+            && differsOnlyInCase(oldPath.getName(), entry.name())
+            && !isListed(oldPath);
       }
       // Some editors save by renaming the original to a backup name. The ID stays with the name.
       boolean isBackup =
@@ -125,7 +129,8 @@ final class MoveDetector {
               && entry.status().type() == RecordType.FILE
               && BackupNames.isBackupOf(entry.name().bytes(), winner.body().data());
       return !isBackup
-          && (oldPathStatus.hasUniqueIdentity() || !resemblesRecord(winner, oldPath, oldPathStatus));
+          && (oldPathStatus.hasUniqueIdentity()
+              || !resemblesRecord(winner, oldPath, oldPathStatus));
     } catch (IOException e) {
       return false;
     }

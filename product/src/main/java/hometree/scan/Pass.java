@@ -97,7 +97,7 @@ final class Pass {
     firstChangeNanos = lastSearchNanos;
     EntryRecorder recorder = new EntryRecorder(context, findings, kind == Kind.ACCEPTING);
     MoveDetector moves = new MoveDetector(context);
-matcher = new EntryMatcher(context, findings, recorder, moves);
+    matcher = new EntryMatcher(context, findings, recorder, moves);
     checker = new NameChecker(context, findings, matcher, rules);
     resolver = new ReplacementResolver(context, findings, moves, recorder);
     missingEntries =

@@ -1,7 +1,5 @@
 package hometree.scan;
 
-import hometree.tree.column.Kind;
-
 import hometree.model.Id;
 import hometree.scan.disk.VolumePath;
 import hometree.store.index.ReplicaSnapshot;
@@ -81,7 +79,7 @@ final class PassScheduler {
 
   /** Does the next step of every pass, and returns whether more can be done at once. */
   boolean advance() {
-context.assumedSaves().correctSavesIfDue(context);
+    context.assumedSaves().correctSavesIfDue(context);
     startDuePasses();
     boolean isBusy = false;
     for (int i = passes.size() - 1; i >= 0; i--) {
@@ -169,13 +167,16 @@ context.assumedSaves().correctSavesIfDue(context);
         mayHaveForks = requestedKind != null;
       }
       ReplicaSnapshot snapshot = context.getSnapshot();
-      context.baselines().expire(id -> Records.isDeleted(snapshot, id) && !Records.isComponentMember(snapshot, id));
+      context
+          .baselines()
+          .expire(
+              id -> Records.isDeleted(snapshot, id) && !Records.isComponentMember(snapshot, id));
       context.baselines().requeueCaptureDates();
     }
     context.batch().commitWithPosition();
     if (pass.isFull) {
       context.report().finishFullScan(context.environment().getWallClockMillis());
-context.identities().requestFullRound();
+      context.identities().requestFullRound();
     }
     if (passes.size() == 1 && requestedKind == null && unmatchedMoves.isEmpty()) {
       AbsentDriveRepair.recordCompleteScan(context);

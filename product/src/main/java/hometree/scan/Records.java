@@ -1,20 +1,16 @@
 package hometree.scan;
 
-import hometree.scan.identity.Members;
-
 import static hometree.store.index.RecordTable.NONE;
 
 import hometree.model.Body;
-import hometree.model.Fields;
 import hometree.model.Id;
-import hometree.model.RecordKey;
-import hometree.model.RecordState;
 import hometree.model.RecordType;
 import hometree.model.Revision;
 import hometree.replication.Replica;
 import hometree.replication.Transaction;
 import hometree.scan.disk.FileName;
 import hometree.scan.disk.VolumePath;
+import hometree.scan.identity.Members;
 import hometree.store.index.RecordTable;
 import hometree.store.index.ReplicaSnapshot;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -116,13 +112,12 @@ final class Records {
   /** Returns the deletion of {@code row}. Directories and annotated files retain their body. */
   static Body createDeletion(ReplicaSnapshot snapshot, int row) {
     RecordTable table = snapshot.getTable();
-    
-    return table.getType(row) == RecordType.DIRECTORY || Members.isMember(snapshot, table.getRecord(row))
+
+    return table.getType(row) == RecordType.DIRECTORY
+            || Members.isMember(snapshot, table.getRecord(row))
         ? table.readWinner(row).body().asDeleted()
         : Body.ofTombstone(table.getType(row));
   }
-
-  
 
   /** Runs {@code edits} in order, in as many transactions as keep each of them short. */
   static void writeInBatches(Replica replica, List<Consumer<Transaction>> edits) {

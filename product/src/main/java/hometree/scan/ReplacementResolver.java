@@ -2,6 +2,7 @@ package hometree.scan;
 
 import hometree.model.Id;
 import hometree.model.Revision;
+import hometree.scan.Findings.Replacement;
 import hometree.scan.disk.FileName;
 import hometree.scan.disk.FileStatus;
 import hometree.scan.disk.VolumePath;
@@ -16,8 +17,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
-
-import hometree.scan.Findings.Replacement;
 
 /**
  * Settles the names that got another inode, once the pass has seen where the old inodes went. IDs

@@ -155,8 +155,7 @@ final class VolumeGuard {
     RecordKey key = ScanPosition.createKey(attachment.volume(), replica.getDeviceId());
     return transaction -> {
       if (isWritten || latest.generation() == 0) {
-        seenPositions.add(
-            transaction.putResolved(key, (isWritten ? next : unmarked).encodeBody()));
+        seenPositions.add(transaction.putResolved(key, (isWritten ? next : unmarked).encodeBody()));
       }
     };
   }
@@ -177,7 +176,8 @@ final class VolumeGuard {
     Consumer<Transaction> positionWriter = advancePosition(root);
     replica.write(transaction -> {
       positionWriter.accept(transaction);
-      return transaction.putResolved(RecordKey.ofEntity(attachment.volume()), BodyCodec.encodeVolume(claimed));
+      return transaction.putResolved(
+          RecordKey.ofEntity(attachment.volume()), BodyCodec.encodeVolume(claimed));
     });
   }
 

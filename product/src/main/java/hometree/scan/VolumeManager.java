@@ -2,8 +2,6 @@ package hometree.scan;
 
 import hometree.model.Id;
 import hometree.model.Volume;
-import java.util.function.Consumer;
-
 import hometree.replication.Replica;
 import hometree.scan.disk.VolumeFileSystem;
 import hometree.scan.disk.VolumeFileSystemProvider;
@@ -13,6 +11,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 

@@ -38,7 +38,7 @@ final class VolumeRetirement {
   }
 
   private static void writeRecord(Replica replica, Id volume, Body body) {
-    replica.write(transaction ->
-        transaction.putResolved(new RecordKey(volume, Fields.RETIRED), body));
+    replica.write(
+        transaction -> transaction.putResolved(new RecordKey(volume, Fields.RETIRED), body));
   }
 }

@@ -57,7 +57,8 @@ final class VolumeScanner implements AutoCloseable {
 
   VolumeScanner(
       Replica replica,
-      ScanEnvironment environment, IdentityService identities,
+      ScanEnvironment environment,
+      IdentityService identities,
       Attachment attachment,
       VolumeFileSystem fileSystem,
       @Nullable VolumePath stateDirectory,
@@ -79,7 +80,11 @@ final class VolumeScanner implements AutoCloseable {
             environment,
             attachment.volume(),
             fileSystem,
-            guard, baselines, identities, new AssumedSaves(), batch,
+            guard,
+            baselines,
+            identities,
+            new AssumedSaves(),
+            batch,
             dirtyPaths,
             new VolumeWatcher(fileSystem, dirtyPaths),
             new ScanReport());

@@ -83,6 +83,8 @@ class ReleasedStateTest {
   void scansTheSameDisksWithoutChanges() throws IOException {
     try (TestDevice desktop = startReady("desktop")) {
       VolumeManager volumes = desktop.node().getVolumeManager();
+      // Hashing an annotated file is a read, and the first read of a copied file is a revision.
+      volumes.setDigestRequester(_ -> {});
       volumes.addVolume(root.resolve("pictures"), "pictures", false, true);
       volumes.rescanAll();
 
@@ -104,6 +106,7 @@ class ReleasedStateTest {
   @Test
   void importsTheRecordsOfAPortableDrive() throws IOException {
     try (TestDevice phone = startReady("phone")) {
+      phone.node().getVolumeManager().setDigestRequester(_ -> {});
       phone.node().getVolumeManager().addVolume(root.resolve("drive"), "travel", true, true);
       phone.node().getVolumeManager().rescanAll();
 

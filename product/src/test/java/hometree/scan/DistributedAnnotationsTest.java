@@ -1,5 +1,7 @@
 package hometree.scan;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import hometree.model.Body;
 import hometree.model.Fields;
 import hometree.model.RecordKey;
@@ -9,8 +11,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** Annotations, deletions and copies that happen on different devices, or arrive late. */
 class DistributedAnnotationsTest extends IdentityTestBase {
@@ -75,7 +75,8 @@ class DistributedAnnotationsTest extends IdentityTestBase {
     runScript("mkdir migrated; cp -a a/trip migrated");
     TestDevice successor = createSyncedDevice("successor");
     addVolumes(successor, "migrated");
-    RecordKey retirement = RecordKey.ofHousehold(Fields.RETIRED_PREFIX + laptop.replica.getDeviceId());
+    RecordKey retirement =
+        RecordKey.ofHousehold(Fields.RETIRED_PREFIX + laptop.replica.getDeviceId());
     successor.replica.write(transaction -> transaction.put(retirement, Body.ofText("")));
     scanAndHash(successor);
 

@@ -31,7 +31,7 @@ class FatRewriteTest extends ScanTestBase {
                 modifiedMillis + status.size(),
                 status.mountId(),
                 /* hasChangeTime= */ false,
-/* hasUniqueIdentity= */ false,
+                /* hasUniqueIdentity= */ false,
                 /* placeholder= */ false);
     writeFile(FILE.toString(), "old");
     attachFiles();

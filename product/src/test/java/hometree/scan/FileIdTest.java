@@ -311,7 +311,7 @@ class FileIdTest extends ScanTestBase {
                 status.changeStamp() + mountCount.get(),
                 status.mountId(),
                 /* hasChangeTime= */ false,
-/* hasUniqueIdentity= */ false,
+                /* hasUniqueIdentity= */ false,
                 /* placeholder= */ false);
     attachFiles("a/one", "two");
     Map<String, Revision> before = laptop.listEntries();

@@ -1,5 +1,7 @@
 package hometree.scan;
 
+import static java.util.Objects.requireNonNull;
+
 import hometree.model.Id;
 import hometree.model.Volume;
 import hometree.replication.Environment;
@@ -21,8 +23,6 @@ import java.util.TreeMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import org.junit.jupiter.api.AfterEach;
-
-import static java.util.Objects.requireNonNull;
 
 /**
  * Devices with several volumes, each a directory named like the volume. Paths start with the name

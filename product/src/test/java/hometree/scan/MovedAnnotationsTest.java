@@ -1,5 +1,6 @@
 package hometree.scan;
-import org.junit.jupiter.params.provider.CsvFileSource;
+
+import static org.assertj.core.api.Assertions.assertThat;
 
 import hometree.model.Id;
 import hometree.transport.Waiting;
@@ -10,9 +11,8 @@ import java.util.Objects;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvFileSource;
 import org.junit.jupiter.params.provider.ValueSource;
-
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** What people and programs do to annotated entries on one device. */
 class MovedAnnotationsTest extends IdentityTestBase {
@@ -79,7 +79,9 @@ class MovedAnnotationsTest extends IdentityTestBase {
       laptop.rescan();
     }
 
-    assertThat(listPaths(laptop)).containsEntry("a/trip/photo", id).containsKey("a/trip/photo" + suffix);
+    assertThat(listPaths(laptop))
+        .containsEntry("a/trip/photo", id)
+        .containsKey("a/trip/photo" + suffix);
   }
 
   @Test

@@ -1,7 +1,5 @@
 package hometree.scan;
 
-import hometree.tree.identity.Edges;
-
 import static hometree.transport.Waiting.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,6 +8,7 @@ import hometree.model.Id;
 import hometree.model.Revision;
 import hometree.scan.VolumeStatus.State;
 import hometree.store.KeyValueStore;
+import hometree.tree.identity.Edges;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -233,8 +232,5 @@ class MultipleHostsTest extends ScanTestBase {
 
     Id target = nas.getId("photo");
     waitUntil("the tag follows", () -> nas.listTags(target).contains("beach"));
-    
   }
-
-  
 }

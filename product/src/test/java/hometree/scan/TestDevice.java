@@ -1,8 +1,5 @@
 package hometree.scan;
 
-import hometree.tree.identity.AnnotationWriter;
-import hometree.tree.identity.Component;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -28,6 +25,8 @@ import hometree.store.index.RecordTable;
 import hometree.store.index.ReplicaSnapshot;
 import hometree.transport.Waiting;
 import hometree.tree.column.Names;
+import hometree.tree.identity.AnnotationWriter;
+import hometree.tree.identity.Component;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -48,7 +48,10 @@ public record InodeAttributes(
         modifiedMillis,
         identity | 1,
         combine(combine(inode, changedNanos), content),
-        mountId, hasStableInode, hasStableInode && birthNanos != 0, placeholder);
+        mountId,
+        hasStableInode,
+        hasStableInode && birthNanos != 0,
+        placeholder);
   }
 
   private static long combine(long first, long second) {

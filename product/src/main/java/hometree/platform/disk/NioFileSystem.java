@@ -34,7 +34,7 @@ public final class NioFileSystem extends DirectoryFileSystem {
       "unix:mode,size,lastModifiedTime,ctime,creationTime,ino,dev";
 
   private final Path root;
-private final boolean hasBirthTimes;
+  private final boolean hasBirthTimes;
 
   /**
    * Opens {@code root}.
@@ -44,7 +44,8 @@ private final boolean hasBirthTimes;
    */
   public NioFileSystem(Path root, boolean hasBirthTimes) {
     super(root);
-    this.root = root; this.hasBirthTimes = hasBirthTimes;
+    this.root = root;
+    this.hasBirthTimes = hasBirthTimes;
   }
 
   @Override
@@ -143,8 +144,7 @@ private final boolean hasBirthTimes;
     return directory;
   }
 
-  private @Nullable FileStatus readAttributes(Path path, LinkOption... options)
-      throws IOException {
+  private @Nullable FileStatus readAttributes(Path path, LinkOption... options) throws IOException {
     Map<String, Object> attributes;
     try {
       attributes = Files.readAttributes(path, ATTRIBUTES, options);

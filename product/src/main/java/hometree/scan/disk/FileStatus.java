@@ -23,7 +23,8 @@ public record FileStatus(
     long identity,
     long changeStamp,
     long mountId,
-    boolean hasChangeTime, boolean hasUniqueIdentity,
+    boolean hasChangeTime,
+    boolean hasUniqueIdentity,
     boolean placeholder) {
   /** FAT stores mtimes in steps of 2 s. */
   public static final long FAT_MTIME_STEP_MILLIS = 2000;

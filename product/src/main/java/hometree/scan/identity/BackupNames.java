@@ -1,12 +1,9 @@
 package hometree.scan.identity;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import java.util.Arrays;
 import java.util.stream.Stream;
-
-import java.util.List;
-import java.util.Locale;
-
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 /** Recognizes the names to which editors and scripts rename the previous version of an entry. */
 public final class BackupNames {

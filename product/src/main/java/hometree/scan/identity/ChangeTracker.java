@@ -1,5 +1,7 @@
 package hometree.scan.identity;
 
+import static hometree.store.index.RecordTable.NONE;
+
 import hometree.model.RecordType;
 import hometree.scan.disk.FileName;
 import hometree.store.index.RecordTable;
@@ -11,8 +13,6 @@ import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
-
-import static hometree.store.index.RecordTable.NONE;
 
 /** Reads each row of one table once, and reports the members that the new rows concern. */
 final class ChangeTracker {
@@ -150,7 +150,9 @@ final class ChangeTracker {
         if (record != parentRecord) {
           parentRecord = record;
           isHosted =
-              roles.hostedVolumes().contains(VolumeRoles.findVolume(snapshot, record, ancestorVisitor));
+              roles
+                  .hostedVolumes()
+                  .contains(VolumeRoles.findVolume(snapshot, record, ancestorVisitor));
         }
         return isHosted;
       }

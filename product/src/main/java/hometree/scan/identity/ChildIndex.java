@@ -1,5 +1,7 @@
 package hometree.scan.identity;
 
+import static hometree.store.index.RecordTable.NONE;
+
 import hometree.scan.disk.FileName;
 import hometree.store.index.ReplicaSnapshot;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -7,8 +9,6 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.List;
-
-import static hometree.store.index.RecordTable.NONE;
 
 /** Resolves names in one snapshot, reading each directory once, at 8 bytes for each child. */
 final class ChildIndex {
@@ -54,7 +54,9 @@ final class ChildIndex {
       LongArrayList keys = new LongArrayList();
       snapshot.forEachChild(
           directory,
-          row -> keys.add((long) new FileName(snapshot.getTable().readData(row)).hashCode() << 32 | row));
+          row ->
+              keys.add(
+                  (long) new FileName(snapshot.getTable().readData(row)).hashCode() << 32 | row));
       children = keys.toLongArray();
       Arrays.sort(children);
       // One huge directory counts as half of the limit, so that its ancestors do not evict it.

@@ -1,11 +1,14 @@
 package hometree.scan.identity;
 
+import static hometree.store.index.RecordTable.NONE;
+
 import hometree.model.Body;
 import hometree.model.Id;
 import hometree.model.RecordType;
 import hometree.model.Revision;
 import hometree.scan.disk.FileName;
 import hometree.scan.disk.VolumePath;
+import hometree.scan.identity.Matches.Evidence;
 import hometree.store.index.RecordTable;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -17,10 +20,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-
-import static hometree.store.index.RecordTable.NONE;
-
-import hometree.scan.identity.Matches.Evidence;
 
 /**
  * Joins the deleted and the live files of one nonzero size. Each candidate matches only the sources

@@ -1,16 +1,15 @@
 package hometree.scan.identity;
 
+import static hometree.store.index.RecordTable.NONE;
+
 import hometree.model.RecordType;
 import hometree.scan.disk.FileName;
 import hometree.store.index.ReplicaSnapshot;
 import hometree.tree.identity.DirectorySample;
+import hometree.tree.identity.DirectorySample.SampledFile;
 import java.util.Arrays;
 import java.util.List;
 import org.roaringbitmap.RoaringBitmap;
-
-import static hometree.store.index.RecordTable.NONE;
-
-import hometree.tree.identity.DirectorySample.SampledFile;
 
 /** Finds the directories that hold most of the sample of a deleted one. */
 final class DirectoryMatcher {
@@ -59,7 +58,8 @@ final class DirectoryMatcher {
   }
 
   private boolean containsFile(int directoryRow, SampledFile file) {
-    int row = children.findDescendant(directoryRow, file.names().stream().map(FileName::new).toList());
+    int row =
+        children.findDescendant(directoryRow, file.names().stream().map(FileName::new).toList());
     return row != NONE && snapshot.getTable().getSize(row) == file.size();
   }
 }

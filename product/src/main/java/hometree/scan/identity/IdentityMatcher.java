@@ -1,10 +1,9 @@
 package hometree.scan.identity;
 
-import hometree.scan.disk.FileName;
-
 import hometree.model.Id;
 import hometree.replication.Replica;
 import hometree.replication.Transaction;
+import hometree.scan.disk.FileName;
 import hometree.scan.disk.FileStatus;
 import hometree.scan.disk.VolumeFileSystem;
 import hometree.scan.disk.VolumePath;
@@ -95,7 +94,11 @@ public final class IdentityMatcher {
 
   /** Returns the annotated entry that was deleted from this path and is back, or null. */
   public @Nullable Id findReturnedEntry(
-      Id volume, VolumeFileSystem fileSystem, VolumePath directory, FileName name, FileStatus status) {
+      Id volume,
+      VolumeFileSystem fileSystem,
+      VolumePath directory,
+      FileName name,
+      FileStatus status) {
     ChangeTracker current = tracker;
     if (current == null) {
       return null;

@@ -7,6 +7,7 @@ import hometree.model.RecordState;
 import hometree.model.RecordType;
 import hometree.model.Revision;
 import hometree.replication.Transaction;
+import hometree.scan.identity.Matches.Evidence;
 import hometree.store.index.ReplicaSnapshot;
 import hometree.tree.identity.Anchor;
 import hometree.tree.identity.Component;
@@ -19,8 +20,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import org.roaringbitmap.RoaringBitmap;
-
-import hometree.scan.identity.Matches.Evidence;
 
 /**
  * Derives, from one snapshot, the evidence that hosted members lack and the edges that inodes and
@@ -37,8 +36,12 @@ final class MatchRound {
   private final RoaringBitmap pathSources;
 
   /** The round updates {@code pathSources}, the sources that remain to be matched by path. */
-  MatchRound(MatchContext context, ChangeTracker tracker, RoaringBitmap pathSources, Consumer<Consumer<Transaction>> edits) {
- this.pathSources = pathSources;
+  MatchRound(
+      MatchContext context,
+      ChangeTracker tracker,
+      RoaringBitmap pathSources,
+      Consumer<Consumer<Transaction>> edits) {
+    this.pathSources = pathSources;
     this.context = context;
     this.snapshot = context.snapshot();
     this.tracker = tracker;
@@ -52,7 +55,10 @@ final class MatchRound {
     for (int record : members) {
       if (!visitedRecords.contains(record)) {
         Component component = Component.ofRecord(snapshot, record);
-        component.streamMemberRows().map(snapshot.getTable()::getRecord).forEach(visitedRecords::add);
+        component
+            .streamMemberRows()
+            .map(snapshot.getTable()::getRecord)
+            .forEach(visitedRecords::add);
         if (component.isAnnotated()) {
           component.streamMemberRows().sorted().forEach(this::examineMember);
           matches.drainEdges(edits);

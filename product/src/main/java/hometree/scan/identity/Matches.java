@@ -80,12 +80,12 @@ final class Matches {
     boolean isBackup =
         BackupNames.isBackupName(match.candidate().getName().bytes())
             && !BackupNames.isBackupName(match.source().path().getName().bytes());
-    boolean isLastResort =
-        isBackup || component.getMemberCount() >= LARGE_COMPONENT_MEMBERS;
+    boolean isLastResort = isBackup || component.getMemberCount() >= LARGE_COMPONENT_MEMBERS;
     return component.isAnnotated()
         && (!isLastResort
             || component
                 .streamMemberRows()
-                .allMatch(row -> context.roles().findDeletionMillis(context.snapshot(), row) != null));
+                .allMatch(
+                    row -> context.roles().findDeletionMillis(context.snapshot(), row) != null));
   }
 }

@@ -18,7 +18,8 @@ public final class Members {
       snapshot.forEachProperty(record, rows::add);
     }
     return !rows.isEmpty()
-        && rows.intStream().anyMatch(row -> isMembershipField(table.getField(table.getRecord(row))));
+        && rows.intStream()
+            .anyMatch(row -> isMembershipField(table.getField(table.getRecord(row))));
   }
 
   static boolean isMembershipField(String field) {

@@ -1,5 +1,9 @@
 package hometree.scan.identity;
 
+import static hometree.scan.identity.EntryHistory.MOVE_WINDOW_MILLIS;
+import static hometree.scan.identity.EntryHistory.SAVE_WINDOW_MILLIS;
+import static hometree.store.index.RecordTable.NONE;
+
 import hometree.model.RecordKey;
 import hometree.model.RecordType;
 import hometree.scan.disk.FileName;
@@ -10,10 +14,6 @@ import hometree.tree.identity.DirectorySample;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-
-import static hometree.scan.identity.EntryHistory.MOVE_WINDOW_MILLIS;
-import static hometree.scan.identity.EntryHistory.SAVE_WINDOW_MILLIS;
-import static hometree.store.index.RecordTable.NONE;
 
 /** Finds the entry that has replaced a source at its path, whatever its content. */
 final class PathMatcher {
@@ -28,11 +28,13 @@ final class PathMatcher {
   }
 
   /**
-   * Returns the replacement at the last path of {@code source}, or at the path that it had before it
-   * or an ancestor was renamed to a backup name. Returns null if its content has moved elsewhere.
+   * Returns the replacement at the last path of {@code source}, or at the path that it had before
+   * it or an ancestor was renamed to a backup name. Returns null if its content has moved
+   * elsewhere.
    */
   @Nullable Candidate findReplacement(Source source) {
-    Candidate replacement = findReplacementAt(source, source.path().getNames(), source.deletionMillis());
+    Candidate replacement =
+        findReplacementAt(source, source.path().getNames(), source.deletionMillis());
     RecordTable table = snapshot.getTable();
     int row = source.row();
     for (int index = source.path().getNames().size() - 1;
@@ -60,8 +62,10 @@ final class PathMatcher {
     boolean isInSameDirectory =
         source.history().listLiveRevisions().stream()
             .limit(1)
-            .allMatch(revision -> revision.body().parent().equals(candidate.getWinner().body().parent()));
-    long startMillis = vacatedMillis - (isInSameDirectory ? SAVE_WINDOW_MILLIS : MOVE_WINDOW_MILLIS);
+            .allMatch(
+                revision -> revision.body().parent().equals(candidate.getWinner().body().parent()));
+    long startMillis =
+        vacatedMillis - (isInSameDirectory ? SAVE_WINDOW_MILLIS : MOVE_WINDOW_MILLIS);
     return candidate.history().hasAppearedBetween(startMillis, vacatedMillis + SAVE_WINDOW_MILLIS)
             || (candidate.history().hasAppearedSince(startMillis) && hasSampledName(source, row))
         ? candidate
@@ -90,7 +94,8 @@ final class PathMatcher {
     RecordTable table = snapshot.getTable();
     boolean hasSameInode =
         source.identity() != AttachedDisks.UNKNOWN_IDENTITY
-            && source.identity() == context.disks().findIdentity(table.getRecordId(table.getRecord(row)));
+            && source.identity()
+                == context.disks().findIdentity(table.getRecordId(table.getRecord(row)));
     long startMillis =
         Math.max(
             source.deletionMillis() - (hasSameInode ? MOVE_WINDOW_MILLIS : SAVE_WINDOW_MILLIS),

@@ -30,7 +30,8 @@ final class ReturnedEntries {
     try {
       return status.isDirectory()
           ? hasSampledName(snapshot, source, fileSystem)
-          : source.hasModifiedMillis(status.modifiedMillis()) || hasDigest(source, fileSystem, status);
+          : source.hasModifiedMillis(status.modifiedMillis())
+              || hasDigest(source, fileSystem, status);
     } catch (IOException e) {
       // The entry gets a new ID, which can still be matched.
       return false;
@@ -45,13 +46,16 @@ final class ReturnedEntries {
     try (VolumeFileSystem.OpenFile file = fileSystem.openFile(source.path())) {
       ByteBuffer content = ByteBuffer.allocate((int) status.size());
       file.readFully(content, 0);
-      return HexFormat.of().formatHex(Sha256.computeDigest(content.array())).equals(source.digest());
+      return HexFormat.of()
+          .formatHex(Sha256.computeDigest(content.array()))
+          .equals(source.digest());
     }
   }
 
   private static boolean hasSampledName(
       ReplicaSnapshot snapshot, Source source, VolumeFileSystem fileSystem) throws IOException {
-    for (DirectorySample.SampledFile file : DirectorySample.readStored(snapshot, source.id()).files()) {
+    for (DirectorySample.SampledFile file :
+        DirectorySample.readStored(snapshot, source.id()).files()) {
       List<FileName> names = file.names().stream().map(FileName::new).toList();
       if (names.stream().allMatch(FileName::isValid)) {
         VolumePath path = source.path();

@@ -1,5 +1,7 @@
 package hometree.scan.identity;
 
+import static hometree.store.index.RecordTable.NONE;
+
 import hometree.model.Id;
 import hometree.model.RecordType;
 import hometree.model.Revision;
@@ -11,8 +13,6 @@ import hometree.store.index.ReplicaSnapshot;
 import hometree.tree.identity.Anchor;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
-
-import static hometree.store.index.RecordTable.NONE;
 
 /**
  * What was last known of a deleted or retired entry.
@@ -65,7 +65,9 @@ record Source(
         path,
         last == null ? anchor.getSize() : last.body().size(),
         last == null ? anchor.getModifiedMillis() : last.body().modifiedMillis(),
-        identity != AttachedDisks.UNKNOWN_IDENTITY ? identity : InodeRecords.findIdentity(snapshot, id),
+        identity != AttachedDisks.UNKNOWN_IDENTITY
+            ? identity
+            : InodeRecords.findIdentity(snapshot, id),
         context.findDigest(id, last == null ? anchor.getContentVersion() : last.contentVersion()),
         history,
         Math.min(deletionMillis, context.nowMillis()));

@@ -1,5 +1,7 @@
 package hometree.scan.identity;
 
+import static hometree.store.index.RecordTable.NONE;
+
 import hometree.model.DeviceId;
 import hometree.model.Fields;
 import hometree.model.Id;
@@ -16,8 +18,6 @@ import java.util.Set;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
-import static hometree.store.index.RecordTable.NONE;
-
 /**
  * The volumes whose entries are candidates, and those whose entries all count as deleted.
  *
@@ -31,20 +31,22 @@ record VolumeRoles(Set<Id> hostedVolumes, Map<Id, Long> retirementMillis) {
     Household household = snapshot.getHousehold();
     Set<Id> hostedVolumes = new HashSet<>();
     Map<Id, Long> retirementMillis = new HashMap<>();
-    household.volumes().forEach((id, volume) -> {
-      Revision retirement = null;
-      if (household.retiredVolumes().contains(id)) {
-        retirement = snapshot.findWinner(new RecordKey(id, Fields.RETIRED));
-      } else if (!volume.portable() && household.retiredDevices().contains(volume.host())) {
-        retirement =
-            snapshot.findWinner(RecordKey.ofHousehold(Fields.RETIRED_PREFIX + volume.host()));
-      }
-      if (retirement != null) {
-        retirementMillis.put(id, retirement.timestamp());
-      } else if (volume.host().equals(device) && attachedVolumes.contains(id)) {
-        hostedVolumes.add(id);
-      }
-    });
+    household
+        .volumes()
+        .forEach((id, volume) -> {
+          Revision retirement = null;
+          if (household.retiredVolumes().contains(id)) {
+            retirement = snapshot.findWinner(new RecordKey(id, Fields.RETIRED));
+          } else if (!volume.portable() && household.retiredDevices().contains(volume.host())) {
+            retirement =
+                snapshot.findWinner(RecordKey.ofHousehold(Fields.RETIRED_PREFIX + volume.host()));
+          }
+          if (retirement != null) {
+            retirementMillis.put(id, retirement.timestamp());
+          } else if (volume.host().equals(device) && attachedVolumes.contains(id)) {
+            hostedVolumes.add(id);
+          }
+        });
     return new VolumeRoles(hostedVolumes, retirementMillis);
   }
 
@@ -57,7 +59,9 @@ record VolumeRoles(Set<Id> hostedVolumes, Map<Id, Long> retirementMillis) {
   static Id findVolume(ReplicaSnapshot snapshot, int record, IntConsumer recordVisitor) {
     RecordTable table = snapshot.getTable();
     int row = snapshot.findRow(record);
-    for (int depth = 0; row != NONE && table.getType(row).isDiskEntry() && depth < MAX_DEPTH; depth++) {
+    for (int depth = 0;
+        row != NONE && table.getType(row).isDiskEntry() && depth < MAX_DEPTH;
+        depth++) {
       recordVisitor.accept(table.getRecord(row));
       row = snapshot.findRow(table.getParentRecord(row));
     }

@@ -112,6 +112,6 @@ public record Anchor(Body body) {
     if (state == null || !state.winner().body().equals(body) || !state.conflicts().isEmpty()) {
       transaction.putResolved(key, body);
     }
-DirectorySample.sampleDirectory(transaction.getSnapshot(), id).writeTo(transaction, id);
+    DirectorySample.sampleDirectory(transaction.getSnapshot(), id).writeTo(transaction, id);
   }
 }

@@ -22,8 +22,8 @@ public final class Edges {
 
   /**
    * Returns whether a scanner may connect two disk entries. It may not if they are connected
-   * already, a person has detached their components, either is an alias of version 0.1.0, or the result would exceed
-   * {@link Component#MAX_MEMBERS}.
+   * already, a person has detached their components, either is an alias of version 0.1.0, or the
+   * result would exceed {@link Component#MAX_MEMBERS}.
    */
   public static boolean canConnect(ReplicaSnapshot snapshot, Id first, Id second) {
     Component firstComponent = Component.of(snapshot, first);
@@ -36,7 +36,8 @@ public final class Edges {
         && !firstComponent.containsMember(second)
         && !firstComponent.isDetachedFrom(secondComponent)
         && memberCount <= Component.MAX_MEMBERS
-        && !isLegacyAlias(snapshot, first) && !isLegacyAlias(snapshot, second);
+        && !isLegacyAlias(snapshot, first)
+        && !isLegacyAlias(snapshot, second);
   }
 
   /** Writes an edge for a scanner, if {@link #canConnect}, and returns whether it did. */
@@ -60,7 +61,8 @@ public final class Edges {
       connectEntries(transaction, dropped, kept);
     }
     transaction.putResolved(
-        new RecordKey(dropped, Fields.ALIAS), Body.of(RecordType.PROPERTY, kept, DUPLICATE_ALIAS_DATA));
+        new RecordKey(dropped, Fields.ALIAS),
+        Body.of(RecordType.PROPERTY, kept, DUPLICATE_ALIAS_DATA));
   }
 
   /** Writes an edge for a person. It supersedes an earlier rejection. */

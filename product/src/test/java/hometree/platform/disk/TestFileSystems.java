@@ -8,7 +8,8 @@ public final class TestFileSystems {
   private TestFileSystems() {}
 
   public static VolumeFileSystem openPortable(Path root) {
-    return new NioFileSystem(root, /* hasBirthTimes= */ true); }
+    return new NioFileSystem(root, /* hasBirthTimes= */ true);
+  }
 
   /** Returns what a Linux kernel without {@code statx} gets. */
   public static VolumeFileSystem openWithoutBirthTimes(Path root) {
