@@ -16,6 +16,7 @@ import hometree.api.endpoint.DeviceEndpoints;
 import hometree.api.endpoint.EditEndpoints;
 import hometree.api.endpoint.EventEndpoints;
 import hometree.api.endpoint.FolderEndpoints;
+import hometree.api.endpoint.IdentityEndpoints;
 import hometree.api.endpoint.LocalDirectoryEndpoints;
 import hometree.api.endpoint.MetricsEndpoints;
 import hometree.api.endpoint.PinEndpoints;
@@ -80,6 +81,7 @@ public final class ApiServer implements AutoCloseable {
                 new EditEndpoints(node),
                 new FolderEndpoints(node),
                 new ConflictEndpoints(node),
+                new IdentityEndpoints(node),
                 new ReportEndpoints(node),
                 new PinEndpoints(node),
                 new CacheEndpoints(node),

@@ -70,7 +70,7 @@ final class ConflictsCommand implements Runnable {
     Terminal terminal = context.getTerminal();
     for (JsonNode conflict : conflicts) {
       terminal.printLine(
-          conflict.path("path").asText(conflict.path("id").asText())
+          conflict.path("path").asText(conflict.path("name").asText(conflict.path("id").asText()))
               + ": "
               + conflict.path("field").asText());
       Table table = new Table();

@@ -3,6 +3,7 @@ package hometree.cli;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import hometree.tree.column.Names;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -71,9 +72,48 @@ final class FolderCommand {
     sendChange(ApiRequest.post("/v1/folders/move").withBody(body), "Moved to", newPath);
   }
 
-  @Command(name = "delete", description = "Delete a virtual folder.")
-  void deleteFolder(@Parameters(paramLabel = "PATH", description = "The folder.") String path) {
+  @Command(
+      name = "delete",
+      description = "Delete a virtual folder. \"folder restore\" brings it back.")
+  void deleteFolder(
+      @Parameters(paramLabel = "PATH", description = "The folder.") String path,
+      @Option(
+              names = {"-y", "--yes"},
+              description = "Do not ask for confirmation.")
+          boolean isConfirmed) {
+    if (!isConfirmed) {
+      context
+          .getTerminal()
+          .requireConfirmation(
+              "Delete the folder "
+                  + Entries.normalizePath(path)
+                  + " and its subfolders on every device? No file is deleted.");
+    }
     sendChange(new ApiRequest("DELETE", "/v1/folders").withPath(path), "Deleted", path);
+  }
+
+  @Command(
+      name = "restore",
+      description =
+          "Restore a deleted folder with its links and subfolders, or list the deleted folders.")
+  void restoreFolder(
+      @Parameters(
+              arity = "0..1",
+              paramLabel = "PATH|ID",
+              description = "The folder; a path selects the last one deleted there.")
+          @Nullable String selector) {
+    ArrayNode folders = Json.createObject().arrayNode();
+    context.getClient().forEachEntry(ApiRequest.get("/v1/folders/deleted"), folders::add);
+    if (selector == null) {
+      context.printResult(
+          Json.createObject().put("total_count", folders.size()).set("entries", folders),
+          () -> printDeletedFolders(folders));
+      return;
+    }
+    JsonNode body = Json.createObject().put("id", findDeletedId(folders, selector.strip()));
+    JsonNode result =
+        context.getClient().sendRequest(ApiRequest.post("/v1/folders/restore").withBody(body));
+    context.printResult(result, "Restored " + result.path("path").asText());
   }
 
   @Command(name = "link", description = "Add entries to a virtual folder by hand.")
@@ -92,6 +132,31 @@ final class FolderCommand {
       @Parameters(index = "1..*", arity = "1..*", paramLabel = "PATH", description = "The entries.")
           List<String> paths) {
     sendChange(createLinkRequest("/v1/folders/unlink", folder, paths), "Unlinked from", folder);
+  }
+
+  private static String findDeletedId(JsonNode folders, String selector) {
+    String foldedPath = Names.foldText(Entries.normalizePath(selector));
+    for (JsonNode folder : folders) {
+      String id = folder.path("id").asText();
+      if (id.equalsIgnoreCase(selector)
+          || Names.foldText(folder.path("path").asText()).equals(foldedPath)) {
+        return id;
+      }
+    }
+    throw new CommandException(
+        "no deleted folder is " + selector + ": \"hometree folder restore\" lists them");
+  }
+
+  private void printDeletedFolders(JsonNode folders) {
+    Table table = new Table("DELETED", "DEVICE", "ID", "PATH");
+    for (JsonNode folder : folders) {
+      table.addRow(
+          Formats.formatTime(folder.path("deleted")),
+          folder.path("device").asText(),
+          folder.path("id").asText(),
+          folder.path("path").asText());
+    }
+    table.printRows(context.getTerminal());
   }
 
   private static ApiRequest createPutRequest(String path, JsonNode definition) {

@@ -37,6 +37,7 @@ final class ListCommand implements Runnable {
     EntryPrinter printer = new EntryPrinter(context, options.longFormat);
     try {
       printer.finishListing(printDirectory(printer, path));
+      MissingCommand.printFolderNotice(context, path);
     } catch (CommandException e) {
       if (!e.hasCode(ErrorCode.NOT_A_DIRECTORY)) {
         throw e;

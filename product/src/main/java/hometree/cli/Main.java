@@ -43,6 +43,8 @@ public final class Main {
           TagCommand.class,
           SetCommand.class,
           ConflictsCommand.class,
+          MissingCommand.class,
+          DetachCommand.class,
           StatusCommand.class,
           DeviceCommand.class,
           SyncCommand.class,

@@ -41,6 +41,15 @@ public final class Fields {
    */
   public static final String ALIAS = "alias";
 
+  /** On a virtual folder: replaces the rule that the folder was created with. */
+  public static final String RULE = "rule";
+
+  /** On a virtual folder: replaces its initial grouping. The keys are separated by commas. */
+  public static final String GROUP_BY = "group_by";
+
+  /** On a deleted virtual folder: a vector of the changes in its subtree that the deletion saw. */
+  public static final String DELETED_EDITS = "deleted_edits";
+
   /** The 32-byte digest of the bytes of {@link Body#contentVersion}. */
   public static final String SHA256 = "sha256";
 

@@ -10,6 +10,7 @@ import hometree.model.Member;
 import hometree.model.Presence;
 import hometree.model.RecordKey;
 import hometree.model.RecordType;
+import hometree.model.VersionVector;
 import hometree.model.Volume;
 import java.time.DateTimeException;
 import java.time.LocalDate;
@@ -72,6 +73,14 @@ public final class BodyCodec {
     ByteReader reader = new ByteReader(body.data());
     return new Folder(
         reader.readString(), reader.readString(), reader.readList(ByteReader::readString));
+  }
+
+  public static Body encodeVector(VersionVector vector) {
+    return createProperty(new ByteWriter().writeList(vector.getEntries(), ByteWriter::writeId));
+  }
+
+  public static VersionVector decodeVector(Body body) {
+    return VersionVector.of(new ByteReader(body.data()).readList(ByteReader::readId));
   }
 
   /**

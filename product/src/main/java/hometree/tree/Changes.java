@@ -65,6 +65,10 @@ final class Changes {
     }
     if (field.startsWith(Fields.LINK_PREFIX)) {
       linkRows.add(row);
+    } else if (field.equals(Fields.RULE)
+        || field.equals(Fields.GROUP_BY)
+        || field.equals(Fields.DELETED_EDITS)) {
+      folderRecords.add(table.getParentRecord(row));
     }
   }
 

@@ -20,7 +20,7 @@ final class ConflictResolver {
 
   /** Returns the conflicted record that has {@code revision} as a leaf. */
   static RecordKey findRecord(TreeState state, Id revision) {
-    RecordKey key = ConflictSource.findRecord(state, revision);
+    RecordKey key = Conflicts.findRecord(state, revision);
     if (key == null) {
       throw createStaleError(revision);
     }

@@ -2,9 +2,9 @@ package hometree.tree;
 
 import static hometree.store.index.RecordTable.NONE;
 
-import hometree.model.Folder;
 import hometree.model.Id;
 import hometree.model.RecordType;
+import hometree.model.VersionVector;
 import hometree.store.index.RecordTable;
 import hometree.store.index.ReplicaSnapshot;
 import hometree.tree.column.Names;
@@ -18,15 +18,21 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.function.BinaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The virtual folders of one snapshot. Immutable.
  *
  * <ul>
- *   <li>A deleted folder that has a live link or descendant is shown where it was, without its
- *       rule.
+ *   <li>A deletion covers the folder's subtree. A folder in it stays <i>live</i>, with its own
+ *       subtree, if it has a link or an edit that the deletion had not seen.
+ *   <li>A deleted folder with a live descendant is a <i>placeholder</i>: shown where it was,
+ *       without its rule and links.
  *   <li>A cycle is cut at its least ID, which moves to the root.
  *   <li>Siblings with the same folded name and the same rule are merged.
  * </ul>
@@ -63,27 +69,46 @@ final class FolderTree {
 
   private record MergeKey(String foldedName, String rule) {}
 
-  private static final FolderRecord ROOT_RECORD =
-      new FolderRecord(
-          Id.NONE, Id.NONE, Id.NONE, false, new Folder("", "", List.of()), null, List.of());
+  /** Equal for the merged records that one request deleted, which share their vector. */
+  private record DeletionKey(String foldedName, VersionVector edits) {
+    static DeletionKey of(FolderRecord record) {
+      return new DeletionKey(
+          Names.foldText(record.folder().name()),
+          record.deletedEdits().join(VersionVector.of(List.of(record.id()))));
+    }
+  }
+
   private static final Comparator<FolderRecord> DEFINITION_ORDER =
       Comparator.comparing(FolderRecord::deleted).thenComparing(FolderRecord::id);
 
   static final FolderTree EMPTY = new FolderTree(Map.of());
 
-  final Node root = new Node("", null, List.of(ROOT_RECORD));
+  final Node root = new Node("", null, List.of(FolderRecord.ROOT));
 
   private final Map<Id, FolderRecord> records;
   private final Map<Id, Node> nodes = new HashMap<>();
   private final Set<@Nullable Rule> rules = new HashSet<>();
 
+  /** By folder: the parent after cycles are cut, or {@link Id#NONE} at the root. */
+  private final Map<Id, Id> parents = new HashMap<>();
+
+  private final Map<Id, List<FolderRecord>> storedChildren = new HashMap<>();
+  private final Set<Id> liveIds = new HashSet<>();
+
+  /** The folders that a deletion covers, apart from their links and properties. */
+  private final Set<Id> coveredIds = new HashSet<>();
+
   private FolderTree(Map<Id, FolderRecord> records) {
     this.records = records;
   }
 
-  /** Returns this instance if no folder has changed, gained its first link or lost its last. */
+  /** Returns this instance if no folder has changed, and no link of a deleted one. */
+  @SuppressWarnings("ReferenceEquality") // An instance of Links is shared until a link changes.
   FolderTree advance(ReplicaSnapshot snapshot, Changes changes, Links oldLinks, Links links) {
-    if (changes.folderRecords.isEmpty() && oldLinks.getFolders().equals(links.getFolders())) {
+    if (changes.folderRecords.isEmpty()
+        && (oldLinks == links
+            || coveredIds.stream()
+                .allMatch(id -> oldLinks.getRows(id).equals(links.getRows(id))))) {
       return this;
     }
     RecordTable table = snapshot.getTable();
@@ -91,18 +116,91 @@ final class FolderTree {
     for (int record : changes.folderRecords) {
       int row = snapshot.findRow(record);
       newRecords.remove(table.getRecordId(record));
-      if (table.getType(row) == RecordType.FOLDER) {
-        newRecords.put(table.getRecordId(record), FolderRecord.decode(table.readWinner(row)));
+      if (row != NONE && table.getType(row) == RecordType.FOLDER) {
+        newRecords.put(
+            table.getRecordId(record), FolderRecord.decode(snapshot, table.getRecordId(record)));
       }
     }
     FolderTree tree = new FolderTree(newRecords);
-    tree.createNodes(tree.findShownChildren(table, links));
+    tree.findParents(table);
+    tree.findLiveFolders(table, links);
+    tree.createNodes(tree.findShownChildren());
     return tree;
   }
 
   /** Returns the folder that shows the record {@code id}, or null. */
   @Nullable Node findNode(Id id) {
     return nodes.get(id);
+  }
+
+  /** Returns the record {@code id} as it is stored, whether or not the tree shows it, or null. */
+  @Nullable FolderRecord findRecord(Id id) {
+    return records.get(id);
+  }
+
+  /** Returns whether the tree shows the folder {@code id} with its rule and links. */
+  boolean isLive(Id id) {
+    return liveIds.contains(id);
+  }
+
+  /** Returns whether the folder {@code id} is deleted, or live only by a link or a property. */
+  boolean isCoveredByDeletion(Id id) {
+    return coveredIds.contains(id);
+  }
+
+  /**
+   * Returns the least ID of each deleted folder, without the folders in its subtree, in no order.
+   */
+  List<Id> listDeletedIds() {
+    return List.copyOf(
+        streamDeletedRecords()
+            .collect(
+                Collectors.toMap(
+                    DeletionKey::of,
+                    FolderRecord::id,
+                    BinaryOperator.<Id>minBy(Comparator.naturalOrder())))
+            .values());
+  }
+
+  /** Returns the ID of {@code folder}, and those of the records that were merged with it. */
+  List<Id> listDeletedTogether(FolderRecord folder) {
+    return Stream.concat(Stream.of(folder), streamDeletedRecords())
+        .filter(record -> DeletionKey.of(record).equals(DeletionKey.of(folder)))
+        .map(FolderRecord::id)
+        .distinct()
+        .toList();
+  }
+
+  /**
+   * Returns a vector that covers the folders {@code roots}, their descendants and all their links.
+   */
+  VersionVector computeSubtreeVector(List<Id> roots, RecordTable table, Links links) {
+    List<Id> revisions = new ArrayList<>();
+    Deque<FolderRecord> queue = new ArrayDeque<>();
+    roots.forEach(id -> queue.add(Objects.requireNonNull(records.get(id))));
+    while (!queue.isEmpty()) {
+      FolderRecord folder = queue.remove();
+      revisions.add(folder.id());
+      revisions.addAll(folder.revisions().values());
+      links.streamRevisions(table, folder.id()).forEach(revisions::add);
+      queue.addAll(getChildren(folder.id()));
+    }
+    return VersionVector.of(revisions);
+  }
+
+  /** Returns the path that the folder {@code id} has, or would have without any suffix. */
+  String getLastPath(Id id) {
+    Node node = nodes.get(id);
+    if (node != null) {
+      return node.getPath();
+    }
+    Deque<String> names = new ArrayDeque<>();
+    for (FolderRecord folder = records.get(id);
+        folder != null;
+        folder = records.get(getParent(folder))) {
+      names.addFirst(folder.folder().name());
+    }
+    return TreePaths.ROOT + String.join("/", names);
   }
 
   /** Returns whether a shown folder has {@code rule}. */
@@ -115,7 +213,19 @@ final class FolderTree {
     return nodes.size();
   }
 
-  private Map<Id, List<FolderRecord>> findShownChildren(RecordTable table, Links links) {
+  private Stream<FolderRecord> streamDeletedRecords() {
+    return records.values().stream().filter(record -> record.deleted() && !isLive(record.id()));
+  }
+
+  private List<FolderRecord> getChildren(Id parent) {
+    return storedChildren.getOrDefault(parent, List.of());
+  }
+
+  private Id getParent(FolderRecord folder) {
+    return parents.getOrDefault(folder.id(), Id.NONE);
+  }
+
+  private void findParents(RecordTable table) {
     Set<Id> cutFolders = new HashSet<>();
     for (Id id : records.keySet()) {
       int cut =
@@ -130,18 +240,47 @@ final class FolderTree {
         cutFolders.add(table.getRecordId(cut));
       }
     }
+    for (FolderRecord folder : records.values()) {
+      if (!cutFolders.contains(folder.id()) && records.containsKey(folder.parent())) {
+        parents.put(folder.id(), folder.parent());
+      }
+      storedChildren.computeIfAbsent(getParent(folder), _ -> new ArrayList<>()).add(folder);
+    }
+  }
+
+  private void findLiveFolders(RecordTable table, Links links) {
+    Map<Id, VersionVector> deletedEdits = new HashMap<>();
+    Deque<FolderRecord> queue = new ArrayDeque<>(getChildren(Id.NONE));
+    while (!queue.isEmpty()) {
+      FolderRecord folder = queue.remove();
+      VersionVector seen =
+          deletedEdits
+              .getOrDefault(getParent(folder), VersionVector.EMPTY)
+              .join(folder.deletedEdits());
+      if (folder.deleted() || seen.covers(folder.revision())) {
+        coveredIds.add(folder.id());
+      }
+      if (isCoveredByDeletion(folder.id())
+          && folder.arePropertiesCovered(seen)
+          && links.streamRevisions(table, folder.id()).allMatch(seen::covers)) {
+        deletedEdits.put(folder.id(), seen);
+      } else {
+        liveIds.add(folder.id());
+      }
+      queue.addAll(getChildren(folder.id()));
+    }
+  }
+
+  private Map<Id, List<FolderRecord>> findShownChildren() {
     Set<Id> shown = new HashSet<>();
     Map<Id, List<FolderRecord>> children = new HashMap<>();
-    for (FolderRecord start : records.values()) {
-      FolderRecord folder =
-          start.deleted() && !links.getFolders().contains(start.id()) ? null : start;
-      while (folder != null && shown.add(folder.id())) {
-        FolderRecord parent =
-            cutFolders.contains(folder.id()) ? null : records.get(folder.parent());
+    for (Id id : liveIds) {
+      for (FolderRecord folder = records.get(id);
+          folder != null && shown.add(folder.id());
+          folder = records.get(getParent(folder))) {
         children
-            .computeIfAbsent(parent == null ? Id.NONE : parent.id(), _ -> new ArrayList<>())
-            .add(folder);
-        folder = parent;
+            .computeIfAbsent(getParent(folder), _ -> new ArrayList<>())
+            .add(isLive(folder.id()) ? folder.asLive() : folder.asPlaceholder());
       }
     }
     return children;

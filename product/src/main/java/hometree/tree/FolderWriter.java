@@ -8,18 +8,16 @@ import hometree.model.HometreeException;
 import hometree.model.Id;
 import hometree.model.RecordKey;
 import hometree.model.RecordType;
+import hometree.model.VersionVector;
 import hometree.replication.Transaction;
 import hometree.store.BodyCodec;
 import hometree.tree.FolderTree.Node;
 import hometree.tree.column.Names;
 import hometree.tree.identity.AnnotationWriter;
 import hometree.tree.rule.Rule;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Writes changes of virtual folders and their links into one transaction. */
@@ -63,62 +61,71 @@ final class FolderWriter {
           ErrorCode.ALREADY_EXISTS,
           "folder " + existing.getPath() + " already exists: edit it, or choose another name");
     }
-    return editFolder(path, old -> new Folder(old.name(), definition.rule(), definition.groupBy()));
+    return editFolder(
+        path, new FolderEdit(definition.rule(), definition.groupBy(), null, Map.of()));
   }
 
-  Id editFolder(String path, UnaryOperator<Folder> change) {
+  /** Writes an edit whose rule and grouping are in their stored form. */
+  Id editFolder(String path, FolderEdit edit) {
     Node folder = getFolder(path);
-    folder.records.forEach(record -> rewriteFolder(record, null, change));
+    checkBaseRevisions(folder, edit.baseRevisions());
+    String rule = edit.rule();
+    List<String> groupBy = edit.groupBy();
+    for (FolderRecord record : folder.records) {
+      Folder current = FolderRecord.decode(transaction.getSnapshot(), record.id()).folder();
+      if (rule != null && !rule.equals(current.rule())) {
+        transaction.put(new RecordKey(record.id(), Fields.RULE), Body.ofText(rule));
+      }
+      if (groupBy != null && !groupBy.equals(current.groupBy())) {
+        transaction.put(
+            new RecordKey(record.id(), Fields.GROUP_BY), FolderRecord.encodeGrouping(groupBy));
+      }
+    }
+    if (edit.newPath() != null && !edit.newPath().equals(folder.getPath())) {
+      moveFolder(folder, edit.newPath());
+    } else {
+      folder.records.forEach(record -> cancelDeletion(record.id()));
+    }
     return folder.getDefinition().id();
   }
 
-  void moveFolder(String path, String newPath) {
+  /** Deletes only the folder's own records, and returns the ID that restores them. */
+  Id deleteFolder(String path) {
     Node folder = getFolder(path);
-    List<String> segments = splitFolderPath(newPath);
-    for (int length = 1; length <= segments.size(); length++) {
-      Node found = findFolder(segments.subList(0, length));
-      if (length < segments.size() && folder.equals(found)) {
-        throw new HometreeException(
-            ErrorCode.INVALID_PATH,
-            "cannot move " + path + " into itself: choose a destination outside it");
-      }
-      if (length == segments.size() && found != null && !folder.equals(found)) {
-        throw new HometreeException(
-            ErrorCode.ALREADY_EXISTS,
-            "folder "
-                + found.getPath()
-                + " already exists: give the full new path, with a name that is free");
-      }
-    }
-    String name = Attributes.normalizeName("folder name", segments.getLast());
-    Id parent = createAncestors(segments);
-    anchorCutAncestor(folder);
+    VersionVector edits =
+        state.folders.computeSubtreeVector(
+            folder.records.stream().map(FolderRecord::id).toList(), state.table, state.links);
     for (FolderRecord record : folder.records) {
-      rewriteFolder(record, parent, old -> new Folder(name, old.rule(), old.groupBy()));
+      writeDeletedEdits(record.id(), edits);
+      transaction.put(RecordKey.ofEntity(record.id()), readBody(record.id()).asDeleted());
+    }
+    return folder.getDefinition().id();
+  }
+
+  /**
+   * If {@code id} is a deleted folder, makes its deletion cover all that this device knows in it.
+   */
+  void extendDeletion(Id id) {
+    if (state.folders.findNode(id) != null && readBody(id).deleted()) {
+      writeDeletedEdits(
+          id, state.folders.computeSubtreeVector(List.of(id), state.table, state.links));
     }
   }
 
-  void deleteFolder(String path) {
-    Deque<Node> pending = new ArrayDeque<>(List.of(getFolder(path)));
-    List<FolderRecord> records = new ArrayList<>();
-    while (!pending.isEmpty()) {
-      records.addAll(pending.getFirst().records);
-      pending.addAll(pending.remove().children);
+  void restoreFolder(Id id) {
+    FolderRecord restored = state.folders.findRecord(id);
+    if (restored == null || state.folders.isLive(id)) {
+      throw new HometreeException(
+          ErrorCode.NOT_FOUND,
+          "no deleted folder has the ID " + id + ": list the deleted folders again");
     }
-    for (FolderRecord record : records.reversed()) {
-      for (int link : state.links.getRows(record.id())) {
-        RecordKey key = state.table.readWinner(link).key();
-        new AnnotationWriter(transaction, key.subject()).removeValue(key.field());
-      }
-      Body body = readBody(record);
-      if (!body.deleted()) {
-        transaction.put(RecordKey.ofEntity(record.id()), body.asDeleted());
-      }
-    }
+    checkFolderCount();
+    state.folders.listDeletedTogether(restored).forEach(this::cancelDeletion);
   }
 
   void addLinks(String path, List<Id> entries) {
     Id folder = getFolder(path).getDefinition().id();
+    cancelDeletion(folder);
     for (Id entry : entries) {
       new AnnotationWriter(transaction, entry)
           .putValue(Fields.LINK_PREFIX + folder, Body.of(RecordType.PROPERTY, folder, new byte[0]));
@@ -127,6 +134,7 @@ final class FolderWriter {
 
   void removeLinks(String path, List<Id> entries) {
     Node folder = getFolder(path);
+    cancelDeletion(folder.getDefinition().id());
     List<String> fields =
         folder.records.stream().map(record -> Fields.LINK_PREFIX + record.id()).toList();
     for (Id entry : entries) {
@@ -140,6 +148,48 @@ final class FolderWriter {
                 + ": to remove a match, change the rule or hide the file");
       }
       fields.forEach(writer::removeValue);
+    }
+  }
+
+  private void checkBaseRevisions(Node folder, Map<String, Id> baseRevisions) {
+    Map<String, Id> current =
+        FolderRecord.decode(transaction.getSnapshot(), folder.getDefinition().id()).revisions();
+    baseRevisions.forEach((field, base) -> {
+      if (!current.containsKey(field)) {
+        throw new HometreeException(
+            ErrorCode.INVALID_REQUEST,
+            "base_revisions has the unknown field \""
+                + field
+                + "\": expected location, rule or group_by");
+      }
+      if (!base.equals(current.get(field))) {
+        throw AttributeWriter.createChangedError(field, folder.getPath());
+      }
+    });
+  }
+
+  private void moveFolder(Node folder, String newPath) {
+    List<String> segments = splitFolderPath(newPath);
+    for (int length = 1; length <= segments.size(); length++) {
+      Node found = findFolder(segments.subList(0, length));
+      if (length < segments.size() && folder.equals(found)) {
+        throw new HometreeException(
+            ErrorCode.INVALID_PATH,
+            "cannot move " + folder.getPath() + " into itself: choose a destination outside it");
+      }
+      if (length == segments.size() && found != null && !folder.equals(found)) {
+        throw new HometreeException(
+            ErrorCode.ALREADY_EXISTS,
+            "folder "
+                + found.getPath()
+                + " already exists: give the full new path, with a name that is free");
+      }
+    }
+    String name = Attributes.normalizeName("folder name", segments.getLast());
+    Id parent = createAncestors(segments);
+    anchorCutAncestor(folder);
+    for (FolderRecord record : folder.records) {
+      writeLocation(record.id(), parent, name);
     }
   }
 
@@ -220,12 +270,16 @@ final class FolderWriter {
     return parent;
   }
 
-  private Id createFolder(Id parent, Folder folder) {
+  private void checkFolderCount() {
     if (state.folders.getShownCount() >= MAX_FOLDERS) {
       throw new HometreeException(
           ErrorCode.LIMIT_EXCEEDED,
           "the household has " + MAX_FOLDERS + " virtual folders, the limit: delete some first");
     }
+  }
+
+  private Id createFolder(Id parent, Folder folder) {
+    checkFolderCount();
     String name = Attributes.normalizeName("folder name", folder.name());
     return transaction.create(
         BodyCodec.encodeFolder(parent, new Folder(name, folder.rule(), folder.groupBy())));
@@ -241,24 +295,31 @@ final class FolderWriter {
     }
     for (FolderRecord record : top.equals(moved) ? List.<FolderRecord>of() : top.records) {
       if (!record.parent().isNone()) {
-        rewriteFolder(record, Id.NONE, old -> old);
+        writeLocation(record.id(), Id.NONE, record.folder().name());
       }
     }
   }
 
-  /** Writes a live revision of {@code record}; a null {@code newParent} keeps its parent. */
-  private void rewriteFolder(
-      FolderRecord record, @Nullable Id newParent, UnaryOperator<Folder> change) {
-    Body old = readBody(record);
-    Folder folder = old.deleted() ? record.folder() : BodyCodec.decodeFolder(old);
-    transaction.put(
-        RecordKey.ofEntity(record.id()),
-        BodyCodec.encodeFolder(newParent == null ? old.parent() : newParent, change.apply(folder)));
+  /** Makes the folder {@code id} live independently of its links and properties. */
+  private void cancelDeletion(Id id) {
+    if (state.folders.isCoveredByDeletion(id)) {
+      Body body = readBody(id);
+      writeLocation(id, body.parent(), FolderRecord.decodeInitialDefinition(body).name());
+    }
   }
 
-  private Body readBody(FolderRecord record) {
-    return Objects.requireNonNull(transaction.findState(RecordKey.ofEntity(record.id())))
-        .winner()
-        .body();
+  private void writeDeletedEdits(Id id, VersionVector edits) {
+    transaction.putResolved(new RecordKey(id, Fields.DELETED_EDITS), BodyCodec.encodeVector(edits));
+  }
+
+  private void writeLocation(Id id, Id parent, String name) {
+    Folder initial = FolderRecord.decodeInitialDefinition(readBody(id));
+    transaction.put(
+        RecordKey.ofEntity(id),
+        BodyCodec.encodeFolder(parent, new Folder(name, initial.rule(), initial.groupBy())));
+  }
+
+  private Body readBody(Id id) {
+    return Objects.requireNonNull(transaction.findState(RecordKey.ofEntity(id))).winner().body();
   }
 }

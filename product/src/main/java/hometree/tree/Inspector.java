@@ -7,6 +7,7 @@ import hometree.model.DeviceId;
 import hometree.model.Fields;
 import hometree.model.Folder;
 import hometree.model.Id;
+import hometree.model.RecordKey;
 import hometree.model.RecordState;
 import hometree.model.Revision;
 import hometree.model.Volume;
@@ -36,6 +37,8 @@ final class Inspector {
   static boolean isVisibleField(String field) {
     return field.isEmpty()
         || Fields.isAnnotation(field)
+        || field.equals(Fields.RULE)
+        || field.equals(Fields.GROUP_BY)
         || field.equals(Fields.TIME_ZONE)
         || field.startsWith(Fields.MEMBER_PREFIX);
   }
@@ -64,14 +67,15 @@ final class Inspector {
       } else if (field.startsWith(Fields.TAG_PREFIX)) {
         String tag = field.substring(Fields.TAG_PREFIX.length());
         tagsByFoldedForm.merge(Names.foldText(tag), tag, (a, b) -> a.compareTo(b) <= 0 ? a : b);
-      } else if (field.startsWith(Fields.LINK_PREFIX)) {
-        links.add(describeFolder(body.parent()));
+      } else if (field.startsWith(Fields.LINK_PREFIX) && state.folders.isLive(body.parent())) {
+        links.add(state.folders.getLastPath(body.parent()));
       }
     }
-    Folder folder =
-        location instanceof Location.OfFolder(FolderTree.Node node) && node.parent != null
-            ? node.getDefinition().folder()
-            : null;
+    Folder folder = null;
+    if (location instanceof Location.OfFolder(FolderTree.Node node) && node.parent != null) {
+      folder = node.getDefinition().folder();
+      revisions.putAll(node.getDefinition().revisions());
+    }
     return new EntryDetails(
         entry,
         path,
@@ -98,7 +102,7 @@ final class Inspector {
             : revision.key().field();
     return new RevisionInfo(
         field,
-        describeValue(field, revision.body()),
+        describeValue(revision.key(), revision.body()),
         revision.id(),
         state.household.getDeviceName(state.snapshot.getAuthor(revision.id())),
         revision.timestamp());
@@ -132,7 +136,7 @@ final class Inspector {
     return records;
   }
 
-  private @Nullable String describeValue(String field, Body body) {
+  private @Nullable String describeValue(RecordKey key, Body body) {
     if (body.deleted()) {
       return null;
     }
@@ -150,14 +154,20 @@ final class Inspector {
       }
       case FOLDER -> {
         Folder folder = BodyCodec.decodeFolder(body);
-        yield TreePaths.joinPath(describeFolder(body.parent()), folder.name())
-            + (folder.rule().isEmpty() ? "" : ", rule " + folder.rule())
-            + (folder.groupBy().isEmpty()
+        yield TreePaths.joinPath(state.folders.getLastPath(body.parent()), folder.name())
+            + (folder.rule().isEmpty() || hasProperty(key, Fields.RULE)
+                ? ""
+                : ", rule " + folder.rule())
+            + (folder.groupBy().isEmpty() || hasProperty(key, Fields.GROUP_BY)
                 ? ""
                 : ", grouped by " + String.join(",", folder.groupBy()));
       }
-      case PROPERTY -> describeProperty(field, body);
+      case PROPERTY -> describeProperty(key.field(), body);
     };
+  }
+
+  private boolean hasProperty(RecordKey entity, String field) {
+    return state.snapshot.findRow(new RecordKey(entity.subject(), field)) != NONE;
   }
 
   private String describeProperty(String field, Body body) {
@@ -169,11 +179,8 @@ final class Inspector {
               DeviceId.parse(field.substring(Fields.MEMBER_PREFIX.length())), body)
           .name();
     }
-    return field.startsWith(Fields.LINK_PREFIX) ? describeFolder(body.parent()) : body.decodeText();
-  }
-
-  private String describeFolder(Id id) {
-    FolderTree.Node node = id.isNone() ? state.folders.root : state.folders.findNode(id);
-    return node == null ? "(deleted folder " + id + ")" : node.getPath();
+    return field.startsWith(Fields.LINK_PREFIX)
+        ? state.folders.getLastPath(body.parent())
+        : body.decodeText();
   }
 }

@@ -3,11 +3,14 @@ package hometree.tree;
 import static hometree.store.index.RecordTable.NONE;
 
 import hometree.model.Id;
+import hometree.model.Revision;
 import hometree.store.index.RecordTable;
 import hometree.store.index.ReplicaSnapshot;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.roaringbitmap.RoaringBitmap;
 
 /** The live link properties of one snapshot, by folder. Immutable. */
@@ -57,5 +60,14 @@ final class Links {
   /** Returns the rows of the live link properties into {@code folder}. */
   RoaringBitmap getRows(Id folder) {
     return rowsByFolder.getOrDefault(folder, Bitmaps.EMPTY);
+  }
+
+  /** Returns the IDs of the leaves of the live link properties into {@code folder}. */
+  Stream<Id> streamRevisions(RecordTable table, Id folder) {
+    return getRows(folder).stream()
+        .mapToObj(table::readLeaves)
+        .flatMap(List::stream)
+        .filter(leaf -> !leaf.body().deleted())
+        .map(Revision::id);
   }
 }

@@ -125,7 +125,7 @@ final class ListingLoader {
     }
     IntArrayList linked = new IntArrayList();
     for (FolderRecord record : folder.records) {
-      for (int link : state.links.getRows(record.id())) {
+      for (int link : record.deleted() ? Bitmaps.EMPTY : state.links.getRows(record.id())) {
         int row = findLinkedRow(link);
         if (row != NONE && !state.isHidden(row)) {
           linked.add(row);

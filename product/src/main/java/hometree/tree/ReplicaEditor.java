@@ -1,5 +1,7 @@
 package hometree.tree;
 
+import static hometree.store.index.RecordTable.NONE;
+
 import hometree.model.ErrorCode;
 import hometree.model.Folder;
 import hometree.model.HometreeException;
@@ -7,7 +9,12 @@ import hometree.model.Id;
 import hometree.model.RecordKey;
 import hometree.replication.Replica;
 import hometree.replication.Transaction;
+import hometree.tree.identity.Component;
+import hometree.tree.identity.Detachment;
+import hometree.tree.identity.Side;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -46,56 +53,97 @@ final class ReplicaEditor implements TreeEditor {
   }
 
   @Override
-  public Id editFolder(String path, @Nullable String rule, @Nullable List<String> groupBy) {
+  public Id editFolder(String path, FolderEdit edit) {
     Folder parts =
         FolderWriter.normalizeDefinition(
-            rule == null ? "" : rule, groupBy == null ? List.of() : groupBy);
-    return writeFolders(writer ->
-        writer.editFolder(
-            path,
-            old ->
-                new Folder(
-                    old.name(),
-                    (rule == null ? old : parts).rule(),
-                    (groupBy == null ? old : parts).groupBy())));
+            Objects.requireNonNullElse(edit.rule(), ""),
+            Objects.requireNonNullElse(edit.groupBy(), List.of()));
+    FolderEdit normalized =
+        new FolderEdit(
+            edit.rule() == null ? null : parts.rule(),
+            edit.groupBy() == null ? null : parts.groupBy(),
+            edit.newPath(),
+            edit.baseRevisions());
+    return writeFolders(writer -> writer.editFolder(path, normalized));
   }
 
   @Override
-  public void moveFolder(String path, String newPath) {
-    changeFolders(writer -> writer.moveFolder(path, newPath));
+  public Id deleteFolder(String path) {
+    return writeFolders(writer -> writer.deleteFolder(path));
   }
 
   @Override
-  public void deleteFolder(String path) {
-    changeFolders(writer -> writer.deleteFolder(path));
+  public void restoreFolder(Id id) {
+    changeFolders(writer -> writer.restoreFolder(id));
   }
 
   @Override
   public void addLinks(String folderPath, List<Id> ids) {
-    List<Id> entries = resolveEntries(ids);
+    List<Id> entries = resolveEntries(ids, false);
     changeFolders(writer -> writer.addLinks(folderPath, entries));
   }
 
   @Override
   public void removeLinks(String folderPath, List<Id> ids) {
-    List<Id> entries = resolveEntries(ids);
+    List<Id> entries = resolveEntries(ids, true);
     changeFolders(writer -> writer.removeLinks(folderPath, entries));
   }
 
   @Override
   public void resolveConflict(Id keep, List<Id> discard) {
-    RecordKey key = ConflictResolver.findRecord(getState.get(), keep);
-    write(transaction -> ConflictResolver.writeResolution(transaction, key, keep, discard));
+    TreeState state = getState.get();
+    RecordKey key = ConflictResolver.findRecord(state, keep);
+    write(transaction -> {
+      ConflictResolver.writeResolution(transaction, key, keep, discard);
+      if (key.isEntity()) {
+        new FolderWriter(state, transaction).extendDeletion(key.subject());
+      }
+    });
   }
 
-  private List<Id> resolveEntries(List<Id> ids) {
-    if (ids.size() > MAX_EDITS) {
+  @Override
+  public void attachMissing(Id id, @Nullable Id target) {
+    TreeState state = getState.get();
+    write(transaction -> new MissingWriter(state, transaction).attachEntry(id, target));
+  }
+
+  @Override
+  public void dismissMissing(List<Id> ids) {
+    checkCount(ids.size(), "entries");
+    TreeState state = getState.get();
+    write(transaction ->
+        ids.stream().distinct().forEach(new MissingWriter(state, transaction)::dismissEntry));
+  }
+
+  @Override
+  public void detachEntry(Id id, Map<String, Side> choices, @Nullable Side defaultSide) {
+    checkCount(choices.size(), "sides");
+    Id entry = Identities.resolveDiskEntry(getState.get(), id);
+    write(transaction ->
+        new Detachment(transaction.getSnapshot(), entry)
+            .writeTo(transaction, choices, defaultSide));
+  }
+
+  private List<Id> resolveEntries(List<Id> ids, boolean mayBeMissing) {
+    checkCount(ids.size(), "entries");
+    TreeState state = getState.get();
+    return ids.stream()
+        .map(id ->
+            mayBeMissing
+                    && Identities.findDiskEntry(state, id) == NONE
+                    && Component.of(state.snapshot, id).isAnnotated()
+                ? id
+                : Identities.resolveDiskEntry(state, id))
+        .distinct()
+        .toList();
+  }
+
+  private static void checkCount(int count, String noun) {
+    if (count > MAX_EDITS) {
       throw new HometreeException(
           ErrorCode.LIMIT_EXCEEDED,
-          "the request names " + ids.size() + " entries: split it into at most " + MAX_EDITS);
+          "the request names " + count + " " + noun + ": split it into at most " + MAX_EDITS);
     }
-    TreeState state = getState.get();
-    return ids.stream().map(id -> Identities.resolveDiskEntry(state, id)).distinct().toList();
   }
 
   private void write(Consumer<Transaction> action) {

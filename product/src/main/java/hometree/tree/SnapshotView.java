@@ -18,20 +18,14 @@ import org.jspecify.annotations.Nullable;
 final class SnapshotView implements TreeView {
   private final TreeState state;
   private final Navigator navigator;
-  private final CursorStore<Entry> entryCursors;
-  private final CursorStore<Conflict> conflictCursors;
+  private final CursorStores cursors;
   private final Semaphore pagePermits;
 
-  SnapshotView(
-      TreeState state,
-      CursorStore<Entry> entryCursors,
-      CursorStore<Conflict> conflictCursors,
-      Semaphore pagePermits) {
+  SnapshotView(TreeState state, CursorStores cursors, Semaphore pagePermits) {
     this.pagePermits = pagePermits;
     this.state = state;
     this.navigator = new Navigator(state, true);
-    this.entryCursors = entryCursors;
-    this.conflictCursors = conflictCursors;
+    this.cursors = cursors;
   }
 
   @Override
@@ -130,22 +124,53 @@ final class SnapshotView implements TreeView {
 
   @Override
   public Page<Conflict> listConflicts(int limit, @Nullable String cursor) {
+    return readListPage(cursors.conflicts(), new Conflicts(state)::openSource, limit, cursor);
+  }
+
+  @Override
+  public Page<MissingEntry> listMissing(
+      @Nullable String folderPath, int limit, @Nullable String cursor) {
+    return readListPage(
+        cursors.missingEntries(),
+        () -> new MissingEntries(state).openSource(folderPath),
+        limit,
+        cursor);
+  }
+
+  @Override
+  public Page<DeletedFolder> listDeletedFolders(int limit, @Nullable String cursor) {
+    return readListPage(
+        cursors.deletedFolders(), () -> DeletedFolders.openSource(state), limit, cursor);
+  }
+
+  @Override
+  public ComponentDetails describeComponent(Id id) {
+    return ComponentDetails.describeEntry(state, id);
+  }
+
+  private <T> Page<T> readListPage(
+      CursorStore<T> store,
+      Supplier<PageSource<T>> openSource,
+      int limit,
+      @Nullable String cursor) {
     PageRequest.checkLimit(limit);
     return cursor == null
-        ? conflictCursors.readFirstPage(state, () -> new ConflictSource(state), _ -> 0, limit)
-        : conflictCursors.readNextPage(cursor, limit);
+        ? store.readFirstPage(state, openSource, _ -> 0, limit)
+        : store.readNextPage(cursor, limit);
   }
 
   private Page<Entry> readPage(Supplier<Contents> contents, PageRequest request, boolean isSearch) {
     pagePermits.acquireUninterruptibly();
     try {
       return request.cursor() != null
-          ? entryCursors.readNextPage(request.cursor(), request.limit())
-          : entryCursors.readFirstPage(
-              state,
-              () -> new EntrySource(state, contents.get(), request, isSearch),
-              source -> source.resolveOffset(request),
-              request.limit());
+          ? cursors.entries().readNextPage(request.cursor(), request.limit())
+          : cursors
+              .entries()
+              .readFirstPage(
+                  state,
+                  () -> new EntrySource(state, contents.get(), request, isSearch),
+                  source -> source.resolveOffset(request),
+                  request.limit());
     } finally {
       pagePermits.release();
     }

@@ -1,7 +1,10 @@
 package hometree.tree;
 
 import hometree.model.Id;
+import hometree.tree.identity.Detachment;
+import hometree.tree.identity.Side;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,23 +30,42 @@ public interface TreeEditor {
   /** Like {@link #putFolder}, but an existing folder is {@code ALREADY_EXISTS}. */
   Id createFolder(String path, String rule, List<String> groupBy);
 
-  /** Replaces the parts of an existing folder's definition that are not null, in one step. */
-  Id editFolder(String path, @Nullable String rule, @Nullable List<String> groupBy);
+  /** Applies all of {@code edit} to an existing folder, or nothing, and returns the folder's ID. */
+  Id editFolder(String path, FolderEdit edit);
 
   /** Moves or renames a folder so that its path becomes {@code newPath}. */
-  void moveFolder(String path, String newPath);
+  default void moveFolder(String path, String newPath) {
+    editFolder(path, new FolderEdit(null, null, newPath, Map.of()));
+  }
 
-  /** Deletes a folder with its subfolders and links. No file is affected. */
-  void deleteFolder(String path);
+  /** Deletes a folder with its subfolders, and returns its ID. No file is affected. */
+  Id deleteFolder(String path);
+
+  /** Brings back a deleted folder with its rule, links and subfolders. */
+  void restoreFolder(Id id);
 
   /** Shows the disk entries {@code ids} in the folder at {@code folderPath}. */
   void addLinks(String folderPath, List<Id> ids);
 
+  /** Removes the links of {@code ids}, which may be missing entries. */
   void removeLinks(String folderPath, List<Id> ids);
 
   /**
-   * Supersedes the leaves {@code keep} and {@code discard} of one record with the value of {@code
+   * Supersedes the leaves {@code keep} and {@code discard} of one conflict with the value of {@code
    * keep}. Other leaves stay open. A revision that is no longer a leaf is {@code EDIT_CONFLICT}.
    */
   void resolveConflict(Id keep, List<Id> discard);
+
+  /**
+   * Gives the annotations of a {@link MissingEntry} to the disk entry {@code target}.
+   *
+   * @param target null for the entry at {@link MissingEntry#successorPath}
+   */
+  void attachMissing(Id id, @Nullable Id target);
+
+  /** Removes the annotations of missing entries. Any other ID is {@code NOT_FOUND}. */
+  void dismissMissing(List<Id> ids);
+
+  /** Separates a disk entry from its component; see {@link Detachment#writeTo}. */
+  void detachEntry(Id id, Map<String, Side> choices, @Nullable Side defaultSide);
 }

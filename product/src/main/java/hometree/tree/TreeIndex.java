@@ -35,8 +35,7 @@ final class TreeIndex {
   private final Executor workers;
   private final InstantSource clock;
   private final long cacheBytes;
-  private final CursorStore<Entry> entryCursors;
-  private final CursorStore<Conflict> conflictCursors;
+  private final CursorStores cursors;
   private final ReentrantLock derivationLock = new ReentrantLock();
   private final AtomicReference<@Nullable TreeState> preparedState = new AtomicReference<>();
   private volatile @Nullable TreeState newestState;
@@ -63,13 +62,12 @@ final class TreeIndex {
             ? PAGE_PERMITS_PER_PROCESSOR * ResourceBudget.PROCESS.getProcessorCount()
             : Integer.MAX_VALUE;
     pagePermits = new Semaphore(permitCount, true);
-    entryCursors = new CursorStore<>(clock, cacheBytes / 2);
-    conflictCursors = new CursorStore<>(clock, cacheBytes / 16);
+    cursors = new CursorStores(clock, cacheBytes);
     maintainer = new Maintainer(this::getState, background, clock);
   }
 
   TreeView getView() {
-    return new SnapshotView(getState(), entryCursors, conflictCursors, pagePermits);
+    return new SnapshotView(getState(), cursors, pagePermits);
   }
 
   /** Returns a state at least as new as the snapshot at the time of the call. */
@@ -112,8 +110,7 @@ final class TreeIndex {
 
   /** Releases the snapshots of idle cursors. */
   void expireCursors() {
-    entryCursors.expireCursors();
-    conflictCursors.expireCursors();
+    cursors.expireCursors();
   }
 
   private TreeState deriveState(@Nullable TreeState old, ReplicaSnapshot snapshot) {

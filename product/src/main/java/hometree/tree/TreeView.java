@@ -63,4 +63,17 @@ public interface TreeView {
 
   /** Returns a page of the records that have open conflicts, ordered by ID and field. */
   Page<Conflict> listConflicts(int limit, @Nullable String cursor);
+
+  /**
+   * Returns a page of the annotations that no entry shows, ordered by ID.
+   *
+   * @param folderPath null for all; otherwise only the entries that are linked into this folder
+   */
+  Page<MissingEntry> listMissing(@Nullable String folderPath, int limit, @Nullable String cursor);
+
+  /** Returns a page of the deleted virtual folders, the last deleted first. */
+  Page<DeletedFolder> listDeletedFolders(int limit, @Nullable String cursor);
+
+  /** Returns the other members and the values of the component of {@code id}. */
+  ComponentDetails describeComponent(Id id);
 }

@@ -294,17 +294,65 @@ paths:
         "200": { $ref: "#/components/responses/Empty" }
         default: { $ref: "#/components/responses/Problem" }
     patch:
-      summary: Change the given members of an existing virtual folder and keep the others
+      summary: Change the given members of an existing virtual folder and keep the others. A refused request writes nothing
       parameters: [{ $ref: "#/components/parameters/requiredPath" }]
-      requestBody: { content: { application/json: { schema: { $ref: "#/components/schemas/FolderDefinition" } } } }
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                rule: { type: [string, "null"] }
+                group_by: { type: [array, string, "null"], items: { type: string } }
+                new_path: { type: string, description: "The new path, including the name" }
+                base_revisions:
+                  type: object
+                  description: "Of `location`, `rule` and `group_by` in `attribute_revisions`; 409 `edit_conflict` if one has changed"
+                  additionalProperties: { $ref: "#/components/schemas/Id" }
       responses:
-        "200": { $ref: "#/components/responses/Empty" }
+        "200": { $ref: "#/components/responses/FolderId" }
         default: { $ref: "#/components/responses/Problem" }
     delete:
-      summary: Delete a virtual folder; no file is touched
+      summary: Delete a virtual folder with its subfolders; no file is touched
       parameters: [{ $ref: "#/components/parameters/requiredPath" }]
       responses:
-        "200": { $ref: "#/components/responses/Empty" }
+        "200": { $ref: "#/components/responses/FolderId" }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/folders/deleted:
+    get:
+      summary: One page of the deleted virtual folders, the last deleted first
+      parameters:
+        - $ref: "#/components/parameters/limit"
+        - $ref: "#/components/parameters/cursor"
+      responses:
+        "200":
+          description: The page
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  entries: { type: array, items: { $ref: "#/components/schemas/DeletedFolder" } }
+                  total_count: { type: integer }
+                  next_cursor: { type: [string, "null"] }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/folders/restore:
+    post:
+      summary: Bring back a deleted folder with its rule, links and subfolders
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [id]
+              properties:
+                id: { $ref: "#/components/schemas/Id" }
+      responses:
+        "200":
+          description: The folder
+          content: { application/json: { schema: { type: object, properties: { id: { $ref: "#/components/schemas/Id" }, path: { type: string } } } } }
         default: { $ref: "#/components/responses/Problem" }
   /v1/folders/move:
     post:
@@ -367,6 +415,82 @@ paths:
               properties:
                 keep: { $ref: "#/components/schemas/Id" }
                 discard: { type: array, items: { $ref: "#/components/schemas/Id" } }
+      responses:
+        "200": { $ref: "#/components/responses/Empty" }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/missing:
+    get:
+      summary: One page of the annotations that no entry shows, ordered by ID
+      parameters:
+        - { name: folder, in: query, description: Only the entries that are linked into this folder, schema: { type: string } }
+        - $ref: "#/components/parameters/limit"
+        - $ref: "#/components/parameters/cursor"
+      responses:
+        "200":
+          description: The page
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  entries: { type: array, items: { $ref: "#/components/schemas/MissingEntry" } }
+                  total_count: { type: integer }
+                  next_cursor: { type: [string, "null"] }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/missing/attach:
+    post:
+      summary: Give the annotations of a missing entry to an existing one
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [id]
+              properties:
+                id: { $ref: "#/components/schemas/Id" }
+                to: { type: string, description: "The ID of the existing entry; by default, the entry at `successor_path`" }
+      responses:
+        "200": { $ref: "#/components/responses/Empty" }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/missing/dismiss:
+    post:
+      summary: Remove the annotations of missing entries
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [ids]
+              properties:
+                ids: { type: array, maxItems: 10000, items: { $ref: "#/components/schemas/Id" } }
+      responses:
+        "200": { $ref: "#/components/responses/Empty" }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/component:
+    get:
+      summary: The other IDs that share an entry's annotations, and the side that keeps each value in a detachment
+      parameters: [{ $ref: "#/components/parameters/path" }, { $ref: "#/components/parameters/id" }]
+      responses:
+        "200":
+          description: The component
+          content: { application/json: { schema: { $ref: "#/components/schemas/Component" } } }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/component/detach:
+    post:
+      summary: Stop an entry from sharing annotations with the other members of its component
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [id]
+              properties:
+                id: { $ref: "#/components/schemas/Id" }
+                sides: { type: object, description: By field or by revision, additionalProperties: { $ref: "#/components/schemas/Side" } }
+                default_side: { $ref: "#/components/schemas/Side" }
       responses:
         "200": { $ref: "#/components/responses/Empty" }
         default: { $ref: "#/components/responses/Problem" }
@@ -675,6 +799,7 @@ components:
     directoriesFirst: { name: directories_first, in: query, description: Directories precede files in either order, schema: { type: boolean, default: false } }
     annotations: { name: annotations, in: query, description: Add `tags` and `rating` to the entries that have them, schema: { type: boolean, default: false } }
   responses:
+    FolderId: { description: Done and durable, content: { application/json: { schema: { type: object, properties: { id: { $ref: "#/components/schemas/Id" } } } } } }
     Empty: { description: Done and durable, content: { application/json: { schema: { type: object } } } }
     Pins:
       description: The pins
@@ -823,10 +948,40 @@ components:
       properties:
         folder: { type: string, description: The path of the virtual folder }
         ids: { type: array, maxItems: 10000, items: { $ref: "#/components/schemas/Id" } }
+    DeletedFolder:
+      type: object
+      properties:
+        id: { $ref: "#/components/schemas/Id" }
+        path: { type: string }
+        device: { type: string }
+        deleted: { type: string, format: date-time }
+    MissingEntry:
+      type: object
+      properties:
+        id: { $ref: "#/components/schemas/Id" }
+        name: { type: [string, "null"] }
+        last_path: { type: [string, "null"] }
+        type: { enum: [file, directory, symlink] }
+        size: { type: [integer, "null"] }
+        modified: { type: [string, "null"], format: date-time }
+        reason: { enum: [deleted, volume_removed, not_transferred] }
+        successor_path: { type: [string, "null"], description: "For `not_transferred`, the entry that the values never reached" }
+        values: { type: array, items: { $ref: "#/components/schemas/FieldRevision" } }
+    Side: { enum: [entry, others, both] }
+    Component:
+      type: object
+      properties:
+        members:
+          type: array
+          items: { type: object, properties: { id: { $ref: "#/components/schemas/Id" }, path: { type: [string, "null"] }, live: { type: boolean } } }
+        values:
+          type: array
+          items: { allOf: [{ $ref: "#/components/schemas/FieldRevision" }, { properties: { side: { $ref: "#/components/schemas/Side" } } }] }
     Conflict:
       type: object
       properties:
         id: { type: string }
+        name: { type: [string, "null"], description: "The last known name, also if `path` is null" }
         path: { type: [string, "null"] }
         field: { type: string }
         winner: { $ref: "#/components/schemas/FieldRevision" }

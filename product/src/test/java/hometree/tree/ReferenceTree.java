@@ -162,11 +162,7 @@ final class ReferenceTree {
       Predicate<RecordType> isChildType, RecordType containerType) {
     Set<Id> shown = new HashSet<>();
     entities.forEach((id, body) -> {
-      if (isChildType.test(body.type())
-          && (!body.deleted()
-              || (body.type() == RecordType.FOLDER
-                  && annotatedIds.stream()
-                      .anyMatch(entry -> isLive(new RecordKey(entry, Fields.LINK_PREFIX + id)))))) {
+      if (isChildType.test(body.type()) && !isDeleted(id)) {
         for (Id next = id;
             !next.isNone() && isChildType.test(getBody(next).type());
             next = getShownParent(next, containerType)) {
@@ -241,7 +237,7 @@ final class ReferenceTree {
     Map<String, List<Id>> merged =
         records.stream()
             .flatMap(id -> folderChildren.getOrDefault(id, List.of()).stream())
-            .sorted(Comparator.comparing((Id id) -> getBody(id).deleted()).thenComparing(id -> id))
+            .sorted(Comparator.comparing(this::isDeleted).thenComparing(id -> id))
             .collect(
                 Collectors.groupingBy(
                     id -> Names.foldText(getFolder(id).name()) + "\n" + getFolder(id).rule()));
@@ -380,6 +376,13 @@ final class ReferenceTree {
         .orElse(null);
   }
 
+  /** No deletion of {@link RandomHousehold} has seen a link, so any link keeps its folder. */
+  private boolean isDeleted(Id id) {
+    return getBody(id).deleted()
+        && annotatedIds.stream()
+            .noneMatch(entry -> isLive(new RecordKey(entry, Fields.LINK_PREFIX + id)));
+  }
+
   private boolean isLive(RecordKey key) {
     Revision winner = winners.get(key);
     return winner != null && !winner.body().deleted();
@@ -389,7 +392,7 @@ final class ReferenceTree {
     Body body = getBody(id);
     Folder folder =
         body.data().length == 0 ? new Folder("", "", List.of()) : BodyCodec.decodeFolder(body);
-    return body.deleted() ? new Folder(folder.name(), "", List.of()) : folder;
+    return isDeleted(id) ? new Folder(folder.name(), "", List.of()) : folder;
   }
 
   private LocalDateTime getTaken(Id id) {

@@ -182,16 +182,40 @@ class TreeEditorTest extends TreeFixture {
   }
 
   @Test
-  void deletedFolderWithALateLinkIsShownWithoutItsRule() {
-    createFile(volume, "IMG_2.jpg");
-    Id folder = editor.createFolder("/A/B", "kind:photo", List.of());
-    editor.deleteFolder("/A");
-    put(
-        new RecordKey(photo, Fields.LINK_PREFIX + folder),
-        Body.of(RecordType.PROPERTY, folder, new byte[0]));
-    assertThat(listNames("/A/B")).containsExactly("IMG_1.jpg");
-    editor.deleteFolder("/A");
-    assertThat(listNames("/")).containsExactly("Devices");
+  void aFolderEditIsAtomicAndChecksOnlyTheGivenBaseRevisions() {
+    Id folder = editor.createFolder("/A", "ext:pdf", List.of());
+    editor.createFolder("/Taken", "", List.of());
+    Map<String, Id> base = statEntry(folder).revisions();
+    assertRefused(
+        ErrorCode.ALREADY_EXISTS,
+        "/Taken",
+        () -> editor.editFolder("/A", new FolderEdit("ext:jpg", null, "/Taken", base)));
+
+    editor.editFolder("/A", new FolderEdit("ext:txt", null, null, base));
+    assertRefused(
+        ErrorCode.EDIT_CONFLICT,
+        "rule",
+        () -> editor.editFolder("/A", new FolderEdit("ext:jpg", null, "/B", base)));
+    assertRefused(
+        ErrorCode.INVALID_REQUEST,
+        "group_by",
+        () -> editor.editFolder("/A", new FolderEdit(null, null, "/B", Map.of("name", folder))));
+    editor.editFolder(
+        "/A",
+        new FolderEdit(
+            null, List.of("year"), "/B", Map.of("location", folder, "group_by", folder)));
+
+    assertThat(statEntry(folder).folder()).isEqualTo(new Folder("B", "ext:txt", List.of("year")));
+  }
+
+  @Test
+  void aRenameAndAConcurrentRuleBothApply() {
+    Id folder = editor.createFolder("/A", "ext:pdf", List.of());
+    editor.moveFolder("/A", "/B");
+    putConcurrently(new RecordKey(folder, Fields.RULE), Body.ofText("ext:jpg"));
+
+    assertThat(listNames("/B")).containsExactly("IMG_1.jpg");
+    assertThat(listConflicts()).isEmpty();
   }
 
   @Test
@@ -202,22 +226,6 @@ class TreeEditorTest extends TreeFixture {
     assertThat(listNames("/A")).containsExactly("B");
     editor.moveFolder("/A/B", "/C");
     assertThat(listNames("/")).containsExactly("A", "C", "Devices");
-  }
-
-  @Test
-  void conflictOfAMovedFileIsListedOnce() {
-    Id successor = createFile(volume, "moved.jpg");
-    put(new RecordKey(photo, Fields.NOTE), Body.ofText("first"));
-    putConcurrently(new RecordKey(photo, Fields.NOTE), Body.ofText("second"));
-    put(RecordKey.ofEntity(photo), Body.ofTombstone(RecordType.FILE));
-    put(new RecordKey(photo, Fields.ALIAS), Body.of(RecordType.PROPERTY, successor, new byte[0]));
-    assertThat(tree.getView().listConflicts(10, null).entries()).isEmpty();
-
-    put(new RecordKey(successor, Fields.NOTE), Body.ofText("first"));
-    putConcurrently(new RecordKey(successor, Fields.NOTE), Body.ofText("second"));
-    assertThat(tree.getView().listConflicts(10, null).entries())
-        .extracting(Conflict::id)
-        .containsExactly(successor);
   }
 
   @Test

@@ -19,9 +19,11 @@ import hometree.replication.Replica;
 import hometree.store.BodyCodec;
 import hometree.store.MemoryKeyValueStore;
 import hometree.tree.copies.Fingerprint;
+import hometree.tree.identity.Edges;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 
 /**
@@ -84,6 +86,29 @@ abstract class TreeFixture {
   static Body createFileBody(Id parent, String name, long size) {
     return new Body(
         RecordType.FILE, false, parent, name.getBytes(UTF_8), size, 0, Body.NO_DATE, Id.NONE);
+  }
+
+  /** Deletes a file as a scanner does that knows of no annotation. */
+  final void deleteEntry(Id id) {
+    put(RecordKey.ofEntity(id), Body.ofTombstone(RecordType.FILE));
+  }
+
+  final boolean connectEntries(Id first, Id second) {
+    return replica.write(transaction -> Edges.connectEntries(transaction, first, second));
+  }
+
+  /** Edits one attribute and returns its new revision. */
+  final Id setField(Id id, String field, String value) {
+    editor.applyEdits(List.of(createFieldEdit(id, field, value)));
+    return Objects.requireNonNull(statEntry(id).revisions().get(field));
+  }
+
+  final EntryDetails statEntry(Id id) {
+    return tree.getView().statById(id.toString());
+  }
+
+  final List<Conflict> listConflicts() {
+    return tree.getView().listConflicts(PageRequest.MAX_LIMIT, null).entries();
   }
 
   static Body createBody(RecordType type, Id parent, String name) {

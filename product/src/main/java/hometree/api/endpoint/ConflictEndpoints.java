@@ -51,6 +51,7 @@ public final class ConflictEndpoints implements Endpoints {
   private static void writeConflict(JsonGenerator json, Conflict conflict) throws IOException {
     json.writeStringField("id", conflict.id().toString());
     json.writeStringField("path", conflict.path());
+    json.writeStringField("name", conflict.name());
     json.writeStringField("field", conflict.winner().field());
     json.writeObjectFieldStart("winner");
     EntryWriter.writeRevision(json, conflict.winner());

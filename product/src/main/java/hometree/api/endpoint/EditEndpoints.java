@@ -39,14 +39,18 @@ public final class EditEndpoints implements Endpoints {
 
   private static Edit parseEdit(JsonObject edit) {
     edit.restrictTo("id", "set", "add_tags", "remove_tags", "base_revisions");
-    Map<String, Id> baseRevisions = new LinkedHashMap<>();
-    edit.getScalars("base_revisions")
-        .forEach((field, id) -> baseRevisions.put(field, id.isEmpty() ? Id.NONE : Id.parse(id)));
     return new Edit(
         Id.parse(edit.requireString("id")),
         edit.getScalars("set"),
         edit.getStrings("add_tags", MAX_TAGS_PER_EDIT),
         edit.getStrings("remove_tags", MAX_TAGS_PER_EDIT),
-        baseRevisions);
+        parseBaseRevisions(edit));
+  }
+
+  static Map<String, Id> parseBaseRevisions(JsonObject edit) {
+    Map<String, Id> baseRevisions = new LinkedHashMap<>();
+    edit.getScalars("base_revisions")
+        .forEach((field, id) -> baseRevisions.put(field, id.isEmpty() ? Id.NONE : Id.parse(id)));
+    return baseRevisions;
   }
 }

@@ -1,25 +1,34 @@
 package hometree.api.endpoint;
 
+import com.fasterxml.jackson.core.JsonGenerator;
 import hometree.http.Endpoints;
 import hometree.http.Exchange;
 import hometree.http.JsonObject;
+import hometree.http.Query;
 import hometree.http.Route;
+import hometree.http.Timestamps;
 import hometree.model.Id;
 import hometree.node.Node;
+import hometree.tree.DeletedFolder;
+import hometree.tree.FolderEdit;
+import hometree.tree.Page;
+import hometree.tree.Tree;
 import hometree.tree.TreeEditor;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 
-/** Creates, changes, moves and deletes virtual folders and their links. */
+/** Creates, changes, moves, deletes and restores virtual folders and their links. */
 public final class FolderEndpoints implements Endpoints {
   private static final int MAX_GROUP_KEYS = 16;
 
+  private final Tree tree;
   private final TreeEditor editor;
 
   public FolderEndpoints(Node node) {
-    this.editor = node.getTree().getEditor();
+    this.tree = node.getTree();
+    this.editor = tree.getEditor();
   }
 
   @Override
@@ -28,6 +37,9 @@ public final class FolderEndpoints implements Endpoints {
         Route.of("PUT", "/v1/folders", this::putFolder).withParameters("path", "exclusive"),
         Route.of("PATCH", "/v1/folders", this::patchFolder).withParameters("path"),
         Route.of("DELETE", "/v1/folders", this::deleteFolder).withParameters("path"),
+        Route.of("GET", "/v1/folders/deleted", this::sendDeletedFolders)
+            .withParameters("limit", "cursor"),
+        Route.of("POST", "/v1/folders/restore", this::restoreFolder),
         Route.of("POST", "/v1/folders/move", this::moveFolder),
         Route.of("POST", "/v1/folders/link", exchange -> editLinks(exchange, editor::addLinks)),
         Route.of(
@@ -46,18 +58,39 @@ public final class FolderEndpoints implements Endpoints {
 
   private void patchFolder(Exchange exchange) throws IOException {
     String path = exchange.getQuery().requireString("path");
-    JsonObject body = exchange.readJson("rule", "group_by");
+    JsonObject body = exchange.readJson("rule", "group_by", "new_path", "base_revisions");
     sendFolderId(
         exchange,
         editor.editFolder(
             path,
-            body.hasMember("rule") ? parseRule(body) : null,
-            body.hasMember("group_by") ? parseGroupKeys(body) : null));
+            new FolderEdit(
+                body.hasMember("rule") ? parseRule(body) : null,
+                body.hasMember("group_by") ? parseGroupKeys(body) : null,
+                body.findString("new_path"),
+                EditEndpoints.parseBaseRevisions(body))));
   }
 
   private void deleteFolder(Exchange exchange) throws IOException {
-    editor.deleteFolder(exchange.getQuery().requireString("path"));
-    exchange.sendSuccess();
+    sendFolderId(exchange, editor.deleteFolder(exchange.getQuery().requireString("path")));
+  }
+
+  private void sendDeletedFolders(Exchange exchange) throws IOException {
+    Query query = exchange.getQuery();
+    Page<DeletedFolder> page =
+        tree.getView()
+            .listDeletedFolders(TreeEndpoints.parseLimit(query), query.findString("cursor"));
+    exchange.sendJson(
+        json -> EntryWriter.writePage(json, page, FolderEndpoints::writeDeletedFolder));
+  }
+
+  private void restoreFolder(Exchange exchange) throws IOException {
+    Id id = Id.parse(exchange.readJson("id").requireString("id"));
+    editor.restoreFolder(id);
+    String path = tree.getView().statById(id.toString()).path();
+    exchange.sendJson(json -> {
+      json.writeStringField("id", id.toString());
+      json.writeStringField("path", path);
+    });
   }
 
   private void moveFolder(Exchange exchange) throws IOException {
@@ -89,5 +122,13 @@ public final class FolderEndpoints implements Endpoints {
 
   private static void sendFolderId(Exchange exchange, Id id) throws IOException {
     exchange.sendJson(json -> json.writeStringField("id", id.toString()));
+  }
+
+  private static void writeDeletedFolder(JsonGenerator json, DeletedFolder folder)
+      throws IOException {
+    json.writeStringField("id", folder.id().toString());
+    json.writeStringField("path", folder.path());
+    json.writeStringField("device", folder.device());
+    json.writeStringField("deleted", Timestamps.formatInstant(folder.deletedMillis()));
   }
 }

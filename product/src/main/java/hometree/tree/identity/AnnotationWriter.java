@@ -12,6 +12,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 
 /**
  * Writes a person's edits of one entry's annotations into one transaction.
@@ -30,10 +31,15 @@ public final class AnnotationWriter {
 
   /** Creates a writer for the disk entry {@code entry}, which must have been committed. */
   public AnnotationWriter(Transaction transaction, Id entry) {
+    this(transaction, entry, _ -> true);
+  }
+
+  /** Creates a writer that reads and writes only the members that {@code memberTest} accepts. */
+  AnnotationWriter(Transaction transaction, Id entry, Predicate<Id> memberTest) {
     this.transaction = transaction;
     this.entry = entry;
     this.component = Component.of(transaction.getSnapshot(), entry);
-    this.members = component.listMembers();
+    this.members = component.listMembers().stream().filter(memberTest).toList();
     this.needsAnchor =
         !component.isAnnotated() || Anchor.findStored(transaction.getSnapshot(), entry) == null;
   }

@@ -2,6 +2,7 @@ package hometree.tree.identity;
 
 import static hometree.store.index.RecordTable.NONE;
 
+import hometree.model.Body;
 import hometree.model.Fields;
 import hometree.model.Id;
 import hometree.model.RecordKey;
@@ -15,6 +16,7 @@ import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -75,6 +77,14 @@ public final class Component {
         action.accept(component);
       }
     }
+  }
+
+  /** Returns the first of {@code leaves} for each combination of field and body. */
+  public static List<Revision> selectDistinctValues(List<Revision> leaves) {
+    Map<Map.Entry<String, Body>, Revision> firstLeaves = new LinkedHashMap<>();
+    leaves.forEach(
+        leaf -> firstLeaves.putIfAbsent(Map.entry(leaf.key().field(), leaf.body()), leaf));
+    return List.copyOf(firstLeaves.values());
   }
 
   public int getMemberCount() {

@@ -11,7 +11,6 @@ import hometree.model.Revision;
 import hometree.store.BodyCodec;
 import hometree.store.index.RecordTable;
 import hometree.store.index.ReplicaSnapshot;
-import hometree.tree.PageSource.Slice;
 import hometree.tree.column.Names;
 import hometree.tree.identity.Anchor;
 import hometree.tree.identity.Component;
@@ -24,20 +23,22 @@ import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
 /** The records of one state that have open conflicts, ordered by ID and field. */
-final class ConflictSource implements PageSource<Conflict> {
+final class Conflicts {
   private final TreeState state;
   private final RecordTable table;
-  private final int[] rows;
 
-  ConflictSource(TreeState state) {
+  Conflicts(TreeState state) {
     this.state = state;
     this.table = state.table;
+  }
+
+  PageSource<Conflict> openSource() {
     IntArrayList conflicted = findConflictedRows(state);
     conflicted.sort((int a, int b) -> {
       int order = getSubject(a).compareTo(getSubject(b));
       return order != 0 ? order : getField(a).compareTo(getField(b));
     });
-    this.rows = conflicted.toIntArray();
+    return new RowListSource<>(conflicted.toIntArray(), this::describeConflicts);
   }
 
   /** Returns the record with the winner of the conflict that has {@code revision} as a leaf. */
@@ -51,24 +52,7 @@ final class ConflictSource implements PageSource<Conflict> {
         .orElse(null);
   }
 
-  @Override
-  public int getSize() {
-    return rows.length;
-  }
-
-  @Override
-  public long getSizeInBytes() {
-    return (long) rows.length * Integer.BYTES;
-  }
-
-  @Override
-  public boolean isValidLastRow(int row) {
-    return false;
-  }
-
-  @Override
-  public Slice<Conflict> readSlice(int offset, int previousRow, int limit) {
-    int[] page = Arrays.stream(rows).skip(offset).limit(limit).toArray();
+  private List<Conflict> describeConflicts(int[] page) {
     int[] entryRows =
         Arrays.stream(page)
             .map(row -> Identities.findDiskEntry(state, getSubject(row)))
@@ -91,7 +75,7 @@ final class ConflictSource implements PageSource<Conflict> {
               inspector.describeRevision(record.winner()),
               inspector.describeRevisions(record.conflicts())));
     }
-    return new Slice<>(conflicts, NONE);
+    return conflicts;
   }
 
   /** Returns the row of the winner of each conflict. */
@@ -138,7 +122,7 @@ final class ConflictSource implements PageSource<Conflict> {
     RecordState entity = id.isNone() ? null : state.snapshot.findState(RecordKey.ofEntity(id));
     for (Revision leaf : entity == null ? List.<Revision>of() : entity.leaves()) {
       Body body = leaf.body();
-      if (body.data().length > 0) {
+      if (!body.deleted()) {
         return switch (body.type()) {
           case FOLDER -> BodyCodec.decodeFolder(body).name();
           case VOLUME -> BodyCodec.decodeVolume(body).name();
@@ -146,7 +130,11 @@ final class ConflictSource implements PageSource<Conflict> {
         };
       }
     }
-    Anchor anchor = Anchor.findStored(state.snapshot, id);
+    FolderRecord folder = state.folders.findRecord(id);
+    if (folder != null) {
+      return folder.folder().name();
+    }
+    Anchor anchor = Anchor.findLatest(state.snapshot, id);
     return anchor == null ? null : Names.decodeName(anchor.getName());
   }
 

@@ -1,0 +1,25 @@
+package hometree.tree;
+
+import java.time.InstantSource;
+import java.util.List;
+
+/** The open cursors of one tree, by type of element. */
+record CursorStores(
+    CursorStore<Entry> entries,
+    CursorStore<Conflict> conflicts,
+    CursorStore<MissingEntry> missingEntries,
+    CursorStore<DeletedFolder> deletedFolders) {
+
+  /** Creates stores whose budgets are fractions of the listing cache's {@code cacheBytes}. */
+  CursorStores(InstantSource clock, long cacheBytes) {
+    this(
+        new CursorStore<>(clock, cacheBytes / 2),
+        new CursorStore<>(clock, cacheBytes / 48),
+        new CursorStore<>(clock, cacheBytes / 48),
+        new CursorStore<>(clock, cacheBytes / 48));
+  }
+
+  void expireCursors() {
+    List.of(entries, conflicts, missingEntries, deletedFolders).forEach(CursorStore::expireCursors);
+  }
+}

@@ -1,0 +1,34 @@
+package hometree.tree;
+
+import hometree.model.Id;
+import hometree.model.RecordType;
+import hometree.tree.identity.Anchor;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Annotations that no entry of the tree shows.
+ *
+ * @param id the member of the component that was recorded last
+ * @param lastPath null, like {@code anchor}, if no record retains the entry's name
+ * @param successorPath for {@link Reason#NOT_TRANSFERRED}, the entry that {@code id} resolves to
+ * @param values greatest first; a field with an open conflict has several
+ */
+public record MissingEntry(
+    Id id,
+    RecordType type,
+    Reason reason,
+    @Nullable String lastPath,
+    @Nullable Anchor anchor,
+    @Nullable String successorPath,
+    List<RevisionInfo> values) {
+
+  /** Why the annotations are not shown. */
+  public enum Reason {
+    /** The entry was deleted, moved out of every volume, or is now ignored. */
+    DELETED,
+    VOLUME_REMOVED,
+    /** The ID is an alias, and these values never reached its target. */
+    NOT_TRANSFERRED
+  }
+}

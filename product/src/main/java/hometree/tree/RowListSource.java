@@ -1,0 +1,40 @@
+package hometree.tree;
+
+import static hometree.store.index.RecordTable.NONE;
+
+import hometree.tree.PageSource.Slice;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Function;
+
+/** A fixed sequence of rows, whose elements are created one page at a time. */
+final class RowListSource<T> implements PageSource<T> {
+  private final int[] rows;
+  private final Function<int[], List<T>> createElements;
+
+  RowListSource(int[] rows, Function<int[], List<T>> createElements) {
+    this.rows = rows;
+    this.createElements = createElements;
+  }
+
+  @Override
+  public int getSize() {
+    return rows.length;
+  }
+
+  @Override
+  public long getSizeInBytes() {
+    return (long) rows.length * Integer.BYTES;
+  }
+
+  @Override
+  public boolean isValidLastRow(int row) {
+    return false;
+  }
+
+  @Override
+  public Slice<T> readSlice(int offset, int previousRow, int limit) {
+    return new Slice<>(
+        createElements.apply(Arrays.stream(rows).skip(offset).limit(limit).toArray()), NONE);
+  }
+}

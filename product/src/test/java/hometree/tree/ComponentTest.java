@@ -1,0 +1,172 @@
+package hometree.tree;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+
+import hometree.model.ErrorCode;
+import hometree.model.Id;
+import hometree.model.RecordKey;
+import hometree.model.RecordType;
+import hometree.tree.identity.Component;
+import hometree.tree.identity.Side;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** Annotations of a file whose ID changes from {@link #original} to {@link #moved}. */
+class ComponentTest extends TreeFixture {
+  private final Id original = createFile(volume, "original.jpg");
+  private final Id moved = createFile(volume, "moved.jpg");
+
+  @Test
+  void everyReaderSeesTheAnnotationsOfAConnectedId() {
+    editor.createFolder("/Album", "", List.of());
+    editor.createFolder("/Best", "tag:red rating:5 note:beach name:sunset*", List.of());
+    editor.addLinks("/Album", List.of(original));
+    editor.applyEdits(
+        List.of(
+            new Edit(
+                original,
+                Map.of("note", "beach", "rating", "5", "display_name", "Sunset.jpg"),
+                List.of("red"),
+                List.of(),
+                Map.of())));
+    EntryDetails expected = statEntry(original);
+    deleteEntry(original);
+    assertThat(listNames("/Best")).isEmpty();
+
+    assertThat(connectEntries(original, moved)).isTrue();
+
+    assertThat(statEntry(original).path()).isEqualTo(MEDIA + "/moved.jpg");
+    assertThat(statEntry(moved))
+        .usingRecursiveComparison()
+        .comparingOnlyFields("attributes", "tags", "links", "revisions")
+        .isEqualTo(expected);
+    assertThat(listNames("/Best")).containsExactly("Sunset.jpg");
+    assertThat(tree.getView().resolve("/Album/Sunset.jpg").recordId()).isEqualTo(moved);
+
+    editor.removeLinks("/Album", List.of(moved));
+    editor.applyEdits(List.of(createTagEdit(moved, List.of(), List.of("RED"))));
+    assertThat(listNames("/Album")).isEmpty();
+    assertThat(listNames("/Best")).isEmpty();
+    assertThat(listConflicts()).isEmpty();
+  }
+
+  @Test
+  void anEditBeforeTheEdgeIsOneConflictThatCanBeResolved() {
+    Id first = setField(original, "note", "first");
+    Id second = setField(moved, "note", "second");
+    deleteEntry(original);
+    connectEntries(original, moved);
+
+    assertThat(listConflicts())
+        .extracting(Conflict::id, Conflict::name)
+        .containsExactly(tuple(moved, "moved.jpg"));
+    editor.resolveConflict(first, List.of(second));
+
+    assertThat(listConflicts()).isEmpty();
+    assertThat(statEntry(moved).history())
+        .filteredOn(info -> info.field().equals("note"))
+        .extracting(RevisionInfo::value)
+        .containsExactly("first", "second", "first");
+  }
+
+  @Test
+  void removingATagSupersedesItOnEveryMember() {
+    editor.applyEdits(
+        List.of(
+            createTagEdit(original, List.of("red"), List.of()),
+            createTagEdit(moved, List.of("red"), List.of())));
+    connectEntries(original, moved);
+
+    editor.applyEdits(List.of(createTagEdit(original, List.of(), List.of("red"))));
+
+    assertThat(statEntry(moved).tags()).isEmpty();
+    assertThat(listConflicts()).isEmpty();
+  }
+
+  @Test
+  void anAlbumListsOneEntryForAFileAndItsBackup() {
+    editor.createFolder("/Album", "", List.of());
+    editor.addLinks("/Album", List.of(original));
+    deleteEntry(original);
+    connectEntries(original, moved);
+    assertThat(listNames("/Album")).containsExactly("moved.jpg");
+
+    put(RecordKey.ofEntity(original), createBody(RecordType.FILE, volume, "original.jpg"));
+
+    assertThat(listNames("/Album")).containsExactly("original.jpg");
+  }
+
+  @Test
+  void aHiddenDirectoryHidesItsSubtreeAlsoAfterAMove() {
+    Id directory = create(createBody(RecordType.DIRECTORY, volume, "private"));
+    Id copy = create(createBody(RecordType.DIRECTORY, volume, "copy"));
+    Id nested = createFile(create(createBody(RecordType.DIRECTORY, directory, "a")), "nested.jpg");
+    createFile(copy, "copied.jpg");
+    editor.createFolder("/Photos", "kind:photo", List.of());
+    editor.createFolder("/Hidden", "hidden:true", List.of());
+    editor.addLinks("/Photos", List.of(nested));
+    assertThat(listNames("/Photos")).hasSize(4);
+
+    setField(directory, "hidden", "true");
+    assertThat(listNames("/Hidden")).containsExactly("nested.jpg");
+    connectEntries(directory, copy);
+
+    assertThat(listNames("/Photos")).containsExactly("moved.jpg", "original.jpg");
+    assertThat(listNames(MEDIA + "/private/a")).containsExactly("nested.jpg");
+    setField(copy, "hidden", "");
+    assertThat(listNames("/Photos")).hasSize(4);
+  }
+
+  @Test
+  void detachingGivesEachSideTheChosenValuesAndIsPermanentForScanners() {
+    Id oldNote = setField(original, "note", "about the original");
+    editor.applyEdits(List.of(createTagEdit(original, List.of("both", "old"), List.of())));
+    connectEntries(original, moved);
+    setField(moved, "note", "about the other file");
+
+    editor.detachEntry(
+        moved,
+        Map.of("note", Side.ENTRY, oldNote.toString(), Side.OTHERS, "Tag:Both", Side.BOTH),
+        null);
+
+    assertThat(statEntry(moved).attributes()).isEqualTo(Map.of("note", "about the other file"));
+    assertThat(statEntry(moved).tags()).containsExactly("both");
+    assertThat(statEntry(original).attributes()).isEqualTo(Map.of("note", "about the original"));
+    assertThat(statEntry(original).tags()).containsExactly("both", "old");
+    assertThat(listConflicts()).isEmpty();
+    Id movedAgain = createFile(volume, "again.jpg");
+    assertThat(connectEntries(moved, movedAgain)).isTrue();
+    assertThat(connectEntries(original, moved)).isFalse();
+    assertThat(connectEntries(original, movedAgain)).isFalse();
+  }
+
+  @Test
+  void detachingKeepsTheOtherMembersConnectedAndAConflictOpen() {
+    Id third = createFile(volume, "third.jpg");
+    setField(original, "note", "loser");
+    setField(moved, "note", "winner");
+    connectEntries(original, moved);
+    connectEntries(moved, third);
+    assertRefused(
+        ErrorCode.INVALID_REQUEST,
+        "neither",
+        () -> editor.detachEntry(moved, Map.of("rating", Side.BOTH), null));
+
+    editor.detachEntry(moved, Map.of(), Side.BOTH);
+
+    assertThat(Component.of(replica.getSnapshot(), third).listMembers())
+        .containsExactly(original, third);
+    for (Id id : List.of(moved, third)) {
+      assertThat(statEntry(id).attributes()).containsEntry("note", "winner");
+      assertThat(statEntry(id).conflicts())
+          .extracting(RevisionInfo::value)
+          .containsExactly("loser");
+    }
+    assertRefused(
+        ErrorCode.INVALID_REQUEST,
+        "nothing to detach",
+        () -> editor.detachEntry(moved, Map.of(), null));
+  }
+}
