@@ -24,7 +24,7 @@ import java.util.stream.IntStream;
  */
 final class ReleaseFixtureWriter {
   private static final String PICTURES = "/Devices/desktop/pictures/";
-  private static final Instant FIRST_MTIME = Instant.parse("2019-06-01T12:00:00Z");
+  static final Instant FIRST_MTIME = Instant.parse("2019-06-01T12:00:00Z");
 
   private final Path root;
   private final TestDevice desktop;
@@ -54,7 +54,7 @@ final class ReleaseFixtureWriter {
     writeEdits("checkpointed", "2019/beach.jpg");
     writeUntilLogIsTrimmed();
     try (TestDevice phone = desktop.enrolDevice(root.resolve("phone"), "phone")) {
-      waitUntilSynced(phone);
+      waitUntilSynced(phone, desktop);
       phone.node().setPaused(true);
       saveExpectedState(phone, "phone");
     }
@@ -67,7 +67,7 @@ final class ReleaseFixtureWriter {
     desktop.node().getVolumeManager().addVolume(root.resolve("drive"), "travel", true, true);
     desktop.node().getVolumeManager().rescanAll();
     editEntry(desktop, "/Devices/travel/maps/route.gpx", "'add_tags':['hike']");
-    waitUntilSynced(laptop);
+    waitUntilSynced(laptop, desktop);
     fillLaptopCache();
 
     desktop.node().setPaused(true);
@@ -127,12 +127,12 @@ final class ReleaseFixtureWriter {
         "POST",
         "/v1/folders/link",
         "{'folder':'/%s/links','ids':['%s']}".formatted(label, findId(desktop, path)));
-    waitUntilSynced(laptop);
+    waitUntilSynced(laptop, desktop);
     laptop.node().setPaused(true);
     editEntry(desktop, path, "'set':{'note':'from the desktop'}");
     editEntry(laptop, path, "'set':{'note':'from the laptop'}");
     laptop.node().setPaused(false);
-    waitUntilSynced(laptop);
+    waitUntilSynced(laptop, desktop);
   }
 
   /** 100,000 changes cause a checkpoint, which keeps only the newest 32 of them. */
@@ -174,7 +174,7 @@ final class ReleaseFixtureWriter {
         device.getClient().get("/v1/list?path=/").getHeader(SessionGate.HEADER));
   }
 
-  private void waitUntilSynced(TestDevice device) {
+  static void waitUntilSynced(TestDevice device, TestDevice other) {
     waitUntil(
         "the vectors are equal",
         () ->
@@ -183,7 +183,7 @@ final class ReleaseFixtureWriter {
                 .getReplica()
                 .getSnapshot()
                 .getFullVector()
-                .equals(desktop.node().getReplica().getSnapshot().getFullVector()));
+                .equals(other.node().getReplica().getSnapshot().getFullVector()));
   }
 
   private static int countBatches(TestDevice device) {
@@ -195,7 +195,7 @@ final class ReleaseFixtureWriter {
     return count.get();
   }
 
-  private static void editEntry(TestDevice device, String path, String members) {
+  static void editEntry(TestDevice device, String path, String members) {
     sendJson(
         device,
         "POST",
@@ -203,7 +203,7 @@ final class ReleaseFixtureWriter {
         "{'edits':[{'id':'%s',%s}]}".formatted(findId(device, path), members));
   }
 
-  private static String findId(TestDevice device, String path) {
+  static String findId(TestDevice device, String path) {
     return device
         .getClient()
         .get("/v1/stat?path=" + encodeValue(path))
@@ -212,7 +212,7 @@ final class ReleaseFixtureWriter {
         .asText();
   }
 
-  private static void sendJson(TestDevice device, String method, String target, String json) {
+  static void sendJson(TestDevice device, String method, String target, String json) {
     device.getClient().sendJson(method, target, json).requireJson();
   }
 }

@@ -11,7 +11,6 @@ import hometree.node.SessionGate;
 import hometree.scan.VolumeManager;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -28,22 +27,11 @@ import org.junit.jupiter.params.provider.ValueSource;
  * has only joined. All are paused, so none dials its saved addresses.
  */
 class ReleasedStateTest {
-  private static final String ARCHIVE = "9e3c914.tar.gz";
-
   @TempDir Path root;
 
   @BeforeEach
   void extractArchive() throws IOException, InterruptedException {
-    Process tar =
-        new ProcessBuilder("tar", "-xzof", "-", "-C", root.toString())
-            .redirectErrorStream(true)
-            .start();
-    try (InputStream archive = getClass().getResourceAsStream(ARCHIVE);
-        OutputStream input = tar.getOutputStream()) {
-      archive.transferTo(input);
-    }
-    assertThat(tar.getInputStream()).isEmpty();
-    assertThat(tar.waitFor()).isZero();
+    FixtureArchive.extractArchive("9e3c914", root);
   }
 
   @ParameterizedTest
@@ -120,9 +108,7 @@ class ReleasedStateTest {
   }
 
   private TestDevice startReady(String name) {
-    TestDevice device = TestDevice.start(root.resolve(name));
-    waitUntil(name + " is ready", () -> !device.node().getStatus().recovering());
-    return device;
+    return FixtureArchive.startDevice(root.resolve(name));
   }
 
   private void assertHoldsRecordsOf(String writerName, TestDevice device) throws IOException {
