@@ -145,8 +145,7 @@ public final class OffHeapPageAllocator implements PageAllocator {
   }
 
   /** Unlike {@link ByteBuffer#allocateDirect}, this is not limited to the size of the heap. */
-  @SuppressWarnings(
-      "restricted") // The arena is closed only once the returned buffer is unreachable.
+  @SuppressWarnings({"restricted", "MustBeClosedChecker"}) // Closed once the buffer is unreachable.
   private static ByteBuffer allocateBeyondBudget(int byteCount) {
     Arena arena = Arena.ofShared();
     return arena
