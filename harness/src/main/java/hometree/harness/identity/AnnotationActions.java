@@ -18,6 +18,7 @@ final class AnnotationActions {
   private final AnnotationLog log;
   private final RandomGenerator random;
   private final List<String> fields = new ArrayList<>(List.of("note"));
+  private final boolean detachesEntries;
   private int noteCount;
 
   AnnotationActions(ScenarioContext context, IdentityOracle oracle, AnnotationLog log) {
@@ -25,6 +26,7 @@ final class AnnotationActions {
     this.oracle = oracle;
     this.log = log;
     random = context.random();
+    detachesEntries = random.nextInt(5) == 0;
     Stream.of("note", "rating", DeviceState.TAG_PREFIX + "trip", DeviceState.LINK_FIELD)
         .filter(_ -> random.nextBoolean())
         .forEach(fields::add);
@@ -48,9 +50,12 @@ final class AnnotationActions {
       context.selectItem(state.missingEntries(), missing -> settleMissing(device, missing, listed));
     } else if (!candidates.isEmpty()) {
       LogicalEntry target = candidates.get(random.nextInt(1 + random.nextInt(candidates.size())));
-      context.selectItem(
-          fields,
-          field -> editField(device, target, Objects.requireNonNull(listed.get(target)), field));
+      ListedEntry entry = Objects.requireNonNull(listed.get(target));
+      if (detachesEntries && random.nextInt(6) == 0) {
+        detachEntry(device, target, entry);
+      } else {
+        context.selectItem(fields, field -> editField(device, target, entry, field));
+      }
     }
   }
 
@@ -76,6 +81,21 @@ final class AnnotationActions {
         log.addAttempt(device, target, field, value, winner == null ? List.of() : List.of(winner));
     if (client.writeField(entry.id(), field, value, winner)) {
       recordAcknowledgement(write, entry);
+    }
+  }
+
+  /** A detachment may copy each value to the other side, as an edit that has seen nothing. */
+  private void detachEntry(int device, LogicalEntry target, ListedEntry entry) {
+    String side = List.of("entry", "others", "both").get(random.nextInt(3));
+    context.logAction(
+        "detach", "%s on device %d, keeping the values on %s".formatted(entry, device, side));
+    context.model().families.markDetached(target);
+    entry
+        .fields()
+        .forEach((field, leaves) ->
+            leaves.forEach(leaf -> log.addAttempt(device, target, field, leaf.value(), List.of())));
+    if (context.household().getClient(device).detachEntry(entry.id(), side)) {
+      context.counters().increment("detached entries");
     }
   }
 
@@ -129,6 +149,12 @@ final class AnnotationActions {
         .fields()
         .forEach(
             (field, leaves) -> removals.add(log.addAttempt(device, target, field, null, leaves)));
+    if (!client.isSynchronous()) {
+      // The request is unconditional, so it also removes the values that arrive before it.
+      log.getWrites().stream()
+          .filter(write -> context.model().families.areRelated(write.target, target))
+          .forEach(write -> write.mayBeSuperseded |= !write.holders.get(device));
+    }
     if (client.dismissMissing(missing.id())) {
       removals.forEach(removal -> removal.holders.set(device));
     }

@@ -45,6 +45,7 @@ record AnnotationsFollowEntries(FileModel model, AnnotationLog log) implements I
 
   boolean isTraceable(AnnotationWrite write, LogicalEntry carrier) {
     return !model.families.isAmbiguous(carrier)
+        && !model.families.hasDetachment(carrier)
         && carrier.evidence.stream()
             .anyMatch(kind -> kind != Evidence.DIGEST || write.hashedCarriers.contains(carrier));
   }

@@ -27,4 +27,10 @@ public interface DeviceClient {
   boolean attachMissing(String missingId, String liveId);
 
   boolean dismissMissing(String missingId);
+
+  /** Detaches the entry if it has edges; {@code side} is entry, others or both. */
+  boolean detachEntry(String id, String side);
+
+  /** Returns whether a write applies to the state that {@link #readState} has just returned. */
+  boolean isSynchronous();
 }

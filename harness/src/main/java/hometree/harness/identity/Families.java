@@ -14,6 +14,7 @@ final class Families {
 
   private final Map<LogicalEntry, LogicalEntry> parents = new HashMap<>();
   private final Set<LogicalEntry> changedRepresentatives = new HashSet<>();
+  private final List<LogicalEntry> detachedEntries = new ArrayList<>();
   private final List<Pair> contentPairs = new ArrayList<>();
   private final List<Pair> pathPairs = new ArrayList<>();
 
@@ -34,6 +35,15 @@ final class Families {
   void markChanged(LogicalEntry entry) {
     changedRepresentatives.add(findRepresentative(entry));
     mergeDuePairs();
+  }
+
+  void markDetached(LogicalEntry entry) {
+    detachedEntries.add(entry);
+  }
+
+  /** Returns whether a person has forbidden the scanners to connect some IDs of the family. */
+  boolean hasDetachment(LogicalEntry entry) {
+    return detachedEntries.stream().anyMatch(detached -> areRelated(detached, entry));
   }
 
   boolean areRelated(LogicalEntry first, LogicalEntry second) {

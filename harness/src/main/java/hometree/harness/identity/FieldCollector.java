@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns the parts of an entry's details into the leaves of each annotated field. */
 public final class FieldCollector {
+  private static final Leaf NO_WINNER = new Leaf(null, "");
+
   private final Map<String, List<Leaf>> leaves = new TreeMap<>();
 
   public FieldCollector(Map<String, String> attributes, List<String> tags, List<String> links) {
@@ -33,6 +35,12 @@ public final class FieldCollector {
     }
   }
 
+  /** Adds a value of a missing entry, whose values come greatest first and without removals. */
+  public void addMissingValue(String field, @Nullable String value, String revision) {
+    addLoser(field, value, revision);
+    getFieldLeaves(field).remove(NO_WINNER);
+  }
+
   public Map<String, List<Leaf>> getLeaves() {
     return leaves;
   }
@@ -44,7 +52,7 @@ public final class FieldCollector {
   private List<Leaf> getFieldLeaves(String field) {
     return leaves.computeIfAbsent(
         field.startsWith(DeviceState.LINK_FIELD) ? DeviceState.LINK_FIELD : field,
-        _ -> new ArrayList<>(List.of(new Leaf(null, ""))));
+        _ -> new ArrayList<>(List.of(NO_WINNER)));
   }
 
   private static boolean isAnnotation(String field) {

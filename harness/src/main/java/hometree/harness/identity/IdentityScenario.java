@@ -16,6 +16,7 @@ public final class IdentityScenario {
   private final IdentityOracle oracle;
   private final AnnotationActions annotationActions;
   private final MoveActions moveActions;
+  private final SaveActions saveActions;
   private final VolumeActions volumeActions;
   private final int pausesPerFault;
 
@@ -32,6 +33,7 @@ public final class IdentityScenario {
     oracle = new IdentityOracle(household, model, log, counters, promises);
     annotationActions = new AnnotationActions(context, oracle, log);
     moveActions = new MoveActions(context);
+    saveActions = new SaveActions(context);
     volumeActions = new VolumeActions(context, this::recordLoss);
     pausesPerFault = random.nextInt(2, 12);
   }
@@ -58,6 +60,9 @@ public final class IdentityScenario {
         context.operations().flushSteps();
       }
       runConcurrentActivity();
+      if (random.nextInt(6) == 0) {
+        saveActions.overwriteKeepingMetadata();
+      }
       oracle.finishRound();
     }
   }
@@ -70,8 +75,7 @@ public final class IdentityScenario {
   /** Each run has a random subset of the actions, so that rare sequences get room. */
   private List<Runnable> selectActions() {
     List<Runnable> actions = new ArrayList<>();
-    Stream.concat(
-            moveActions.listActions().stream(), new SaveActions(context).listActions().stream())
+    Stream.concat(moveActions.listActions().stream(), saveActions.listActions().stream())
         .filter(_ -> random.nextInt(3) > 0)
         .forEach(actions::add);
     volumeActions.listActions().stream().filter(_ -> random.nextInt(3) == 0).forEach(actions::add);

@@ -40,14 +40,36 @@ final class SaveActions {
         () -> context.selectEntry(LogicalEntry::isDirectory, this::switchBranch));
   }
 
+  /**
+   * Overwrites a file and restores its size and mtime, as some tag editors do. Only the ctime
+   * tells, so no rename may have changed that in this round, and none may follow.
+   */
+  void overwriteKeepingMetadata() {
+    context.selectEntry(
+        file ->
+            !file.isDirectory()
+                && model.listEntries(link -> file.getStorage().equals(link.storage)).size() == 1
+                && file.evidence.containsAll(EnumSet.allOf(Evidence.class)),
+        file -> {
+          context.logAction("overwrite, keeping size and mtime", file);
+          overwriteFile(file, operations.generateBytes(file.getStorage().bytes.length));
+          operations.setModifiedMillis(file, file.getStorage().modifiedMillis);
+          operations.flushSteps();
+        });
+  }
+
   private void saveInPlace(LogicalEntry file) {
     context.logAction("save in place", file);
+    overwriteFile(file, operations.generateBytes());
+  }
+
+  private void overwriteFile(LogicalEntry file, byte[] bytes) {
     Storage storage = file.getStorage();
     model
         .listEntries(link -> storage.equals(link.storage))
         .forEach(link -> model.changeEntry(link, EnumSet.of(INODE, PATH, DIRECTORY_ENTRY)));
     operations.addStep(() -> {
-      storage.bytes = operations.generateBytes();
+      storage.bytes = bytes;
       storage.modifiedMillis = disks.writeFile(file.getPath(), storage.bytes);
     });
   }

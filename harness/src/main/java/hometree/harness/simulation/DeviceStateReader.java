@@ -7,6 +7,7 @@ import hometree.harness.identity.DeviceState.Metadata;
 import hometree.harness.identity.FieldCollector;
 import hometree.tree.Entry;
 import hometree.tree.EntryDetails;
+import hometree.tree.MissingEntry;
 import hometree.tree.TreeView;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,6 +15,8 @@ import java.util.Map;
 
 /** Reads a {@link DeviceState} with the calls that the HTTP API makes. */
 final class DeviceStateReader {
+  private static final int MAX_MISSING_ENTRIES = 1000;
+
   private DeviceStateReader() {}
 
   static DeviceState readState(TreeView view) {
@@ -31,7 +34,23 @@ final class DeviceStateReader {
                 readFields(view.statById(entry.id()))));
       }
     }
-    return new DeviceState(liveEntries, List.of());
+    return new DeviceState(
+        liveEntries,
+        view.listMissing(null, MAX_MISSING_ENTRIES, null).entries().stream()
+            .map(DeviceStateReader::convertMissingEntry)
+            .toList());
+  }
+
+  private static ListedEntry convertMissingEntry(MissingEntry entry) {
+    FieldCollector fields = new FieldCollector(Map.of(), List.of(), List.of());
+    entry
+        .values()
+        .forEach(value ->
+            fields.addMissingValue(value.field(), value.value(), value.revision().toString()));
+    return new ListedEntry(
+        entry.id().toString(),
+        new Metadata(String.valueOf(entry.lastPath()), 0, 0),
+        fields.getLeaves());
   }
 
   private static Map<String, List<Leaf>> readFields(EntryDetails details) {

@@ -13,6 +13,7 @@ import hometree.tree.Edit;
 import hometree.tree.Entry;
 import hometree.tree.TreeEditor;
 import hometree.tree.TreeView;
+import hometree.tree.identity.Side;
 import hometree.tree.report.Copies;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -65,7 +66,9 @@ final class SimulatedDevice implements DeviceClient {
             volumes.getLocalFiles(),
             () -> process.engine.isRecovering() || volumes.isScanning(),
             () -> world.getMonotonicNanos() / 1_000_000);
+    volumes.setDigestRequester(comparer::requestDigest);
     scheduleComparison();
+    new ReadsMatchContentVersions(world, process, volumes.getLocalFiles(), disks).scheduleRead();
   }
 
   boolean isServing() {
@@ -92,6 +95,9 @@ final class SimulatedDevice implements DeviceClient {
 
   @Override
   public @Nullable DeviceState readState() {
+    if (isServing()) {
+      process.finishQueuedCommits();
+    }
     return isServing() && !process.indexDamage.isSuspect()
         ? DeviceStateReader.readState(process.tree.getView())
         : null;
@@ -148,12 +154,23 @@ final class SimulatedDevice implements DeviceClient {
 
   @Override
   public boolean attachMissing(String missingId, String liveId) {
-    return false;
+    return tryRequest(() -> getEditor().attachMissing(Id.parse(missingId), Id.parse(liveId)));
   }
 
   @Override
   public boolean dismissMissing(String missingId) {
-    return false;
+    return tryRequest(() -> getEditor().dismissMissing(List.of(Id.parse(missingId))));
+  }
+
+  @Override
+  public boolean detachEntry(String id, String side) {
+    return !process.tree.getView().describeComponent(Id.parse(id)).members().isEmpty()
+        && tryRequest(() -> getEditor().detachEntry(Id.parse(id), Map.of(), Side.parse(side)));
+  }
+
+  @Override
+  public boolean isSynchronous() {
+    return true;
   }
 
   private void scheduleComparison() {

@@ -3,6 +3,7 @@ package hometree.harness.simulation;
 import static hometree.harness.simulation.EventQueue.MILLISECOND;
 
 import hometree.harness.identity.Disks;
+import hometree.model.Id;
 import hometree.scan.disk.VolumePath;
 import java.util.ArrayDeque;
 import java.util.HashMap;
@@ -13,6 +14,9 @@ import java.util.Queue;
 
 /** The file systems of all machines, and the interleaving of programs with the scanners. */
 final class SimulatedDisks implements Disks {
+  /** The bytes that reads have returned, by content version and position. */
+  final Map<Map.Entry<Id, Long>, Long> servedWords = new HashMap<>();
+
   private final World world;
   private final Map<String, SimulatedFileSystem> fileSystems = new HashMap<>();
   private final Queue<Runnable> pendingSteps = new ArrayDeque<>();

@@ -13,6 +13,7 @@ import hometree.harness.simulation.FaultInjector.Fault;
 import hometree.model.Body;
 import hometree.model.Fields;
 import hometree.model.RecordKey;
+import hometree.scan.VolumeStatus;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -212,12 +213,30 @@ final class SimulatedHousehold implements TestedHousehold {
       }
     }
     ReplicasConverge.await(world);
+    acceptEmptiedDirectories();
     rollbacks.reset();
   }
 
   @Override
   public void logAction(String message) {
     logger.info("{} ms: {}", world.events.getNowMicros() / MILLISECOND, message);
+  }
+
+  /**
+   * A device without baselines cannot tell an emptied directory from a bare mount point. It keeps
+   * the entries and asks, and this gives the person's answer.
+   */
+  private void acceptEmptiedDirectories() {
+    for (int index = 0; index < getDeviceCount(); index++) {
+      SimulatedDevice device = getClient(index);
+      for (VolumeStatus status : device.volumes.listVolumes()) {
+        if (rollbacks.isRolledBack(index) && !status.problems().isEmpty()) {
+          logAction("accept " + status.name() + ": " + status.problems());
+          device.tryRequest(() -> device.volumes.acceptVolume(status.name()));
+          ReplicasConverge.await(world);
+        }
+      }
+    }
   }
 
   /** Repeats {@code command}, which changes volumes or members, until it has succeeded. */

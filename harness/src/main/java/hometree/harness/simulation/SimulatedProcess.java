@@ -90,6 +90,13 @@ final class SimulatedProcess {
     runUntilPowerLoss(task, true);
   }
 
+  /** Keeps the state that a client reads next from changing before the write that follows. */
+  void finishQueuedCommits() {
+    if (!isApplying) {
+      runBlockingTask(() -> {});
+    }
+  }
+
   /** Suspends the current blocking task, and runs the world until {@code condition} holds. */
   void waitUntil(BooleanSupplier condition) {
     isInBlockingTask = false;

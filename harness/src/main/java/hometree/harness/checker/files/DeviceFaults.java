@@ -1,9 +1,18 @@
 package hometree.harness.checker.files;
 
+import hometree.harness.Concurrency;
 import hometree.harness.Directories;
 import hometree.harness.process.DeviceProcess;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 
 /** The faults of one device process. Each lasts until the next one or the repair. */
 final class DeviceFaults {
@@ -12,9 +21,14 @@ final class DeviceFaults {
     KILL,
     FREEZE,
     CUT_OFF,
+    /** Flips a bit of a file name in each mapped page of the running process. */
+    DAMAGE_INDEX,
     /** Backs up the state directory, or puts back the backup if there is one. */
     RESTORE
   }
+
+  /** The time that an idle device has to find and repair damage by itself. */
+  private static final Duration INDEX_REPAIR_TIMEOUT = Duration.ofSeconds(20);
 
   final DeviceProcess process;
   private final Path backupDirectory;
@@ -26,7 +40,7 @@ final class DeviceFaults {
   }
 
   boolean isResponsive() {
-    return activeKind != Kind.KILL && activeKind != Kind.FREEZE;
+    return activeKind != Kind.KILL && activeKind != Kind.FREEZE && activeKind != Kind.DAMAGE_INDEX;
   }
 
   void injectFault(Kind kind) {
@@ -37,6 +51,7 @@ final class DeviceFaults {
       case KILL -> process.kill();
       case FREEZE -> process.freeze();
       case CUT_OFF -> process.getClient().pauseSync();
+      case DAMAGE_INDEX -> damageIndex();
       case RESTORE -> backUpOrRestore();
     }
   }
@@ -46,6 +61,7 @@ final class DeviceFaults {
       case KILL -> process.start();
       case FREEZE -> process.unfreeze();
       case CUT_OFF -> process.getClient().resumeSync();
+      case DAMAGE_INDEX -> Concurrency.sleep(INDEX_REPAIR_TIMEOUT);
       default -> {}
     }
     activeKind = Kind.NONE;
@@ -53,6 +69,21 @@ final class DeviceFaults {
 
   void deleteBackup() {
     Directories.deleteRecursively(backupDirectory);
+  }
+
+  private void damageIndex() {
+    for (Path page : Directories.listChildren(process.getHomeDirectory().resolve("index"))) {
+      try (FileChannel channel = FileChannel.open(page, StandardOpenOption.WRITE)) {
+        int offset = Files.readString(page, StandardCharsets.ISO_8859_1).lastIndexOf("file");
+        if (offset >= 0 && page.toString().endsWith(".page")) {
+          channel.write(ByteBuffer.wrap(new byte[] {'f' ^ 1}), offset);
+        }
+      } catch (NoSuchFileException e) {
+        // The process has deleted the page of a replaced table.
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
   }
 
   private void backUpOrRestore() {

@@ -3,6 +3,7 @@ package hometree.harness.checker.files;
 import com.fasterxml.jackson.databind.JsonNode;
 import hometree.harness.client.ApiClient;
 import hometree.harness.client.ApiException;
+import hometree.harness.client.ApiResponse;
 import hometree.harness.client.Entry;
 import hometree.harness.client.PageQuery;
 import hometree.harness.identity.DeviceClient;
@@ -11,6 +12,7 @@ import hometree.harness.identity.DeviceState.Leaf;
 import hometree.harness.identity.DeviceState.ListedEntry;
 import hometree.harness.identity.DeviceState.Metadata;
 import hometree.harness.identity.FieldCollector;
+import java.net.HttpURLConnection;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -97,11 +99,22 @@ record HttpDeviceClient(ApiClient client, BooleanSupplier isResponsive) implemen
 
   @Override
   public boolean attachMissing(String missingId, String liveId) {
-    return false;
+    return tryPost("/v1/missing/attach", Map.of("id", missingId, "to", liveId));
   }
 
   @Override
   public boolean dismissMissing(String missingId) {
+    return tryPost("/v1/missing/dismiss", Map.of("ids", List.of(missingId)));
+  }
+
+  @Override
+  public boolean detachEntry(String id, String side) {
+    return !client.sendGet("/v1/component?id=" + id).parseJson().path("members").isEmpty()
+        && tryPost("/v1/component/detach", Map.of("id", id, "default_side", side));
+  }
+
+  @Override
+  public boolean isSynchronous() {
     return false;
   }
 
@@ -144,7 +157,32 @@ record HttpDeviceClient(ApiClient client, BooleanSupplier isResponsive) implemen
   }
 
   private List<ListedEntry> listMissingEntries() {
-    return List.of();
+    ApiResponse response = client.sendGet("/v1/missing?limit=" + PageQuery.MAX_LIMIT);
+    // A build without the list, such as 0.1.0, has no missing entries.
+    if (response.getStatusCode() == HttpURLConnection.HTTP_NOT_FOUND) {
+      return List.of();
+    }
+    return response
+        .requireSuccess()
+        .parseJson()
+        .required("entries")
+        .valueStream()
+        .map(HttpDeviceClient::parseMissingEntry)
+        .toList();
+  }
+
+  private static ListedEntry parseMissingEntry(JsonNode entry) {
+    FieldCollector fields = new FieldCollector(Map.of(), List.of(), List.of());
+    for (JsonNode value : entry.required("values")) {
+      fields.addMissingValue(
+          value.required("field").asText(),
+          value.path("value").asText(null),
+          value.required("revision").asText());
+    }
+    return new ListedEntry(
+        entry.required("id").asText(),
+        new Metadata(entry.required("last_path").asText(), 0, 0),
+        fields.getLeaves());
   }
 
   private static Map<String, List<Leaf>> parseFields(JsonNode details) {

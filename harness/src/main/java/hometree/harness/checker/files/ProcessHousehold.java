@@ -1,5 +1,6 @@
 package hometree.harness.checker.files;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import hometree.harness.Concurrency;
 import hometree.harness.Counters;
 import hometree.harness.Directories;
@@ -11,6 +12,7 @@ import hometree.harness.identity.Promise;
 import hometree.harness.identity.RollbackBudget;
 import hometree.harness.identity.TestedHousehold;
 import hometree.harness.process.DeviceProcess;
+import hometree.harness.process.DeviceSpec;
 import hometree.harness.process.LocalHousehold;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -37,6 +39,13 @@ public final class ProcessHousehold implements TestedHousehold {
   /** How long the devices must stay unchanged: longer than a scanner delays an edge or a digest. */
   private static final Duration STABLE_DURATION = Duration.ofSeconds(3);
 
+  /** With a phone's heap, the index of the last device is in mapped files. */
+  private static final List<DeviceSpec> DEVICES =
+      List.of(
+          DeviceSpec.ofName("d0"),
+          DeviceSpec.ofName("d1"),
+          DeviceSpec.ofName("d2").withJavaOptions(List.of("-Xmx256m")));
+
   private final LocalHousehold household;
   private final RealDisks disks;
   private final RandomGenerator random;
@@ -46,6 +55,7 @@ public final class ProcessHousehold implements TestedHousehold {
   private final Map<String, Integer> volumeDevices = new HashMap<>();
   private final Set<String> attachedVolumes = new TreeSet<>();
   private final RollbackBudget rollbacks = new RollbackBudget();
+  private int indexDamageCount;
 
   private ProcessHousehold(
       LocalHousehold household,
@@ -74,11 +84,12 @@ public final class ProcessHousehold implements TestedHousehold {
     RealDisks disks = new RealDisks(Directories.createRecursively(directory.resolve("volumes")));
     try (PrintWriter trace =
             new PrintWriter(Files.newBufferedWriter(directory.resolve("trace.txt")), true);
-        LocalHousehold processes = LocalHousehold.start(directory, "d0", "d1", "d2")) {
+        LocalHousehold processes = LocalHousehold.start(directory, DEVICES)) {
       ProcessHousehold household =
           new ProcessHousehold(processes, disks, random.split(), counters, trace);
       new IdentityScenario(household, random, counters, promises)
           .runRounds(roundCount, MAX_ACTIONS_PER_ROUND);
+      new ReadsDuringWrites(processes, disks.directory().resolve("large"), counters).checkReads();
     }
     return counters.getCounts();
   }
@@ -173,6 +184,11 @@ public final class ProcessHousehold implements TestedHousehold {
     int device = random.nextInt(devices.size());
     DeviceFaults.Kind kind =
         DeviceFaults.Kind.values()[random.nextInt(DeviceFaults.Kind.values().length)];
+    // Each damage is followed by a long wait for the repair.
+    if (kind == DeviceFaults.Kind.DAMAGE_INDEX
+        && (device < devices.size() - 1 || indexDamageCount++ > 0)) {
+      return;
+    }
     if (kind == DeviceFaults.Kind.RESTORE) {
       if (!rollbacks.tryAddRollback(device)) {
         return;
@@ -193,6 +209,7 @@ public final class ProcessHousehold implements TestedHousehold {
         LocalHousehold.CONVERGENCE_TIMEOUT,
         () -> {
           household.waitUntilConverged();
+          acceptEmptiedDirectories();
           String digest = client.getStatus().treeDigest();
           Concurrency.sleep(STABLE_DURATION);
           household.waitUntilConverged();
@@ -204,6 +221,23 @@ public final class ProcessHousehold implements TestedHousehold {
   @Override
   public void logAction(String message) {
     trace.println(Instant.now() + " " + message);
+  }
+
+  /** Answers a device without baselines, which takes an emptied directory for a mount point. */
+  private void acceptEmptiedDirectories() {
+    for (int device = 0; device < devices.size(); device++) {
+      ApiClient client = devices.get(device).process.getClient();
+      for (JsonNode volume :
+          client.sendGet("/v1/volumes").requireSuccess().parseJson().required("volumes")) {
+        if (rollbacks.isRolledBack(device) && !volume.path("problems").isEmpty()) {
+          logAction("accept " + volume);
+          client
+              .sendRequest(
+                  "POST", "/v1/volumes/accept?volume=" + volume.required("id").asText(), null)
+              .requireSuccess();
+        }
+      }
+    }
   }
 
   private int getOwner(String volume) {
