@@ -66,7 +66,9 @@ final class EntryMatcher {
     Revision source = moves.findSource(entry);
     // The listing may predate a second move, and the source may be where the entry is now.
     FileStatus current = context.tryReadStatus(entry.getPath());
-    if (current == null || current.identity() != entry.status().identity()) {
+    if (current == null
+        || current.identity() != entry.status().identity()
+        || (source == null && !entry.status().isUnchangedIn(current))) {
       findings.addRecheck(entry);
     } else if (source == null) {
       matchUnknownInode(entry, siblings);

@@ -78,6 +78,12 @@ final class MoveDetector {
     return null;
   }
 
+  /** Returns whether {@code entry} has not been written or renamed since it was read. */
+  boolean isUnchanged(DiskEntry entry) {
+    FileStatus current = context.tryReadStatus(entry.getPath());
+    return current != null && entry.status().isUnchangedIn(current);
+  }
+
   /** Returns whether moving {@code id} to {@code entry} would make it its own ancestor. */
   private boolean formsCycle(Id id, DiskEntry entry) {
     Id ancestor = entry.status().isDirectory() ? findNearestId(entry.directory()) : null;
@@ -111,7 +117,7 @@ final class MoveDetector {
       return true;
     }
     try {
-      FileStatus oldPathStatus = context.fileSystem().readStatus(oldPath);
+      FileStatus oldPathStatus = readOldPathStatus(oldPath, entry);
       if (oldPathStatus == null) {
         return true;
       }
@@ -134,6 +140,15 @@ final class MoveDetector {
     } catch (IOException e) {
       return false;
     }
+  }
+
+  /** An inode that seems to be at both paths may have moved between the two readings. */
+  private @Nullable FileStatus readOldPathStatus(VolumePath oldPath, DiskEntry entry)
+      throws IOException {
+    FileStatus status = context.fileSystem().readStatus(oldPath);
+    return status != null && status.identity() == entry.status().identity() && isUnchanged(entry)
+        ? context.fileSystem().readStatus(oldPath)
+        : status;
   }
 
   /** Returns whether more than an identity suggests that {@code path} holds {@code winner}. */

@@ -151,7 +151,9 @@ final class ReplacementResolver {
     Revision winner = Records.findWinner(context.getSnapshot(), replacement.known());
     if (winner == null
         || context.batch().isPending(replacement.known())
-        || !EntryRecorder.isAt(winner, replacement.entry())) {
+        || !EntryRecorder.isAt(winner, replacement.entry())
+        || (!moves.listWinners(replacement.entry()).isEmpty()
+            && !moves.isUnchanged(replacement.entry()))) {
       findings.addRecheck(replacement.entry());
     } else {
       context.assumedSaves().addSave(context, winner, replacement.entry().status());

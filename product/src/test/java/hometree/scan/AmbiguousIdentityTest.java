@@ -6,11 +6,16 @@ import hometree.model.Id;
 import hometree.platform.disk.TestFileSystems;
 import hometree.scan.disk.FileStatus;
 import hometree.scan.disk.VolumePath;
+import hometree.transport.Waiting;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -82,6 +87,35 @@ class AmbiguousIdentityTest extends IdentityTestBase {
     assertThat(laptop.getId("renamed")).isEqualTo(before.get("busy"));
     assertThat(laptop.getId("renamed/file")).isEqualTo(before.get("busy/file"));
     assertThat(before.values()).doesNotContain(laptop.getId("created"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void idsFollowInodesThroughFastSwaps(boolean swapsDirectories) throws Exception {
+    int entryCount = 6;
+    String suffix = swapsDirectories ? "/file" : "";
+    laptop.faults.isWatched = true;
+    attachFiles(
+        IntStream.range(0, entryCount).mapToObj(index -> index + suffix).toArray(String[]::new));
+    Map<String, Id> before = laptop.listIds();
+    Random random = new Random(1);
+    for (int swap = 0; swap < 1000; swap++) {
+      int first = random.nextInt(entryCount);
+      int second = (first + random.nextInt(1, entryCount)) % entryCount;
+      List<String> names = List.of("swap" + swap, "" + first, "" + second, "swap" + swap);
+      for (int step = 1; step < names.size(); step++) {
+        moveEntry(names.get(step), names.get(step - 1));
+        LockSupport.parkNanos(random.nextInt(400_000));
+      }
+    }
+    laptop.rescan();
+    Waiting.waitUntil("the scan ends", () -> !laptop.volumes.isScanning());
+
+    assertMatchesDisk(laptop);
+    for (int index = 0; index < entryCount; index++) {
+      String originalPath = Files.readString(disk.resolve(index + suffix));
+      assertThat(laptop.getId(index + suffix)).isEqualTo(before.get(originalPath));
+    }
   }
 
   private long readIdentity(String path) throws IOException {
