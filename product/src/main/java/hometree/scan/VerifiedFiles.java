@@ -47,9 +47,7 @@ final class VerifiedFiles implements LocalFiles {
   @Override
   public boolean isAvailable(Id volume) {
     VolumeScanner scanner = scanners.get(volume);
-    return scanner != null
-        && scanner.getState() != VolumeStatus.State.UNAVAILABLE
-        && scanner.getState() != VolumeStatus.State.OLD_COPY;
+    return scanner != null && scanner.isAvailable();
   }
 
   @Override

@@ -27,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Decides whether the disk at a volume's path is that volume, current, and this device's. */
 final class VolumeGuard {
+  static final String REMOVAL_MESSAGE =
+      "the household no longer has this volume; restore it or add it again";
+
   /** Two devices that see the same disk would otherwise take it from each other forever. */
   private static final int MAX_CLAIMS = 2;
 
@@ -184,7 +187,7 @@ final class VolumeGuard {
   private Volume getVolume(ReplicaSnapshot snapshot) {
     Volume volume = snapshot.getHousehold().volumes().get(attachment.volume());
     if (volume == null || snapshot.getHousehold().retiredVolumes().contains(attachment.volume())) {
-      throw ofUnavailable("the household no longer has this volume; restore it or add it again");
+      throw ofUnavailable(REMOVAL_MESSAGE);
     }
     return volume;
   }

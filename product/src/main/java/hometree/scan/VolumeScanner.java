@@ -105,6 +105,15 @@ final class VolumeScanner implements AutoCloseable {
     return activity.state();
   }
 
+  /** Returns whether a read should be tried; it resumes the scan of a volume just restored. */
+  boolean isAvailable() {
+    Activity current = activity;
+    if (VolumeGuard.REMOVAL_MESSAGE.equals(current.message())) {
+      return !context.getSnapshot().getHousehold().retiredVolumes().contains(context.volume());
+    }
+    return current.state() != State.UNAVAILABLE && current.state() != State.OLD_COPY;
+  }
+
   /** Returns why the volume is not being scanned, or null. */
   @Nullable String getMessage() {
     return activity.message();

@@ -50,6 +50,15 @@ class DefaultIgnoresTest extends ScanTestBase {
   }
 
   @Test
+  void partOfTheApplicationStateCanBeIncluded() throws IOException {
+    writeFile(".hometreeignore", "!/Library/\n!/Library/Mobile Documents/");
+    attachFiles(".zshrc", "Library/Preferences/a.plist", "Library/Mobile Documents/letter");
+
+    assertThat(laptop.listEntries())
+        .containsOnlyKeys("Library", "Library/Mobile Documents", "Library/Mobile Documents/letter");
+  }
+
+  @Test
   void partialBackupsAndSnapshotsAreLeftOut() throws IOException {
     String[] paths = {
       "a/Users/ann/.unknown/token",

@@ -18,6 +18,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -39,6 +41,7 @@ class MountsTest extends ScanTestBase {
       strings = {
         "foreignMountsAreNotEntered",
         "phantomsLeave",
+        "unresponsiveMountDoesNotBlockTheScan",
         "deadMountAffectsOnlyItself",
         "poolWithoutADiskIsUnavailable"
       })
@@ -103,6 +106,25 @@ class MountsTest extends ScanTestBase {
     writeFile(".hometreeignore", "!My Cloud\n!household");
     laptop.rescan();
     assertThat(laptop.listEntries()).containsKey("My Cloud/remote").doesNotContainKey("household");
+  }
+
+  void unresponsiveMountDoesNotBlockTheScan() throws Exception {
+    Process server =
+        mountFuse(
+            "cloud",
+            "rclone",
+            "mount",
+            "--config=",
+            "--attr-timeout=0s",
+            createDrive("cloud", "remote").toString());
+    runCommand("sh", "-c", "kill -STOP " + server.pid());
+    CompletableFuture<Void> timeout =
+        CompletableFuture.runAsync(
+            server::destroyForcibly, CompletableFuture.delayedExecutor(30, TimeUnit.SECONDS));
+
+    assertThat(attachFiles("local").listIgnoredPaths()).containsExactly("cloud");
+    assertThat(timeout).isNotDone();
+    assertThat(laptop.listEntries()).containsOnlyKeys("local");
   }
 
   void phantomsLeave() throws Exception {
@@ -175,13 +197,15 @@ class MountsTest extends ScanTestBase {
   }
 
   private Process mountPool(String path, String branches) throws Exception {
+    return mountFuse(path, "mergerfs", "-f", "-o", "use_ino,cache.attr=0,cache.entry=0", branches);
+  }
+
+  private Process mountFuse(String path, String... command) throws Exception {
     Path mountPoint = Files.createDirectories(disk.resolve(path));
     Object device = Files.getAttribute(mountPoint, "unix:dev");
-    String options = "use_ino,cache.attr=0,cache.entry=0";
-    Process server =
-        new ProcessBuilder("mergerfs", "-f", "-o", options, branches, mountPoint.toString())
-            .inheritIO()
-            .start();
+    ProcessBuilder builder = new ProcessBuilder(command).inheritIO();
+    builder.command().add(mountPoint.toString());
+    Process server = builder.start();
     while (Files.getAttribute(mountPoint, "unix:dev").equals(device)) {
       assertThat(server.waitFor(Duration.ofMillis(10))).as("mergerfs has exited").isFalse();
     }

@@ -25,7 +25,7 @@ class VolumesIT {
       for (DeviceProcess device : household.getDevices()) {
         Path home = Files.createDirectory(directory.resolve("files-" + device.getName()));
         for (String name : List.of(".bash_history", "download.part", "photo.jpg")) {
-          Files.writeString(home.resolve(name), name);
+          Files.writeString(home.resolve(name), device.getName() + " " + name);
         }
         assertThat(runCommand(device, "volume", "add", home.toString(), "--name", "home"))
             .contains("application state): .bash_history", "(laptop, nas) and every paired phone");
@@ -49,7 +49,7 @@ class VolumesIT {
       runCommand(laptop, "volume", "restore", "home");
       household.waitUntilConverged();
       assertThat(runCommand(laptop, "find", "photo")).contains("/Devices/nas/home/photo.jpg");
-      assertThat(runCommand(laptop, "cat", "/Devices/nas/home/photo.jpg")).isEqualTo("photo.jpg");
+      assertThat(runCommand(laptop, "cat", "/Devices/nas/home/photo.jpg")).isEqualTo("nas photo.jpg");
 
       Files.move(directory.resolve("files-nas"), directory.resolve("unplugged"));
       for (String command : List.of("rescan", "accept")) {

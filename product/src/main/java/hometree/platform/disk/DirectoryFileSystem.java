@@ -16,15 +16,20 @@ import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** A volume that is a real directory. Holds its marker, the only file that a scan writes. */
 abstract class DirectoryFileSystem implements VolumeFileSystem {
   private static final int MAX_MARKER_BYTES = 4096;
+  private static final Set<VolumeMount.Kind> REMOTE_KINDS =
+      Set.of(VolumeMount.Kind.FOREIGN, VolumeMount.Kind.HOMETREE);
 
   private final Path rootPath;
   private final Path markerDirectory;
   private final Path markerFile;
+  private volatile Set<VolumePath> remoteMountPoints = Set.of();
 
   DirectoryFileSystem(Path root) {
     rootPath = root;
@@ -66,7 +71,14 @@ abstract class DirectoryFileSystem implements VolumeFileSystem {
 
   @Override
   public final Map<VolumePath, VolumeMount> listMounts() {
-    return MountTable.readCurrent().listMounts(rootPath);
+    Map<VolumePath, VolumeMount> mounts = MountTable.readCurrent().listMounts(rootPath);
+    remoteMountPoints =
+        mounts.entrySet().stream()
+            .filter(
+                mount -> !mount.getKey().isRoot() && REMOTE_KINDS.contains(mount.getValue().kind()))
+            .map(Map.Entry::getKey)
+            .collect(Collectors.toUnmodifiableSet());
+    return mounts;
   }
 
   @Override
@@ -87,6 +99,11 @@ abstract class DirectoryFileSystem implements VolumeFileSystem {
       }
     }
     return roots;
+  }
+
+  /** Returns the nested mounts that depend on a server, as of the last {@link #listMounts}. */
+  final Set<VolumePath> getRemoteMountPoints() {
+    return remoteMountPoints;
   }
 
   /** Returns the same kind of file system for another {@code root}. */

@@ -39,6 +39,7 @@ public final class LinuxFileSystem extends DirectoryFileSystem {
   /** AT_SYMLINK_NOFOLLOW, AT_NO_AUTOMOUNT and AT_EMPTY_PATH. */
   private static final int STATX_FLAGS = 0x100 | 0x800 | 0x1000;
 
+  private static final int AT_STATX_DONT_SYNC = 0x4000;
   private static final int STATX_BTIME = 0x800;
 
   /** STATX_BASIC_STATS, STATX_BTIME and STATX_MNT_ID. */
@@ -291,9 +292,12 @@ public final class LinuxFileSystem extends DirectoryFileSystem {
   /** Reads the entry named at {@code nameOffset}, or with an empty name {@code parent} itself. */
   private @Nullable FileStatus readEntry(
       long parent, NativeBuffer buffer, int nameOffset, VolumePath path) throws IOException {
+    // A server that does not answer must not block the listing of its mount point's directory.
+    boolean isRemote = isRemoteMountPoint(path, buffer, nameOffset);
+    int flags = STATX_FLAGS | (isRemote ? AT_STATX_DONT_SYNC : 0);
     long result =
         Syscall.STATX.invoke(
-            parent, buffer.address() + nameOffset, STATX_FLAGS, STATX_MASK, buffer.address());
+            parent, buffer.address() + nameOffset, flags, STATX_MASK, buffer.address());
     if (isAbsence(result)) {
       return null;
     }
@@ -306,7 +310,7 @@ public final class LinuxFileSystem extends DirectoryFileSystem {
     // Kernels before 5.8 leave the mount ID zero; the device then tells most mounts apart.
     long mountId =
         statx.getLong(STX_MNT_ID) != 0 ? statx.getLong(STX_MNT_ID) : statx.getLong(STX_DEV);
-    Boolean isStable = hasStableInodes.get(mountId);
+    Boolean isStable = isRemote ? Boolean.TRUE : hasStableInodes.get(mountId);
     if (isStable == null) {
       isStable = !isOnFat(parent, buffer.readName(nameOffset), path);
       hasStableInodes.put(mountId, isStable);
@@ -337,6 +341,14 @@ public final class LinuxFileSystem extends DirectoryFileSystem {
         closeDescriptor(entry);
       }
     }
+  }
+
+  private boolean isRemoteMountPoint(VolumePath path, NativeBuffer buffer, int nameOffset) {
+    if (getRemoteMountPoints().isEmpty()) {
+      return false;
+    }
+    FileName name = buffer.readName(nameOffset);
+    return getRemoteMountPoints().contains(name.isValid() ? path.resolve(name) : path);
   }
 
   private static long readNanos(ByteBuffer statx, int offset) {
