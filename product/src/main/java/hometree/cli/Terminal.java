@@ -77,6 +77,7 @@ final class Terminal {
    *
    * @throws CommandException unless the answer is yes
    */
+  @SuppressWarnings("SystemConsoleNull") // JDK 25 returns null again without a terminal.
   void requireConfirmation(String question) {
     Console console = System.console();
     if (console != null && console.isTerminal()) {

@@ -49,7 +49,8 @@ class VolumesIT {
       runCommand(laptop, "volume", "restore", "home");
       household.waitUntilConverged();
       assertThat(runCommand(laptop, "find", "photo")).contains("/Devices/nas/home/photo.jpg");
-      assertThat(runCommand(laptop, "cat", "/Devices/nas/home/photo.jpg")).isEqualTo("nas photo.jpg");
+      assertThat(runCommand(laptop, "cat", "/Devices/nas/home/photo.jpg"))
+          .isEqualTo("nas photo.jpg");
 
       Files.move(directory.resolve("files-nas"), directory.resolve("unplugged"));
       for (String command : List.of("rescan", "accept")) {
