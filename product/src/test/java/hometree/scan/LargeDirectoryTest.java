@@ -107,7 +107,7 @@ class LargeDirectoryTest extends ScanTestBase {
     @Override
     public @Nullable FileStatus readStatus(VolumePath path) throws IOException {
       String name = path.getName().toString();
-      if (name.indexOf('-') < 0) {
+      if (!name.startsWith("file-") && !name.startsWith("renamed-")) {
         return super.readStatus(path);
       }
       statusReadCount.incrementAndGet();
