@@ -53,12 +53,13 @@ final class MissingEntries {
         component -> {
           if (listMissingLeaves(component).stream()
               .anyMatch(leaf -> folders == null || folders.contains(leaf.body().parent()))) {
-            rows.add(
+            int lastRow =
                 component
                     .streamMemberRows()
                     .boxed()
                     .max(Comparator.comparing(table::readWinner))
-                    .orElseThrow());
+                    .orElseThrow();
+            rows.add(lastRow);
           }
         });
     rows.sort((int a, int b) -> getId(a).compareTo(getId(b)));

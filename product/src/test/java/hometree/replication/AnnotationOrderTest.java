@@ -3,7 +3,6 @@ package hometree.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hometree.model.Body;
-import hometree.model.Change;
 import hometree.model.DeviceId;
 import hometree.model.Fields;
 import hometree.model.Id;
@@ -45,6 +44,9 @@ class AnnotationOrderTest {
   /** The edits that no later edit has superseded. */
   private final Set<Id> expectedLeaves = new HashSet<>();
 
+  /** By superseded edit: an edit that superseded it. */
+  private final Map<Id, Id> successors = new HashMap<>();
+
   private final class Device {
     final StreamHeader stream;
     final IndexWriter index = new IndexWriter(PageAllocator.HEAP);
@@ -79,6 +81,10 @@ class AnnotationOrderTest {
       ReplicaSnapshot snapshot = index.createSnapshot();
       for (Id entry : entries) {
         List<Revision> leaves = readLeaves(snapshot, entry);
+        assertThat(leaves)
+            .as("no leaf of %s is shown beside its successor", entry)
+            .noneMatch(leaf ->
+                successors.containsKey(leaf.id()) && index.covers(successors.get(leaf.id())));
         Revision previous = shownWinners.get(entry);
         if (previous != null) {
           assertThat(leaves)
@@ -140,16 +146,16 @@ class AnnotationOrderTest {
     } else {
       writer.putValue(Fields.NOTE, body);
     }
+    Id edit = writer.readLeaves(Fields.NOTE).getFirst().id();
+    assertThat(transaction.getSnapshot().covers(edit)).as("the edit is the new winner").isFalse();
     leaves.stream()
         .filter(leaf ->
             isResolution
                 || leaf.body().equals(body)
                 || leaf.body().equals(leaves.getFirst().body()))
-        .forEach(leaf -> expectedLeaves.remove(leaf.id()));
-    transaction.getChanges().stream()
-        .map(Change::revision)
-        .filter(revision -> revision.body().equals(body))
-        .forEach(revision -> expectedLeaves.add(revision.id()));
+        .forEach(leaf -> successors.put(leaf.id(), edit));
+    expectedLeaves.removeAll(successors.keySet());
+    expectedLeaves.add(edit);
     assertThat(writer.readLeaves(Fields.NOTE).getFirst().body()).isEqualTo(body);
   }
 

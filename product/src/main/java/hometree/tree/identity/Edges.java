@@ -83,8 +83,8 @@ public final class Edges {
     return alias == null || alias.body().deleted() ? null : alias.body().parent();
   }
 
-  static RecordKey createKey(Id subject, Id neighbor) {
-    return new RecordKey(subject, Fields.EDGE_PREFIX + neighbor);
+  static RecordKey createKey(Id from, Id to) {
+    return new RecordKey(from, Fields.EDGE_PREFIX + to);
   }
 
   private static boolean isLegacyAlias(ReplicaSnapshot snapshot, Id id) {
