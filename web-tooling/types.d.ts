@@ -15,9 +15,13 @@ type ListingQuery = Source & { sort: string; order: string };
 type ViewSettings = {
   sort: string;
   order: "asc" | "desc";
-  firstIndex: number;
   view?: "list" | "grid";
 };
+
+/** An entry, and the index at which it was last seen. */
+type Anchor = { id: string; index: number };
+/** `pivotTop` is the distance of the first anchor, or else of index 0, from the top of the viewport. */
+type ViewPosition = { anchors: Anchor[]; pivotTop: number; selectedIds: string[] };
 
 /** Sends one edit and reloads the entry. `isSaved` is false if a base revision was outdated. */
 type ApplyEdit = (
@@ -26,15 +30,21 @@ type ApplyEdit = (
 ) => Promise<{ isSaved: boolean; details: Details }>;
 
 interface Responses {
+  "archive/summary": {
+    file_count: number;
+    byte_count: number;
+    unavailable: { device: string; file_count: number }[];
+  };
   cache: CacheSettings;
   conflicts: Page<Conflict>;
   devices: { devices: Device[] };
+  directories: DirectoryListing;
   du: Usage;
   duplicates: { total_count: number; redundant_bytes: number; groups: Copies[] };
   lan: Lan;
-  list: Page<Entry>;
+  list: EntryPage;
   pins: PinReport;
-  search: Page<Entry>;
+  search: EntryPage;
   stat: Details;
   status: Status;
   volumes: { volumes: Volume[] };
@@ -44,6 +54,16 @@ interface Responses {
 interface Page<Item> {
   entries: Item[];
   total_count: number;
+}
+
+interface EntryPage extends Page<Entry> {
+  offset: number;
+}
+
+interface DirectoryListing {
+  parent: string | null;
+  directories: { name: string; path: string }[];
+  truncated: boolean;
 }
 
 interface Entry {
@@ -57,6 +77,9 @@ interface Entry {
   device: string | null;
   availability: "local" | "cached" | "online" | "offline";
   path?: string;
+  tags?: string[];
+  rating?: string;
+  copy_count?: number;
 }
 
 interface Details extends Entry {
@@ -80,6 +103,7 @@ interface FieldRevision {
 }
 
 interface Conflict {
+  id: string;
   path: string | null;
   field: string;
   winner: FieldRevision;

@@ -33,8 +33,7 @@ async function showRoute() {
     browsePage = createBrowsePage(pageLifetime.signal);
     main.replaceChildren(browsePage.element);
   }
-  const rule = parameters.get("rule");
-  browsePage.showSource(rule?.trim() ? { rule } : { path: parameters.get("path") || "/" });
+  browsePage.showRoute(parameters);
 }
 
 document.body.append(

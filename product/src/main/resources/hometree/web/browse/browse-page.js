@@ -2,39 +2,56 @@
 import { getFileType } from "../core/file-types.js";
 import { subscribe } from "../core/live.js";
 import { DEVICES_PATH, getBaseName, getParentPath, isWithin, joinPath } from "../core/paths.js";
-import { buildPathLink } from "../core/router.js";
+import { buildPathLink, getOverlay, recordVisit, setOverlay } from "../core/router.js";
 import { createDetailsPanel } from "../details/details-panel.js";
 import { openPreview } from "../preview/preview-dialog.js";
 import { createBox, createElement, updateChildren } from "../ui/dom.js";
+import { prefetchThumbnails } from "../ui/thumbnails.js";
 import { EntryList } from "./entry-list.js";
+import { EntrySelection } from "./entry-selection.js";
 import { EntryWindow } from "./entry-window.js";
+import { installListInput } from "./list-input.js";
 import { createListingMessage } from "./listing-message.js";
+import { createSelectionBar } from "./selection-bar.js";
 import { createToolbar } from "./toolbar.js";
-import { readViewSettings, writeViewSettings } from "./view-settings.js";
+import {
+  readViewPosition,
+  readViewSettings,
+  writeViewPosition,
+  writeViewSettings,
+} from "./view-settings.js";
 
 /** Where details.css turns the details panel into a sheet. */
 const NARROW_LAYOUT = matchMedia("(max-width: 1099px)");
+/** @type {ViewPosition} */
+const TOP_POSITION = { anchors: [], pivotTop: 0, selectedIds: [] };
+/** An entry that a link selects appears this far below the top, after its predecessors. */
+const LINKED_ENTRY_TOP_PIXELS = 160;
 
 /**
  * @typedef {object} Listing
  * @property {Source} source
  * @property {ViewSettings} settings
  * @property {EntryWindow} window
+ * @property {EntrySelection} selection
  * @property {AbortController} lifetime
- * @property {boolean} [prefersGrid] set by the first successful response
+ * @property {ViewPosition | null} initialPosition null after the first successful response
+ * @property {boolean} [prefersGrid] set by the first response that has entries
  */
 
 /** @param {AbortSignal} signal aborted when the page is replaced */
 export function createBrowsePage(signal) {
   const toolbar = createBox("listing-toolbar");
   const message = createBox("listing-message");
-  const details = createDetailsPanel(signal);
-  const list = new EntryList({ handleSelection, handleClick, handleOpen: openEntry });
+  const selectionBar = createBox("selection-bar");
+  const details = createDetailsPanel(() => setOverlay(null), signal);
+  const list = new EntryList();
   const listingElement = createElement(
     "section",
     { class: "listing" },
     toolbar,
     createBox("listing-body", list.element, message),
+    selectionBar,
   );
   /** `shown` stays on screen until `requested` has its first response. */
   let shown = /** @type {Listing | null} */ (null);
@@ -43,117 +60,145 @@ export function createBrowsePage(signal) {
 
   /**
    * @param {Source} source
-   * @param {ViewSettings} settings
+   * @param {ViewPosition} position
    */
-  function loadListing(source, settings) {
+  function loadListing(source, position) {
     requested?.lifetime.abort();
     const lifetime = new AbortController();
+    const settings = readViewSettings(source);
     const query = { ...source, sort: settings.sort, order: settings.order };
-    const window = new EntryWindow(query, settings.firstIndex, lifetime.signal, () =>
-      renderListing(listing),
+    const window = new EntryWindow(query, position.anchors, lifetime.signal, () =>
+      showResponse(listing),
     );
-    const listing = { source, settings, window, lifetime };
+    const selection = new EntrySelection(window, position.selectedIds, renderSelection);
+    const listing = { source, settings, window, selection, lifetime, initialPosition: position };
     requested = listing;
     listingElement.ariaBusy = "true";
     window.reload();
   }
 
   /** @param {Listing} listing */
-  function renderListing(listing) {
-    const { source, settings, window } = listing;
-    const isNew = listing !== shown;
+  function showResponse(listing) {
+    const { source, window } = listing;
+    if (listing !== shown) list.setListing(window, listing.selection);
     shown = listing;
     listingElement.ariaBusy = null;
-    if (isNew) {
-      preview?.close();
-      list.clearSelection();
-    }
     if (window.entries.length > 0) listing.prefersGrid ??= prefersGrid(source, window.entries);
-    const isGrid = settings.view ? settings.view === "grid" : listing.prefersGrid === true;
-    const messageContent = createListingMessage(source, window);
-    const totalCount = window.error && messageContent ? null : window.totalCount;
-    updateChildren(
-      toolbar,
-      createToolbar({ source, settings, isGrid, totalCount, changeSettings, openDetails }),
-    );
-    updateChildren(message, messageContent);
-    list.showWindow(window, {
-      isGrid,
-      showsTaken: settings.sort === "taken",
-      parentPath: source.path,
-    });
-    if (isNew) list.scroller.scrollToIndex(settings.firstIndex);
+    list.showResponse(getCellOptions(listing), listing.initialPosition?.pivotTop);
+    if (!window.error) listing.initialPosition = null;
+    renderSelection();
   }
 
-  function saveSettings() {
-    if (!shown || shown !== requested) return;
-    writeViewSettings(shown.source, {
-      ...shown.settings,
-      firstIndex: list.scroller.firstVisibleIndex,
-    });
+  function renderSelection() {
+    if (!shown) return;
+    const { source, settings, window, selection } = shown;
+    const messageContent = createListingMessage(source, window);
+    const totalCount = window.error && messageContent ? null : window.totalCount;
+    const { isGrid } = getCellOptions(shown);
+    updateChildren(
+      toolbar,
+      createToolbar({ source, settings, selection, isGrid, totalCount, changeSettings }),
+    );
+    updateChildren(message, messageContent);
+    updateChildren(selectionBar, selection.isMultiple && createSelectionBar(selection));
+    list.renderCells();
+    const [id] = selection.isMultiple ? [] : selection.ids;
+    // An entry that leaves the listing while its note is being typed keeps the panel.
+    if (id) details.showTarget({ id });
+    else if (!details.hasFocusedInput()) details.showTarget(source.path ? source : null);
+    renderOverlay();
+  }
+
+  function renderOverlay() {
+    details.toggleSheet(getOverlay() === "details");
+    if (getOverlay() !== "preview" || shown !== requested) closePreview();
+    else if (shown?.selection.focusedEntry) {
+      const { selection, window } = shown;
+      preview ??= openPreview({
+        moveSelection: (step) =>
+          selection.selectIndex(list.revealIndex(selection.focusedIndex + step)),
+        openDetails: () => setOverlay(NARROW_LAYOUT.matches ? "details" : null),
+        handleClose: () => setOverlay(null),
+      });
+      preview.showEntry(shown.selection.focusedEntry, selection.focusedIndex, window.totalCount);
+    } else if (!preview && shown?.initialPosition === null) setOverlay(null);
+  }
+
+  function closePreview() {
+    preview?.close();
+    preview = null;
+  }
+
+  function savePosition() {
+    if (shown?.initialPosition === null && shown === requested)
+      writeViewPosition(shown.source, list.getPosition());
   }
 
   /** @param {Partial<ViewSettings>} changes */
   function changeSettings(changes) {
     if (!requested) return;
-    const settings = { ...requested.settings, ...changes };
-    writeViewSettings(requested.source, settings);
-    if (changes.view && shown === requested) renderListing(Object.assign(requested, { settings }));
-    else loadListing(requested.source, settings);
-  }
-
-  function openDetails() {
-    list.clearSelection();
-    details.openSheet();
-  }
-
-  /** @param {Entry | null} entry */
-  function handleSelection(entry) {
-    const path = shown?.source.path;
-    if (entry?.type === "file") details.showTarget({ id: entry.id });
-    else details.showTarget(path ? { path: entry ? joinPath(path, entry.name) : path } : null);
-    if (entry) preview?.showEntry(entry, list.selectedIndex, shown?.window.totalCount ?? 0);
-  }
-
-  /** @param {Entry} entry */
-  function handleClick(entry) {
-    if (entry.type === "directory" || NARROW_LAYOUT.matches) openEntry(entry);
+    writeViewSettings(requested.source, Object.assign(requested.settings, changes));
+    if (changes.view && shown === requested) {
+      list.setOptions(getCellOptions(requested));
+      renderSelection();
+    } else
+      loadListing(requested.source, { ...TOP_POSITION, selectedIds: [...requested.selection.ids] });
   }
 
   /** @param {Entry} entry */
   function openEntry(entry) {
-    if (entry.type === "directory") {
+    if (entry.type !== "directory") setOverlay("preview");
+    else
       location.assign(buildPathLink(entry.path ?? joinPath(shown?.source.path ?? "/", entry.name)));
-      return;
-    }
-    preview ??= openPreview({
-      moveSelection: (step) => list.selectIndex(list.selectedIndex + step),
-      openDetails: details.openSheet,
-      handleClose: () => (preview = null),
-    });
-    handleSelection(entry);
   }
 
-  /** @param {Source} source */
-  function showSource(source) {
-    saveSettings();
+  /** @param {URLSearchParams} parameters */
+  function showRoute(parameters) {
+    const rule = parameters.get("rule");
+    const source = rule?.trim() ? { rule } : { path: parameters.get("path") || "/" };
+    const isRevisit = recordVisit();
+    const id = isRevisit ? null : parameters.get("select");
+    savePosition();
     document.title = `${source.rule ?? getBaseName(source.path ?? "/")} · hometree`;
-    details.closeSheet();
-    loadListing(source, readViewSettings(source));
+    if (id) {
+      loadListing(source, {
+        anchors: [{ id, index: 0 }],
+        pivotTop: LINKED_ENTRY_TOP_PIXELS,
+        selectedIds: [id],
+      });
+    } else if (JSON.stringify(source) !== JSON.stringify(requested?.source)) {
+      const isNewSearch = source.rule && !isRevisit;
+      loadListing(source, isNewSearch ? TOP_POSITION : (readViewPosition(source) ?? TOP_POSITION));
+    }
+    renderOverlay();
   }
 
+  installListInput(list, {
+    handleClick: (entry) =>
+      (entry.type === "directory" || NARROW_LAYOUT.matches) && openEntry(entry),
+    handleOpen: openEntry,
+  });
   list.element.addEventListener("keydown", (event) => {
     const path = shown?.source.path;
     if (event.key === "Backspace" && path) location.assign(buildPathLink(getParentPath(path)));
   });
   subscribe("change", () => requested?.window.reload(), signal);
-  addEventListener("pagehide", saveSettings, { signal });
+  // A phone may discard a hidden tab without a `pagehide` event.
+  document.addEventListener("visibilitychange", savePosition, { signal });
   signal.addEventListener("abort", () => {
-    saveSettings();
+    savePosition();
     requested?.lifetime.abort();
-    preview?.close();
+    shown = null;
+    closePreview();
+    prefetchThumbnails([]);
   });
-  return { element: createBox("browse-page", listingElement, details.element), showSource };
+  return { element: createBox("browse-page", listingElement, details.element), showRoute };
+}
+
+/** @param {Listing} listing */
+function getCellOptions({ source, settings, prefersGrid }) {
+  const isGrid = settings.view ? settings.view === "grid" : prefersGrid === true;
+  return { isGrid, showsTaken: settings.sort === "taken", parentPath: source.path };
 }
 
 /**

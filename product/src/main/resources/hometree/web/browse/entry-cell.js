@@ -2,6 +2,7 @@ import { formatBytes, formatDate, formatLocalTime } from "../core/format.js";
 import { DEVICES_PATH, getParentPath, joinPath } from "../core/paths.js";
 import { createAvailabilityMark } from "../ui/availability.js";
 import { createBox, createElement, createUserText } from "../ui/dom.js";
+import { createIcon } from "../ui/icons.js";
 import { createThumbnail } from "../ui/thumbnails.js";
 import { createFolderCover } from "./folder-cover.js";
 
@@ -37,8 +38,28 @@ export function createEntryContent(entry, { isGrid, showsTaken, parentPath }) {
           "entry-location truncate",
         ),
     ),
+    createMarks(entry),
+    createElement("span", { class: "entry-checkbox", title: "Select" }, createIcon("check")),
     createBox("entry-availability", createAvailabilityMark(entry)),
     createBox("entry-date truncate", date),
     createBox("entry-size", entry.type === "file" && formatBytes(entry.size)),
+  );
+}
+
+/** @param {Entry} entry */
+function createMarks({ rating = "0", tags = [], copy_count: copyCount = 1 }) {
+  /** @type {(icon: "star" | "copy" | "tag", text: string, title: string) => Child} */
+  const createMark = (icon, text, title) =>
+    createElement(
+      "span",
+      { class: `entry-mark mark-${icon}`, title, role: "img", "aria-label": title },
+      createIcon(icon),
+      createUserText(text, "truncate"),
+    );
+  return createBox(
+    "entry-marks",
+    rating !== "0" && createMark("star", rating, `Rated ${rating} of 5`),
+    copyCount > 1 && createMark("copy", String(copyCount), `${copyCount} copies`),
+    tags.length > 0 && createMark("tag", tags.join(", "), `Tagged ${tags.join(", ")}`),
   );
 }

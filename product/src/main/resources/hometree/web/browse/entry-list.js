@@ -1,6 +1,8 @@
+/** @import { EntrySelection } from "./entry-selection.js" */
 /** @import { EntryWindow } from "./entry-window.js" */
 /** @import { CellOptions } from "./entry-cell.js" */
 import { createElement } from "../ui/dom.js";
+import { prefetchThumbnails } from "../ui/thumbnails.js";
 import { createEntryContent } from "./entry-cell.js";
 import { VirtualScroller } from "./virtual-scroller.js";
 
@@ -10,184 +12,189 @@ const MIN_COLUMN_COUNT = 3;
 const TILE_ASPECT_RATIO = 0.78;
 const TILE_CAPTION_HEIGHT = 34;
 
-/**
- * @typedef {object} EntryListHandlers
- * @property {(entry: Entry | null) => void} handleSelection also called when the selected entry changes
- * @property {(entry: Entry) => void} handleClick
- * @property {(entry: Entry) => void} handleOpen
- */
+/** @typedef {{entry: Entry, element: HTMLElement}} CellContent */
 
-/** A list or grid of entries with one selection. Only the cells near the viewport exist. */
+/** Draws a window and its selection as a list or grid. Only the cells near the viewport exist. */
 export class EntryList {
-  scroller = new VirtualScroller(() => this.#renderCells());
+  scroller = new VirtualScroller(() => this.renderCells());
   element = this.scroller.element;
-  selectedIndex = -1;
-  selectedEntry = /** @type {Entry | null} */ (null);
-  #window = /** @type {EntryWindow | null} */ (null);
+  selection = /** @type {EntrySelection | null} */ (null);
+  window = /** @type {EntryWindow | null} */ (null);
   #options = /** @type {CellOptions} */ ({ isGrid: false, showsTaken: false });
-  #handlers;
-  /** @type {Map<number, {element: HTMLElement, entry?: Entry}>} */
+  /** @type {Map<number, HTMLElement>} */
   #cells = new Map();
+  /**
+   * By entry ID, so that an entry keeps its loaded picture when its index changes.
+   * @type {Map<string, CellContent>}
+   */
+  #contents = new Map();
+  #pivotIndex = 0;
 
-  /** @param {EntryListHandlers} handlers */
-  constructor(handlers) {
-    this.#handlers = handlers;
+  constructor() {
     Object.assign(this.element, {
       id: "entries",
       role: "listbox",
       tabIndex: 0,
       ariaLabel: "Files",
+      ariaMultiSelectable: "true",
     });
-    this.element.addEventListener("keydown", (event) => this.#handleKey(event));
-    this.element.addEventListener("click", (event) => this.#handleClick(event));
     new ResizeObserver(() => this.#updateLayout()).observe(this.element);
   }
 
   /**
-   * Draws the current content of `window`. The selection follows its entry.
+   * Replaces the listing; `showResponse` draws it.
    * @param {EntryWindow} window
-   * @param {CellOptions} options
+   * @param {EntrySelection} selection
    */
-  showWindow(window, options) {
-    if (window !== this.#window || options.isGrid !== this.#options.isGrid) {
-      this.#cells.clear();
-      this.scroller.content.replaceChildren();
-    }
-    this.#window = window;
-    this.#options = options;
-    this.element.dataset.view = options.isGrid ? "grid" : "list";
-    this.#updateLayout();
-    if (this.selectedIndex < 0) return;
-    const index = this.selectedEntry ? window.findIndex(this.selectedEntry.id) : this.selectedIndex;
-    const wasInWindow =
-      window.getEntry(this.selectedIndex) || this.selectedIndex >= window.totalCount;
-    if (index >= 0 || wasInWindow) this.#setSelection(index);
+  setListing(window, selection) {
+    this.window = window;
+    this.selection = selection;
+    this.#contents.clear();
   }
 
   /**
-   * Selects and reveals the entry at `index`, or the nearest one; it may have to be loaded first.
+   * Draws the window's latest response.
+   * @param {CellOptions} options
+   * @param {number} [pivotTop] where to show the pivot; by default, where it was
+   */
+  showResponse(options, pivotTop) {
+    if (!this.window) return;
+    const { move } = this.window;
+    const oldIds = [...this.#contents.keys()];
+    this.#pivotIndex = move.to;
+    this.setOptions(options, move);
+    if (pivotTop !== undefined) this.scroller.scrollToIndex((this.#pivotIndex = move.to), pivotTop);
+    this.selection?.followWindow();
+    this.selection?.dropUnlisted(oldIds);
+  }
+
+  /**
+   * @param {CellOptions} options
+   * @param {EntryWindow["move"]} [move]
+   */
+  setOptions(options, move) {
+    if (options.isGrid !== this.#options.isGrid) this.#contents.clear();
+    this.#options = options;
+    this.element.dataset.view = options.isGrid ? "grid" : "list";
+    this.#updateLayout(move);
+  }
+
+  /** @returns {ViewPosition} */
+  getPosition() {
+    const anchors = this.window?.anchors ?? [];
+    const pivotTop = this.scroller.getViewportTop(anchors[0]?.index ?? 0);
+    return { anchors, pivotTop, selectedIds: [...(this.selection?.ids ?? [])] };
+  }
+
+  /**
+   * Scrolls to the entry at `index`, or to the nearest one, and returns its index.
    * @param {number} index
    */
-  selectIndex(index) {
-    const lastIndex = (this.#window?.totalCount ?? 0) - 1;
-    if (lastIndex < 0) return;
-    this.#setSelection(Math.max(0, Math.min(index, lastIndex)));
-    this.scroller.revealIndex(this.selectedIndex);
+  revealIndex(index) {
+    const nearestIndex = Math.min(Math.max(0, index), (this.window?.totalCount ?? 0) - 1);
+    this.scroller.revealIndex(nearestIndex);
+    return nearestIndex;
   }
 
-  clearSelection() {
-    this.#setSelection(-1);
-  }
-
-  /** @param {number} index */
-  #setSelection(index) {
-    this.selectedIndex = index;
-    this.selectedEntry = this.#window?.getEntry(index) ?? null;
-    this.#renderCells();
-    if (index < 0 || this.selectedEntry) this.#handlers.handleSelection(this.selectedEntry);
-  }
-
-  #updateLayout() {
-    const width = this.scroller.content.clientWidth;
-    const columnCount = this.#options.isGrid
-      ? Math.max(MIN_COLUMN_COUNT, Math.floor(width / MIN_TILE_WIDTH))
-      : 1;
-    const tileHeight = Math.round((width / columnCount) * TILE_ASPECT_RATIO) + TILE_CAPTION_HEIGHT;
-    this.scroller.setLayout(
-      this.#window?.totalCount ?? 0,
-      columnCount,
-      this.#options.isGrid ? tileHeight : ROW_HEIGHT,
-    );
-    this.#renderCells();
-  }
-
-  #renderCells() {
-    if (!this.#window) return;
+  renderCells() {
+    const { window, selection } = this;
+    if (!window || !selection) return;
     const range = this.scroller.getRenderRange();
     for (const [index, cell] of this.#cells) {
       if (index >= range.start && index < range.end) continue;
-      cell.element.remove();
+      cell.remove();
       this.#cells.delete(index);
     }
-    for (let index = range.start; index < range.end; index++) this.#renderCell(index, this.#window);
-    if (this.#cells.has(this.selectedIndex))
-      this.element.setAttribute("aria-activedescendant", `entry-${this.selectedIndex}`);
+    const oldContents = this.#contents;
+    this.#contents = new Map();
+    for (let index = range.start; index < range.end; index++) {
+      const entry = window.getEntry(index);
+      this.#renderCell(index, entry && this.#updateContent(entry, oldContents.get(entry.id)));
+    }
+    this.element.classList.toggle("multiple", selection.isMultiple);
+    if (this.#cells.has(selection.focusedIndex))
+      this.element.setAttribute("aria-activedescendant", `entry-${selection.focusedIndex}`);
     else this.element.removeAttribute("aria-activedescendant");
-    this.#window.requestRange(range);
+    window.requestRange(range, this.#choosePivot(window, selection));
+    const nextStart = Math.max(0, range.end - window.offset);
+    const isInWindow = window.getEntry(range.end) !== undefined;
+    prefetchThumbnails(
+      isInWindow ? window.entries.slice(nextStart, nextStart + this.scroller.pageSize) : [],
+    );
+  }
+
+  /**
+   * Returns the index of the entry that is to stay still, or -1 at the top, where new entries appear.
+   * The pivot is kept while it is visible: in a grid, the first visible entry changes with each arrival.
+   * @param {EntryWindow} window
+   * @param {EntrySelection} selection
+   */
+  #choosePivot(window, { focusedEntry }) {
+    const focusedIndex = focusedEntry ? window.findIndex(focusedEntry.id) : -1;
+    if (this.scroller.isVisible(focusedIndex)) return (this.#pivotIndex = focusedIndex);
+    const isAtTop = this.scroller.getViewportTop(0) === 0;
+    if (isAtTop || !this.scroller.isVisible(this.#pivotIndex))
+      this.#pivotIndex = this.scroller.firstVisibleIndex;
+    return isAtTop ? -1 : this.#pivotIndex;
+  }
+
+  #updateLayout(move = { from: this.#pivotIndex, to: this.#pivotIndex }) {
+    const width = this.scroller.content.clientWidth;
+    const { isGrid } = this.#options;
+    const columnCount = isGrid ? Math.max(MIN_COLUMN_COUNT, Math.floor(width / MIN_TILE_WIDTH)) : 1;
+    const tileHeight = Math.round((width / columnCount) * TILE_ASPECT_RATIO) + TILE_CAPTION_HEIGHT;
+    const cellCount = this.window?.totalCount ?? 0;
+    this.scroller.setLayout(cellCount, columnCount, isGrid ? tileHeight : ROW_HEIGHT, move);
+    this.renderCells();
+  }
+
+  /**
+   * @param {Entry} entry
+   * @param {CellContent} [old]
+   */
+  #updateContent(entry, old) {
+    const isCurrent =
+      old && (old.entry === entry || JSON.stringify(old.entry) === JSON.stringify(entry));
+    const content = {
+      entry,
+      element: isCurrent ? old.element : createEntryContent(entry, this.#options),
+    };
+    this.#contents.set(entry.id, content);
+    return content;
   }
 
   /**
    * @param {number} index
-   * @param {EntryWindow} window
+   * @param {CellContent} [content] absent while the entry is loading
    */
-  #renderCell(index, window) {
-    let cell = this.#cells.get(index);
-    if (!cell) {
-      const attributes = {
-        id: `entry-${index}`,
-        class: "entry",
-        role: "option",
-        "aria-posinset": index + 1,
-      };
-      cell = { element: createElement("div", attributes) };
-      this.#cells.set(index, cell);
-      this.scroller.content.insertBefore(cell.element, this.#findNextElement(index));
-    }
-    const entry = window.getEntry(index);
-    if (entry !== cell.entry) {
-      if (JSON.stringify(entry) !== JSON.stringify(cell.entry)) {
-        cell.element.replaceChildren(entry ? createEntryContent(entry, this.#options) : "");
-      }
-      cell.entry = entry;
-      cell.element.ariaSetSize = String(window.totalCount);
-    }
-    cell.element.style.transform = this.scroller.getTransform(index);
-    const selectedState = String(index === this.selectedIndex);
-    if (cell.element.ariaSelected !== selectedState) cell.element.ariaSelected = selectedState;
+  #renderCell(index, content) {
+    const cell = this.#cells.get(index) ?? this.#insertCell(index);
+    if (cell.firstChild !== (content?.element ?? null))
+      cell.replaceChildren(...(content ? [content.element] : []));
+    cell.style.transform = this.scroller.getTransform(index);
+    const setSize = String(this.window?.totalCount);
+    if (cell.ariaSetSize !== setSize) cell.ariaSetSize = setSize;
+    const selectedState = String(
+      content !== undefined && this.selection?.ids.has(content.entry.id),
+    );
+    if (cell.ariaSelected !== selectedState) cell.ariaSelected = selectedState;
   }
 
   /**
    * Keeps the document in index order, for screen readers. Cells are rendered in ascending order.
    * @param {number} index
    */
-  #findNextElement(index) {
+  #insertCell(index) {
+    const cell = createElement("div", {
+      id: `entry-${index}`,
+      class: "entry",
+      role: "option",
+      "aria-posinset": index + 1,
+    });
     const previous = this.#cells.get(index - 1);
-    return previous ? previous.element.nextSibling : this.scroller.content.firstChild;
-  }
-
-  /** @param {MouseEvent} event */
-  #handleClick(event) {
-    const cell = /** @type {Element} */ (event.target).closest(".entry");
-    const index = cell ? Number(cell.ariaPosInSet) - 1 : -1;
-    // The first click on a directory opens it, so the second must not act on what replaces it.
-    if (event.detail > 1 && index !== this.selectedIndex) return;
-    this.#setSelection(index);
-    if (!this.selectedEntry) return;
-    if (event.detail > 1) this.#handlers.handleOpen(this.selectedEntry);
-    else this.#handlers.handleClick(this.selectedEntry);
-  }
-
-  /** @param {KeyboardEvent} event */
-  #handleKey(event) {
-    if (event.altKey || event.metaKey) return;
-    const { columnCount, pageSize, firstVisibleIndex } = this.scroller;
-    /** @type {Record<string, number | undefined>} */
-    const steps = {
-      ArrowLeft: -1,
-      ArrowRight: 1,
-      ArrowUp: -columnCount,
-      ArrowDown: columnCount,
-      PageUp: -pageSize,
-      PageDown: pageSize,
-    };
-    const step = steps[event.key];
-    if (step)
-      this.selectIndex(this.selectedIndex < 0 ? firstVisibleIndex : this.selectedIndex + step);
-    else if (event.key === "Home") this.selectIndex(0);
-    else if (event.key === "End") this.selectIndex(Infinity);
-    else if (event.key === "Escape") this.clearSelection();
-    else if (event.key !== "Enter" && event.key !== " ") return;
-    else if (this.selectedEntry) this.#handlers.handleOpen(this.selectedEntry);
-    event.preventDefault();
+    if (previous) previous.after(cell);
+    else this.scroller.content.prepend(cell);
+    this.#cells.set(index, cell);
+    return cell;
   }
 }

@@ -7,10 +7,13 @@ const MARGIN_ENTRY_COUNT = 150;
 const MIN_MARGIN_ENTRY_COUNT = 60;
 /** The pause after a reload, relative to its duration, so that a slow rule cannot saturate the device. */
 const RELOAD_PAUSE_FACTOR = 3;
+/** The entries at these distances on both sides of the pivot outvote it if it is reordered alone. */
+const ANCHOR_DISTANCES = [1, 40];
 
 /**
  * The part of a listing or search around the viewport. It is always one response, so its entries
  * come from one snapshot and none is shown twice. One request is in flight, for the newest range.
+ * As others arrive and leave, the window follows one visible entry, the pivot.
  */
 export class EntryWindow {
   totalCount = 0;
@@ -18,6 +21,10 @@ export class EntryWindow {
   entries = /** @type {Entry[]} */ ([]);
   /** The failure of the latest request. */
   error = /** @type {unknown} */ (null);
+  /** The index of the pivot before and after the latest response. */
+  move = { from: 0, to: 0 };
+  /** The pivot and then its neighbors; empty if the window follows no entry. */
+  anchors;
   #query;
   #signal;
   #handleUpdate;
@@ -27,13 +34,15 @@ export class EntryWindow {
 
   /**
    * @param {ListingQuery} query
-   * @param {number} firstIndex
+   * @param {Anchor[]} anchors where to start
    * @param {AbortSignal} signal stops loading
    * @param {() => void} handleUpdate called after each response or failure
    */
-  constructor(query, firstIndex, signal, handleUpdate) {
+  constructor(query, anchors, signal, handleUpdate) {
+    const pivotIndex = anchors[0]?.index ?? 0;
+    this.anchors = anchors;
     this.#query = query;
-    this.#range = { start: firstIndex, end: firstIndex };
+    this.#range = { start: pivotIndex, end: pivotIndex };
     this.#signal = signal;
     this.#handleUpdate = handleUpdate;
   }
@@ -52,9 +61,52 @@ export class EntryWindow {
     return index < 0 ? -1 : this.offset + index;
   }
 
-  /** @param {{start: number, end: number}} range */
-  requestRange(range) {
+  /**
+   * Resolves to the index of an entry anywhere in the listing, or to -1.
+   * @param {string} id
+   */
+  async loadIndex(id) {
+    if (this.findIndex(id) >= 0) return this.findIndex(id);
+    const page = await this.loadPage(0, 1, [{ id, index: 0 }]);
+    return page.entries[0]?.id === id ? page.offset : -1;
+  }
+
+  /**
+   * Reads any part of the listing, without moving the window.
+   * @param {number} offset
+   * @param {number} limit
+   * @param {Anchor[]} anchors
+   */
+  loadPage(offset, limit, anchors) {
+    const query = {
+      ...this.#query,
+      offset,
+      limit,
+      directories_first: true,
+      annotations: true,
+      anchors: anchors.map(({ id, index }) => `${index}:${id}`).join(",") || undefined,
+    };
+    return getJson(query.rule === undefined ? "list" : "search", query, this.#signal);
+  }
+
+  /**
+   * @param {{start: number, end: number}} range
+   * @param {number} pivotIndex -1 to stay at the indexes of `range`
+   */
+  requestRange(range, pivotIndex) {
+    const findAnchors = (/** @type {number[]} */ ...indexes) => {
+      const anchors = indexes.map((index) => ({ id: this.getEntry(index)?.id ?? "", index }));
+      return anchors.every(({ id }) => id) ? anchors : [];
+    };
+    // Before the first response, `range` describes an empty listing.
+    if (this.error && this.totalCount === 0) return;
     this.#range = range;
+    this.anchors = [
+      ...findAnchors(pivotIndex),
+      ...ANCHOR_DISTANCES.flatMap((distance) =>
+        findAnchors(pivotIndex - distance, pivotIndex + distance),
+      ),
+    ];
     if (!this.error && !this.#coversRange()) this.#loadRange();
   }
 
@@ -63,6 +115,15 @@ export class EntryWindow {
     await this.#loadRange();
     await sleep(RELOAD_PAUSE_FACTOR * this.#loadMillis);
   });
+
+  /** @param {Anchor[]} anchors */
+  #getMedianShift(anchors) {
+    const shifts = anchors
+      .filter(({ id }) => this.findIndex(id) >= 0)
+      .map(({ id, index }) => this.findIndex(id) - index)
+      .sort((left, right) => left - right);
+    return shifts[shifts.length >> 1] ?? 0;
+  }
 
   #coversRange() {
     const start = Math.max(0, this.#range.start - MIN_MARGIN_ENTRY_COUNT);
@@ -75,14 +136,18 @@ export class EntryWindow {
     this.#isOutdated = false;
     const offset = Math.max(0, this.#range.start - MARGIN_ENTRY_COUNT);
     const limit = Math.max(this.#range.start, this.#range.end) + MARGIN_ENTRY_COUNT - offset;
+    const { anchors } = this;
+    const pivotIndex = anchors[0]?.index ?? 0;
+    this.move = { from: pivotIndex, to: pivotIndex };
     try {
-      const operation = this.#query.rule === undefined ? "list" : "search";
       const startMillis = performance.now();
-      const page = await getJson(operation, { ...this.#query, offset, limit }, this.#signal);
+      const page = await this.loadPage(offset, limit, anchors);
       this.#loadMillis = performance.now() - startMillis;
-      this.offset = offset;
+      this.offset = page.offset;
       this.entries = page.entries;
       this.totalCount = page.total_count;
+      // An offset cannot move below 0.
+      this.move.to += page.offset > 0 ? page.offset - offset : this.#getMedianShift(anchors);
       this.error = null;
     } catch (error) {
       this.error = error;

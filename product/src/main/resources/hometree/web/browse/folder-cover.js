@@ -10,6 +10,7 @@ const SAMPLE_ENTRY_COUNT = 12;
 const MAX_DEPTH = 3;
 /** A tile that is visible for less than this is being scrolled past. */
 const DELAY_MILLIS = 100;
+const RETRY_DELAY_MILLIS = 3000;
 
 /** Covers are looked up one at a time, to leave the connections to the listing. */
 let lastLookup = Promise.resolve();
@@ -20,15 +21,26 @@ let lastLookup = Promise.resolve();
  */
 export function createFolderCover(path) {
   const element = createBox("folder-cover");
+  loadCover(element, path);
+  return element;
+}
+
+/**
+ * @param {HTMLElement} element
+ * @param {string} path
+ */
+function loadCover(element, path) {
   const delay = sleep(DELAY_MILLIS);
   lastLookup = lastLookup.then(async () => {
     await delay;
     if (!element.isConnected || path === DEVICES_PATH) return;
-    // A cover is decoration: after a failure the icon stays.
-    const picture = await findPicture(path, MAX_DEPTH).catch(() => undefined);
-    if (picture) element.append(createThumbnail(picture));
+    try {
+      const picture = await findPicture(path, MAX_DEPTH);
+      if (picture) element.append(createThumbnail(picture));
+    } catch {
+      setTimeout(() => loadCover(element, path), RETRY_DELAY_MILLIS);
+    }
   });
-  return element;
 }
 
 /**

@@ -3,7 +3,7 @@ import { hasErrorCode } from "../core/api.js";
 import { formatError } from "../core/format.js";
 import { DEVICES_PATH, getParentPath, isWithin, splitPath } from "../core/paths.js";
 import { buildPathLink } from "../core/router.js";
-import { openAddVolumeDialog } from "../pages/volumes.js";
+import { openAddVolumeDialog } from "../pages/volume-dialogs.js";
 import { createButton, createEmptyState, createHint } from "../ui/controls.js";
 import { createElement } from "../ui/dom.js";
 import { createRuleError } from "../ui/rule-error.js";

@@ -1,6 +1,7 @@
+/** @import { EntrySelection } from "./entry-selection.js" */
 import { formatCount } from "../core/format.js";
 import { getBaseName, getParentPath } from "../core/paths.js";
-import { buildPathLink } from "../core/router.js";
+import { buildPathLink, setOverlay } from "../core/router.js";
 import { openRuleEditor } from "../folders/rule-editor.js";
 import { createBreadcrumbs } from "../ui/breadcrumbs.js";
 import { createButton, createIconButton, createSelect } from "../ui/controls.js";
@@ -21,23 +22,22 @@ const SORT_OPTIONS = [
  * @param {boolean} state.isGrid
  * @param {number | null} state.totalCount null if the listing failed
  * @param {(changes: Partial<ViewSettings>) => void} state.changeSettings
- * @param {() => void} state.openDetails
+ * @param {EntrySelection} state.selection
  */
-export function createToolbar({
-  source,
-  settings,
-  isGrid,
-  totalCount,
-  changeSettings,
-  openDetails,
-}) {
+export function createToolbar({ source, settings, isGrid, totalCount, changeSettings, selection }) {
   const { path, rule } = source;
   const isAscending = settings.order === "asc";
   const changeSort = (/** @type {Event} */ event) => {
     const sort = /** @type {HTMLSelectElement} */ (event.target).value;
-    changeSettings({ sort, order: sort === "name" ? "asc" : "desc", firstIndex: 0 });
+    changeSettings({ sort, order: sort === "name" ? "asc" : "desc" });
   };
-  const reverseOrder = () => changeSettings({ order: isAscending ? "desc" : "asc", firstIndex: 0 });
+  const reverseOrder = () => changeSettings({ order: isAscending ? "desc" : "asc" });
+  const openDetails = () => {
+    selection.selectIndex(-1);
+    setOverlay("details");
+  };
+  const toggleSelecting = () =>
+    selection.isMultiple ? selection.selectIndex(-1) : selection.startToggling();
   return [
     createBox(
       "listing-title",
@@ -63,6 +63,9 @@ export function createToolbar({
         createButton("New folder", () => openRuleEditor({ parentPath: path }), {
           icon: "newFolder",
         }),
+      createIconButton("select", "Select several", toggleSelecting, {
+        "aria-pressed": String(selection.isMultiple),
+      }),
       createSelect(SORT_OPTIONS, settings.sort, {
         id: "sort",
         "aria-label": "Sort by",

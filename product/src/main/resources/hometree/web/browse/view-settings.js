@@ -1,11 +1,7 @@
-// The view, order and scroll position of each recently visited listing, for the life of the tab.
-const STORAGE_KEY = "view-settings";
-const MAX_LISTING_COUNT = 200;
-
-/** @returns {Map<string, ViewSettings>} */
-function readAllSettings() {
-  return new Map(JSON.parse(sessionStorage.getItem(STORAGE_KEY) ?? "[]"));
-}
+// The view, order, position and selection of each recently visited listing, for the life of the tab.
+const SETTINGS_KEY = "view-settings";
+const POSITIONS_KEY = "view-positions";
+const MAX_STORED_CHARACTERS = 500_000;
 
 /**
  * All searches share their settings.
@@ -13,12 +9,7 @@ function readAllSettings() {
  * @returns {ViewSettings}
  */
 export function readViewSettings(source) {
-  const settings = readAllSettings().get(source.path ?? "") ?? {
-    sort: "name",
-    order: "asc",
-    firstIndex: 0,
-  };
-  return source.path ? settings : { ...settings, firstIndex: 0 };
+  return readValues(SETTINGS_KEY).get(source.path ?? "") ?? { sort: "name", order: "asc" };
 }
 
 /**
@@ -26,8 +17,43 @@ export function readViewSettings(source) {
  * @param {ViewSettings} settings
  */
 export function writeViewSettings(source, settings) {
-  const allSettings = readAllSettings();
-  allSettings.delete(source.path ?? "");
-  allSettings.set(source.path ?? "", settings);
-  sessionStorage.setItem(STORAGE_KEY, JSON.stringify([...allSettings].slice(-MAX_LISTING_COUNT)));
+  writeValue(SETTINGS_KEY, source.path ?? "", settings);
+}
+
+/**
+ * @param {Source} source
+ * @returns {ViewPosition | undefined}
+ */
+export function readViewPosition(source) {
+  return readValues(POSITIONS_KEY).get(JSON.stringify(source));
+}
+
+/**
+ * @param {Source} source
+ * @param {ViewPosition} position
+ */
+export function writeViewPosition(source, position) {
+  writeValue(POSITIONS_KEY, JSON.stringify(source), position);
+}
+
+/**
+ * @param {string} storageKey
+ * @returns {Map<string, any>}
+ */
+function readValues(storageKey) {
+  return new Map(JSON.parse(sessionStorage.getItem(storageKey) ?? "[]"));
+}
+
+/**
+ * @param {string} storageKey
+ * @param {string} key
+ * @param {object} value
+ */
+function writeValue(storageKey, key, value) {
+  const values = readValues(storageKey);
+  values.delete(key);
+  let items = [...values.set(key, value)];
+  while (JSON.stringify(items).length > MAX_STORED_CHARACTERS)
+    items = items.slice(Math.ceil(items.length / 2));
+  sessionStorage.setItem(storageKey, JSON.stringify(items));
 }

@@ -30,19 +30,19 @@ export class VirtualScroller {
   }
 
   /**
-   * Keeps the first visible cell in view.
    * @param {number} cellCount
    * @param {number} columnCount
    * @param {number} rowHeight
+   * @param {{from: number, to: number}} move cell `to` appears at the height that `from` had
    */
-  setLayout(cellCount, columnCount, rowHeight) {
+  setLayout(cellCount, columnCount, rowHeight, move) {
     const isSameGrid = columnCount === this.columnCount && rowHeight === this.#rowHeight;
     const viewportHeight = this.element.clientHeight;
-    if (isSameGrid && cellCount === this.#cellCount && viewportHeight === this.#viewportHeight)
-      return;
-    const position = isSameGrid
-      ? this.#position
-      : Math.floor(this.firstVisibleIndex / columnCount) * rowHeight;
+    const isSameSize = cellCount === this.#cellCount && viewportHeight === this.#viewportHeight;
+    if (isSameGrid && isSameSize && move.from === move.to) return;
+    // A scroll event may be pending.
+    const oldPosition = this.element.scrollTop + this.#offset;
+    const viewportTop = this.#getTop(move.from) - oldPosition;
     this.#cellCount = cellCount;
     this.columnCount = columnCount;
     this.#rowHeight = rowHeight;
@@ -50,8 +50,9 @@ export class VirtualScroller {
     this.content.style.height = `${Math.min(this.#contentHeight, MAX_ELEMENT_HEIGHT)}px`;
     this.content.style.setProperty("--column-count", String(columnCount));
     this.content.style.setProperty("--row-height", `${rowHeight}px`);
+    const position = this.#getTop(move.to) - (isSameGrid ? viewportTop : Math.max(0, viewportTop));
     // Assigning scrollTop would interrupt a swipe each time a file arrives.
-    if (!isSameGrid || position > this.#contentRange) this.#scrollTo(position);
+    if (position !== oldPosition || position > this.#contentRange) this.#scrollTo(position);
   }
 
   get firstVisibleIndex() {
@@ -83,9 +84,26 @@ export class VirtualScroller {
     return `translate(${(index % this.columnCount) * 100}%, ${this.#getTop(index) - this.#offset}px)`;
   }
 
+  /**
+   * Returns the distance of cell `index` from the top of the viewport.
+   * @param {number} index
+   */
+  getViewportTop(index) {
+    return this.#getTop(index) - this.#position;
+  }
+
   /** @param {number} index */
-  scrollToIndex(index) {
-    this.#scrollTo(this.#getTop(index));
+  isVisible(index) {
+    const top = this.getViewportTop(index);
+    return index >= 0 && top > -this.#rowHeight && top < this.#viewportHeight;
+  }
+
+  /**
+   * @param {number} index
+   * @param {number} viewportTop
+   */
+  scrollToIndex(index, viewportTop) {
+    this.#scrollTo(this.#getTop(index) - viewportTop);
   }
 
   /**

@@ -26,6 +26,17 @@ export function hasErrorCode(error, code) {
 }
 
 /**
+ * Returns a rejection handler that turns a failure with `code` into null.
+ * @param {string} code
+ */
+export function ignoreErrorCode(code) {
+  return (/** @type {unknown} */ error) => {
+    if (hasErrorCode(error, code)) return null;
+    throw error;
+  };
+}
+
+/**
  * Returns a relative URL, because the cookie is valid only below the page's path.
  * @param {string} operation such as `list`
  * @param {Query} [query] undefined values are omitted
@@ -54,6 +65,8 @@ export async function sendRequest(method, operation, { query, body, headers, sig
       method,
       body,
       signal,
+      // A browser's cache shortens a range to the length of the version that it holds.
+      cache: headers?.Range ? "no-store" : "default",
       headers: sentToken ? { ...headers, [SESSION_HEADER]: sentToken } : headers,
     });
   } catch {
@@ -83,6 +96,16 @@ export async function sendRequest(method, operation, { query, body, headers, sig
  */
 export async function getJson(operation, query, signal) {
   return (await sendRequest("GET", operation, { query, signal })).json();
+}
+
+/**
+ * As `getJson`, but resolves to null for a paired client, which may not manage the device.
+ * @template {keyof Responses} Operation
+ * @param {Operation} operation
+ * @param {AbortSignal} [signal]
+ */
+export function findOwnerJson(operation, signal) {
+  return getJson(operation, {}, signal).catch(ignoreErrorCode("forbidden"));
 }
 
 /**

@@ -45,3 +45,11 @@ export function mayHaveThumbnail(entry) {
     entry.type === "file" && (THUMBNAIL_EXTENSIONS.has(extension) || (!extension && !entry.path))
   );
 }
+
+/**
+ * Returns false for groups, devices, volumes and directories on a disk.
+ * @param {Entry} entry
+ */
+export function isVirtualFolder({ type, device, revision }) {
+  return type === "directory" && device === null && revision !== null;
+}

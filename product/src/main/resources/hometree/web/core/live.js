@@ -23,7 +23,8 @@ export const notifyChange = coalesceCalls(
 );
 
 /**
- * @param {"change" | "status"} type `change`: listings may differ; `status`: `liveState` was polled
+ * @param {"change" | "status" | "connection"} type `change`: listings may differ; `status`:
+ *     `liveState` was polled; `connection`: this device or a peer has left or returned
  * @param {() => void} listener
  * @param {AbortSignal} [signal] ends the subscription
  */
@@ -57,8 +58,13 @@ const pollStatus = coalesceCalls(async () => {
     liveState.errorCode = error instanceof ApiError ? error.code : "unreachable";
   }
   events.dispatchEvent(new Event("status"));
-  if (describeConnectivity() !== previousConnectivity) notifyChange();
+  if (describeConnectivity() !== previousConnectivity) notifyConnection();
 });
+
+function notifyConnection() {
+  events.dispatchEvent(new Event("connection"));
+  notifyChange();
+}
 
 /** A browser opens six connections per server, so background tabs must not hold a stream each. */
 function updateEventSource() {
@@ -69,6 +75,10 @@ function updateEventSource() {
   if (!document.hidden && !eventSource && !liveState.errorCode) {
     eventSource = new EventSource(buildUrl("events"));
     eventSource.addEventListener("change", notifyChange);
+    // A restart between two polls shows only as a stream that has reconnected.
+    eventSource.addEventListener("error", () =>
+      eventSource?.addEventListener("open", notifyConnection),
+    );
   }
 }
 

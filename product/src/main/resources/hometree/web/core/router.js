@@ -1,4 +1,10 @@
 // The URL's fragment names the view: #/PAGE?PARAMETERS.
+import { getParentPath } from "./paths.js";
+
+/** `history.back` is asynchronous, and a second call would leave the listing. */
+let isGoingBack = false;
+addEventListener("hashchange", () => (isGoingBack = false));
+
 export function getRoute() {
   const [, page = "", query = ""] = /^#\/([^?]*)\??(.*)$/.exec(location.hash) ?? [];
   return { page: page || "files", parameters: new URLSearchParams(query) };
@@ -26,4 +32,43 @@ export function buildSearchLink(rule) {
 export function getListedPath() {
   const { page, parameters } = getRoute();
   return page === "files" && !parameters.get("rule") ? parameters.get("path") || "/" : null;
+}
+
+/**
+ * Returns a link to the directory of the entry at `path`, with that entry selected.
+ * @param {string} path
+ * @param {string} id
+ */
+export function buildEntryLink(path, id) {
+  return buildLink("files", { path: getParentPath(path), select: id });
+}
+
+/** Marks the history entry, and returns whether Back, Forward or a reload has led to it again. */
+export function recordVisit() {
+  if (history.state) return true;
+  history.replaceState({}, "");
+  return false;
+}
+
+/** Returns what covers the listing. It has its own history entry, so that Back closes it. */
+export function getOverlay() {
+  return getRoute().parameters.get("overlay");
+}
+
+/** @param {"preview" | "details" | null} overlay */
+export function setOverlay(overlay) {
+  const previousOverlay = getOverlay();
+  if (overlay === previousOverlay) return;
+  if (!overlay && history.state?.coversPreviousEntry) {
+    if (!isGoingBack) history.back();
+    isGoingBack = true;
+    return;
+  }
+  const { page, parameters } = getRoute();
+  if (overlay) parameters.set("overlay", overlay);
+  else parameters.delete("overlay");
+  const link = buildLink(page, Object.fromEntries(parameters));
+  if (previousOverlay) history.replaceState(history.state, "", link);
+  else history.pushState({ coversPreviousEntry: true }, "", link);
+  dispatchEvent(new HashChangeEvent("hashchange"));
 }

@@ -27,3 +27,20 @@ export function coalesceCalls(task, gapMillis = 0) {
     }
   };
 }
+
+/**
+ * Maps `items` with at most `workerCount` calls of `task` running at once.
+ * @template Item, Result
+ * @param {Item[]} items
+ * @param {number} workerCount
+ * @param {(item: Item) => Promise<Result>} task
+ */
+export async function mapConcurrently(items, workerCount, task) {
+  const results = /** @type {Result[]} */ ([]);
+  const remaining = items.entries();
+  async function runWorker() {
+    for (const [index, item] of remaining) results[index] = await task(item);
+  }
+  await Promise.all(Array.from({ length: workerCount }, runWorker));
+  return results;
+}

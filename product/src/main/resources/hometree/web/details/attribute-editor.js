@@ -2,8 +2,14 @@
 import { getJson, hasErrorCode, sendJson } from "../core/api.js";
 import { quoteRuleValue } from "../core/paths.js";
 import { buildSearchLink } from "../core/router.js";
-import { createField, createIconButton, runAction } from "../ui/controls.js";
-import { createBox, createElement, createUserText, updateChildren } from "../ui/dom.js";
+import { createButton, createField, createIconButton, runAction } from "../ui/controls.js";
+import {
+  createBox,
+  createElement,
+  createKeyedBox,
+  createUserText,
+  updateChildren,
+} from "../ui/dom.js";
 import { createTextAttribute } from "./text-attribute.js";
 
 const RATINGS = [1, 2, 3, 4, 5];
@@ -88,19 +94,24 @@ export function createAttributeEditor(initialDetails) {
     );
   }
 
-  /** @param {number} value */
-  function createStar(value) {
+  function createRatingButtons() {
     const currentValue = Number(details.attributes.rating ?? 0);
-    const setRating = () =>
-      editField("rating", { set: { rating: value === currentValue ? null : value } });
-    return createIconButton("star", `Rate ${value} of 5`, setRating, {
-      "aria-pressed": String(value <= currentValue),
-    });
+    const setRating = (/** @type {number | null} */ value) =>
+      editField("rating", { set: { rating: value } });
+    return [
+      RATINGS.map((value) =>
+        createIconButton("star", `Rate ${value} of 5`, () => setRating(value), {
+          "aria-pressed": String(value <= currentValue),
+        }),
+      ),
+      currentValue > 0 && createButton("Clear", () => setRating(null), { variant: "quiet" }),
+    ];
   }
 
   /** @param {string} tag */
   function createTag(tag) {
-    return createBox(
+    return createKeyedBox(
+      tag,
       "tag",
       createElement(
         "a",
@@ -118,7 +129,7 @@ export function createAttributeEditor(initialDetails) {
     // A reload that started before a pending edit would show, and become the base of, an older state.
     if (pendingEditCount > 0) return;
     details = newDetails;
-    updateChildren(rating, RATINGS.map(createStar));
+    updateChildren(rating, createRatingButtons());
     updateChildren(tags, details.tags.map(createTag));
     note.showDetails(details);
     displayName.showDetails(details);

@@ -1,8 +1,7 @@
 // Where the copies of a file are.
 import { getJson, sendJson } from "../core/api.js";
 import { formatCount } from "../core/format.js";
-import { getParentPath } from "../core/paths.js";
-import { buildPathLink } from "../core/router.js";
+import { buildEntryLink } from "../core/router.js";
 import { createAvailabilityMark } from "../ui/availability.js";
 import { createBadge, createButton, createErrorText, createHint } from "../ui/controls.js";
 import { createBox, createElement, createUserText } from "../ui/dom.js";
@@ -74,7 +73,7 @@ export function createCopyList({ entries, file_count: fileCount }) {
       const path = entry.path ?? "/";
       const link = createElement(
         "a",
-        { href: buildPathLink(getParentPath(path)) },
+        { href: buildEntryLink(path, entry.id) },
         createUserText(path),
       );
       return createElement("li", {}, link, createAvailabilityMark(entry));

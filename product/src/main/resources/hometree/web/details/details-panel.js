@@ -1,23 +1,32 @@
 // The panel beside the listing; a sheet on narrow screens.
-import { getJson } from "../core/api.js";
+import { findOwnerJson, getJson, hasErrorCode } from "../core/api.js";
 import { formatError } from "../core/format.js";
 import { liveState, subscribe } from "../core/live.js";
 import { getBaseName } from "../core/paths.js";
 import { coalesceCalls } from "../core/tasks.js";
-import { openAddVolumeDialog } from "../pages/volumes.js";
-import { createButton, createEmptyState, createHint, createIconButton } from "../ui/controls.js";
+import { openAddVolumeDialog } from "../pages/volume-dialogs.js";
+import {
+  createButton,
+  createEmptyState,
+  createErrorText,
+  createHint,
+  createIconButton,
+} from "../ui/controls.js";
 import { createBox, createElement, createUserText, updateChildren } from "../ui/dom.js";
 import { createThumbnail } from "../ui/thumbnails.js";
 import { createAttributeEditor } from "./attribute-editor.js";
 import { createCopiesSection } from "./copies.js";
 import { createEntryActions } from "./entry-actions.js";
 import { createFacts, createHistory } from "./facts.js";
+import { hasAttributes } from "./fields.js";
 import { createSearchIdeas } from "./search-ideas.js";
 
-/** @param {AbortSignal} pageSignal */
-export function createDetailsPanel(pageSignal) {
+/**
+ * @param {() => void} closeSheet
+ * @param {AbortSignal} pageSignal
+ */
+export function createDetailsPanel(closeSheet, pageSignal) {
   const content = createBox("details-content");
-  const closeSheet = () => element.classList.remove("open");
   const closeButton = createIconButton("close", "Close details", closeSheet, {
     id: "details-close",
   });
@@ -44,13 +53,27 @@ export function createDetailsPanel(pageSignal) {
     else showIntroduction(content, lifetime.signal);
   }
 
-  function openSheet() {
-    element.classList.add("open");
-    closeButton.focus();
+  /** @param {boolean} isOpen */
+  function toggleSheet(isOpen) {
+    if (isOpen === element.classList.contains("open")) return;
+    element.classList.toggle("open", isOpen);
+    if (isOpen) closeButton.focus();
   }
 
+  const findFocusedInput = () =>
+    [...content.querySelectorAll("input"), ...content.querySelectorAll("textarea")].find(
+      (input) => input === document.activeElement,
+    );
+
+  // Losing the focus saves a draft, but not every browser reports that for a removed input.
+  addEventListener("popstate", () => findFocusedInput()?.blur(), { signal: pageSignal });
   pageSignal.addEventListener("abort", () => lifetime.abort());
-  return { element, showTarget, openSheet, closeSheet };
+  return {
+    element,
+    showTarget,
+    toggleSheet,
+    hasFocusedInput: () => findFocusedInput() !== undefined,
+  };
 }
 
 /**
@@ -93,7 +116,7 @@ function showEntry(container, target, signal) {
 
   /**
    * @param {Details} details
-   * @param {PinReport} pins
+   * @param {PinReport | null} pins
    */
   function renderDetails(details, pins) {
     if (!picture.isConnected)
@@ -119,7 +142,7 @@ function showEntry(container, target, signal) {
     try {
       const [details, pins] = await Promise.all([
         getJson("stat", target, signal),
-        getJson("pins", {}, signal),
+        findOwnerJson("pins", signal),
       ]);
       if (signal.aborted) return;
       renderDetails(details, pins);
@@ -127,18 +150,12 @@ function showEntry(container, target, signal) {
       if (signal.aborted) return;
       // A failed reload must not discard text that is being typed.
       if (!picture.isConnected) container.replaceChildren(createHint(formatError(error)));
+      else if (hasErrorCode(error, "not_found"))
+        updateChildren(summary, createErrorText("This item has been deleted."));
     }
     container.inert = false;
   });
 
   subscribe("change", loadDetails, signal);
   loadDetails();
-}
-
-/**
- * Only entries on a disk have attributes; their history contains a revision of their own type.
- * @param {Details} details
- */
-function hasAttributes(details) {
-  return details.history.some((revision) => revision.field === details.type);
 }

@@ -1,24 +1,26 @@
 import { sendJson } from "../core/api.js";
 import { DEVICES_PATH, isWithin } from "../core/paths.js";
 import { buildLink } from "../core/router.js";
-import { confirmDeleteFolder, openLinkDialog } from "../folders/folder-actions.js";
+import { confirmDeleteFolder, openLinkDialog, openMoveDialog } from "../folders/folder-actions.js";
 import { openRuleEditor } from "../folders/rule-editor.js";
+import { downloadArchive } from "../preview/archive.js";
 import { downloadFile } from "../preview/content.js";
 import { describeAvailability } from "../ui/availability.js";
 import { createButton } from "../ui/controls.js";
 import { createBox, createElement } from "../ui/dom.js";
 import { createIcon } from "../ui/icons.js";
 import { showToast } from "../ui/toast.js";
+import { hasAttributes } from "./fields.js";
 
 /**
  * Creates the availability line and the buttons of the details panel.
  * @param {Details} details
- * @param {PinReport} pins
+ * @param {PinReport | null} pins null for a paired client, on which a pin would store nothing
  */
 export function createEntryActions(details, pins) {
   const { path, type } = details;
   const { icon, detail } = describeAvailability(details);
-  const isPinned = pins.pins.some((pin) => pin.path === path);
+  const isPinned = pins?.pins.some((pin) => pin.path === path);
   const togglePin = async () => {
     await sendJson(isPinned ? "DELETE" : "PUT", "pins", { path });
     showToast(isPinned ? "Unpinned" : "Pinned. “Offline” shows when it is ready.");
@@ -42,10 +44,13 @@ export function createEntryActions(details, pins) {
       "button-row",
       type === "file" &&
         createButton("Download", () => downloadFile(details), { icon: "download" }),
-      type !== "symlink" &&
+      type === "directory" &&
+        createButton("Download", () => downloadArchive({ path }), { icon: "download" }),
+      pins &&
+        type !== "symlink" &&
         createButton(isPinned ? "Unpin" : "Keep offline", togglePin, { icon: "pin" }),
-      type === "file" &&
-        createButton("Add to folder", () => openLinkDialog(details), { icon: "newFolder" }),
+      hasAttributes(details) &&
+        createButton("Add to folder", () => openLinkDialog([details]), { icon: "newFolder" }),
       type === "directory" &&
         isWithin(path, DEVICES_PATH) &&
         createElement(
@@ -59,6 +64,7 @@ export function createEntryActions(details, pins) {
         createButton("New subfolder", () => openRuleEditor({ parentPath: path }), {
           icon: "newFolder",
         }),
+        createButton("Move", () => openMoveDialog(details), { icon: "move" }),
         createButton("Delete", () => confirmDeleteFolder(path), { icon: "trash" }),
       ],
     ),

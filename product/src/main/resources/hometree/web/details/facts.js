@@ -1,10 +1,10 @@
 import { sendJson } from "../core/api.js";
 import { formatBytes, formatLocalTime, formatTime } from "../core/format.js";
 import { getParentPath } from "../core/paths.js";
-import { buildPathLink } from "../core/router.js";
+import { buildEntryLink, buildPathLink } from "../core/router.js";
 import { createHint, createIconButton } from "../ui/controls.js";
-import { createBox, createElement, createUserText } from "../ui/dom.js";
-import { describeField } from "./fields.js";
+import { createBox, createElement, createKeyedBox, createUserText } from "../ui/dom.js";
+import { describeField, hasAttributes } from "./fields.js";
 
 const MAX_HISTORY_ITEMS = 20;
 
@@ -12,7 +12,8 @@ const MAX_HISTORY_ITEMS = 20;
 export function createFacts(details) {
   const isFile = details.type === "file";
   const createFolderLink = (/** @type {string} */ folder) =>
-    createBox(
+    createKeyedBox(
+      folder,
       "row",
       createPathLink(folder),
       createIconButton("close", `Remove from ${folder}`, () =>
@@ -29,7 +30,7 @@ export function createFacts(details) {
         formatLocalTime(details.taken),
     ],
     ["Modified", formatTime(details.modified)],
-    ["Location", isFile && createPathLink(getParentPath(details.path))],
+    ["Location", hasAttributes(details) && createLocationLink(details.path, details.id)],
     ["Added to", details.links.length > 0 && details.links.map(createFolderLink)],
     ["Rule", details.rule && createElement("code", {}, details.rule)],
     ["Grouped by", details.group_by?.join(", ")],
@@ -59,10 +60,22 @@ export function createHistory(details) {
   ];
 }
 
-/** @param {string} path */
-export function createPathLink(path) {
+/**
+ * Creates a link that names the directory of the entry at `path`, and selects the entry there.
+ * @param {string} path
+ * @param {string} id
+ */
+export function createLocationLink(path, id) {
+  return createPathLink(getParentPath(path), buildEntryLink(path, id));
+}
+
+/**
+ * @param {string} path
+ * @param {string} [href]
+ */
+export function createPathLink(path, href = buildPathLink(path)) {
   const segments = path
     .split(/(?<=\/)/)
     .map((segment) => [createUserText(segment), createElement("wbr")]);
-  return createElement("a", { href: buildPathLink(path) }, segments);
+  return createElement("a", { href }, segments);
 }

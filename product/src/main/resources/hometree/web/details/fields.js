@@ -6,3 +6,11 @@ export function describeField(field) {
   const name = field.replace(/:.*/s, "").replaceAll("_", " ");
   return name.charAt(0).toUpperCase() + name.slice(1);
 }
+
+/**
+ * Only entries on a disk have attributes; their history contains a revision of their own type.
+ * @param {Details} details
+ */
+export function hasAttributes(details) {
+  return details.history.some((revision) => revision.field === details.type);
+}

@@ -1,12 +1,11 @@
-import { getJson, sendJson } from "../core/api.js";
-import { getBaseName, getParentPath, isWithin, joinPath, DEVICES_PATH } from "../core/paths.js";
+import { sendJson } from "../core/api.js";
+import { formatCount } from "../core/format.js";
+import { getBaseName, getParentPath, isWithin, joinPath } from "../core/paths.js";
 import { buildPathLink, getListedPath } from "../core/router.js";
-import { createField } from "../ui/controls.js";
+import { createHint } from "../ui/controls.js";
 import { confirmAction, openDialog } from "../ui/dialog.js";
-import { createElement } from "../ui/dom.js";
 import { showToast } from "../ui/toast.js";
-
-const MAX_SUGGESTED_FOLDERS = 200;
+import { createFolderChooser } from "./folder-chooser.js";
 
 /** @param {string} path */
 export function confirmDeleteFolder(path) {
@@ -18,36 +17,34 @@ export function confirmDeleteFolder(path) {
   });
 }
 
+/** @param {Details} folder */
+export function openMoveDialog(folder) {
+  const name = getBaseName(folder.path);
+  const { content, ensureFolder } = createFolderChooser("Into", folder.path);
+  async function moveFolder() {
+    const newPath = joinPath(await ensureFolder(), name);
+    await sendJson("POST", "folders/move", {}, { from: folder.path, to: newPath });
+    showToast(`Moved to ${getBaseName(getParentPath(newPath))}`);
+    if (getListedPath() === folder.path) location.replace(buildPathLink(newPath));
+  }
+  openDialog({ title: `Move “${name}”`, content, submit: { label: "Move", action: moveFolder } });
+}
+
 /**
- * Asks for a virtual folder and links `entry` into it.
- * @param {Entry} entry
+ * Asks for a virtual folder, new or existing, and links `entries` into it.
+ * @param {Entry[]} entries
  */
-export async function openLinkDialog(entry) {
-  const root = await getJson("list", { path: "/", limit: MAX_SUGGESTED_FOLDERS });
-  const suggestions = root.entries
-    .filter(({ type, name }) => type === "directory" && joinPath("/", name) !== DEVICES_PATH)
-    .map(({ name }) => createElement("option", { value: name }));
-  const input = createElement("input", {
-    required: true,
-    autofocus: true,
-    autocomplete: "off",
-    list: "folder-names",
-  });
-  async function linkEntry() {
-    const folder = joinPath("/", input.value.trim().replace(/^\/+/, ""));
-    await sendJson("POST", "folders/link", {}, { folder, ids: [entry.id] });
-    showToast(`Added to ${getBaseName(folder)}`);
+export function openLinkDialog(entries) {
+  const { content, ensureFolder } = createFolderChooser("Folder or album");
+  const subject = formatCount(entries.length, "item");
+  async function linkEntries() {
+    const folder = await ensureFolder();
+    await sendJson("POST", "folders/link", {}, { folder, ids: entries.map((entry) => entry.id) });
+    showToast(`Added ${subject} to ${getBaseName(folder)}`);
   }
   openDialog({
-    title: "Add to a folder",
-    content: [
-      createField(
-        "Folder",
-        input,
-        "A subfolder is written as Holidays/Italy. The file stays where it is.",
-      ),
-      createElement("datalist", { id: "folder-names" }, suggestions),
-    ],
-    submit: { label: "Add", action: linkEntry },
+    title: `Add ${subject} to a folder`,
+    content: [content, createHint("Files stay where they are on their disks.")],
+    submit: { label: "Add", action: linkEntries },
   });
 }

@@ -10,19 +10,9 @@ import { openDialog } from "../ui/dialog.js";
 import { createBox, createElement, createUserText } from "../ui/dom.js";
 import { createRuleError } from "../ui/rule-error.js";
 import { createThumbnail } from "../ui/thumbnails.js";
+import { createTermButtons } from "./term-buttons.js";
 
 const SAMPLE_FILE_COUNT = 12;
-const EXAMPLE_TERMS = [
-  "kind:photo",
-  "kind:video",
-  "kind:document",
-  "ext:pdf",
-  "taken:2019",
-  "modified:past-14d",
-  "tag:tax",
-  "rating:>=4",
-  "size:>100MB",
-];
 const GROUPING_LABELS = new Map([
   ["", "No groups"],
   ["year", "Year"],
@@ -97,16 +87,6 @@ export function openRuleEditor({
     }
   });
 
-  /** @param {string} term */
-  function createTermButton(term) {
-    const appendTerm = () => {
-      ruleInput.value = `${ruleInput.value.trimEnd()} ${term}`.trimStart();
-      ruleInput.focus();
-      loadResults();
-    };
-    return createElement("button", { type: "button", class: "term", onclick: appendTerm }, term);
-  }
-
   async function saveFolder() {
     const name = nameInput.value.trim();
     if (!name || name.includes("/")) throw new Error("The name must not be blank or contain “/”.");
@@ -147,7 +127,7 @@ export function openRuleEditor({
         ruleInput,
         "Files must match every term. OR gives a choice, and a leading - excludes.",
       ),
-      createBox("button-row", EXAMPLE_TERMS.map(createTermButton)),
+      createTermButtons(ruleInput),
       results,
     ],
     submit: { label: folder ? "Save" : "Create folder", action: saveFolder },

@@ -1,7 +1,7 @@
 // Carries changes between devices in a file.
 import { sendRequest } from "../core/api.js";
 import { formatCount } from "../core/format.js";
-import { createButton, createField, createHint } from "../ui/controls.js";
+import { createButton, createCheckboxField, createField, createHint } from "../ui/controls.js";
 import { openDialog } from "../ui/dialog.js";
 import { createBox, createElement } from "../ui/dom.js";
 import { saveFile } from "../ui/save-file.js";
@@ -44,12 +44,7 @@ function openExportDialog() {
         {},
         "The bundle holds the changes that another device may lack. Only the household's devices can read it.",
       ),
-      createElement(
-        "label",
-        { class: "row" },
-        allInput,
-        "Include everything, for a new or restored device",
-      ),
+      createCheckboxField("Include everything, for a new or restored device", allInput),
     ],
     submit: { label: "Export", action: exportBundle },
   });

@@ -1,7 +1,7 @@
 import { getJson, sendJson } from "../core/api.js";
 import { formatCount, formatTime } from "../core/format.js";
-import { getBaseName, getParentPath } from "../core/paths.js";
-import { createPathLink } from "../details/facts.js";
+import { getBaseName } from "../core/paths.js";
+import { createLocationLink } from "../details/facts.js";
 import { describeField } from "../details/fields.js";
 import { createBadge, createButton, createEmptyState, createHint } from "../ui/controls.js";
 import { createBox, createElement, createUserText } from "../ui/dom.js";
@@ -44,7 +44,7 @@ export function createConflictsPage(_parameters, signal) {
 }
 
 /** @param {Conflict} conflict */
-function createConflictCard({ path, field, winner, losers }) {
+function createConflictCard({ id, path, field, winner, losers }) {
   const versions = [winner, ...losers];
 
   /** @param {FieldRevision} version */
@@ -76,13 +76,13 @@ function createConflictCard({ path, field, winner, losers }) {
 
   return createElement(
     "article",
-    { class: "card conflict" },
+    { class: "card conflict", "data-key": versions.map((version) => version.revision).join() },
     createBox(
       "row",
       createElement("h2", {}, createUserText(path ? getBaseName(path) : "Household")),
       createBadge("neutral", describeField(field)),
     ),
-    path && createHint(createPathLink(getParentPath(path))),
+    path && createHint(createLocationLink(path, id)),
     createBox("versions", versions.map(createVersion)),
   );
 }

@@ -1,4 +1,4 @@
-import { getJson, hasErrorCode, sendJson } from "../core/api.js";
+import { findOwnerJson, getJson, sendJson } from "../core/api.js";
 import { formatAge, formatBytes, formatCount, formatError } from "../core/format.js";
 import { liveState } from "../core/live.js";
 import {
@@ -24,17 +24,11 @@ const MIN_REPORTED_SKEW_MILLIS = 120_000;
  * @param {AbortSignal} signal
  */
 export function createDevicesPage(_parameters, signal) {
-  /** Resolves to null for a paired client, which may not manage the device. */
-  const findLan = () =>
-    getJson("lan", {}, signal).catch((error) =>
-      hasErrorCode(error, "forbidden") ? null : Promise.reject(error),
-    );
-
   async function loadContent() {
     const [{ devices }, { volumes }, lan] = await Promise.all([
       getJson("devices", {}, signal),
       getJson("volumes", {}, signal),
-      findLan(),
+      findOwnerJson("lan", signal),
     ]);
     const isOwner = lan !== null;
     const isPaused = liveState.status?.paused ?? false;
@@ -95,7 +89,7 @@ function createDeviceCard(device, isOwner) {
     );
   return createElement(
     "article",
-    { class: "card device-card", "data-name": device.name },
+    { class: "card device-card", "data-key": device.id, "data-name": device.name },
     createBox(
       "row",
       createBox("avatar", createIcon("device")),

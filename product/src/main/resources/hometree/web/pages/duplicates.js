@@ -51,7 +51,7 @@ function createGroupCard(copies, reload) {
   const summary = `${formatCount(copies.file_count, "copy", "copies")} of ${formatBytes(copies.size)} on ${formatCount(copies.device_count, "device")}`;
   return createElement(
     "article",
-    { class: "card" },
+    { class: "card", "data-key": copies.entries[0]?.id },
     createBox(
       "section-header",
       createBox(

@@ -10,7 +10,7 @@ import {
   createIconButton,
 } from "../ui/controls.js";
 import { confirmAction, openDialog } from "../ui/dialog.js";
-import { createBox, createElement, createUserText } from "../ui/dom.js";
+import { createBox, createElement, createKeyedBox, createUserText } from "../ui/dom.js";
 import { createIcon } from "../ui/icons.js";
 import { createSectionHeader } from "./report-page.js";
 
@@ -45,7 +45,8 @@ function createClientRow({ name, paired_at: pairedAt }) {
     confirmAction(`Unpair “${name}”?`, "It loses access at once.", "Unpair", () =>
       sendJson("DELETE", "lan/clients", { name }),
     );
-  return createBox(
+  return createKeyedBox(
+    name,
     "row",
     createBox("avatar", createIcon("phone")),
     createBox("grow", createUserText(name, "strong"), createHint(`Paired ${formatAge(pairedAt)}`)),

@@ -1,19 +1,19 @@
 // Whether this device is ready to be used without a network.
-import { getJson, sendJson } from "../core/api.js";
+import { findOwnerJson, sendJson } from "../core/api.js";
 import { formatBytes, formatCount, formatError } from "../core/format.js";
 import { getBaseName, getParentPath } from "../core/paths.js";
 import { buildPathLink } from "../core/router.js";
 import {
   createBadge,
   createButton,
+  createEmptyState,
   createErrorText,
-  createField,
   createHint,
   createProgressBar,
 } from "../ui/controls.js";
-import { openDialog } from "../ui/dialog.js";
-import { createBox, createElement, createUserText } from "../ui/dom.js";
+import { createBox, createElement, createKeyedBox, createUserText } from "../ui/dom.js";
 import { createIcon } from "../ui/icons.js";
+import { openLimitsDialog } from "./disk-limits.js";
 import { createReportPage, createSectionHeader } from "./report-page.js";
 
 /**
@@ -23,9 +23,18 @@ import { createReportPage, createSectionHeader } from "./report-page.js";
 export function createPinsPage(_parameters, signal) {
   async function loadContent() {
     const [report, cache] = await Promise.all([
-      getJson("pins", {}, signal),
-      getJson("cache", {}, signal),
+      findOwnerJson("pins", signal),
+      findOwnerJson("cache", signal),
     ]);
+    if (!report || !cache) {
+      return createEmptyState(
+        "cloudOff",
+        "This phone stores no files",
+        createHint(
+          "It needs the device that it is paired with. Download what you want to take along.",
+        ),
+      );
+    }
     return [
       createReadiness(report),
       report.pins.length > 0 && [
@@ -117,7 +126,8 @@ function describeReadiness({
 function createPinRow(pin) {
   // A pin of one file may be that file or its folder, and the parent can be listed in both cases.
   const link = buildPathLink(pin.file_count === 1 ? getParentPath(pin.path) : pin.path);
-  return createBox(
+  return createKeyedBox(
+    pin.path,
     "pin",
     createBox(
       "row",
@@ -166,26 +176,4 @@ function createStatistic(label, byteCount, note) {
     createBox("statistic", formatBytes(byteCount)),
     createHint(note),
   );
-}
-
-/** @param {CacheSettings} cache */
-function openLimitsDialog(cache) {
-  const budgetInput = createElement("input", {
-    autofocus: true,
-    placeholder: cache.pin_budget === null ? "none" : formatBytes(cache.pin_budget),
-  });
-  const sizeInput = createElement("input", { placeholder: formatBytes(cache.size) });
-  const saveLimits = () =>
-    sendJson("PUT", "cache", {
-      size: sizeInput.value.trim() || undefined,
-      pin_budget: budgetInput.value.trim() || undefined,
-    });
-  openDialog({
-    title: "Disk limits",
-    content: [
-      createField("Pinned files", budgetInput, "Such as 100 GB, or none."),
-      createField("Recently opened files", sizeInput, "Such as 20 GB."),
-    ],
-    submit: { label: "Save", action: saveLimits },
-  });
 }

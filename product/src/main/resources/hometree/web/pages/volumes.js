@@ -5,16 +5,16 @@ import { buildPathLink } from "../core/router.js";
 import {
   createButton,
   createErrorText,
-  createField,
   createHint,
   createIconButton,
   createProgressBar,
 } from "../ui/controls.js";
-import { confirmAction, openDialog } from "../ui/dialog.js";
+import { confirmAction } from "../ui/dialog.js";
 import { createBox, createElement, createUserText } from "../ui/dom.js";
 import { createIcon } from "../ui/icons.js";
 import { showToast } from "../ui/toast.js";
 import { createSectionHeader } from "./report-page.js";
+import { openAddVolumeDialog } from "./volume-dialogs.js";
 
 /**
  * @param {Volume[]} volumes
@@ -66,7 +66,7 @@ function createVolumeRow(volume, isOwner) {
     );
   return createElement(
     "div",
-    { class: "row volume", "data-name": name },
+    { class: "row volume", "data-key": id, "data-name": name },
     createBox("avatar", createIcon("drive")),
     createBox(
       "grow",
@@ -116,61 +116,4 @@ function describeState(volume) {
     case "failed":
       return "The scan failed";
   }
-}
-
-export function openAddVolumeDialog() {
-  const pathInput = createElement("input", {
-    id: "volume-path",
-    required: true,
-    autofocus: true,
-    spellcheck: "false",
-    autocapitalize: "off",
-    placeholder: "/srv/photos",
-  });
-  const nameInput = createElement("input", { id: "volume-name" });
-  const portableInput = createElement("input", { type: "checkbox" });
-  const ignoresInput = createElement("input", { type: "checkbox", checked: true });
-  // File managers put quotes around a copied path.
-  const getPath = () => pathInput.value.trim().replace(/^(["'])(.*)\1$/, "$2");
-  const getDefaultName = () => getPath().split(/[/\\]/).findLast(Boolean) ?? "";
-  pathInput.addEventListener("input", () => (nameInput.placeholder = getDefaultName()));
-  async function addVolume() {
-    const name = nameInput.value.trim() || getDefaultName();
-    await sendJson(
-      "POST",
-      "volumes",
-      {},
-      {
-        path: getPath(),
-        name,
-        portable: portableInput.checked,
-        default_ignores: ignoresInput.checked,
-      },
-    );
-    showToast(`Added ${name}. Its files appear as they are scanned.`);
-  }
-  openDialog({
-    title: "Add a volume",
-    content: [
-      createField(
-        "Directory on this device",
-        pathInput,
-        "Its full path. hometree never modifies your files.",
-      ),
-      createField("Name", nameInput),
-      createElement(
-        "label",
-        { class: "row" },
-        portableInput,
-        "This is a portable drive that moves between devices",
-      ),
-      createElement(
-        "label",
-        { class: "row" },
-        ignoresInput,
-        "Skip caches, trash and temporary files",
-      ),
-    ],
-    submit: { label: "Add volume", action: addVolume },
-  });
 }

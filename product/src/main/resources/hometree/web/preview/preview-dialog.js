@@ -1,27 +1,30 @@
-import { hasErrorCode } from "../core/api.js";
-import { formatBytes, formatError, formatInteger } from "../core/format.js";
+import { formatBytes, formatInteger } from "../core/format.js";
 import { notifyChange } from "../core/live.js";
-import { createButton, createEmptyState, createHint, createIconButton } from "../ui/controls.js";
+import { createAvailabilityMark } from "../ui/availability.js";
+import { createHint, createIconButton } from "../ui/controls.js";
 import { showModal } from "../ui/dialog.js";
 import { createBox, createElement, createUserText, updateChildren } from "../ui/dom.js";
-import { createThumbnail } from "../ui/thumbnails.js";
 import { downloadFile } from "./content.js";
-import { createViewer } from "./viewers.js";
+import { createPreviewStage } from "./preview-stage.js";
 
 const MIN_SWIPE_PIXELS = 60;
 
 /**
  * Opens the full-screen preview, which shows the entries passed to `showEntry`.
+ * `handleClose` reports the user's request to close it, and is not called for `close`.
  * @param {{moveSelection: (step: number) => void, openDetails: () => void, handleClose: () => void}} handlers
  */
 export function openPreview({ moveSelection, openDetails, handleClose }) {
   const header = createElement("header");
-  const stage = createElement("div", { class: "preview-stage", tabindex: -1, autofocus: true });
+  const lifetime = new AbortController();
+  const { element: stage, showEntry: showContent } = createPreviewStage(lifetime.signal);
   const previousButton = createIconButton("previous", "Previous", () => moveSelection(-1), {
     id: "preview-previous",
+    "data-repeatable": true,
   });
   const nextButton = createIconButton("next", "Next", () => moveSelection(1), {
     id: "preview-next",
+    "data-repeatable": true,
   });
   const dialog = createElement(
     "dialog",
@@ -31,10 +34,10 @@ export function openPreview({ moveSelection, openDetails, handleClose }) {
     previousButton,
     nextButton,
   );
-  const close = () => dialog.close();
-  let shownEntry = /** @type {Entry | null} */ (null);
-  let hasFailed = false;
-  let request = new AbortController();
+  const close = () => {
+    lifetime.abort();
+    dialog.close();
+  };
   let swipeStartX = /** @type {number | undefined} */ (undefined);
 
   /**
@@ -44,54 +47,23 @@ export function openPreview({ moveSelection, openDetails, handleClose }) {
    */
   function showEntry(entry, index, totalCount) {
     const position = `${formatInteger(index + 1)} of ${formatInteger(totalCount)}`;
-    const showDetails = () => {
-      close();
-      openDetails();
-    };
     updateChildren(
       header,
-      createIconButton("close", "Close", close),
+      createIconButton("close", "Close", handleClose),
       createBox(
         "grow",
         createUserText(entry.name, "strong truncate"),
         createHint(`${position} · ${formatBytes(entry.size)}`),
       ),
+      createBox("row", entry.availability === "offline" && createAvailabilityMark(entry)),
       createIconButton("download", "Download", () => downloadFile(entry), {
         hidden: entry.type !== "file",
       }),
-      createIconButton("info", "Details", showDetails),
+      createIconButton("info", "Details", openDetails),
     );
     previousButton.hidden = index === 0;
     nextButton.hidden = index === totalCount - 1;
-    const isSameContent = entry.id === shownEntry?.id && entry.revision === shownEntry.revision;
-    const mayOpenNow = hasFailed && entry.availability !== shownEntry?.availability;
-    shownEntry = entry;
-    if (!isSameContent || mayOpenNow) loadViewer(entry);
-  }
-
-  /** @param {Entry} entry */
-  async function loadViewer(entry) {
-    request.abort();
-    const { signal } = (request = new AbortController());
-    hasFailed = false;
-    stage.replaceChildren(createThumbnail(entry));
-    stage.focus();
-    try {
-      const viewer = await createViewer(entry, signal);
-      if (!signal.aborted) stage.replaceChildren(viewer);
-    } catch (error) {
-      if (signal.aborted) return;
-      hasFailed = true;
-      const isUnreachable = hasErrorCode(error, "owner_unreachable");
-      stage.replaceChildren(
-        createEmptyState(
-          isUnreachable ? "cloudOff" : "warning",
-          isUnreachable ? `This file needs ${entry.device}` : "Cannot open this file",
-          createHint(formatError(error)),
-          createButton("Try again", () => loadViewer(entry), { icon: "refresh" }),
-        ),
-      );
-    }
+    showContent(entry);
   }
 
   dialog.addEventListener("keydown", (event) => {
@@ -117,8 +89,8 @@ export function openPreview({ moveSelection, openDetails, handleClose }) {
       moveSelection(Math.sign(swipeStartX - endX));
   });
   dialog.addEventListener("close", () => {
-    request.abort();
-    handleClose();
+    if (!lifetime.signal.aborted) handleClose();
+    lifetime.abort();
     // Reading a file caches it, which changes its availability.
     notifyChange();
   });

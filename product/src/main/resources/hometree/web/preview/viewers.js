@@ -1,21 +1,22 @@
-import { getJson } from "../core/api.js";
+import { ApiError, getJson } from "../core/api.js";
 import { getFileType } from "../core/file-types.js";
 import { formatBytes } from "../core/format.js";
-import { createButton, createEmptyState, createHint } from "../ui/controls.js";
+import { createEmptyState, createHint } from "../ui/controls.js";
 import { createBox, createElement } from "../ui/dom.js";
 import { createIcon } from "../ui/icons.js";
-import { downloadFile, readPrefix } from "./content.js";
+import { readPrefix } from "./content.js";
 import { decodeText } from "./text-decoding.js";
 
 const MAX_TEXT_BYTES = 256_000;
 
 /**
- * Creates the element that shows `entry`; rejects if its content cannot be read.
+ * Creates the element that shows `entry`; rejects if its content cannot be read or shown.
  * @param {Entry} entry
  * @param {AbortSignal} signal
+ * @param {(event: Event) => unknown} onerror called if the element fails later
  * @returns {Promise<HTMLElement>}
  */
-export async function createViewer(entry, signal) {
+export async function createViewer(entry, signal, onerror) {
   // A display name may lack the extension, which the path on disk has.
   const isTypeUnknown = getFileType(entry) === "other";
   const type = getFileType(isTypeUnknown ? await getJson("stat", { id: entry.id }, signal) : entry);
@@ -24,10 +25,6 @@ export async function createViewer(entry, signal) {
   const isText = type === "text" || type === "code" || type === "other";
   const { url, bytes, isTruncated } = await readPrefix(entry, isText ? MAX_TEXT_BYTES : 1, signal);
   if (bytes.length === 0) return createEmptyState(type, "This file is empty");
-  const onerror = (/** @type {Event} */ event) =>
-    /** @type {Element} */ (event.target)
-      .closest(".viewer")
-      ?.replaceWith(createUnsupportedNotice(entry));
   switch (type) {
     case "photo":
       // In an img element, an SVG file runs no script and loads no resource.
@@ -48,15 +45,14 @@ export async function createViewer(entry, signal) {
         createElement("audio", { src: url, controls: true, autoplay: true, onerror }),
       );
     case "pdf":
+      if (!navigator.pdfViewerEnabled) break;
       // A sandbox would disable the PDF viewer; the response's own policy forbids scripts.
-      return navigator.pdfViewerEnabled
-        ? createElement("iframe", { class: "viewer", src: url, title: entry.name })
-        : createUnsupportedNotice(entry);
+      return createElement("iframe", { class: "viewer", src: url, title: entry.name });
     case "html":
       return createElement("iframe", { class: "viewer", sandbox: "", src: url, title: entry.name });
   }
   const text = isText ? decodeText(bytes, isTruncated) : null;
-  if (text === null) return createUnsupportedNotice(entry);
+  if (text === null) throw new ApiError("unsupported_media", "");
   return createElement(
     "div",
     { class: "viewer text-viewer", tabindex: 0 },
@@ -66,13 +62,4 @@ export async function createViewer(entry, signal) {
         `This is the first ${formatBytes(MAX_TEXT_BYTES)}. Download the file to read the rest.`,
       ),
   );
-}
-
-/** @param {Entry} entry */
-function createUnsupportedNotice(entry) {
-  const button = createButton("Download", () => downloadFile(entry), {
-    icon: "download",
-    variant: "primary",
-  });
-  return createEmptyState(getFileType(entry), "This browser cannot show the file", button);
 }

@@ -7,7 +7,6 @@ import { coalesceCalls } from "../core/tasks.js";
 import { createElement, createUserText, updateChildren } from "../ui/dom.js";
 import { createIcon } from "../ui/icons.js";
 
-/** Listings mix files and directories, so a node shows the directories among this many entries. */
 const MAX_ENTRIES_PER_NODE = 500;
 const MIN_RELOAD_INTERVAL_MILLIS = 2000;
 
@@ -25,13 +24,16 @@ export function createFolderTree() {
   /** @param {string} path */
   async function loadNode(path) {
     // A failure is temporary or the parent's next listing drops `path`, so the node stays as it is.
-    const page = await getJson("list", { path, limit: MAX_ENTRIES_PER_NODE }).catch(() => null);
+    const page = await getJson("list", {
+      path,
+      directories_first: true,
+      limit: MAX_ENTRIES_PER_NODE,
+    }).catch(() => null);
     if (!page) return;
     const names = page.entries
       .filter((entry) => entry.type === "directory")
       .map((entry) => entry.name);
-    const isOnDisk = isWithin(path, DEVICES_PATH);
-    const mayHaveMore = isOnDisk || names.length === page.entries.length;
+    const mayHaveMore = names.length === page.entries.length;
     listings.set(path, {
       names,
       isTruncated: mayHaveMore && page.total_count > page.entries.length,
@@ -101,7 +103,7 @@ export function createFolderTree() {
     };
     return createElement(
       "li",
-      { role: "none" },
+      { role: "none", "data-key": path },
       createElement(
         "a",
         {

@@ -6,6 +6,8 @@ const SHORTCUTS = [
   ["/", "Search"],
   ["↑ ↓ ← →", "Move through files, folders and previews"],
   ["Home  End", "First or last entry"],
+  ["Shift + arrows", "Select a range"],
+  ["Ctrl + A", "Select all"],
   ["Enter", "Open"],
   ["Backspace", "Go to the parent folder"],
   ["Esc", "Close, or clear the selection"],

@@ -1,5 +1,5 @@
 /** @import { IconName } from "../ui/icons.js" */
-import { getJson } from "../core/api.js";
+import { findOwnerJson, getJson } from "../core/api.js";
 import { formatCount, formatInteger } from "../core/format.js";
 import { liveState, subscribe } from "../core/live.js";
 import { buildLink, getListedPath, getRoute } from "../core/router.js";
@@ -24,6 +24,8 @@ export function createSidebar() {
   const links = createElement("nav", { "aria-label": "Pages" });
   const footer = createElement("footer");
   let conflictCount = 0;
+  /** False for a paired client, on which a pin would store nothing. */
+  let canPin = true;
 
   function renderLinks() {
     const { page: currentPage } = getRoute();
@@ -31,7 +33,7 @@ export function createSidebar() {
       page === currentPage && (page !== "files" || getListedPath() === "/");
     updateChildren(
       links,
-      PAGES.map(([page, icon, label]) =>
+      PAGES.filter(([page]) => canPin || page !== "pins").map(([page, icon, label]) =>
         createElement(
           "a",
           { class: "nav-item", href: buildLink(page), "aria-current": isCurrent(page) && "page" },
@@ -53,6 +55,10 @@ export function createSidebar() {
   });
 
   subscribe("change", loadConflictCount);
+  subscribe("connection", async () => {
+    canPin = await findOwnerJson("cache").then(Boolean, () => canPin);
+    renderLinks();
+  });
   subscribe("status", () => {
     const { status } = liveState;
     if (!status) return;

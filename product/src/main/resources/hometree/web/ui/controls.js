@@ -49,7 +49,8 @@ function createClickHandler(action) {
   return async (/** @type {MouseEvent} */ event) => {
     const button = /** @type {HTMLElement} */ (event.currentTarget);
     // After the first click of a double click, the button may already belong to the next item.
-    if (busyButtons.has(button) || (event.detail > 1 && button.matches(".button"))) return;
+    if (busyButtons.has(button) || (event.detail > 1 && !button.matches("[data-repeatable]")))
+      return;
     busyButtons.add(button);
     button.ariaBusy = "true";
     await runAction(action);
@@ -82,6 +83,20 @@ export function createField(label, control, hint) {
     createElement("span", {}, label),
     control,
     hint && createElement("small", {}, hint),
+  );
+}
+
+/**
+ * @param {string} label
+ * @param {HTMLInputElement} checkbox
+ * @param {string} [hint]
+ */
+export function createCheckboxField(label, checkbox, hint) {
+  return createElement(
+    "label",
+    { class: "row" },
+    checkbox,
+    createBox("grow", label, hint && createHint(hint)),
   );
 }
 

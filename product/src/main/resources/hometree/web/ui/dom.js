@@ -33,6 +33,16 @@ export function createBox(className, ...children) {
 }
 
 /**
+ * Creates the box of one item in a list; see `updateChildren`.
+ * @param {string} key
+ * @param {string} className
+ * @param {...Child} children
+ */
+export function createKeyedBox(key, className, ...children) {
+  return createElement("div", { class: className, "data-key": key }, ...children);
+}
+
+/**
  * Creates an element for users' text, isolated so that a right-to-left name cannot reorder its line.
  * @param {string} text
  * @param {string} [className]
@@ -44,21 +54,32 @@ export function createUserText(text, className) {
 /**
  * Makes the children of `parent` equal to `children` and reuses the existing nodes, so that a reload
  * keeps the focus and the text selection. A handler in `children` must not refer to their nodes.
+ * An element with `data-key` is reused only for the same key, so the focus never passes to the
+ * button of another item.
  * @param {Element} parent
  * @param {...Child} children
  */
 export function updateChildren(parent, ...children) {
-  const newNodes = toNodes(children);
   const oldNodes = [...parent.childNodes];
-  newNodes.forEach((newNode, index) => {
-    const oldNode = oldNodes[index];
-    if (!oldNode) parent.append(newNode);
-    else if (oldNode.nodeName !== newNode.nodeName) oldNode.replaceWith(newNode);
-    else if (oldNode instanceof Element && newNode instanceof Element)
-      updateElement(oldNode, newNode);
+  const oldNodesByKey = Map.groupBy(oldNodes, getKey);
+  const nodes = toNodes(children).map((newNode) => {
+    const oldNode = oldNodesByKey.get(getKey(newNode))?.shift();
+    if (oldNode?.nodeName !== newNode.nodeName) return newNode;
+    if (oldNode instanceof Element && newNode instanceof Element) updateElement(oldNode, newNode);
     else if (oldNode.nodeValue !== newNode.nodeValue) oldNode.nodeValue = newNode.nodeValue;
+    return oldNode;
   });
-  oldNodes.slice(newNodes.length).forEach((node) => node.remove());
+  const keptNodes = new Set(nodes);
+  oldNodes.forEach((node) => keptNodes.has(node) || node.remove());
+  nodes.forEach((node, index) => {
+    const currentNode = parent.childNodes.item(index);
+    if (node !== currentNode) parent.insertBefore(node, currentNode);
+  });
+}
+
+/** @param {Node} node */
+function getKey(node) {
+  return node instanceof Element ? node.getAttribute("data-key") : null;
 }
 
 /**

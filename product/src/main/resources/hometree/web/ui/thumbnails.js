@@ -1,23 +1,34 @@
-// Loads thumbnails through a queue, so that they never occupy all of the browser's six connections
-// and those that have scrolled out of view are skipped.
+// Loads thumbnails through a queue, so that they never occupy all of the browser's six connections:
+// the visible ones first, then those that are about to be.
 import { ApiError, sendRequest } from "../core/api.js";
 import { getFileType, mayHaveThumbnail } from "../core/file-types.js";
+import { subscribe } from "../core/live.js";
 import { createElement } from "./dom.js";
 import { createIcon } from "./icons.js";
 
-const MAX_CONCURRENT_REQUESTS = 3;
-const MAX_CACHED_THUMBNAILS = 2000;
+const MAX_CONCURRENT_REQUESTS = 4;
+const MAX_CACHED_RESULTS = 2000;
+const RETRY_DELAY_MILLIS = 10_000;
+/** These failures are retried only after a device has returned, perhaps with another decoder. */
+const LASTING_ERROR_CODES = ["unsupported_media", "limit_exceeded"];
 
 /**
- * Object URLs, least recently used first; null if the file cannot be decoded.
- * @type {Map<string, string | null>}
+ * An object URL or a failure by cache key, least recently used first.
+ * @type {Map<string, {url: string} | {retryTime: number, availability: string}>}
  */
-const cachedUrls = new Map();
-/** @type {{entry: Entry, element: HTMLElement}[]} */
-let queue = [];
-/** @type {Map<HTMLElement, AbortController>} */
+const results = new Map();
+/** @type {Map<HTMLElement, Entry>} */
+const waitingElements = new Map();
+/** @type {Map<string, AbortController>} */
 const activeRequests = new Map();
-let isStartScheduled = false;
+let upcomingEntries = /** @type {Entry[]} */ ([]);
+let isUpdateScheduled = false;
+
+subscribe("status", scheduleUpdate);
+subscribe("connection", () => {
+  results.forEach((result, key) => "url" in result || results.delete(key));
+  scheduleUpdate();
+});
 
 /**
  * Creates the icon of `entry`, which its thumbnail replaces. The caller attaches it synchronously.
@@ -27,11 +38,19 @@ export function createThumbnail(entry) {
   const type = getFileType(entry);
   const element = createElement("span", { class: `thumbnail type-${type}` }, createIcon(type));
   if (mayHaveThumbnail(entry) && !showCachedImage(entry, element)) {
-    queue.push({ entry, element });
-    if (!isStartScheduled) queueMicrotask(startRequests);
-    isStartScheduled = true;
+    waitingElements.set(element, entry);
+    scheduleUpdate();
   }
   return element;
+}
+
+/**
+ * Loads the thumbnails of `entries` after all that have an element. Replaces the previous call.
+ * @param {Entry[]} entries
+ */
+export function prefetchThumbnails(entries) {
+  upcomingEntries = entries.filter(mayHaveThumbnail);
+  scheduleUpdate();
 }
 
 /** @param {Entry} entry */
@@ -40,62 +59,87 @@ function getCacheKey(entry) {
 }
 
 /**
- * Returns false if the cache has no result for `entry`.
+ * Returns false if the cache has no image for `entry`.
  * @param {Entry} entry
  * @param {HTMLElement} element
  */
 function showCachedImage(entry, element) {
   const key = getCacheKey(entry);
-  const url = cachedUrls.get(key);
-  if (url === undefined) return false;
-  cachedUrls.delete(key);
-  cachedUrls.set(key, url);
-  if (url) element.replaceChildren(createElement("img", { src: url, alt: "", draggable: "false" }));
+  const result = results.get(key);
+  if (!result || !("url" in result)) return false;
+  results.delete(key);
+  results.set(key, result);
+  element.replaceChildren(
+    createElement("img", { src: result.url, alt: "", draggable: "false" }),
+    getFileType(entry) === "video" ? createIcon("play") : "",
+  );
   return true;
 }
 
-function startRequests() {
-  isStartScheduled = false;
-  activeRequests.forEach((controller, element) => element.isConnected || controller.abort());
-  queue = queue.filter(
-    ({ entry, element }) => element.isConnected && !showCachedImage(entry, element),
-  );
-  for (const { entry, element } of queue.splice(0, MAX_CONCURRENT_REQUESTS - activeRequests.size)) {
-    loadThumbnail(entry, element);
+function scheduleUpdate() {
+  if (!isUpdateScheduled) queueMicrotask(updateRequests);
+  isUpdateScheduled = true;
+}
+
+function updateRequests() {
+  isUpdateScheduled = false;
+  const visibleEntries = [];
+  const hiddenEntries = [];
+  for (const [element, entry] of waitingElements) {
+    if (!element.isConnected || showCachedImage(entry, element)) waitingElements.delete(element);
+    else if (isInViewport(element)) visibleEntries.push(entry);
+    else hiddenEntries.push(entry);
+  }
+  const entries = [...visibleEntries, ...hiddenEntries, ...upcomingEntries].filter(needsRequest);
+  const keys = new Set(entries.map(getCacheKey));
+  activeRequests.forEach((controller, key) => keys.has(key) || controller.abort());
+  for (const entry of entries) {
+    if (activeRequests.size >= MAX_CONCURRENT_REQUESTS) break;
+    if (!activeRequests.has(getCacheKey(entry))) loadThumbnail(entry);
   }
 }
 
-/**
- * @param {Entry} entry
- * @param {HTMLElement} element
- */
-async function loadThumbnail(entry, element) {
+/** @param {HTMLElement} element */
+function isInViewport(element) {
+  const { top, bottom } = (element.closest(".entry") ?? element).getBoundingClientRect();
+  const viewport = (element.closest(".scroller") ?? document.body).getBoundingClientRect();
+  return bottom > viewport.top && top < viewport.bottom;
+}
+
+/** @param {Entry} entry */
+function needsRequest(entry) {
+  const result = results.get(getCacheKey(entry));
+  if (!result || "url" in result) return !result;
+  return (
+    performance.now() >= result.retryTime ||
+    (result.availability === "offline" && entry.availability !== "offline")
+  );
+}
+
+/** @param {Entry} entry */
+async function loadThumbnail(entry) {
+  const key = getCacheKey(entry);
   const controller = new AbortController();
-  activeRequests.set(element, controller);
+  activeRequests.set(key, controller);
   try {
     const options = { query: { id: entry.id }, signal: controller.signal };
     const response = await sendRequest("GET", "thumbnail", options);
-    cacheUrl(entry, URL.createObjectURL(await response.blob()));
-    showCachedImage(entry, element);
+    results.set(key, { url: URL.createObjectURL(await response.blob()) });
   } catch (error) {
-    // The icon stays. Other failures are temporary, and the next element for `entry` retries.
-    if (error instanceof ApiError && ["unsupported_media", "limit_exceeded"].includes(error.code)) {
-      cacheUrl(entry, null);
-    }
+    const isLasting = error instanceof ApiError && LASTING_ERROR_CODES.includes(error.code);
+    const retryTime = isLasting ? Infinity : performance.now() + RETRY_DELAY_MILLIS;
+    if (!controller.signal.aborted)
+      results.set(key, { retryTime, availability: entry.availability });
   }
-  activeRequests.delete(element);
-  startRequests();
+  activeRequests.delete(key);
+  evictResults();
+  scheduleUpdate();
 }
 
-/**
- * @param {Entry} entry
- * @param {string | null} url
- */
-function cacheUrl(entry, url) {
-  cachedUrls.set(getCacheKey(entry), url);
-  for (const [oldKey, oldUrl] of cachedUrls) {
-    if (cachedUrls.size <= MAX_CACHED_THUMBNAILS) break;
-    cachedUrls.delete(oldKey);
-    if (oldUrl) URL.revokeObjectURL(oldUrl);
+function evictResults() {
+  for (const [key, result] of results) {
+    if (results.size <= MAX_CACHED_RESULTS) break;
+    results.delete(key);
+    if ("url" in result) URL.revokeObjectURL(result.url);
   }
 }

@@ -1,0 +1,70 @@
+// Turns clicks and keys on a list into changes of its selection.
+/** @import { EntryList } from "./entry-list.js" */
+import { runAction } from "../ui/controls.js";
+
+/**
+ * @param {EntryList} list
+ * @param {{handleClick: (entry: Entry) => void, handleOpen: (entry: Entry) => void}} handlers
+ */
+export function installListInput(list, { handleClick, handleOpen }) {
+  list.element.addEventListener("click", (event) => runAction(() => applyClick(event)));
+  list.element.addEventListener("keydown", (event) => {
+    const action = event.altKey ? undefined : findKeyAction(event);
+    if (!action) return;
+    event.preventDefault();
+    runAction(action);
+  });
+
+  /** @param {MouseEvent} event */
+  function applyClick(event) {
+    const { selection } = list;
+    const target = /** @type {Element} */ (event.target);
+    const index = Number(target.closest(".entry")?.ariaPosInSet ?? 0) - 1;
+    if (!selection) return;
+    if (event.shiftKey && index >= 0) return selection.extendTo(index);
+    selection.isToggling ||= target.closest(".entry-checkbox") !== null;
+    if (selection.isToggling || event.ctrlKey || event.metaKey) return selection.toggleIndex(index);
+    // The first click on a directory opens it, so the second must not act on what replaces it.
+    if (event.detail > 1 && index !== selection.focusedIndex) return;
+    selection.selectIndex(index);
+    if (selection.focusedEntry)
+      (event.detail > 1 ? handleOpen : handleClick)(selection.focusedEntry);
+  }
+
+  /** @param {KeyboardEvent} event */
+  function findKeyAction({ key, shiftKey, ctrlKey, metaKey }) {
+    const { selection } = list;
+    if (!selection) return undefined;
+    if ((ctrlKey || metaKey) && key.toLowerCase() === "a") return () => selection.selectAll();
+    if (metaKey) return undefined;
+    if (key === "Escape") return () => selection.selectIndex(-1);
+    if (key === "Enter" || key === " ")
+      return () => selection.focusedEntry && handleOpen(selection.focusedEntry);
+    const index = findTargetIndex(list, key, selection.focusedIndex);
+    if (index === undefined) return undefined;
+    return () =>
+      shiftKey
+        ? selection.extendTo(list.revealIndex(index))
+        : selection.selectIndex(list.revealIndex(index));
+  }
+}
+
+/**
+ * @param {EntryList} list
+ * @param {string} key
+ * @param {number} focusedIndex
+ */
+function findTargetIndex({ scroller }, key, focusedIndex) {
+  const addStep = (/** @type {number} */ step) =>
+    focusedIndex < 0 ? scroller.firstVisibleIndex : focusedIndex + step;
+  return new Map([
+    ["ArrowLeft", addStep(-1)],
+    ["ArrowRight", addStep(1)],
+    ["ArrowUp", addStep(-scroller.columnCount)],
+    ["ArrowDown", addStep(scroller.columnCount)],
+    ["PageUp", addStep(-scroller.pageSize)],
+    ["PageDown", addStep(scroller.pageSize)],
+    ["Home", 0],
+    ["End", Infinity],
+  ]).get(key);
+}

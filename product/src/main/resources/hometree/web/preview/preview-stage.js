@@ -1,0 +1,124 @@
+// Shows one file's content, and tries again by itself when the cause of a failure may have passed.
+import { ApiError, getJson, hasErrorCode } from "../core/api.js";
+import { getFileType } from "../core/file-types.js";
+import { formatError } from "../core/format.js";
+import { subscribe } from "../core/live.js";
+import { createButton, createEmptyState, createHint } from "../ui/controls.js";
+import { createBox, createElement } from "../ui/dom.js";
+import { createThumbnail } from "../ui/thumbnails.js";
+import { downloadFile } from "./content.js";
+import { createViewer } from "./viewers.js";
+
+/** @param {AbortSignal} signal aborted when the preview closes */
+export function createPreviewStage(signal) {
+  const element = createElement("div", { class: "preview-stage", tabindex: -1, autofocus: true });
+  let shownEntry = /** @type {Entry | null} */ (null);
+  let attempt = new AbortController();
+  let hasFailed = false;
+  /** Whether a device or drive has left or returned since the latest attempt started. */
+  let hasConnectionChanged = false;
+  let playbackSeconds = 0;
+
+  /** @param {Entry} entry */
+  function showEntry(entry) {
+    const previous = shownEntry;
+    shownEntry = entry;
+    if (entry.id !== previous?.id || entry.revision !== previous.revision) {
+      playbackSeconds = 0;
+      loadViewer(entry);
+    } else if ((entry.availability === "offline") !== (previous.availability === "offline"))
+      handleConnectionChange();
+  }
+
+  function handleConnectionChange() {
+    hasConnectionChanged = true;
+    if (hasFailed && shownEntry) loadViewer(shownEntry);
+  }
+
+  /** @param {Entry} entry */
+  async function loadViewer(entry) {
+    attempt.abort();
+    const { signal } = (attempt = new AbortController());
+    hasFailed = hasConnectionChanged = false;
+    element.replaceChildren(createThumbnail(entry));
+    element.focus();
+
+    /** @param {unknown} error */
+    function showFailure(error) {
+      if (signal.aborted) return;
+      hasFailed = true;
+      element.replaceChildren(createFailure(entry, error, () => loadViewer(entry)));
+      if (hasConnectionChanged) loadViewer(entry);
+    }
+
+    try {
+      const viewer = await createViewer(entry, signal, (event) =>
+        diagnoseError(entry, event).catch(showFailure),
+      );
+      if (!signal.aborted) element.replaceChildren(viewer);
+    } catch (error) {
+      showFailure(error);
+    }
+  }
+
+  // Media events do not bubble.
+  element.addEventListener(
+    "timeupdate",
+    ({ target }) => {
+      playbackSeconds = /** @type {HTMLMediaElement} */ (target).currentTime;
+    },
+    { capture: true },
+  );
+  element.addEventListener(
+    "loadedmetadata",
+    ({ target }) => {
+      if (target instanceof HTMLMediaElement && playbackSeconds > 0)
+        target.currentTime = playbackSeconds;
+    },
+    { capture: true },
+  );
+  subscribe("connection", handleConnectionChange, signal);
+  signal.addEventListener("abort", () => attempt.abort());
+  return { element, showEntry };
+}
+
+/**
+ * Rejects with the cause of an element's `error` event, which does not include the response.
+ * @param {Entry} entry
+ * @param {Event} event
+ */
+async function diagnoseError(entry, { target }) {
+  const { availability } = await getJson("stat", { id: entry.id });
+  if (availability === "offline")
+    throw new ApiError("owner_unreachable", "it opens by itself once that is connected");
+  if (target instanceof HTMLMediaElement && target.error?.code === MediaError.MEDIA_ERR_NETWORK)
+    throw new Error("The transfer was interrupted.");
+  throw new ApiError("unsupported_media", "");
+}
+
+/**
+ * @param {Entry} entry
+ * @param {unknown} error
+ * @param {() => unknown} retry
+ */
+function createFailure(entry, error, retry) {
+  const isUnreachable = hasErrorCode(error, "owner_unreachable");
+  const explanation = createHint(formatError(error));
+  const notice = hasErrorCode(error, "unsupported_media")
+    ? createEmptyState(
+        getFileType(entry),
+        "This browser cannot show the file",
+        explanation,
+        createButton("Download", () => downloadFile(entry), {
+          icon: "download",
+          variant: "primary",
+        }),
+      )
+    : createEmptyState(
+        isUnreachable ? "cloudOff" : "warning",
+        isUnreachable ? `This file needs ${entry.device}` : "Cannot open this file",
+        explanation,
+        createButton("Try again", retry, { icon: "refresh" }),
+      );
+  return createBox("preview-failure", createThumbnail(entry), notice);
+}
