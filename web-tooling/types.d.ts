@@ -47,7 +47,7 @@ interface Responses {
   search: EntryPage;
   stat: Details;
   status: Status;
-  volumes: { volumes: Volume[] };
+  volumes: { volumes: Volume[]; removed_volumes: Pick<Volume, "id" | "name" | "device">[] };
   whereis: Copies;
 }
 
@@ -58,6 +58,7 @@ interface Page<Item> {
 
 interface EntryPage extends Page<Entry> {
   offset: number;
+  reference_date?: string;
 }
 
 interface DirectoryListing {
@@ -155,6 +156,7 @@ interface Status {
   peers: Device[];
   device_name: string;
   paused: boolean;
+  retired: boolean;
   transfer?: { received_bytes: number; total_bytes: number };
   pending_changes: number;
   errors: string[];
@@ -196,6 +198,10 @@ interface Volume {
   pending_capture_date_count: number;
   last_scan: string | null;
   errors?: string[];
+  include_clutter?: boolean;
+  include_credentials?: boolean;
+  readable_by?: string[];
+  ignored?: { description: string; count: number; paths: string[] }[];
 }
 
 interface Lan {

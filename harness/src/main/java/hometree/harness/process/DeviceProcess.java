@@ -107,6 +107,11 @@ public final class DeviceProcess {
 
   /** Starts {@code serve} and returns once the API listens. The device may still be recovering. */
   public void start() {
+    start(0);
+  }
+
+  /** As {@link #start()}, with the API on {@code apiPort}. */
+  public void start(int apiPort) {
     if (isRunning()) {
       throw new HarnessException("device " + getName() + " is already running");
     }
@@ -114,7 +119,7 @@ public final class DeviceProcess {
     Path endpointFile = getHomeDirectory().resolve("api.json");
     Directories.deleteRecursively(endpointFile);
     List<String> arguments = new ArrayList<>(List.of("serve", "--no-discovery"));
-    arguments.addAll(List.of("--api", spec.apiHost() + ":0"));
+    arguments.addAll(List.of("--api", spec.apiHost() + ":" + apiPort));
     arguments.addAll(List.of("--listen", spec.peerHost() + ":" + peerPort));
     arguments.addAll(spec.serveArguments());
     Process started =

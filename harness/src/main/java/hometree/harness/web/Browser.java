@@ -1,70 +1,51 @@
 package hometree.harness.web;
 
-import com.sun.security.auth.module.UnixSystem;
 import hometree.harness.Concurrency;
 import hometree.harness.HarnessException;
 import hometree.harness.client.ApiClient;
 import hometree.harness.process.DeviceProcess;
 import java.io.File;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
-import java.util.logging.Level;
 import java.util.stream.Stream;
 import org.openqa.selenium.By;
+import org.openqa.selenium.Keys;
+import org.openqa.selenium.OutputType;
 import org.openqa.selenium.WebDriverException;
 import org.openqa.selenium.WebElement;
-import org.openqa.selenium.chrome.ChromeDriver;
-import org.openqa.selenium.chrome.ChromeDriverService;
-import org.openqa.selenium.chrome.ChromeOptions;
-import org.openqa.selenium.logging.LogEntry;
-import org.openqa.selenium.logging.LogType;
-import org.openqa.selenium.logging.LoggingPreferences;
+import org.openqa.selenium.remote.RemoteWebDriver;
 
-/** Headless Chromium. Actions wait for their element, because the page renders asynchronously. */
-public final class Browser implements AutoCloseable {
-  private static final Duration TIMEOUT = Duration.ofSeconds(60);
+/** A headless browser. Actions wait for their element, because the page renders asynchronously. */
+public abstract class Browser implements AutoCloseable {
+  private static final Duration TIMEOUT = Duration.ofSeconds(20);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(25);
 
-  private final ChromeDriver driver;
+  private final RemoteWebDriver driver;
 
-  public Browser(Path downloadDirectory) {
-    ChromeOptions options = new ChromeOptions().setBinary(findProgram("chromium"));
-    options.addArguments(
-        "--headless",
-        "--disable-gpu",
-        "--disable-quic",
-        "--no-first-run",
-        "--disable-background-networking",
-        "--disable-component-update",
-        "--disable-sync",
-        "--disable-dev-shm-usage",
-        "--lang=en-US",
-        "--mute-audio");
-    if (new UnixSystem().getUid() == 0) {
-      options.addArguments("--no-sandbox"); // Chromium refuses to start as root without it.
-    }
-    options.setExperimentalOption(
-        "prefs", Map.of("download.default_directory", downloadDirectory.toString()));
-    LoggingPreferences logging = new LoggingPreferences();
-    logging.enable(LogType.BROWSER, Level.SEVERE);
-    options.setCapability(ChromeOptions.LOGGING_PREFS, logging);
-    ChromeDriverService service =
-        new ChromeDriverService.Builder()
-            .usingDriverExecutable(findProgram("chromedriver"))
-            .build();
-    driver = new ChromeDriver(service, options);
+  Browser(RemoteWebDriver driver) {
+    this.driver = driver;
     driver.manage().timeouts().scriptTimeout(Duration.ofMinutes(2));
   }
 
-  ChromeDriver getDriver() {
+  /** Starts the browser that {@code -Dhometree.browser} names, or else {@code defaultName}. */
+  static Browser start(String defaultName, Path downloadDirectory) {
+    String name = System.getProperty("hometree.browser", defaultName);
+    return switch (name) {
+      case "chromium" -> new ChromiumBrowser(downloadDirectory);
+      case "firefox" -> new FirefoxBrowser(downloadDirectory);
+      default -> throw new HarnessException("hometree.browser is \"" + name + "\": expected chromium or firefox");
+    };
+  }
+
+  RemoteWebDriver getDriver() {
     return driver;
   }
 
@@ -79,13 +60,24 @@ public final class Browser implements AutoCloseable {
             .parseJson()
             .path("url")
             .asText());
+    // In Firefox, a script that the sign-in page's redirect interrupts returns null.
+    waitForExpression("document.querySelector('.sidebar') !== null");
     waitForText(".sidebar footer", device.getName());
   }
 
-  void setViewport(int width, int height) {
-    driver.executeCdpCommand(
-        "Emulation.setDeviceMetricsOverride",
-        Map.of("width", width, "height", height, "deviceScaleFactor", 1, "mobile", false));
+  abstract void setViewport(int width, int height);
+
+  /** Writes {@code target/screenshots/BROWSER-name.png}, for a person to review. */
+  void saveScreenshot(String name) throws IOException {
+    Path directory = Files.createDirectories(Path.of("target", "screenshots"));
+    String fileName = driver.getCapabilities().getBrowserName() + "-" + name + ".png";
+    Files.write(directory.resolve(fileName), driver.getScreenshotAs(OutputType.BYTES));
+  }
+
+  /** Presses Escape, and waits until the preview's history entry has been left. */
+  void closePreview() {
+    pressKeys(Keys.ESCAPE);
+    waitForExpression("!location.hash.includes('overlay')");
   }
 
   void openPage(String page) {
@@ -162,12 +154,7 @@ public final class Browser implements AutoCloseable {
   }
 
   /** Returns the exceptions and policy violations logged since the last call. */
-  List<String> takeScriptErrors() {
-    return driver.manage().logs().get(LogType.BROWSER).getAll().stream()
-        .map(LogEntry::getMessage)
-        .filter(message -> !message.contains("Failed to load resource"))
-        .toList();
-  }
+  abstract List<String> takeScriptErrors();
 
   /** Retries {@code condition} while it is false or its element is missing, covered or replaced. */
   void waitUntil(String description, BooleanSupplier condition) {
@@ -200,14 +187,14 @@ public final class Browser implements AutoCloseable {
     waitUntil(description + " in " + selector, () -> condition.test(getTexts(selector)));
   }
 
-  private static File findProgram(String name) {
+  static File findProgram(String name) {
     return Stream.of(
             Objects.requireNonNullElse(System.getenv("PATH"), "").split(File.pathSeparator))
         .map(directory -> Path.of(directory, name))
         .filter(Files::isExecutable)
         .findFirst()
         .orElseThrow(() ->
-            new HarnessException(name + " is not on PATH: install chromium and chromium-driver"))
+            new HarnessException(name + " is not on PATH: install the programs that .ci/run lists"))
         .toFile();
   }
 }

@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.DisabledIfSystemProperty;
 import org.openqa.selenium.By;
 import org.openqa.selenium.Keys;
 
@@ -49,7 +50,7 @@ class BrowsingIT extends WebPageFixture {
   void previewsEachMediaType() throws IOException {
     Path media = getDirectory("media");
     SampleMedia.writePhoto(media.resolve("1.jpg"));
-    SampleMedia.writeVideo(media.resolve("2.webm"), browser);
+    SampleMedia.writeVideo(media.resolve("2.webm"));
     Files.writeString(media.resolve("3.txt"), "Crème brûlée", UTF_16);
     SampleMedia.writePdf(media.resolve("4.pdf"));
     SampleMedia.writeAudio(media.resolve("5.wav"));
@@ -73,7 +74,7 @@ class BrowsingIT extends WebPageFixture {
     browser.waitForText(".preview", "6.jpg", "cannot show the file");
     browser.clickElement("#preview-next");
     browser.waitForText(".preview", "7.txt", "This file is empty");
-    browser.pressKeys(Keys.ESCAPE);
+    browser.closePreview();
 
     selectEntry("1.jpg");
     browser.typeKeys("#display-name", "Beach", Keys.ENTER);
@@ -138,9 +139,11 @@ class BrowsingIT extends WebPageFixture {
       requireInertDocument();
     }
     assertThat(laptop.getClient().requestStat("/Escaped").getStatusCode()).isEqualTo(404);
-    assertThat(browser.takeScriptErrors())
-        .isNotEmpty()
-        .allMatch(error -> error.contains("Blocked script execution"));
+    if (browser instanceof ChromiumBrowser) {
+      assertThat(browser.takeScriptErrors())
+          .isNotEmpty()
+          .allMatch(error -> error.contains("Blocked script execution"));
+    }
   }
 
   @Test
@@ -201,13 +204,18 @@ class BrowsingIT extends WebPageFixture {
   }
 
   @Test
-  void fitsAPhoneInDarkMode() throws IOException {
-    String volume = addNasVolume("narrow", Map.of("long ".repeat(40) + ".txt", "text"));
-    browser.setViewport(340, 700);
-    setColorScheme("dark");
+  @DisabledIfSystemProperty(named = "hometree.firefox", matches = "true")
+  void followsTheDarkColorScheme() {
+    ((ChromiumBrowser) browser).setColorScheme("dark");
     browser.waitForExpression(
         "getComputedStyle(document.body).backgroundColor === 'rgb(18, 22, 20)'");
-    setColorScheme("");
+    ((ChromiumBrowser) browser).setColorScheme("");
+  }
+
+  @Test
+  void fitsAPhone() throws IOException {
+    String volume = addNasVolume("narrow", Map.of("long ".repeat(40) + ".txt", "text"));
+    browser.setViewport(340, 700);
     browser.waitForAbsence(".sidebar");
     for (String page :
         List.of("Devices", "Offline", "Storage", "Duplicates", "Conflicts", "Home")) {
@@ -234,12 +242,5 @@ class BrowsingIT extends WebPageFixture {
     browser.waitForExpression("document.readyState === 'complete'");
     assertThat(browser.getTexts("#result")).containsExactly("inert");
     assertThat(browser.evaluateScript("return origin")).isEqualTo("null");
-  }
-
-  private void setColorScheme(String scheme) {
-    Map<String, String> feature = Map.of("name", "prefers-color-scheme", "value", scheme);
-    browser
-        .getDriver()
-        .executeCdpCommand("Emulation.setEmulatedMedia", Map.of("features", List.of(feature)));
   }
 }

@@ -36,7 +36,7 @@ class HouseholdPagesIT extends WebPageFixture {
     browser.waitForExactTexts(".text-viewer", "seat 12");
     browser.pressKeys(Keys.ARROW_LEFT);
     browser.waitForText(".preview", "This file needs nas");
-    browser.pressKeys(Keys.ESCAPE);
+    browser.closePreview();
     browser.clickElement(".details button", "Keep offline");
     browser.openPage("pins");
     browser.waitForText(".page", "Not ready yet", "1 file (5 B) needed from nas");

@@ -1,11 +1,14 @@
 package hometree.harness.web;
 
+import hometree.harness.process.ChildProcesses;
+import java.awt.Color;
+import java.awt.GradientPaint;
+import java.awt.Graphics2D;
 import java.awt.image.BufferedImage;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Base64;
 import javax.imageio.ImageIO;
 import javax.sound.sampled.AudioFileFormat;
 import javax.sound.sampled.AudioFormat;
@@ -18,29 +21,15 @@ final class SampleMedia {
   static final int VIDEO_WIDTH = 96;
 
   private static final int SAMPLES_PER_SECOND = 8000;
-  private static final String RECORD_VIDEO_SCRIPT =
-      """
-      const [width, done] = arguments;
-      const canvas = Object.assign(document.createElement("canvas"), { width, height: 64 });
-      const context = canvas.getContext("2d");
-      const recorder = new MediaRecorder(canvas.captureStream(), { mimeType: "video/webm" });
-      const chunks = [];
-      const timer = setInterval(() => context.fillRect(0, 0, Math.random() * width, 64), 20);
-      recorder.ondataavailable = ({ data }) => {
-        if (data.size > 0 && chunks.push(data) === 4) recorder.stop();
-      };
-      recorder.onstop = async () => {
-        clearInterval(timer);
-        done(btoa(String.fromCharCode(...new Uint8Array(await new Blob(chunks).arrayBuffer()))));
-      };
-      recorder.start(50);
-      """;
 
   private SampleMedia() {}
 
   static void writePhoto(Path file) throws IOException {
-    ImageIO.write(
-        new BufferedImage(PHOTO_WIDTH, 480, BufferedImage.TYPE_INT_RGB), "jpeg", file.toFile());
+    BufferedImage image = new BufferedImage(PHOTO_WIDTH, 480, BufferedImage.TYPE_INT_RGB);
+    Graphics2D graphics = image.createGraphics();
+    graphics.setPaint(new GradientPaint(0, 0, new Color(0x6fb3e8), 0, 480, new Color(0x3d7a3a)));
+    graphics.fillRect(0, 0, PHOTO_WIDTH, 480);
+    ImageIO.write(image, "jpeg", file.toFile());
   }
 
   /** Writes one second of silence. */
@@ -53,10 +42,18 @@ final class SampleMedia {
         file.toFile());
   }
 
-  /** Has {@code browser} encode the video, because the JDK has no encoder. */
-  static void writeVideo(Path file, Browser browser) throws IOException {
-    Object encoded = browser.getDriver().executeAsyncScript(RECORD_VIDEO_SCRIPT, VIDEO_WIDTH);
-    Files.write(file, Base64.getDecoder().decode(String.valueOf(encoded)));
+  static void writeVideo(Path file) {
+    ProcessBuilder command =
+        new ProcessBuilder(
+            "ffmpeg",
+            "-f",
+            "lavfi",
+            "-i",
+            "testsrc=duration=1:size=" + VIDEO_WIDTH + "x64",
+            "-pix_fmt",
+            "yuv420p",
+            file.toString());
+    ChildProcesses.runCommand(command).requireSuccess();
   }
 
   static void writePdf(Path file) throws IOException {

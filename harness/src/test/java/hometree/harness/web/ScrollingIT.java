@@ -25,7 +25,7 @@ class ScrollingIT {
   @Test
   void reachesEveryEntry(@TempDir Path directory) {
     try (LocalHousehold household = LargeFolder.startHousehold(directory);
-        Browser browser = new Browser(directory)) {
+        Browser browser = Browser.start("chromium", directory)) {
       DeviceProcess device = LargeFolder.populateDevice(household, directory, FILE_COUNT);
       long totalCount = device.getClient().getPage(PageQuery.ofPath(LargeFolder.PATH)).totalCount();
       browser.signIn(device);

@@ -32,7 +32,11 @@ abstract class WebPageFixture {
     household = LocalHousehold.start(directory, "nas", "laptop");
     nas = household.getDevice("nas");
     laptop = household.getDevice("laptop");
-    browser = new Browser(getDirectory("downloads"));
+    browser = Browser.start(getBrowserName(), getDirectory("downloads"));
+  }
+
+  String getBrowserName() {
+    return "chromium";
   }
 
   @BeforeEach

@@ -11,7 +11,7 @@ import { EntryList } from "./entry-list.js";
 import { EntrySelection } from "./entry-selection.js";
 import { EntryWindow } from "./entry-window.js";
 import { installListInput } from "./list-input.js";
-import { createListingMessage } from "./listing-message.js";
+import { createListingMessage, createListingNotes } from "./listing-message.js";
 import { createSelectionBar } from "./selection-bar.js";
 import { createToolbar } from "./toolbar.js";
 import {
@@ -42,6 +42,7 @@ const LINKED_ENTRY_TOP_PIXELS = 160;
 /** @param {AbortSignal} signal aborted when the page is replaced */
 export function createBrowsePage(signal) {
   const toolbar = createBox("listing-toolbar");
+  const notes = createBox("listing-notes");
   const message = createBox("listing-message");
   const selectionBar = createBox("selection-bar");
   const details = createDetailsPanel(() => setOverlay(null), signal);
@@ -50,6 +51,7 @@ export function createBrowsePage(signal) {
     "section",
     { class: "listing" },
     toolbar,
+    notes,
     createBox("listing-body", list.element, message),
     selectionBar,
   );
@@ -99,12 +101,14 @@ export function createBrowsePage(signal) {
       toolbar,
       createToolbar({ source, settings, selection, isGrid, totalCount, changeSettings }),
     );
+    updateChildren(notes, !window.error && createListingNotes(window));
     updateChildren(message, messageContent);
     updateChildren(selectionBar, selection.isMultiple && createSelectionBar(selection));
     list.renderCells();
-    const [id] = selection.isMultiple ? [] : selection.ids;
+    const [id] = selection.ids;
+    if (selection.isMultiple) details.showSelectionHint();
+    else if (id) details.showTarget({ id });
     // An entry that leaves the listing while its note is being typed keeps the panel.
-    if (id) details.showTarget({ id });
     else if (!details.hasFocusedInput()) details.showTarget(source.path ? source : null);
     renderOverlay();
   }

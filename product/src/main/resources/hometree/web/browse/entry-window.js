@@ -19,6 +19,8 @@ export class EntryWindow {
   totalCount = 0;
   offset = 0;
   entries = /** @type {Entry[]} */ ([]);
+  /** What the latest response says about the whole listing. */
+  summary = /** @type {Partial<EntryPage>} */ ({});
   /** The failure of the latest request. */
   error = /** @type {unknown} */ (null);
   /** The index of the pivot before and after the latest response. */
@@ -145,6 +147,7 @@ export class EntryWindow {
       this.#loadMillis = performance.now() - startMillis;
       this.offset = page.offset;
       this.entries = page.entries;
+      this.summary = page;
       this.totalCount = page.total_count;
       // An offset cannot move below 0.
       this.move.to += page.offset > 0 ? page.offset - offset : this.#getMedianShift(anchors);

@@ -26,6 +26,17 @@ export function hasErrorCode(error, code) {
 }
 
 /**
+ * Returns whether a write that failed with `error` may nevertheless have taken effect.
+ * @param {unknown} error
+ */
+export function isOutcomeUnknown(error) {
+  return (
+    !(error instanceof ApiError) ||
+    ["unreachable", "storage_failure", "internal_error"].includes(error.code)
+  );
+}
+
+/**
  * Returns a rejection handler that turns a failure with `code` into null.
  * @param {string} code
  */

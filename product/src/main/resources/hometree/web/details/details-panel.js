@@ -53,6 +53,15 @@ export function createDetailsPanel(closeSheet, pageSignal) {
     else showIntroduction(content, lifetime.signal);
   }
 
+  function showSelectionHint() {
+    targetKey = "";
+    lifetime.abort();
+    const hint = createHint(
+      "Shift selects a range. The bar below the files acts on all selected items.",
+    );
+    content.replaceChildren(createEmptyState("select", "Selecting several", hint));
+  }
+
   /** @param {boolean} isOpen */
   function toggleSheet(isOpen) {
     if (isOpen === element.classList.contains("open")) return;
@@ -71,6 +80,7 @@ export function createDetailsPanel(closeSheet, pageSignal) {
   return {
     element,
     showTarget,
+    showSelectionHint,
     toggleSheet,
     hasFocusedInput: () => findFocusedInput() !== undefined,
   };

@@ -1,5 +1,6 @@
 // A text attribute that is saved when its input loses the focus. Live updates never overwrite a
 // draft, and a draft never silently overwrites a concurrent edit.
+import { isOutcomeUnknown } from "../core/api.js";
 import { createErrorText, createHint } from "../ui/controls.js";
 import { openDialog } from "../ui/dialog.js";
 import { createBox, createElement } from "../ui/dom.js";
@@ -44,7 +45,8 @@ export function createTextAttribute(field, element, applyEdit) {
       [field]: getBaseRevision(),
     }));
     latestDetails = details;
-    if (!isSaved) {
+    // An earlier attempt whose outcome was unknown may have saved this very text.
+    if (!isSaved && (details.attributes[field] ?? "") !== text) {
       openConflictDialog(text, details);
       return;
     }
@@ -97,7 +99,7 @@ export function createTextAttribute(field, element, applyEdit) {
       );
       const retry = () => saveText((element.value = draft.value), () => baseRevision);
       openDialog({
-        title: `${label} not saved`,
+        title: isOutcomeUnknown(error) ? `${label} may not be saved` : `${label} not saved`,
         content: [createErrorText(error), draft],
         submit: { label: "Try again", action: retry },
       });

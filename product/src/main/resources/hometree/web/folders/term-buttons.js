@@ -39,7 +39,11 @@ export function createTermButtons(input) {
  */
 function createTermButton(input, key, value) {
   const tokens = [...(input.value.match(TOKEN) ?? [])];
-  const index = tokens.findIndex((token) => new RegExp(`^${key}:[^"()]*$`, "i").test(token));
+  // A "size:" term takes only one value.
+  const index =
+    key === "size"
+      ? tokens.indexOf(`${key}:${value}`)
+      : tokens.findIndex((token) => new RegExp(`^${key}:[^"()]*$`, "i").test(token));
   const values =
     tokens[index]
       ?.slice(key.length + 1)

@@ -25,7 +25,7 @@ const MIN_REPORTED_SKEW_MILLIS = 120_000;
  */
 export function createDevicesPage(_parameters, signal) {
   async function loadContent() {
-    const [{ devices }, { volumes }, lan] = await Promise.all([
+    const [{ devices }, volumes, lan] = await Promise.all([
       getJson("devices", {}, signal),
       getJson("volumes", {}, signal),
       findOwnerJson("lan", signal),

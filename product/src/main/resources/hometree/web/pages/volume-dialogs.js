@@ -1,5 +1,6 @@
 import { getJson, sendJson } from "../core/api.js";
-import { createField } from "../ui/controls.js";
+import { buildLink } from "../core/router.js";
+import { createCheckboxField, createField, createHint } from "../ui/controls.js";
 import { openDialog } from "../ui/dialog.js";
 import { createElement } from "../ui/dom.js";
 import { createPathPicker } from "../ui/path-picker.js";
@@ -16,7 +17,7 @@ export function openAddVolumeDialog() {
   });
   const nameInput = createElement("input", { id: "volume-name" });
   const portableInput = createElement("input", { type: "checkbox" });
-  const ignoresInput = createElement("input", { type: "checkbox", checked: true });
+  const inclusions = createInclusionFields();
   // File managers put quotes around a copied path.
   const getPath = () => pathInput.value.trim().replace(/^(["'])(.*)\1$/, "$2");
   const getDefaultName = () =>
@@ -32,10 +33,12 @@ export function openAddVolumeDialog() {
         path: getPath(),
         name,
         portable: portableInput.checked,
-        default_ignores: ignoresInput.checked,
+        ...inclusions.getValues(),
       },
     );
     showToast(`Added ${name}. Its files appear as they are scanned.`);
+    // That page says what the scan leaves out.
+    location.assign(buildLink("devices"));
   }
   openDialog({
     title: "Add a volume",
@@ -47,19 +50,49 @@ export function openAddVolumeDialog() {
       ),
       createPathPicker(pathInput, () => getJson("directories", { path: getPath() })),
       createField("Name", nameInput),
-      createElement(
-        "label",
-        { class: "row" },
-        portableInput,
-        "This is a portable drive that moves between devices",
-      ),
-      createElement(
-        "label",
-        { class: "row" },
-        ignoresInput,
-        "Skip caches, trash and temporary files",
-      ),
+      createCheckboxField("This is a portable drive that moves between devices", portableInput),
+      inclusions.content,
     ],
     submit: { label: "Add volume", action: addVolume },
   });
+}
+
+/** @param {Volume} volume */
+export function openVolumeSettings(volume) {
+  const { content, getValues } = createInclusionFields(volume);
+  const saveSettings = () =>
+    sendJson("POST", "volumes/settings", { volume: volume.id }, getValues());
+  openDialog({
+    title: `What “${volume.name}” includes`,
+    content,
+    submit: { label: "Save", action: saveSettings },
+  });
+}
+
+/** @param {Volume} [volume] */
+function createInclusionFields(volume) {
+  const clutterInput = createElement("input", {
+    id: "skip-clutter",
+    type: "checkbox",
+    checked: !volume?.include_clutter,
+  });
+  const credentialsInput = createElement("input", {
+    id: "share-credentials",
+    type: "checkbox",
+    checked: volume?.include_credentials,
+  });
+  const content = [
+    createCheckboxField("Skip caches, trash, snapshots and temporary files", clutterInput),
+    createCheckboxField(
+      "Also share passwords, keys and applications' data",
+      credentialsInput,
+      "Such as .ssh, browser logins and shell histories.",
+    ),
+    createHint("Every device of the household, and every paired phone, can read what is included."),
+  ];
+  const getValues = () => ({
+    include_clutter: !clutterInput.checked,
+    include_credentials: credentialsInput.checked,
+  });
+  return { content, getValues };
 }

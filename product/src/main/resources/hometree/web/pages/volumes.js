@@ -1,8 +1,9 @@
 import { sendJson } from "../core/api.js";
-import { formatAge, formatCount, formatInteger } from "../core/format.js";
+import { formatAge, formatCount, formatError, formatInteger } from "../core/format.js";
 import { DEVICES_PATH, joinPath } from "../core/paths.js";
 import { buildPathLink } from "../core/router.js";
 import {
+  createBadge,
   createButton,
   createErrorText,
   createHint,
@@ -10,17 +11,17 @@ import {
   createProgressBar,
 } from "../ui/controls.js";
 import { confirmAction } from "../ui/dialog.js";
-import { createBox, createElement, createUserText } from "../ui/dom.js";
+import { createBox, createElement, createKeyedBox, createUserText } from "../ui/dom.js";
 import { createIcon } from "../ui/icons.js";
 import { showToast } from "../ui/toast.js";
 import { createSectionHeader } from "./report-page.js";
-import { openAddVolumeDialog } from "./volume-dialogs.js";
+import { openAddVolumeDialog, openVolumeSettings } from "./volume-dialogs.js";
 
 /**
- * @param {Volume[]} volumes
+ * @param {Responses["volumes"]} response
  * @param {boolean} isOwner
  */
-export function createVolumesSection(volumes, isOwner) {
+export function createVolumesSection({ volumes, removed_volumes: removedVolumes }, isOwner) {
   const sortedVolumes = volumes.toSorted((left, right) => Number(!left.path) - Number(!right.path));
   return [
     createSectionHeader(
@@ -30,6 +31,7 @@ export function createVolumesSection(volumes, isOwner) {
     createBox(
       "card rows",
       sortedVolumes.map((volume) => createVolumeRow(volume, isOwner)),
+      isOwner && removedVolumes.map(createRemovedVolumeRow),
       volumes.length === 0 &&
         createHint("Add a directory or a drive, and its files appear on every device."),
     ),
@@ -52,8 +54,8 @@ function createVolumeRow(volume, isOwner) {
   };
   const confirmRemove = () =>
     confirmAction(
-      `Remove “${name}”?`,
-      "Its files disappear from the tree on every device. Nothing on the disk is touched.",
+      `Remove “${name}” of ${volume.device}?`,
+      "Its files disappear from the tree on every device. Nothing on the disk is touched, and you can restore it here.",
       "Remove volume",
       () => sendJson("DELETE", "volumes", { volume: id }),
     );
@@ -75,11 +77,59 @@ function createVolumeRow(volume, isOwner) {
       isScanning(volume) &&
         createProgressBar(`Scan of ${name}`, volume.scanned_count, volume.known_count),
       volume.errors?.map(createErrorText),
+      volume.path && createSharingReport(volume),
     ),
     isOwner && state === "old_copy" && createButton("Accept", confirmAccept),
     volume.path && createIconButton("refresh", `Rescan ${name}`, rescanVolume),
+    isOwner &&
+      volume.path &&
+      createIconButton("edit", `Change ${name}`, () => openVolumeSettings(volume)),
     isOwner && createIconButton("trash", `Remove ${name}`, confirmRemove),
   );
+}
+
+/** @param {Pick<Volume, "id" | "name" | "device">} volume */
+function createRemovedVolumeRow({ id, name, device }) {
+  return createKeyedBox(
+    `removed ${id}`,
+    "row removed-volume",
+    createBox("avatar", createIcon("trash")),
+    createBox(
+      "grow",
+      createUserText(name, "strong"),
+      createHint("Removed from ", createUserText(device)),
+    ),
+    createButton("Restore", () => sendJson("POST", "volumes/restore", { volume: id })),
+  );
+}
+
+/**
+ * Says what the scan has left out, and who can read the rest.
+ * @param {Volume} volume
+ */
+function createSharingReport({
+  ignored = [],
+  readable_by: readers = [],
+  include_credentials: includesCredentials,
+}) {
+  const ignoredCount = ignored.reduce((sum, group) => sum + group.count, 0);
+  return [
+    createHint("Readable by ", createUserText(readers.join(", ")), " and paired phones"),
+    includesCredentials && createBadge("warning", "Includes passwords and keys"),
+    ignoredCount > 0 &&
+      createElement(
+        "details",
+        { class: "ignored-paths", "data-key": "ignored" },
+        createElement("summary", {}, `${formatCount(ignoredCount, "item")} left out`),
+        ignored.map(({ description, count, paths }) => [
+          createElement("p", { class: "strong" }, formatError(description)),
+          createHint(
+            createUserText(paths.join(", ")),
+            count > paths.length && ` and ${formatInteger(count - paths.length)} more`,
+          ),
+        ]),
+      ),
+  ];
 }
 
 /** @param {Volume} volume */

@@ -52,6 +52,12 @@ function createContent(isBehind) {
       "What you see may be out of date. The page reconnects by itself.",
     );
   }
+  if (status?.retired) {
+    return createNotice(
+      "This device was retired",
+      "It no longer receives changes or takes edits. To come back, it needs a new invitation.",
+    );
+  }
   if (isBehind || status?.state === "recovering") {
     const transfer = status?.transfer;
     return createNotice(

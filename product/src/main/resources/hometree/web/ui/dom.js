@@ -87,6 +87,7 @@ function getKey(node) {
  * @param {Element} source
  */
 function updateElement(target, source) {
+  if (target instanceof HTMLDetailsElement) source.toggleAttribute("open", target.open);
   for (const name of target.getAttributeNames()) {
     if (!source.hasAttribute(name)) target.removeAttribute(name);
   }

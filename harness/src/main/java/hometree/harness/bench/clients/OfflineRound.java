@@ -6,6 +6,7 @@ import hometree.harness.Stopwatch;
 import hometree.harness.process.CommandResult;
 import hometree.harness.process.DeviceProcess;
 import hometree.harness.web.Browser;
+import hometree.harness.web.ChromiumBrowser;
 import hometree.harness.workload.StandardFolders;
 import java.io.IOException;
 import java.io.InputStream;
@@ -111,7 +112,7 @@ record OfflineRound(
   }
 
   private void timeWebPage(int roundIndex) throws IOException {
-    try (Browser browser = new Browser(workDirectory);
+    try (Browser browser = new ChromiumBrowser(workDirectory);
         InputStream resource =
             Objects.requireNonNull(OfflineRound.class.getResourceAsStream("web-page.js"))) {
       Stopwatch stopwatch = new Stopwatch();
