@@ -36,13 +36,16 @@ interface Responses {
     unavailable: { device: string; file_count: number }[];
   };
   cache: CacheSettings;
+  component: Component;
   conflicts: Page<Conflict>;
   devices: { devices: Device[] };
   directories: DirectoryListing;
   du: Usage;
   duplicates: { total_count: number; redundant_bytes: number; groups: Copies[] };
+  "folders/deleted": Page<DeletedFolder>;
   lan: Lan;
   list: EntryPage;
+  missing: Page<MissingEntry>;
   pins: PinReport;
   search: EntryPage;
   stat: Details;
@@ -91,6 +94,8 @@ interface Details extends Entry {
   links: string[];
   conflicts: FieldRevision[];
   history: FieldRevision[];
+  taken_source?: "metadata" | "sidecar" | "name" | "modified";
+  annotated_copies?: { id: string; tags: string[]; attributes: Record<string, string> }[];
   rule?: string;
   group_by?: string[];
 }
@@ -103,8 +108,31 @@ interface FieldRevision {
   timestamp: string;
 }
 
+interface Component {
+  members: { id: string; path: string | null; live: boolean }[];
+  values: (FieldRevision & { side: string })[];
+}
+
+interface MissingEntry {
+  id: string;
+  name: string | null;
+  type: Entry["type"];
+  last_path: string | null;
+  successor_path: string | null;
+  reason: "deleted" | "volume_removed" | "not_transferred";
+  values: FieldRevision[];
+}
+
+interface DeletedFolder {
+  id: string;
+  path: string;
+  deleted: string;
+  device: string;
+}
+
 interface Conflict {
   id: string;
+  name: string | null;
   path: string | null;
   field: string;
   winner: FieldRevision;
@@ -116,6 +144,7 @@ interface Copies {
   size: number;
   file_count: number;
   device_count: number;
+  other_entries: (Entry & { reason: "shared_storage" | "retired_device" })[];
   entries: Entry[];
 }
 
@@ -159,6 +188,7 @@ interface Status {
   retired: boolean;
   transfer?: { received_bytes: number; total_bytes: number };
   pending_changes: number;
+  missing_programs: { package: string; purpose: string }[];
   errors: string[];
 }
 

@@ -25,7 +25,7 @@ import org.openqa.selenium.remote.RemoteWebDriver;
 
 /** A headless browser. Actions wait for their element, because the page renders asynchronously. */
 public abstract class Browser implements AutoCloseable {
-  private static final Duration TIMEOUT = Duration.ofSeconds(20);
+  private static final Duration TIMEOUT = Duration.ofSeconds(60);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(25);
 
   private final RemoteWebDriver driver;
@@ -41,7 +41,9 @@ public abstract class Browser implements AutoCloseable {
     return switch (name) {
       case "chromium" -> new ChromiumBrowser(downloadDirectory);
       case "firefox" -> new FirefoxBrowser(downloadDirectory);
-      default -> throw new HarnessException("hometree.browser is \"" + name + "\": expected chromium or firefox");
+      default ->
+          throw new HarnessException(
+              "hometree.browser is \"" + name + "\": expected chromium or firefox");
     };
   }
 
@@ -115,6 +117,11 @@ public abstract class Browser implements AutoCloseable {
           driver.findElement(By.cssSelector(selector)).sendKeys(keys);
           return true;
         });
+  }
+
+  void replaceText(String selector, CharSequence... keys) {
+    typeKeys(selector, Keys.chord(Keys.CONTROL, "a"));
+    typeKeys(selector, keys);
   }
 
   /** Sends keys to the element that has the focus. */

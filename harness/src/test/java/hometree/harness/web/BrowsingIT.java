@@ -66,8 +66,10 @@ class BrowsingIT extends WebPageFixture {
     browser.pressKeys(Keys.ARROW_RIGHT);
     browser.waitForExactTexts(".text-viewer", "Crème brûlée");
     browser.pressKeys(Keys.ARROW_RIGHT);
-    browser.waitForExpression(
-        "document.querySelector('iframe')?.contentDocument?.contentType === 'application/pdf'");
+    browser.waitForText("iframe.viewer");
+    browser.getDriver().switchTo().frame(browser.getDriver().findElement(By.tagName("iframe")));
+    browser.waitForExpression("document.contentType === 'application/pdf'");
+    browser.getDriver().switchTo().defaultContent();
     browser.clickElement("#preview-next");
     browser.waitForExpression("document.querySelector('audio')?.duration === 1");
     browser.clickElement("#preview-next");
@@ -139,11 +141,13 @@ class BrowsingIT extends WebPageFixture {
       requireInertDocument();
     }
     assertThat(laptop.getClient().requestStat("/Escaped").getStatusCode()).isEqualTo(404);
-    if (browser instanceof ChromiumBrowser) {
-      assertThat(browser.takeScriptErrors())
-          .isNotEmpty()
-          .allMatch(error -> error.contains("Blocked script execution"));
-    }
+    List<String> errors = browser.takeScriptErrors();
+    // Firefox does not log a script that a sandbox blocks.
+    assertThat(errors)
+        .hasSizeGreaterThanOrEqualTo(browser instanceof ChromiumBrowser ? 1 : 0)
+        .allMatch(error ->
+            error.contains("Blocked script execution")
+                || error.startsWith("Content-Security-Policy"));
   }
 
   @Test
@@ -157,7 +161,7 @@ class BrowsingIT extends WebPageFixture {
     browser.clickElement("dialog button", "Create folder");
     browser.waitForText("dialog [role=alert]", "column 10");
 
-    browser.typeKeys("#folder-rule", Keys.chord(Keys.CONTROL, "a"), "tax ext:csv");
+    browser.replaceText("#folder-rule", "tax ext:csv");
     browser.waitForText("#rule-results", "2 files match", "tax 1.csv", "tax 2.csv");
     browser.clickElement("dialog button", "Create folder");
     browser.waitForExactTexts("h1, .entry-name", "Tax", "tax 1.csv", "tax 2.csv");
@@ -169,6 +173,39 @@ class BrowsingIT extends WebPageFixture {
     browser.waitForExactTexts("h1, #entry-count", "Taxes", "3 items");
     household.waitUntilConverged();
     assertThat(nas.getClient().getPage(PageQuery.ofPath("/Taxes")).totalCount()).isEqualTo(3);
+  }
+
+  @Test
+  void theFolderEditorSavesAllOrNothingAndAsksAfterAConcurrentChange() throws IOException {
+    laptop.getClient().putFolder("/Bills", "ext:a");
+    laptop.getClient().putFolder("/Bills 2", "ext:z");
+    browser.openPath("/Bills");
+    browser.clickElement(".details button", "Edit folder");
+    browser.replaceText("#folder-rule", "ext:mine");
+    browser.typeKeys("#folder-name", Keys.END, " 2", Keys.ENTER);
+    browser.waitForText("dialog [role=alert]", "Bills 2");
+    assertThat(laptop.getClient().statPath("/Bills").path("rule").asText()).isEqualTo("ext:a");
+
+    laptop.getClient().putFolder("/Bills", "ext:theirs");
+    browser.typeKeys("#folder-name", "019", Keys.ENTER);
+    browser.waitForText("dialog", "changed while you were editing", "ext:theirs", "ext:mine");
+    browser.saveScreenshot("desktop-folder-conflict");
+    assertThat(laptop.getClient().statPath("/Bills").path("rule").asText()).isEqualTo("ext:theirs");
+    browser.clickElement("dialog button", "Save mine");
+    browser.waitForText(".details", "Bills 2019", "ext:mine");
+  }
+
+  @Test
+  void showsAPhotoThatTheBrowserCannotDecodeAndTheSourceOfItsDate() throws IOException {
+    SampleMedia.writeHeicPhoto(
+        getDirectory("phone").resolve("IMG_20190704_101500.heic"), directory.resolve("source.jpg"));
+    browser.openPath(addNasVolume("phone", Map.of()));
+    browser.waitForExpression("document.querySelector('#entry-0 img')?.naturalWidth > 300");
+    selectEntry("IMG_20190704_101500.heic");
+    browser.waitForText(".details .facts", "Jul 4, 2019", "From the file's name");
+    browser.pressKeys(Keys.ENTER);
+    browser.waitForExpression(
+        "document.querySelector('img.viewer')?.naturalWidth === " + SampleMedia.PHOTO_WIDTH);
   }
 
   @Test
@@ -204,7 +241,7 @@ class BrowsingIT extends WebPageFixture {
   }
 
   @Test
-  @DisabledIfSystemProperty(named = "hometree.firefox", matches = "true")
+  @DisabledIfSystemProperty(named = "hometree.browser", matches = "firefox")
   void followsTheDarkColorScheme() {
     ((ChromiumBrowser) browser).setColorScheme("dark");
     browser.waitForExpression(
@@ -218,7 +255,7 @@ class BrowsingIT extends WebPageFixture {
     browser.setViewport(340, 700);
     browser.waitForAbsence(".sidebar");
     for (String page :
-        List.of("Devices", "Offline", "Storage", "Duplicates", "Conflicts", "Home")) {
+        List.of("Devices", "Offline", "Storage", "Duplicates", "Conflicts", "Missing", "Home")) {
       browser.clickElement("#menu-button");
       browser.clickElement(".sidebar nav a", page);
       browser.waitForExactTexts("h1", page);

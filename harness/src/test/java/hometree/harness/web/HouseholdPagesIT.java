@@ -2,6 +2,7 @@ package hometree.harness.web;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import hometree.harness.Directories;
 import hometree.harness.client.ApiClient;
 import hometree.harness.client.Edit;
@@ -14,7 +15,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
+import org.openqa.selenium.By;
 import org.openqa.selenium.Keys;
+import org.openqa.selenium.WebElement;
 
 /** Uses the web page on a device that is cut off, and to manage the household. */
 class HouseholdPagesIT extends WebPageFixture {
@@ -116,11 +119,7 @@ class HouseholdPagesIT extends WebPageFixture {
     browser.clickElement("button", "Add a volume");
     browser.typeKeys("#volume-path", directory.resolve("absent").toString(), Keys.ENTER);
     browser.waitForText("dialog [role=alert]", "absent");
-    browser.typeKeys(
-        "#volume-path",
-        Keys.chord(Keys.CONTROL, "a"),
-        " \"" + getDirectory("backup") + "/\" ",
-        Keys.ENTER);
+    browser.replaceText("#volume-path", " \"" + getDirectory("backup") + "/\" ", Keys.ENTER);
     browser.waitForText(".volume[data-name=backup]", "1 item", "scanned");
     household.waitUntilConverged();
     browser.clickElement(".volume[data-name=backup] a");
@@ -175,6 +174,91 @@ class HouseholdPagesIT extends WebPageFixture {
     browser.clickElement("dialog button.primary");
     browser.waitForText(".toast", "Imported", "from laptop");
     browser.waitForText(".folder-tree", "Carried");
+  }
+
+  @Test
+  void attachesDetachesAndDismissesAMissingFile() throws IOException {
+    String volume =
+        addNasVolume("lost", Map.of("draft.txt", "first words", "final draft.txt", "other"));
+    String id = nas.getClient().getFileId(volume + "/draft.txt");
+    nas.getClient()
+        .applyEdits(List.of(Edit.addTag(id, "novel"), Edit.setField(id, "note", "chapter 1")));
+    nas.getClient().putFolder("/Book", "");
+    nas.getClient()
+        .sendRequest("POST", "/v1/folders/link", Map.of("folder", "/Book", "ids", List.of(id)))
+        .requireSuccess();
+    Files.delete(getDirectory("lost").resolve("draft.txt"));
+    browser.openPath("/Book");
+    browser.waitForText(".listing-notes", "1 item is missing: draft.txt");
+    browser.clickElement(".listing-notes a");
+    browser.waitForText(".missing-entry", volume + "/draft.txt", "Tag: novel", "In folder: /Book");
+    browser.saveScreenshot("desktop-missing");
+    browser.clickElement(".missing-entry button", "Attach");
+    browser.clickElement(".candidates label", "final draft.txt");
+    browser.saveScreenshot("desktop-attach");
+    browser.clickElement("dialog button.primary");
+    browser.waitForText(".page", "No files are missing");
+
+    browser.openPath("/Book");
+    selectEntry("final draft.txt");
+    browser.clickElement("#sharing summary");
+    browser.clickElement("#sharing button");
+    browser.waitForText("dialog", "Tag: novel");
+    for (WebElement row : browser.getDriver().findElements(By.cssSelector("dialog label"))) {
+      String side = row.getText().contains("novel") ? "entry" : "others";
+      row.findElement(By.cssSelector("[value=" + side + "]")).click();
+    }
+    browser.saveScreenshot("desktop-detach");
+    browser.clickElement("dialog button.danger");
+    browser.openPage("missing");
+    browser.waitForText(".missing-entry", "Note: chapter 1");
+    JsonNode details = laptop.getClient().statPath(volume + "/final draft.txt");
+    assertThat(details.path("tags").toString()).isEqualTo("[\"novel\"]");
+    assertThat(details.path("attributes")).isEmpty();
+    browser.clickElement(".missing-entry button", "Dismiss");
+    browser.clickElement("dialog button.danger");
+    browser.waitForText(".page", "No files are missing");
+  }
+
+  @Test
+  void namesAndRestoresADeletedFolder() {
+    laptop.getClient().putFolder("/Summer", "ext:none");
+    household.waitUntilConverged();
+    laptop.getClient().pauseSync();
+    nas.getClient()
+        .sendRequest("POST", "/v1/folders/move", Map.of("from", "/Summer", "to", "/Summer 2019"))
+        .requireSuccess();
+    browser.openPath("/Summer");
+    deleteListedFolder();
+    browser.clickElement(".toast button", "Undo");
+    browser.waitForExactTexts("h1", "Summer");
+    deleteListedFolder();
+    laptop.getClient().resumeSync();
+    browser.openPage("conflicts");
+    browser.waitForText(".conflict h2", "Summer");
+    browser.clickElement(".version:first-child button");
+    browser.openPage("missing");
+    browser.clickElement(".deleted-folder button");
+    browser.waitForText(".details", "Summer", "ext:none");
+  }
+
+  @Test
+  void aRescanOfAnAbsentDriveFails() throws IOException {
+    Path drive = getDirectory("drive");
+    Files.writeString(drive.resolve("film.txt"), "reel");
+    laptop.getClient().addVolume(drive, "drive");
+    laptop.getClient().rescanVolumes();
+    Files.move(drive, directory.resolve("unplugged"));
+    browser.openPage("devices");
+    browser.clickElement("[aria-label='Rescan drive']");
+    browser.waitForText(".toast.error", "drive");
+    browser.waitForText(".volume[data-name=drive]", "Not attached");
+  }
+
+  private void deleteListedFolder() {
+    browser.clickElement(".details button", "Delete");
+    browser.clickElement("dialog button", "Delete folder");
+    browser.waitForExactTexts("h1", "Home");
   }
 
   private List<Path> listBundles() {

@@ -112,9 +112,9 @@ class LiveBrowsingIT extends WebPageFixture {
         """
         const send = fetch;
         window.requestedIds = [];
-        addEventListener("scroll", () => requestedIds = [], { capture: true, once: true });
+        addEventListener("scroll", () => window.requestedIds = [], { capture: true, once: true });
         return Boolean(window.fetch = (url, options) => {
-          if (url.includes("thumbnail")) requestedIds.push(new URL(url, location).searchParams.get("id"));
+          if (url.includes("thumbnail")) window.requestedIds.push(new URL(url, location).searchParams.get("id"));
           return send(url, options);
         });
         """);

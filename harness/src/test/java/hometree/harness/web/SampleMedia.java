@@ -32,6 +32,13 @@ final class SampleMedia {
     ImageIO.write(image, "jpeg", file.toFile());
   }
 
+  static void writeHeicPhoto(Path file, Path temporaryFile) throws IOException {
+    writePhoto(temporaryFile);
+    ChildProcesses.runCommand(
+            new ProcessBuilder("heif-enc", "-o", file.toString(), temporaryFile.toString()))
+        .requireSuccess();
+  }
+
   /** Writes one second of silence. */
   static void writeAudio(Path file) throws IOException {
     AudioFormat format = new AudioFormat(SAMPLES_PER_SECOND, 16, 1, true, false);

@@ -1,5 +1,5 @@
 // Connects the listing of a folder or search with its toolbar, details panel and preview.
-import { getFileType } from "../core/file-types.js";
+import { isPhotoOrVideo } from "../core/file-types.js";
 import { subscribe } from "../core/live.js";
 import { DEVICES_PATH, getBaseName, getParentPath, isWithin, joinPath } from "../core/paths.js";
 import { buildPathLink, getOverlay, recordVisit, setOverlay } from "../core/router.js";
@@ -11,7 +11,8 @@ import { EntryList } from "./entry-list.js";
 import { EntrySelection } from "./entry-selection.js";
 import { EntryWindow } from "./entry-window.js";
 import { installListInput } from "./list-input.js";
-import { createListingMessage, createListingNotes } from "./listing-message.js";
+import { createListingMessage } from "./listing-message.js";
+import { createListingNotes } from "./listing-notes.js";
 import { createSelectionBar } from "./selection-bar.js";
 import { createToolbar } from "./toolbar.js";
 import {
@@ -42,7 +43,7 @@ const LINKED_ENTRY_TOP_PIXELS = 160;
 /** @param {AbortSignal} signal aborted when the page is replaced */
 export function createBrowsePage(signal) {
   const toolbar = createBox("listing-toolbar");
-  const notes = createBox("listing-notes");
+  const notes = createListingNotes(signal);
   const message = createBox("listing-message");
   const selectionBar = createBox("selection-bar");
   const details = createDetailsPanel(() => setOverlay(null), signal);
@@ -51,7 +52,7 @@ export function createBrowsePage(signal) {
     "section",
     { class: "listing" },
     toolbar,
-    notes,
+    notes.element,
     createBox("listing-body", list.element, message),
     selectionBar,
   );
@@ -101,7 +102,7 @@ export function createBrowsePage(signal) {
       toolbar,
       createToolbar({ source, settings, selection, isGrid, totalCount, changeSettings }),
     );
-    updateChildren(notes, !window.error && createListingNotes(window));
+    notes.showListing(source, window.summary);
     updateChildren(message, messageContent);
     updateChildren(selectionBar, selection.isMultiple && createSelectionBar(selection));
     list.renderCells();
@@ -214,6 +215,6 @@ function getCellOptions({ source, settings, prefersGrid }) {
 function prefersGrid({ path }, entries) {
   if (path === undefined) return false;
   const hasOnlyFolders = entries.every((entry) => entry.type === "directory");
-  const photoCount = entries.filter((entry) => getFileType(entry) === "photo").length;
-  return (hasOnlyFolders && !isWithin(path, DEVICES_PATH)) || photoCount * 2 > entries.length;
+  const pictureCount = entries.filter(isPhotoOrVideo).length;
+  return (hasOnlyFolders && !isWithin(path, DEVICES_PATH)) || pictureCount * 2 > entries.length;
 }

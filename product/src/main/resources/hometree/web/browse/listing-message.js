@@ -1,15 +1,12 @@
 /** @import { EntryWindow } from "./entry-window.js" */
 import { hasErrorCode } from "../core/api.js";
-import { formatDate, formatError } from "../core/format.js";
+import { formatError } from "../core/format.js";
 import { DEVICES_PATH, getParentPath, isWithin, splitPath } from "../core/paths.js";
 import { buildPathLink } from "../core/router.js";
 import { openAddVolumeDialog } from "../pages/volume-dialogs.js";
 import { createButton, createEmptyState, createHint } from "../ui/controls.js";
 import { createElement } from "../ui/dom.js";
 import { createRuleError } from "../ui/rule-error.js";
-
-/** A smaller lag can be a difference between time zones. */
-const MIN_REPORTED_DATE_LAG_MILLIS = 2 * 86_400_000;
 
 /**
  * Returns what to show instead of the entries, or null to show them.
@@ -65,19 +62,4 @@ export function createListingMessage({ path, rule }, { error, totalCount }) {
     );
   }
   return createEmptyState("directory", "This folder is empty");
-}
-
-/**
- * Returns the notes that explain why a rule's results are what they are.
- * @param {EntryWindow} window
- */
-export function createListingNotes({ summary }) {
-  const referenceTime = summary.reference_date && `${summary.reference_date}T00:00:00`;
-  return [
-    referenceTime &&
-      Date.now() - Date.parse(referenceTime) >= MIN_REPORTED_DATE_LAG_MILLIS &&
-      createHint(
-        `Relative dates count back from ${formatDate(referenceTime)}, the last day on which two devices were known to be on.`,
-      ),
-  ];
 }

@@ -2,13 +2,15 @@
 /** @param {string} extensions */
 const toSet = (extensions) => new Set(extensions.split(" "));
 
-const THUMBNAIL_EXTENSIONS = toSet("jpg jpeg jpe jfif png gif bmp tif tiff");
+const BROWSER_IMAGE_EXTENSIONS = toSet("jpg jpeg jpe jfif png gif bmp webp avif svg");
 const FILE_TYPES = /** @type {const} */ ([
+  ["photo", BROWSER_IMAGE_EXTENSIONS],
+  ["photo", toSet("tif tiff heic heif hif jxl jp2 psd xcf")],
+  ["photo", toSet("raw dng cr2 cr3 crw nef nrw arw srf sr2 orf rw2 raf pef srw x3f 3fr")],
   [
-    "photo",
-    toSet("jpg jpeg jpe jfif png gif bmp tif tiff webp avif heic heif svg dng cr2 cr3 nef arw"),
+    "video",
+    toSet("mp4 m4v mov avi mkv webm wmv flv mpg mpeg m2v mts m2ts 3gp 3g2 vob ogv dv mxf asf"),
   ],
-  ["video", toSet("mp4 m4v mov webm mkv ogv 3gp avi wmv mpg mpeg mts")],
   ["audio", toSet("mp3 m4a m4b aac flac wav ogg oga opus aif aiff wma")],
   ["pdf", toSet("pdf")],
   ["html", toSet("html htm xhtml")],
@@ -35,15 +37,27 @@ export function getFileType(entry) {
   return FILE_TYPES.find(([, extensions]) => extensions.has(extension))?.[0] ?? "other";
 }
 
+/** @param {Entry} entry */
+export function isPhotoOrVideo(entry) {
+  return ["photo", "video"].includes(getFileType(entry));
+}
+
 /**
  * A name without an extension may be the display name of a picture, so the server is asked.
  * @param {Entry} entry
  */
 export function mayHaveThumbnail(entry) {
   const extension = getExtension(entry.path ?? entry.name);
-  return (
-    entry.type === "file" && (THUMBNAIL_EXTENSIONS.has(extension) || (!extension && !entry.path))
-  );
+  if (entry.type !== "file" || extension === "svg") return false;
+  return isPhotoOrVideo(entry) || (!extension && !entry.path);
+}
+
+/**
+ * Returns whether every browser decodes the picture.
+ * @param {Entry} entry
+ */
+export function isBrowserImage(entry) {
+  return BROWSER_IMAGE_EXTENSIONS.has(getExtension(entry.path ?? entry.name));
 }
 
 /**

@@ -4,38 +4,58 @@ import { formatCount } from "../core/format.js";
 import { buildEntryLink } from "../core/router.js";
 import { createAvailabilityMark } from "../ui/availability.js";
 import { createBadge, createButton, createErrorText, createHint } from "../ui/controls.js";
-import { createBox, createElement, createUserText } from "../ui/dom.js";
+import { createBox, createElement, updateChildren } from "../ui/dom.js";
+import { createPathLink } from "./facts.js";
+import { createFieldValue } from "./fields.js";
+
+const UNCOUNTED_LABELS = {
+  shared_storage: "Not a copy: a hard link, snapshot or network mount of the same storage",
+  retired_device: "Not counted: its device was retired",
+};
 
 /**
- * Creates a disclosure that searches for copies when opened, because that scans every file.
- * @param {string} id
+ * Creates a disclosure that lists the copies while it is open.
  * @param {AbortSignal} signal
  */
-export function createCopiesSection(id, signal) {
+export function createCopiesSection(signal) {
+  const title = createElement("summary");
   const content = createBox("stack", createHint("Searching…"));
+  let shownDetails = /** @type {Details | null} */ (null);
+
   async function loadCopies() {
+    if (!element.open || !shownDetails) return;
     try {
-      const copies = await getJson("whereis", { id }, signal);
+      const copies = await getJson("whereis", { id: shownDetails.id }, signal);
       const summary =
         copies.device_count > 1
           ? createBadge("good", `On ${formatCount(copies.device_count, "device")}`)
           : createBadge("warning", "On one device only");
-      content.replaceChildren(
+      updateChildren(
+        content,
         createBox("button-row", summary, createMatchControls(copies, loadCopies)),
-        createCopyList(copies),
+        createCopyList(copies, shownDetails.annotated_copies),
       );
     } catch (error) {
-      content.replaceChildren(createErrorText(error));
+      updateChildren(content, createErrorText(error));
     }
   }
-  const ontoggle = () => void (section.open && loadCopies());
-  const section = createElement(
-    "details",
-    { id: "copies", ontoggle },
-    createElement("summary", {}, "Copies"),
-    content,
-  );
-  return section;
+
+  /** @param {Details} details */
+  function showDetails(details) {
+    const { copy_count: copyCount = 1, annotated_copies: annotatedCopies = [] } = details;
+    const hasChanged = details.copy_count !== shownDetails?.copy_count;
+    shownDetails = details;
+    element.hidden = details.type !== "file";
+    updateChildren(
+      title,
+      copyCount > 1 ? `${copyCount} copies` : "Copies",
+      annotatedCopies.length > 0 && ", with other tags or notes",
+    );
+    if (hasChanged) loadCopies();
+  }
+
+  const element = createElement("details", { id: "copies", ontoggle: loadCopies }, title, content);
+  return { element, showDetails };
 }
 
 /**
@@ -64,25 +84,42 @@ export function createMatchControls(copies, reload) {
   ];
 }
 
-/** @param {Copies} copies */
-export function createCopyList({ entries, file_count: fileCount }) {
+/**
+ * @param {Copies} copies
+ * @param {Details["annotated_copies"]} [annotatedCopies]
+ */
+export function createCopyList(
+  { entries, other_entries: otherEntries, file_count: fileCount },
+  annotatedCopies = [],
+) {
+  /** @param {Entry & {reason?: keyof typeof UNCOUNTED_LABELS}} entry */
+  function createItem(entry) {
+    const path = entry.path ?? "/";
+    const annotated = annotatedCopies.find((copy) => copy.id === entry.id);
+    return createElement(
+      "li",
+      {},
+      createBox(
+        "grow",
+        createPathLink(path, buildEntryLink(path, entry.id)),
+        entry.reason && createHint(UNCOUNTED_LABELS[entry.reason]),
+        annotated && [
+          annotated.tags.length > 0 && createFieldValue("tags", annotated.tags.join(", ")),
+          Object.entries(annotated.attributes).map(([field, value]) =>
+            createFieldValue(field, value),
+          ),
+        ],
+      ),
+      createAvailabilityMark(entry),
+    );
+  }
+  const hiddenCount = fileCount - entries.length;
   return createElement(
     "ul",
     { class: "copy-list" },
-    entries.map((entry) => {
-      const path = entry.path ?? "/";
-      const link = createElement(
-        "a",
-        { href: buildEntryLink(path, entry.id) },
-        createUserText(path),
-      );
-      return createElement("li", {}, link, createAvailabilityMark(entry));
-    }),
-    fileCount > entries.length &&
-      createElement(
-        "li",
-        { class: "hint" },
-        `and ${formatCount(fileCount - entries.length, "other")}`,
-      ),
+    entries.map(createItem),
+    hiddenCount > 0 &&
+      createElement("li", { class: "hint" }, `and ${formatCount(hiddenCount, "other")}`),
+    otherEntries.map(createItem),
   );
 }

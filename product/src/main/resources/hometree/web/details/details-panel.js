@@ -20,6 +20,7 @@ import { createEntryActions } from "./entry-actions.js";
 import { createFacts, createHistory } from "./facts.js";
 import { hasAttributes } from "./fields.js";
 import { createSearchIdeas } from "./search-ideas.js";
+import { createSharingContent } from "./shared-annotations.js";
 
 /**
  * @param {() => void} closeSheet
@@ -119,7 +120,8 @@ function showEntry(container, target, signal) {
   const summary = createBox("stack");
   const editorSlot = createBox("stack");
   const facts = createBox("stack");
-  const copies = createBox("stack");
+  const copies = createCopiesSection(signal);
+  const sharing = createElement("details", { id: "sharing", hidden: true });
   const history = createElement("details", { class: "history" });
   let editor = /** @type {ReturnType<typeof createAttributeEditor> | null} */ (null);
   let pictureKey = "";
@@ -130,7 +132,15 @@ function showEntry(container, target, signal) {
    */
   function renderDetails(details, pins) {
     if (!picture.isConnected)
-      container.replaceChildren(picture, summary, editorSlot, facts, copies, history);
+      container.replaceChildren(
+        picture,
+        summary,
+        editorSlot,
+        facts,
+        copies.element,
+        sharing,
+        history,
+      );
     const newPictureKey = `${details.revision} ${details.availability}`;
     if (newPictureKey !== pictureKey) picture.replaceChildren(createThumbnail(details));
     pictureKey = newPictureKey;
@@ -144,8 +154,7 @@ function showEntry(container, target, signal) {
     updateChildren(facts, createFacts(details));
     history.hidden = details.history.length === 0;
     updateChildren(history, createHistory(details));
-    if (details.type === "file" && !copies.hasChildNodes())
-      copies.append(createCopiesSection(details.id, signal));
+    copies.showDetails(details);
   }
 
   const loadDetails = coalesceCalls(async () => {
@@ -156,14 +165,20 @@ function showEntry(container, target, signal) {
       ]);
       if (signal.aborted) return;
       renderDetails(details, pins);
+      container.inert = false;
+      if (hasAttributes(details)) {
+        const component = await getJson("component", { id: details.id }, signal);
+        sharing.hidden = component.members.length === 0;
+        updateChildren(sharing, createSharingContent(details, component));
+      }
     } catch (error) {
       if (signal.aborted) return;
       // A failed reload must not discard text that is being typed.
       if (!picture.isConnected) container.replaceChildren(createHint(formatError(error)));
       else if (hasErrorCode(error, "not_found"))
         updateChildren(summary, createErrorText("This item has been deleted."));
+      container.inert = false;
     }
-    container.inert = false;
   });
 
   subscribe("change", loadDetails, signal);

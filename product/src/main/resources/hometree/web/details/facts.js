@@ -1,16 +1,25 @@
 import { sendJson } from "../core/api.js";
+import { isPhotoOrVideo } from "../core/file-types.js";
 import { formatBytes, formatLocalTime, formatTime } from "../core/format.js";
 import { getParentPath } from "../core/paths.js";
 import { buildEntryLink, buildPathLink } from "../core/router.js";
 import { createHint, createIconButton } from "../ui/controls.js";
 import { createBox, createElement, createKeyedBox, createUserText } from "../ui/dom.js";
-import { describeField, hasAttributes } from "./fields.js";
+import { createFieldValue, hasAttributes } from "./fields.js";
 
 const MAX_HISTORY_ITEMS = 20;
+const TAKEN_SOURCE_LABELS = {
+  metadata: "Recorded in the file",
+  sidecar: "From a sidecar file",
+  name: "From the file's name",
+  modified: "No date found: this is the modification time",
+};
 
 /** @param {Details} details */
 export function createFacts(details) {
   const isFile = details.type === "file";
+  const takenSource =
+    isPhotoOrVideo(details) && details.taken_source && TAKEN_SOURCE_LABELS[details.taken_source];
   const createFolderLink = (/** @type {string} */ folder) =>
     createKeyedBox(
       folder,
@@ -25,9 +34,7 @@ export function createFacts(details) {
     ["Size", isFile && formatBytes(details.size)],
     [
       "Taken",
-      details.taken &&
-        formatLocalTime(details.taken) !== formatTime(details.modified) &&
-        formatLocalTime(details.taken),
+      details.taken && takenSource && [formatLocalTime(details.taken), createHint(takenSource)],
     ],
     ["Modified", formatTime(details.modified)],
     ["Location", hasAttributes(details) && createLocationLink(details.path, details.id)],
@@ -53,7 +60,7 @@ export function createHistory(details) {
       .map(({ field, value, device, timestamp }) =>
         createBox(
           "history-item",
-          createElement("p", {}, `${describeField(field)}: `, createUserText(value ?? "removed")),
+          createFieldValue(field, value),
           createHint(createUserText(device), ` · ${formatTime(timestamp)}`),
         ),
       ),

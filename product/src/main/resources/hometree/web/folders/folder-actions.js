@@ -2,7 +2,7 @@ import { sendJson } from "../core/api.js";
 import { formatCount } from "../core/format.js";
 import { getBaseName, getParentPath, isWithin, joinPath } from "../core/paths.js";
 import { buildPathLink, getListedPath } from "../core/router.js";
-import { createHint } from "../ui/controls.js";
+import { createButton, createHint } from "../ui/controls.js";
 import { confirmAction, openDialog } from "../ui/dialog.js";
 import { showToast } from "../ui/toast.js";
 import { createFolderChooser } from "./folder-chooser.js";
@@ -10,11 +10,23 @@ import { createFolderChooser } from "./folder-chooser.js";
 /** @param {string} path */
 export function confirmDeleteFolder(path) {
   const explanation =
-    "The folder and its subfolders disappear from every device. No file is deleted.";
+    "The folder and its subfolders disappear from every device. No file is deleted, and “Missing” can restore the folder.";
   confirmAction(`Delete “${getBaseName(path)}”?`, explanation, "Delete folder", async () => {
-    await sendJson("DELETE", "folders", { path });
+    const { id } = await sendJson("DELETE", "folders", { path });
+    showToast(
+      `Deleted ${getBaseName(path)}`,
+      "success",
+      createButton("Undo", () => restoreFolder(id)),
+    );
     if (isWithin(getListedPath() ?? "/", path)) location.assign(buildPathLink(getParentPath(path)));
   });
+}
+
+/** @param {string} id */
+export async function restoreFolder(id) {
+  const { path } = await sendJson("POST", "folders/restore", {}, { id });
+  showToast(`Restored ${getBaseName(path)}`);
+  location.assign(buildPathLink(path));
 }
 
 /** @param {Details} folder */

@@ -2,7 +2,7 @@
 import { getJson, sendJson } from "../core/api.js";
 import { formatCount } from "../core/format.js";
 import { subscribe } from "../core/live.js";
-import { getBaseName, getParentPath, joinPath } from "../core/paths.js";
+import { getBaseName, joinPath } from "../core/paths.js";
 import { buildPathLink } from "../core/router.js";
 import { coalesceCalls } from "../core/tasks.js";
 import { createField, createHint, createSelect } from "../ui/controls.js";
@@ -10,6 +10,7 @@ import { openDialog } from "../ui/dialog.js";
 import { createBox, createElement, createUserText } from "../ui/dom.js";
 import { createRuleError } from "../ui/rule-error.js";
 import { createThumbnail } from "../ui/thumbnails.js";
+import { saveFolderEdit } from "./folder-edit.js";
 import { createTermButtons } from "./term-buttons.js";
 
 const SAMPLE_FILE_COUNT = 12;
@@ -25,11 +26,7 @@ const GROUPING_LABELS = new Map([
 ]);
 
 /** @param {{folder?: Details, parentPath?: string, rule?: string}} options `folder` to edit, or `parentPath` to create */
-export function openRuleEditor({
-  folder,
-  parentPath = getParentPath(folder?.path ?? "/"),
-  rule = folder?.rule ?? "",
-}) {
+export function openRuleEditor({ folder, parentPath = "/", rule = folder?.rule ?? "" }) {
   const grouping = folder?.group_by?.join(",") ?? "";
   const groupings = new Map(GROUPING_LABELS).set(
     grouping,
@@ -90,26 +87,10 @@ export function openRuleEditor({
   async function saveFolder() {
     const name = nameInput.value.trim();
     if (!name || name.includes("/")) throw new Error("The name must not be blank or contain “/”.");
-    const path = joinPath(parentPath, name);
-    const newRule = ruleInput.value.trim();
-    if (folder) {
-      // Unchanged members are omitted, so that they keep another device's concurrent edit.
-      const changes = {
-        rule: newRule === rule ? undefined : newRule,
-        group_by: groupingSelect.value === grouping ? undefined : groupingSelect.value,
-      };
-      if (Object.values(changes).some((value) => value !== undefined))
-        await sendJson("PATCH", "folders", { path: folder.path }, changes);
-      if (path !== folder.path)
-        await sendJson("POST", "folders/move", {}, { from: folder.path, to: path });
-    } else {
-      await sendJson(
-        "PUT",
-        "folders",
-        { path, exclusive: true },
-        { rule: newRule, group_by: groupingSelect.value },
-      );
-    }
+    const definition = { rule: ruleInput.value.trim(), group_by: groupingSelect.value };
+    let path = joinPath(parentPath, name);
+    if (folder) path = await saveFolderEdit(folder, { location: name, ...definition });
+    else await sendJson("PUT", "folders", { path, exclusive: true }, definition);
     location.assign(buildPathLink(path));
   }
 

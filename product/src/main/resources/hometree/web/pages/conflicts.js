@@ -1,6 +1,5 @@
 import { getJson, sendJson } from "../core/api.js";
 import { formatCount, formatTime } from "../core/format.js";
-import { getBaseName } from "../core/paths.js";
 import { createLocationLink } from "../details/facts.js";
 import { describeField } from "../details/fields.js";
 import { createBadge, createButton, createEmptyState, createHint } from "../ui/controls.js";
@@ -44,7 +43,7 @@ export function createConflictsPage(_parameters, signal) {
 }
 
 /** @param {Conflict} conflict */
-function createConflictCard({ id, path, field, winner, losers }) {
+function createConflictCard({ id, name, path, field, winner, losers }) {
   const versions = [winner, ...losers];
 
   /** @param {FieldRevision} version */
@@ -79,7 +78,7 @@ function createConflictCard({ id, path, field, winner, losers }) {
     { class: "card conflict", "data-key": versions.map((version) => version.revision).join() },
     createBox(
       "row",
-      createElement("h2", {}, createUserText(path ? getBaseName(path) : "Household")),
+      createElement("h2", {}, createUserText(name ?? "Household")),
       createBadge("neutral", describeField(field)),
     ),
     path && createHint(createLocationLink(path, id)),

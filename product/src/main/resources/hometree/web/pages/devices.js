@@ -40,7 +40,14 @@ export function createDevicesPage(_parameters, signal) {
         left.name.localeCompare(right.name),
     );
     return [
-      createBox("stack", liveState.status?.errors.map(createErrorText)),
+      createBox(
+        "stack",
+        liveState.status?.errors.map(createErrorText),
+        isOwner &&
+          liveState.status?.missing_programs.map((program) =>
+            createHint(`Install ${program.package} on this device for ${program.purpose}.`),
+          ),
+      ),
       createSectionHeader(
         formatCount(devices.filter((device) => !device.retired).length, "device"),
         isOwner && [

@@ -32,7 +32,7 @@ export function createDuplicatesPage(_parameters, signal) {
     ];
   }
   const description =
-    "Files with the same name and size are likely copies; verifying compares their content. hometree deletes nothing.";
+    "Likely copies have equal samples of their content; verifying compares all of it. hometree deletes nothing.";
   return createReportPage({
     title: "Duplicates",
     description,

@@ -1,6 +1,7 @@
 import { createConflictsPage } from "./conflicts.js";
 import { createDevicesPage } from "./devices.js";
 import { createDuplicatesPage } from "./duplicates.js";
+import { createMissingPage } from "./missing.js";
 import { createPinsPage } from "./pins.js";
 import { createStoragePage } from "./storage.js";
 
@@ -9,6 +10,7 @@ export const PAGE_FACTORIES = new Map([
   ["conflicts", createConflictsPage],
   ["devices", createDevicesPage],
   ["duplicates", createDuplicatesPage],
+  ["missing", createMissingPage],
   ["pins", createPinsPage],
   ["storage", createStoragePage],
 ]);

@@ -27,3 +27,18 @@ export async function downloadFile(entry) {
   const { url } = await readPrefix(entry, 1);
   saveFile(`${url}&download=true`);
 }
+
+/**
+ * Resolves to the URL of a screen-sized JPEG of a picture.
+ * @param {Entry} entry
+ * @param {AbortSignal} signal revokes the URL
+ */
+export async function loadPreviewUrl(entry, signal) {
+  const response = await sendRequest("GET", "thumbnail", {
+    query: { id: entry.id, size: "preview" },
+    signal,
+  });
+  const url = URL.createObjectURL(await response.blob());
+  signal.addEventListener("abort", () => URL.revokeObjectURL(url));
+  return url;
+}

@@ -1,10 +1,10 @@
-import { ApiError, getJson } from "../core/api.js";
-import { getFileType } from "../core/file-types.js";
+import { ApiError, getJson, ignoreErrorCode } from "../core/api.js";
+import { getFileType, isBrowserImage } from "../core/file-types.js";
 import { formatBytes } from "../core/format.js";
 import { createEmptyState, createHint } from "../ui/controls.js";
 import { createBox, createElement } from "../ui/dom.js";
 import { createIcon } from "../ui/icons.js";
-import { readPrefix } from "./content.js";
+import { loadPreviewUrl, readPrefix } from "./content.js";
 import { decodeText } from "./text-decoding.js";
 
 const MAX_TEXT_BYTES = 256_000;
@@ -19,9 +19,15 @@ const MAX_TEXT_BYTES = 256_000;
 export async function createViewer(entry, signal, onerror) {
   // A display name may lack the extension, which the path on disk has.
   const isTypeUnknown = getFileType(entry) === "other";
-  const type = getFileType(isTypeUnknown ? await getJson("stat", { id: entry.id }, signal) : entry);
+  const diskEntry = isTypeUnknown ? await getJson("stat", { id: entry.id }, signal) : entry;
+  const type = getFileType(diskEntry);
   if (type === "directory") return createEmptyState(type, "This is a folder");
   if (type === "symlink") return createEmptyState(type, "This is a symbolic link");
+  if (type === "photo" && !isBrowserImage(diskEntry)) {
+    // Without a decoder on the devices, the original is tried: Safari decodes more formats.
+    const src = await loadPreviewUrl(entry, signal).catch(ignoreErrorCode("unsupported_media"));
+    if (src) return createElement("img", { class: "viewer", src, alt: entry.name });
+  }
   const isText = type === "text" || type === "code" || type === "other";
   const { url, bytes, isTruncated } = await readPrefix(entry, isText ? MAX_TEXT_BYTES : 1, signal);
   if (bytes.length === 0) return createEmptyState(type, "This file is empty");

@@ -18,12 +18,15 @@ const PAGES = [
   ["storage", "storage", "Storage"],
   ["duplicates", "copy", "Duplicates"],
   ["conflicts", "conflict", "Conflicts"],
+  ["missing", "warning", "Missing"],
 ];
+const MIN_COUNT_INTERVAL_MILLIS = 1000;
 
 export function createSidebar() {
   const links = createElement("nav", { "aria-label": "Pages" });
   const footer = createElement("footer");
-  let conflictCount = 0;
+  /** @type {Map<string, number>} */
+  const openCounts = new Map();
   /** False for a paired client, on which a pin would store nothing. */
   let canPin = true;
 
@@ -39,22 +42,23 @@ export function createSidebar() {
           { class: "nav-item", href: buildLink(page), "aria-current": isCurrent(page) && "page" },
           createIcon(icon),
           createElement("span", { class: "grow" }, label),
-          page === "conflicts" &&
-            conflictCount > 0 &&
-            createBadge("warning", formatInteger(conflictCount)),
+          Boolean(openCounts.get(page)) &&
+            createBadge("warning", formatInteger(openCounts.get(page) ?? 0)),
         ),
       ),
     );
   }
 
-  const loadConflictCount = coalesceCalls(async () => {
-    // The banner reports a failure, and the previous count stays.
-    const page = await getJson("conflicts", { limit: 1 }).catch(() => null);
-    conflictCount = page?.total_count ?? conflictCount;
+  const loadOpenCounts = coalesceCalls(async () => {
+    for (const page of /** @type {const} */ (["conflicts", "missing"])) {
+      // The banner reports a failure, and the previous count stays.
+      const response = await getJson(page, { limit: 1 }).catch(() => null);
+      if (response) openCounts.set(page, response.total_count);
+    }
     renderLinks();
-  });
+  }, MIN_COUNT_INTERVAL_MILLIS);
 
-  subscribe("change", loadConflictCount);
+  subscribe("change", loadOpenCounts);
   subscribe("connection", async () => {
     canPin = await findOwnerJson("cache").then(Boolean, () => canPin);
     renderLinks();

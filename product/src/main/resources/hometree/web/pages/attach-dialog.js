@@ -1,0 +1,101 @@
+import { getJson, sendJson } from "../core/api.js";
+import { formatBytes, formatDate } from "../core/format.js";
+import { DEVICES_PATH, getParentPath, joinPath, quoteRuleValue } from "../core/paths.js";
+import { coalesceCalls } from "../core/tasks.js";
+import { createErrorText, createField, createHint } from "../ui/controls.js";
+import { openDialog } from "../ui/dialog.js";
+import { createBox, createElement, createUserText } from "../ui/dom.js";
+import { createPathPicker } from "../ui/path-picker.js";
+import { createThumbnail } from "../ui/thumbnails.js";
+import { showToast } from "../ui/toast.js";
+
+const MAX_CANDIDATE_FILES = 30;
+const MAX_LISTED_DIRECTORIES = 500;
+
+/**
+ * Asks for the live entry that is to get the annotations of `missing`.
+ * @param {MissingEntry} missing
+ */
+export function openAttachDialog(missing) {
+  const { content, loadId } =
+    missing.type === "directory" ? createDirectoryChooser() : createFileChooser(missing.name ?? "");
+  async function attachEntry() {
+    await sendJson("POST", "missing/attach", {}, { id: missing.id, to: await loadId() });
+    showToast("Attached");
+  }
+  openDialog({
+    title: `Where is “${missing.name ?? "it"}” now?`,
+    content,
+    submit: { label: "Attach", action: attachEntry },
+  });
+}
+
+/** @param {string} name */
+function createFileChooser(name) {
+  const stem = name.replace(/(?<=.)\.[^.]*$/, "");
+  const input = createElement("input", {
+    id: "attach-search",
+    value: stem,
+    autofocus: true,
+    autocomplete: "off",
+  });
+  const results = createBox("path-picker candidates");
+  const loadResults = coalesceCalls(async () => {
+    const text = input.value.trim();
+    try {
+      const query = { rule: quoteRuleValue(text), limit: MAX_CANDIDATE_FILES };
+      const entries = text ? (await getJson("search", query)).entries : [];
+      results.replaceChildren(
+        ...entries.map(createCandidate),
+        entries.length > 0 ? "" : createHint("No files match."),
+      );
+    } catch (error) {
+      results.replaceChildren(createErrorText(error));
+    }
+  });
+  async function loadId() {
+    const id = results.querySelector(":checked")?.getAttribute("value");
+    if (!id) throw new Error("Choose a file from the list.");
+    return id;
+  }
+  input.addEventListener("input", loadResults);
+  loadResults();
+  return { content: [createField("Part of its name", input), results], loadId };
+}
+
+/** @param {Entry} entry */
+function createCandidate(entry) {
+  return createElement(
+    "label",
+    { class: "row" },
+    createElement("input", { type: "radio", name: "candidate", value: entry.id }),
+    createThumbnail(entry),
+    createBox(
+      "grow",
+      createUserText(entry.path ?? entry.name),
+      createElement("small", {}, `${formatBytes(entry.size)} · ${formatDate(entry.modified)}`),
+    ),
+  );
+}
+
+function createDirectoryChooser() {
+  const input = createElement("input", { value: DEVICES_PATH, required: true, autofocus: true });
+  async function loadListing() {
+    const path = input.value.trim();
+    const page = await getJson("list", {
+      path,
+      directories_first: true,
+      limit: MAX_LISTED_DIRECTORIES,
+    });
+    const directories = page.entries
+      .filter(({ type }) => type === "directory")
+      .map(({ name }) => ({ name, path: joinPath(path, name) }));
+    const parent = path === DEVICES_PATH ? null : getParentPath(path);
+    return { parent, directories, truncated: directories.length === MAX_LISTED_DIRECTORIES };
+  }
+  const loadId = async () => (await getJson("stat", { path: input.value.trim() })).id;
+  return {
+    content: [createField("Directory", input), createPathPicker(input, loadListing)],
+    loadId,
+  };
+}
