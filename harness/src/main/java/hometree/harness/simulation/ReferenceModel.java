@@ -1,5 +1,7 @@
 package hometree.harness.simulation;
 
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import hometree.harness.InvariantViolation;
 import hometree.model.Change;
 import hometree.model.Id;
@@ -24,8 +26,9 @@ import java.util.function.Predicate;
  * the set of changes that a replica has seen, straight from the definitions.
  */
 final class ReferenceModel {
-  private static final Comparator<Revision> NEWEST_FIRST =
-      Comparator.comparingLong(Revision::timestamp).thenComparing(Revision::id).reversed();
+ private static final Logger logger = LoggerFactory.getLogger(ReferenceModel.class);
+  /** A marker has no value, so it loses to every other revision. */
+ private static final Comparator<Revision> NEWEST_FIRST = Comparator.comparing((Revision revision) -> !revision.body().isMarker()).thenComparingLong(Revision::timestamp).thenComparing(Revision::id).reversed();
 
   private final Map<Id, byte[]> batches = new HashMap<>();
   private final Map<Id, Change> changes = new LinkedHashMap<>();
@@ -46,7 +49,7 @@ final class ReferenceModel {
         throw new InvariantViolation(
             "UniqueRevisionIds", "two changes have the ID " + change.revision().id());
       }
-      changesByRecord.computeIfAbsent(change.revision().key(), _ -> new ArrayList<>()).add(change);
+      logger.info("change {}: {} {} = {}", change.revision().id(), change.revision().key().subject(), change.revision().key().field(), change.revision().body()); changesByRecord.computeIfAbsent(change.revision().key(), _ -> new ArrayList<>()).add(change);
     }
   }
 
