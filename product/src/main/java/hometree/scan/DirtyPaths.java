@@ -114,6 +114,10 @@ final class DirtyPaths implements VolumeFileSystem.ChangeListener {
     return ignoreFileVersion.get();
   }
 
+  synchronized boolean needsFullPass() {
+    return needsFullPass;
+  }
+
   synchronized boolean isEmpty() {
     return scopes.isEmpty() && !needsFullPass;
   }

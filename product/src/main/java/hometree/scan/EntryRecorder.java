@@ -164,6 +164,9 @@ final class EntryRecorder {
     FileStatus status = entry.status();
     Body body = winner.body();
     if (hasNewBytes(entry, winner, baseline)) {
+      if (body.modifiedMillis() != status.modifiedMillis()) {
+        context.recheckHardLinks(id);
+      }
       int dateFlag = getCaptureDateFlag(entry);
       // The old capture date stays until the second pass, so that an edited photo does not jump.
       long taken = dateFlag != 0 && !body.deleted() ? body.takenSeconds() : Body.NO_DATE;

@@ -54,6 +54,7 @@ final class MissingEntries {
     for (int i = rows.size() - 1; i >= 0; i--) {
       int row = rows.getInt(i);
       if (snapshot.isLive(row) && !context.batch().isPending(Records.getId(table, row))) {
+        context.recheckHardLinks(Records.getId(table, row));
         context
             .batch()
             .deleteRecord(Records.getId(table, row), Records.createDeletion(snapshot, row));

@@ -32,6 +32,9 @@ final class Pass {
      * that can be taken without waiting for a listing.
      */
     boolean hasChangeBefore(long deadlineNanos, boolean includesListings);
+
+    /** Returns whether a change may be unnotified: no watch covers it, or a crawl has yet to. */
+    boolean mayLackNotifications();
   }
 
   private static final int MAX_OPEN_LISTINGS = 1024;
@@ -60,6 +63,7 @@ final class Pass {
   private final ReplacementResolver resolver;
   private final MissingEntries missingEntries;
   private @Nullable StampSweep sweep;
+  private boolean hasSearchedReplacedInodes;
   private int openListingCount;
   private int recheckRoundCount;
   private long lastSearchNanos;
@@ -185,7 +189,7 @@ final class Pass {
       context.batch().commit();
       return Progress.WAITING;
     }
-    if (openListingCount > 0 || continueSearch()) {
+    if (openListingCount > 0 || continueSearch(pending)) {
       restartDelays();
       return openListingCount > 0 ? Progress.WAITING : Progress.BUSY;
     }
@@ -237,7 +241,7 @@ final class Pass {
     return isFull || kind == Kind.MOVES;
   }
 
-  private boolean continueSearch() {
+  private boolean continueSearch(PendingChanges pending) {
     if (hasRechecks()) {
       if (recheckRoundCount++ < MAX_RECHECK_ROUNDS) {
         checker.checkFindings();
@@ -246,17 +250,42 @@ final class Pass {
       }
       return true;
     }
-    if (!findings.replacements.isEmpty()) {
-      resolver.resolveReplacements();
-      return true;
-    }
-    if (sweep == null && isExhaustive() && !context.report().isFullyWatched()) {
-      sweep = new StampSweep(context, findings);
-    }
     if (sweep != null && !sweep.isFinished()) {
       sweep.advance();
       return true;
     }
+    if (!findings.replacements.isEmpty()) {
+      boolean mayMissMoves =
+          isFull ? !context.report().isFullyWatched() : pending.mayLackNotifications();
+      if (mayMissMoves && !hasSearchedReplacedInodes) {
+        searchReplacedInodes();
+      } else {
+        resolver.resolveReplacements();
+      }
+      return true;
+    }
+    if (sweep == null && isExhaustive() && !context.report().isFullyWatched()) {
+      sweep = new StampSweep(context, findings);
+      return true;
+    }
     return false;
+  }
+
+  /**
+   * Looks for the previous inodes of replaced names, whose rename would otherwise pass for a save.
+   * A reader may be waiting, so only an annotated entry is worth a sweep of the whole volume.
+   */
+  private void searchReplacedInodes() {
+    hasSearchedReplacedInodes = true;
+    if (isExhaustive()
+        || findings.replacements.stream()
+            .anyMatch(found -> Records.isComponentMember(context.getSnapshot(), found.known()))) {
+      sweep = new StampSweep(context, findings);
+    } else {
+      findings.replacements.stream()
+          .map(found -> found.entry().directory())
+          .distinct()
+          .forEach(directory -> findings.listings.push(new Findings.Listing(directory, false)));
+    }
   }
 }

@@ -10,7 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Starts and advances the passes over one volume, on the scanner's thread. */
-final class PassScheduler {
+final class PassScheduler implements Pass.PendingChanges {
   private static final int MAX_NOTIFIED_PASSES = 32;
 
   private final ScanContext context;
@@ -84,7 +84,7 @@ final class PassScheduler {
     boolean isBusy = false;
     for (int i = passes.size() - 1; i >= 0; i--) {
       Pass pass = passes.get(i);
-      Pass.Progress progress = pass.advance(this::hasChangeBefore);
+      Pass.Progress progress = pass.advance(this);
       if (progress == Pass.Progress.FINISHED) {
         finishPass(pass);
         passes.remove(i);
@@ -202,7 +202,13 @@ final class PassScheduler {
     return count;
   }
 
-  private boolean hasChangeBefore(long deadlineNanos, boolean includesListings) {
+  @Override
+  public boolean mayLackNotifications() {
+    return !context.report().isFullyWatched() || isCrawling() || dirtyPaths.needsFullPass();
+  }
+
+  @Override
+  public boolean hasChangeBefore(long deadlineNanos, boolean includesListings) {
     if (!includesListings) {
       return countPasses(Pass.Kind.NOTIFIED) < MAX_NOTIFIED_PASSES
           && dirtyPaths.hasChangeBefore(deadlineNanos);

@@ -100,6 +100,27 @@ record ScanContext(
     return new PathResolver(this).resolvePrefix(directory, names).nameCount() == names.size();
   }
 
+  /**
+   * Queues the other hard links of {@code file}: a write is notified only under the name it used.
+   */
+  void recheckHardLinks(Id file) {
+    Baseline baseline = baselines.find(file);
+    for (Id link :
+        baseline == null ? List.<Id>of() : baselines.findByIdentity(baseline.identity())) {
+      VolumePath path = link.equals(file) ? null : findPath(link);
+      Revision winner = path == null ? null : Records.findLiveWinner(getSnapshot(), link);
+      FileStatus status = path == null || winner == null ? null : tryReadStatus(path);
+      if (path != null
+          && winner != null
+          && status != null
+          && (status.size() != winner.body().size()
+              || status.modifiedMillis() != winner.body().modifiedMillis())
+          && !status.isDirectory()) {
+        dirtyPaths.onFileWritten(path);
+      }
+    }
+  }
+
   void reportUnreadable(VolumePath path, IOException failure) {
     report.addProblem(
         path,

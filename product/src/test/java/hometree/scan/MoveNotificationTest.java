@@ -2,6 +2,7 @@ package hometree.scan;
 
 import static hometree.transport.Waiting.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import hometree.model.Revision;
 import hometree.scan.disk.VolumePath;
@@ -10,6 +11,9 @@ import java.nio.file.Files;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Moves whose target is notified late or never. A file that was deleted in between would come back
@@ -84,6 +88,41 @@ class MoveNotificationTest extends ScanTestBase {
 
     waitUntil("the deletion is recorded", () -> laptop.findEntry("source/file") == null);
     assertMatchesDisk(laptop);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"source/rotated, false", "target/file, true"})
+  void readOfReusedNameOnUnwatchedVolumeLeavesIdWithMovedFile(String target, boolean isAnnotated)
+      throws IOException {
+    laptop.faults.reportsWatched = false;
+    laptop.rescan();
+    if (isAnnotated) {
+      laptop.addTag(original.key().subject(), "trip");
+    }
+    moveEntry("source/file", target);
+    writeFile("source/file", "successor");
+
+    // The rename has changed the ctime, so the read may end in a new content version.
+    var _ = catchThrowable(() -> laptop.open(original).close());
+
+    assertThat(laptop.findEntry(target).key()).isEqualTo(original.key());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void writeThroughOneHardLinkUpdatesTheOther(boolean deletesWrittenName) throws IOException {
+    Files.createLink(disk.resolve("target/link"), disk.resolve("source/file"));
+    laptop.rescan();
+    writeFile("source/file", "new");
+    setModifiedMillis("source/file", 1000);
+    if (deletesWrittenName) {
+      Files.delete(disk.resolve("source/file"));
+    }
+
+    laptop.faults.listener.onEntryChanged(VolumePath.parse("source/file"));
+
+    waitUntil(
+        "the link has the new size", () -> laptop.findEntry("target/link").body().size() == 3);
   }
 
   private interface DiskChange {

@@ -1,7 +1,5 @@
 package hometree.harness.simulation;
 
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import hometree.harness.InvariantViolation;
 import hometree.model.Change;
 import hometree.model.Id;
@@ -20,15 +18,22 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Every change ever written, with nothing trimmed. The expected state of a record is computed from
  * the set of changes that a replica has seen, straight from the definitions.
  */
 final class ReferenceModel {
- private static final Logger logger = LoggerFactory.getLogger(ReferenceModel.class);
+  private static final Logger logger = LoggerFactory.getLogger(ReferenceModel.class);
+
   /** A marker has no value, so it loses to every other revision. */
- private static final Comparator<Revision> NEWEST_FIRST = Comparator.comparing((Revision revision) -> !revision.body().isMarker()).thenComparingLong(Revision::timestamp).thenComparing(Revision::id).reversed();
+  private static final Comparator<Revision> NEWEST_FIRST =
+      Comparator.comparing((Revision revision) -> !revision.body().isMarker())
+          .thenComparingLong(Revision::timestamp)
+          .thenComparing(Revision::id)
+          .reversed();
 
   private final Map<Id, byte[]> batches = new HashMap<>();
   private final Map<Id, Change> changes = new LinkedHashMap<>();
@@ -49,7 +54,13 @@ final class ReferenceModel {
         throw new InvariantViolation(
             "UniqueRevisionIds", "two changes have the ID " + change.revision().id());
       }
-      logger.info("change {}: {} {} = {}", change.revision().id(), change.revision().key().subject(), change.revision().key().field(), change.revision().body()); changesByRecord.computeIfAbsent(change.revision().key(), _ -> new ArrayList<>()).add(change);
+      logger.info(
+          "change {}: {} {} = {}",
+          change.revision().id(),
+          change.revision().key().subject(),
+          change.revision().key().field(),
+          change.revision().body());
+      changesByRecord.computeIfAbsent(change.revision().key(), _ -> new ArrayList<>()).add(change);
     }
   }
 
