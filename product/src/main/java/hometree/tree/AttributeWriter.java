@@ -24,12 +24,14 @@ final class AttributeWriter {
   /** Bounds the time for which one request holds the apply thread. */
   static final int MAX_CHANGES = 100_000;
 
+  private final TreeState state;
   private final Transaction transaction;
 
   /** By least member and folded tag: the live spellings, including this writer's changes. */
   private final Map<Id, Map<String, List<String>>> liveTags = new HashMap<>();
 
-  AttributeWriter(Transaction transaction) {
+  AttributeWriter(TreeState state, Transaction transaction) {
+    this.state = state;
     this.transaction = transaction;
   }
 
@@ -58,7 +60,7 @@ final class AttributeWriter {
 
   /** Writes one result of {@link #normalizeEdits}. */
   void writeEdit(Edit edit) {
-    AnnotationWriter writer = new AnnotationWriter(transaction, edit.id());
+    AnnotationWriter writer = new AnnotationWriter(transaction, state.snapshot, edit.id());
     edit.baseRevisions()
         .forEach(
             (field, base) -> checkBaseRevision(edit.id(), field, writer.readLeaves(field), base));

@@ -127,7 +127,7 @@ final class FolderWriter {
     Id folder = getFolder(path).getDefinition().id();
     cancelDeletion(folder);
     for (Id entry : entries) {
-      new AnnotationWriter(transaction, entry)
+      new AnnotationWriter(transaction, state.snapshot, entry)
           .putValue(Fields.LINK_PREFIX + folder, Body.of(RecordType.PROPERTY, folder, new byte[0]));
     }
   }

@@ -41,7 +41,7 @@ final class MissingWriter {
           ErrorCode.INVALID_REQUEST,
           "cannot attach %s to %s: only one of them is a directory".formatted(id, entry));
     }
-    AnnotationWriter writer = new AnnotationWriter(transaction, entry);
+    AnnotationWriter writer = new AnnotationWriter(transaction, state.snapshot, entry);
     int memberCount =
         Component.of(state.snapshot, id).getMemberCount() + writer.getComponent().getMemberCount();
     if (isAlias(id) || memberCount > Component.MAX_MEMBERS) {

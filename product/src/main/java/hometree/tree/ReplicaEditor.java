@@ -36,8 +36,9 @@ final class ReplicaEditor implements TreeEditor {
 
   @Override
   public void applyEdits(List<Edit> edits) {
-    List<Edit> normalized = AttributeWriter.normalizeEdits(getState.get(), edits);
-    write(transaction -> normalized.forEach(new AttributeWriter(transaction)::writeEdit));
+    TreeState state = getState.get();
+    List<Edit> normalized = AttributeWriter.normalizeEdits(state, edits);
+    write(transaction -> normalized.forEach(new AttributeWriter(state, transaction)::writeEdit));
   }
 
   @Override

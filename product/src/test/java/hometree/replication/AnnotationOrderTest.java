@@ -6,10 +6,14 @@ import hometree.model.Body;
 import hometree.model.DeviceId;
 import hometree.model.Fields;
 import hometree.model.Id;
+import hometree.model.RecordKey;
 import hometree.model.RecordState;
 import hometree.model.RecordType;
 import hometree.model.Revision;
 import hometree.model.StreamHeader;
+import hometree.store.KeySpace;
+import hometree.store.KeyValueStore;
+import hometree.store.MemoryKeyValueStore;
 import hometree.store.index.IndexWriter;
 import hometree.store.index.PageAllocator;
 import hometree.store.index.ReplicaSnapshot;
@@ -26,6 +30,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -129,6 +134,31 @@ class AnnotationOrderTest {
           .extracting(Revision::id)
           .containsExactlyInAnyOrderElementsOf(expectedLeaves);
     }
+  }
+
+  @Test
+  void aReplicaWritesTheDependenciesOfATransactionIntoItsBatch() {
+    TestNetwork network = new TestNetwork();
+    KeyValueStore store = new MemoryKeyValueStore();
+    TestNetwork.Device author = network.start(1);
+    TestNetwork.Device editor = network.start(2, store);
+    network.connect(author, editor);
+    Id dependency = network.setNote(author, "first", "");
+    network.runFor(1000);
+
+    Id edit =
+        network.write(
+            editor,
+            transaction -> {
+              transaction.addDependency(dependency);
+              return transaction.put(RecordKey.ofHousehold("second"), Body.ofText(""));
+            });
+
+    List<Batch> batches = new ArrayList<>();
+    store.scan(KeySpace.LOG.startKey().toByteArray(), (_, value) -> batches.add(new Batch(value)));
+    assertThat(batches)
+        .anyMatch(
+            batch -> batch.getLast().equals(edit) && batch.getDependencies().covers(dependency));
   }
 
   private void writeRandomChange(Transaction transaction, Id entry, Random random) {

@@ -9,6 +9,7 @@ import hometree.model.Fields;
 import hometree.model.Id;
 import hometree.model.RecordKey;
 import hometree.model.RecordType;
+import hometree.store.index.ReplicaSnapshot;
 import hometree.tree.identity.Component;
 import java.util.List;
 import java.util.Map;
@@ -37,6 +38,20 @@ class MissingEntriesTest extends TreeFixture {
     assertThat(tree.getView().listMissing("/Empty", 10, null).entries()).isEmpty();
     editor.removeLinks("/Album", List.of(photo));
     assertThat(listMissing()).isEmpty();
+  }
+
+  @Test
+  void anEditThatCommitsJustAfterTheDeletionHasAnAnchor() {
+    ReplicaSnapshot seen = replica.getSnapshot();
+    deleteEntry(photo);
+    TreeIndex staleIndex = new TreeIndex(() -> seen, _ -> {}, Runnable::run, () -> now, 1L << 30);
+
+    new ReplicaEditor(replica, staleIndex::getState)
+        .applyEdits(List.of(createFieldEdit(photo, "note", "a")));
+
+    assertThat(listMissing())
+        .extracting(MissingEntry::lastPath)
+        .containsExactly(MEDIA + "/2019/beach.jpg");
   }
 
   @Test

@@ -7,6 +7,7 @@ import hometree.model.RecordState;
 import hometree.model.RecordType;
 import hometree.model.Revision;
 import hometree.replication.Transaction;
+import hometree.store.index.ReplicaSnapshot;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -24,6 +25,7 @@ public final class AnnotationWriter {
   public static final Body REMOVAL = Body.ofTombstone(RecordType.PROPERTY);
 
   private final Transaction transaction;
+  private final ReplicaSnapshot seenSnapshot;
   private final Id entry;
   private final Component component;
   private final List<Id> members;
@@ -31,11 +33,21 @@ public final class AnnotationWriter {
 
   /** Creates a writer for the disk entry {@code entry}, which must have been committed. */
   public AnnotationWriter(Transaction transaction, Id entry) {
-    this(transaction, entry, _ -> true);
+    this(transaction, transaction.getSnapshot(), entry);
+  }
+
+  /**
+   * Creates a writer that takes the anchor from {@code seenSnapshot}, in which the request was
+   * validated: a scanner may have deleted the entry since.
+   */
+  public AnnotationWriter(Transaction transaction, ReplicaSnapshot seenSnapshot, Id entry) {
+    this(transaction, seenSnapshot, entry, _ -> true);
   }
 
   /** Creates a writer that reads and writes only the members that {@code memberTest} accepts. */
-  AnnotationWriter(Transaction transaction, Id entry, Predicate<Id> memberTest) {
+  AnnotationWriter(
+      Transaction transaction, ReplicaSnapshot seenSnapshot, Id entry, Predicate<Id> memberTest) {
+    this.seenSnapshot = seenSnapshot;
     this.transaction = transaction;
     this.entry = entry;
     this.component = Component.of(transaction.getSnapshot(), entry);
@@ -118,7 +130,7 @@ public final class AnnotationWriter {
   /** Records what this device knows of the entry, which its owner may already have deleted. */
   public void writeAnchor() {
     needsAnchor = false;
-    Anchor anchor = Anchor.describeEntry(transaction.getSnapshot(), entry);
+    Anchor anchor = Anchor.describeEntry(seenSnapshot, entry);
     if (anchor != null) {
       anchor.writeTo(transaction, entry);
     }

@@ -133,7 +133,11 @@ public final class Detachment {
         heldLeaves.stream().map(Revision::body).filter(keptBodies::contains).distinct().toList();
     if (!heldBodies.reversed().equals(keptBodies)) {
       AnnotationWriter writer =
-          new AnnotationWriter(transaction, member, id -> id.equals(entry) == (side == Side.ENTRY));
+          new AnnotationWriter(
+              transaction,
+              transaction.getSnapshot(),
+              member,
+              id -> id.equals(entry) == (side == Side.ENTRY));
       // In ascending order and without parents, so that the winner and its conflicts stay as they
       // were.
       keptBodies.stream()
