@@ -7,12 +7,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import hometree.api.TestClient;
 import hometree.api.TestDevice;
+import hometree.model.DeviceId;
 import hometree.node.SessionGate;
+import hometree.platform.Platform;
+import hometree.replication.Replica;
+import hometree.scan.DriveBundles;
+import hometree.scan.ScanEnvironment;
 import hometree.scan.VolumeManager;
+import hometree.store.KeyValueStore;
+import hometree.store.RocksKeyValueStore;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.BeforeEach;
@@ -69,13 +77,27 @@ class ReleasedStateTest {
 
   @Test
   void scansTheSameDisksWithoutChanges() throws IOException {
+    DeviceId device;
     try (TestDevice desktop = startReady("desktop")) {
-      VolumeManager volumes = desktop.node().getVolumeManager();
-      // Hashing an annotated file is a read, and the first read of a copied file is a revision.
-      volumes.setDigestRequester(_ -> {});
+      device = desktop.node().getReplica().getDeviceId();
+    }
+    // A node also compares and hashes files, and the first read of a copied file is a revision.
+    try (KeyValueStore store = RocksKeyValueStore.open(root.resolve("desktop/store"));
+        VolumeManager volumes =
+            VolumeManager.open(
+                Replica.openStandalone(store, device),
+                ScanEnvironment.SYSTEM,
+                root.resolve("desktop"),
+                () -> false,
+                DriveBundles.NONE,
+                Platform.detectPlatform()::openVolume,
+                Duration.ZERO)) {
       volumes.addVolume(root.resolve("pictures"), "pictures", false, true);
       volumes.rescanAll();
+    }
+    Files.move(root.resolve("pictures"), root.resolve("unplugged"));
 
+    try (TestDevice desktop = startReady("desktop")) {
       assertThat(describeRecords(desktop.getClient())).isEqualTo(readLines("desktop.records"));
     }
   }

@@ -124,7 +124,8 @@ final class FilterCompiler {
       case VOLUME -> locations.createVolumeFilter(term, glob, Volume::name);
       case TAG ->
           RowFilter.ofAll(
-              getAnnotatedFiles(Fields.TAG_PREFIX), PropertyFilter.createTagFilter(snapshot, glob));
+              getAnnotatedFiles(Fields.TAG_PREFIX),
+              PropertyFilter.createTagFilter(snapshot, resolver.getAnnotationIndex(), glob));
       case NOTE -> createTextFilter(Fields.NOTE, glob);
       default ->
           RowFilter.ofAny(
@@ -169,7 +170,8 @@ final class FilterCompiler {
 
   private RowFilter createTextFilter(String field, Glob glob) {
     return RowFilter.ofAll(
-        getAnnotatedFiles(field), PropertyFilter.createTextFilter(snapshot, field, glob));
+        getAnnotatedFiles(field),
+        PropertyFilter.createTextFilter(snapshot, resolver.getAnnotationIndex(), field, glob));
   }
 
   /** A file without a rating has the rating 0. */
@@ -178,7 +180,7 @@ final class FilterCompiler {
         ? createRatingFilter(max + 1, Scale.STARS.max).negate()
         : RowFilter.ofAll(
             getAnnotatedFiles(Fields.RATING),
-            PropertyFilter.createRatingFilter(snapshot, min, max));
+            PropertyFilter.createRatingFilter(snapshot, resolver.getAnnotationIndex(), min, max));
   }
 
   @SuppressWarnings("EnumOrdinal") // Key is declared in the order of cost.

@@ -4,6 +4,7 @@ import hometree.model.Fields;
 import hometree.store.index.RecordTable;
 import hometree.store.index.ReplicaSnapshot;
 import hometree.tree.column.NameBuffer;
+import hometree.tree.identity.AnnotationIndex;
 import hometree.tree.identity.Component;
 import java.util.HashMap;
 import java.util.Map;
@@ -16,14 +17,19 @@ import org.roaringbitmap.RoaringBitmap;
 final class PropertyFilter implements RowFilter, IntConsumer {
   private final ReplicaSnapshot snapshot;
   private final RecordTable table;
+  private final RoaringBitmap connectedRecords;
   private final Predicate<String> fieldTest;
   private final IntPredicate valueTest;
   private boolean isFound;
 
   private PropertyFilter(
-      ReplicaSnapshot snapshot, Predicate<String> fieldTest, IntPredicate valueTest) {
+      ReplicaSnapshot snapshot,
+      AnnotationIndex annotations,
+      Predicate<String> fieldTest,
+      IntPredicate valueTest) {
     this.snapshot = snapshot;
     this.table = snapshot.getTable();
+    this.connectedRecords = annotations.getCandidates(Fields.EDGE_PREFIX);
     this.fieldTest = fieldTest;
     this.valueTest = valueTest;
   }
@@ -40,10 +46,12 @@ final class PropertyFilter implements RowFilter, IntConsumer {
     return (firstRow, candidates) -> candidates & words[firstRow / Long.SIZE];
   }
 
-  static RowFilter createTagFilter(ReplicaSnapshot snapshot, Glob glob) {
+  static RowFilter createTagFilter(
+      ReplicaSnapshot snapshot, AnnotationIndex annotations, Glob glob) {
     Map<String, Boolean> resultByField = new HashMap<>();
     return new PropertyFilter(
         snapshot,
+        annotations,
         field ->
             field.startsWith(Fields.TAG_PREFIX)
                 && resultByField.computeIfAbsent(
@@ -51,11 +59,13 @@ final class PropertyFilter implements RowFilter, IntConsumer {
         _ -> true);
   }
 
-  static RowFilter createTextFilter(ReplicaSnapshot snapshot, String field, Glob glob) {
+  static RowFilter createTextFilter(
+      ReplicaSnapshot snapshot, AnnotationIndex annotations, String field, Glob glob) {
     NameBuffer buffer = new NameBuffer(snapshot.getTable());
     long[] initialState = glob.createInitialState();
     return new PropertyFilter(
         snapshot,
+        annotations,
         field::equals,
         row -> {
           int length = buffer.loadFolded(row);
@@ -63,11 +73,13 @@ final class PropertyFilter implements RowFilter, IntConsumer {
         });
   }
 
-  static RowFilter createRatingFilter(ReplicaSnapshot snapshot, long min, long max) {
+  static RowFilter createRatingFilter(
+      ReplicaSnapshot snapshot, AnnotationIndex annotations, long min, long max) {
 
     NameBuffer buffer = new NameBuffer(snapshot.getTable());
     return new PropertyFilter(
         snapshot,
+        annotations,
         Fields.RATING::equals,
         row -> {
           int rating = buffer.loadFolded(row) == 1 ? buffer.getBytes()[0] - '0' : 0;
@@ -81,8 +93,12 @@ final class PropertyFilter implements RowFilter, IntConsumer {
     for (long rest = candidates; rest != 0; rest &= rest - 1) {
       int bit = Long.numberOfTrailingZeros(rest);
       isFound = false;
-      Component.ofRecord(snapshot, table.getRecord(firstRow + bit))
-          .forEachValueRow(fieldTest, this);
+      int record = table.getRecord(firstRow + bit);
+      if (connectedRecords.contains(record)) {
+        Component.ofRecord(snapshot, record).forEachValueRow(fieldTest, this);
+      } else {
+        snapshot.forEachProperty(record, this);
+      }
       matches |= (isFound ? 1L : 0L) << bit;
     }
     return matches;
@@ -90,6 +106,10 @@ final class PropertyFilter implements RowFilter, IntConsumer {
 
   @Override
   public void accept(int propertyRow) {
-    isFound = isFound || valueTest.test(propertyRow);
+    isFound =
+        isFound
+            || (!table.isDeleted(propertyRow)
+                && fieldTest.test(table.getField(table.getRecord(propertyRow)))
+                && valueTest.test(propertyRow));
   }
 }
