@@ -281,11 +281,11 @@ final class Pass {
         || findings.replacements.stream()
             .anyMatch(found -> Records.isComponentMember(context.getSnapshot(), found.known()))) {
       sweep = new StampSweep(context, findings);
-    } else {
-      findings.replacements.stream()
-          .map(found -> found.entry().directory())
-          .distinct()
-          .forEach(directory -> findings.listings.push(new Findings.Listing(directory, false)));
     }
+    // A sweep skips the directories that a crawl has queued.
+    findings.replacements.stream()
+        .map(found -> found.entry().directory())
+        .distinct()
+        .forEach(directory -> findings.listings.push(new Findings.Listing(directory, false)));
   }
 }
