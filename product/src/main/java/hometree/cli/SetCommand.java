@@ -1,10 +1,12 @@
 package hometree.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
@@ -55,9 +57,21 @@ final class SetCommand implements Runnable {
               .formatted(Entries.normalizePath(path)));
     }
     ObjectNode body = Json.createObject();
-    body.putArray("edits").add(edit.put("id", entry.path("id").asText()));
+    ArrayNode edits = body.putArray("edits").add(edit.put("id", entry.path("id").asText()));
+    if (!Entries.normalizePath(path).toLowerCase(Locale.ROOT).startsWith("/devices/")) {
+      entry.path("annotated_copies").forEach(copy -> edits.add(adaptEdit(edit, copy)));
+    }
     context.printResult(
         context.getClient().sendRequest(ApiRequest.post("/v1/edits").withBody(body)),
         "Saved " + Entries.normalizePath(path));
+  }
+
+  /** Returns the part of {@code edit} that concerns what a folder's entry shows of {@code copy}. */
+  private static ObjectNode adaptEdit(ObjectNode edit, JsonNode copy) {
+    ObjectNode adapted = edit.deepCopy().put("id", copy.path("id").asText()).without("add_tags");
+    adapted
+        .withObjectProperty("set")
+        .retain(copy.path("attributes").propertyStream().map(Map.Entry::getKey).toList());
+    return adapted;
   }
 }

@@ -18,6 +18,7 @@ final class StatCommand implements Runnable {
           "taken_source",
           "device",
           "availability",
+          "copy_count",
           "revision",
           "rule",
           "group_by",
@@ -48,6 +49,9 @@ final class StatCommand implements Runnable {
     details
         .path("attributes")
         .forEachEntry((field, value) -> table.addRow(field + ":", Formats.formatValue(value)));
+    details
+        .path("annotated_copies")
+        .forEach(copy -> table.addRow("annotated copy:", copy.path("path").asText()));
     table.printRows(context.getTerminal());
     if (!details.path("conflicts").isEmpty()) {
       context.getTerminal().printLine("");

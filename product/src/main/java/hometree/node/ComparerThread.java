@@ -2,6 +2,7 @@ package hometree.node;
 
 import hometree.platform.Platform;
 import hometree.replication.Replica;
+import hometree.runtime.JobMonitor;
 import hometree.scan.LocalFiles;
 import hometree.scan.compare.CopyComparer;
 import hometree.tree.Tree;
@@ -22,6 +23,9 @@ final class ComparerThread implements AutoCloseable {
   private final CopyComparer comparer;
   private final Thread thread;
   private volatile boolean isClosed;
+
+  /** The result of the last step; false if it failed. */
+  private boolean hasWork;
 
   /**
    * Starts the thread, which leaves the processors to the first requests for {@code startDelay}.
@@ -45,7 +49,7 @@ final class ComparerThread implements AutoCloseable {
             .name("comparer")
             .daemon()
             .priority(Thread.MIN_PRIORITY)
-            .start(() -> runSteps(startDelay));
+            .start(() -> runSteps(replica.getJobMonitor(), startDelay));
   }
 
   CopyComparer getComparer() {
@@ -65,20 +69,20 @@ final class ComparerThread implements AutoCloseable {
     }
   }
 
-  private void runSteps(Duration startDelay) {
+  private void runSteps(JobMonitor monitor, Duration startDelay) {
     LockSupport.parkNanos(startDelay.toNanos());
     Platform.detectPlatform().setIdleIoPriority();
     while (!isClosed) {
-      Duration delay;
-      try {
-        delay = comparer.runStep() ? Duration.ZERO : POLL_INTERVAL;
-      } catch (RuntimeException | Error e) {
-        LOG.warn("cannot compare files; retrying in {} s", FAILURE_DELAY.toSeconds(), e);
-        delay = FAILURE_DELAY;
-      }
-      if (!isClosed) {
+      Duration delay =
+          monitor.runJob("comparing copies", this::runStep) ? POLL_INTERVAL : FAILURE_DELAY;
+      if (!isClosed && !hasWork) {
         LockSupport.parkNanos(delay.toNanos());
       }
     }
+  }
+
+  private void runStep() {
+    hasWork = false;
+    hasWork = comparer.runStep();
   }
 }

@@ -5,14 +5,17 @@ import hometree.model.HometreeException;
 import hometree.model.Id;
 import hometree.replication.Replica;
 import hometree.scan.disk.FileStatus;
+import hometree.scan.disk.VolumeMount;
 import hometree.scan.disk.VolumePath;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.Map;
 
 /** Finds the storage of files on attached volumes, reading each volume's mounts once. */
 final class DiskStorageProbe implements LocalFiles.StorageProbe {
   private final Replica replica;
   private final Map<Id, VolumeScanner> scanners;
+  private final Map<Id, Map<VolumePath, VolumeMount>> mountsByVolume = new HashMap<>();
 
   DiskStorageProbe(Replica replica, Map<Id, VolumeScanner> scanners) {
     this.replica = replica;
@@ -32,13 +35,28 @@ final class DiskStorageProbe implements LocalFiles.StorageProbe {
       if (status == null) {
         throw createAbsenceFailure(file);
       }
+      Map<VolumePath, VolumeMount> mounts =
+          mountsByVolume.computeIfAbsent(
+              location.volume(), _ -> scanner.context.fileSystem().listMounts());
       return new LocalFiles.Storage(
-          status.hasChangeTime() ? status.identity() : 0, false, status.placeholder());
+          status.hasChangeTime() ? status.identity() : 0,
+          isOnNetworkMount(mounts, path),
+          status.placeholder());
     } catch (IOException e) {
       throw new HometreeException(
           ErrorCode.OWNER_UNREACHABLE,
           "cannot read the status of \"" + path + "\": " + ScanStoppedException.describeFailure(e));
     }
+  }
+
+  private static boolean isOnNetworkMount(Map<VolumePath, VolumeMount> mounts, VolumePath path) {
+    VolumePath mountPoint = path;
+    while (!mountPoint.isRoot() && !mounts.containsKey(mountPoint)) {
+      mountPoint = mountPoint.getParent();
+    }
+    VolumeMount mount = mounts.get(mountPoint);
+    return mount != null
+        && (mount.kind() == VolumeMount.Kind.FOREIGN || mount.kind() == VolumeMount.Kind.HOMETREE);
   }
 
   private static HometreeException createAbsenceFailure(Id file) {

@@ -69,6 +69,10 @@ final class DisplayNames {
     return new DisplayNames(Bitmaps.applyChanges(renamedRows, removed, added));
   }
 
+  RoaringBitmap getRenamedRows() {
+    return renamedRows;
+  }
+
   private boolean isRenamed(int row) {
     return renamedRows.contains(row);
   }

@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * @param volume the containing volume, or {@link Id#NONE}
  * @param host the device that last had {@code volume} attached, or the device that this entry is
  * @param device the name under {@code /Devices} of that device or portable drive, or empty
+ * @param copyCount the number of copies, for a regular file in a virtual folder, a search or {@link
+ *     EntryDetails}; otherwise 0
  * @param path the canonical path; null in the entries of {@link TreeView#list} and {@link
  *     TreeView#iterate}, and in the results of {@link TreeView#find} and {@link TreeView#resolve}
  */
@@ -34,6 +36,7 @@ public record Entry(
     Id volume,
     @Nullable DeviceId host,
     String device,
+    int copyCount,
     @Nullable String path) {
 
   public boolean isDirectory() {
@@ -41,6 +44,14 @@ public record Entry(
   }
 
   Entry withPath(String newPath) {
+    return createVariant(copyCount, newPath);
+  }
+
+  Entry withCopyCount(int newCount) {
+    return type == EntryType.FILE ? createVariant(newCount, path) : this;
+  }
+
+  private Entry createVariant(int newCount, @Nullable String newPath) {
     return new Entry(
         id,
         recordId,
@@ -54,6 +65,7 @@ public record Entry(
         volume,
         host,
         device,
+        newCount,
         newPath);
   }
 }

@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param folder the definition, if the entry is a virtual folder
  * @param conflicts the losing revisions of the entry and its attributes, greatest first
  * @param history their current and retained superseded revisions, greatest first
+ * @param annotatedCopies the details of the other copies of the file that have annotations. Those
+ *     of an entry of a virtual folder or search are also part of its attributes, tags and links
  */
 public record EntryDetails(
     Entry entry,
@@ -27,4 +29,5 @@ public record EntryDetails(
     List<String> links,
     @Nullable Folder folder,
     List<RevisionInfo> conflicts,
-    List<RevisionInfo> history) {}
+    List<RevisionInfo> history,
+    List<EntryDetails> annotatedCopies) {}

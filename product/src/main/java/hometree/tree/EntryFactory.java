@@ -31,6 +31,9 @@ final class EntryFactory {
   Entry createEntry(Location location) {
     String name = location.name();
     return switch (location) {
+      case Location.OfRow entry when entry.isInFolder() ->
+          createDiskEntry(entry.row(), name, null)
+              .withCopyCount(state.getCopyGroups().getCopyCount(entry.row()));
       case Location.OfRow entry -> createDiskEntry(entry.row(), name, null);
       case Location.OfFolder(FolderTree.Node node) when node.parent == null ->
           createSynthetic(ROOT_ID, name, null);
@@ -84,6 +87,7 @@ final class EntryFactory {
               volume == null ? Id.NONE : volume.id(),
               volume == null ? null : volume.volume().host(),
               volume == null ? "" : volume.deviceName(),
+              0,
               getPath.apply(i)));
     }
     return entries;
@@ -146,6 +150,7 @@ final class EntryFactory {
         volume == null ? Id.NONE : id,
         volume == null ? null : volume.volume().host(),
         volume == null ? "" : volume.deviceName(),
+        0,
         null);
   }
 
@@ -163,6 +168,7 @@ final class EntryFactory {
         Id.NONE,
         device,
         device == null ? "" : name,
+        0,
         null);
   }
 }

@@ -4,6 +4,7 @@ import static hometree.store.index.RecordTable.NONE;
 
 import hometree.tree.PageSource.Slice;
 import hometree.tree.column.Names;
+import hometree.tree.copies.CopyGroups;
 import hometree.tree.order.RowOrder;
 import hometree.tree.order.SortedRows;
 import java.util.ArrayList;
@@ -13,6 +14,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -159,19 +161,31 @@ final class EntrySource implements PageSource<Entry> {
   }
 
   private List<Entry> createChildren(int[] rows, String[] names) {
-    return new EntryFactory(state).createDiskEntries(rows, i -> names[i], _ -> null);
+    return createEntries(rows, i -> names[i], _ -> null);
+  }
+
+  private List<Entry> createEntries(
+      int[] rows, IntFunction<String> getName, IntFunction<@Nullable String> getPath) {
+    List<Entry> entries = new EntryFactory(state).createDiskEntries(rows, getName, getPath);
+    // A directory mirrors a disk, and need not wait for the groups of copies.
+    if (contents.listing() != null && !contents.listing().isDirectory()) {
+      CopyGroups groups = state.getCopyGroups();
+      for (int i = 0; i < rows.length; i++) {
+        entries.set(i, entries.get(i).withCopyCount(groups.getCopyCount(rows[i])));
+      }
+    }
+    return entries;
   }
 
   private List<Entry> createResults(int[] rows, int[] nameRows) {
     CanonicalPaths paths = new CanonicalPaths(state, rows);
-    return new EntryFactory(state)
-        .createDiskEntries(
-            rows,
-            i ->
-                rows[i] == nameRows[i]
-                    ? paths.getName(rows[i])
-                    : Names.decodeName(state.table.readData(nameRows[i])),
-            i -> paths.getPath(rows[i]));
+    return createEntries(
+        rows,
+        i ->
+            rows[i] == nameRows[i]
+                ? paths.getName(rows[i])
+                : Names.decodeName(state.table.readData(nameRows[i])),
+        i -> paths.getPath(rows[i]));
   }
 
   private int[] getEntryRows(int[] nameRows) {

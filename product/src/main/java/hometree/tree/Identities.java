@@ -57,7 +57,7 @@ final class Identities {
     int row = findDiskEntry(state, id);
     return row == NONE
         ? null
-        : new Location.OfRow(Names.decodeName(state.table.readData(row)), row);
+        : new Location.OfRow(Names.decodeName(state.table.readData(row)), row, false);
   }
 
   /**

@@ -85,7 +85,8 @@ final class Inspector {
         List.copyOf(links),
         folder,
         describeRevisions(conflicts),
-        describeRevisions(history));
+        describeRevisions(history),
+        List.of());
   }
 
   List<RevisionInfo> describeRevisions(List<Revision> revisions) {

@@ -56,6 +56,10 @@ final class Listing {
                 : MEMBERS_PER_MERGED_ROW));
   }
 
+  boolean isDirectory() {
+    return key instanceof ListingKey.Directory;
+  }
+
   int getSize() {
     return size;
   }

@@ -7,6 +7,7 @@ import hometree.model.Id;
 import hometree.tree.CacheSlot.Membership;
 import hometree.tree.CacheSlot.PlainMembership;
 import hometree.tree.identity.Component;
+import hometree.tree.order.SharedBitmaps;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -55,7 +56,8 @@ final class ListingLoader {
           state.layout.adjustChildren(directory.container(), loadChildren(directory));
       case ListingKey.Matches matches ->
           loadMembership(
-                  key, known -> RuleMatches.compute(state, matches.rule(), (RuleMatches) known))
+                  key,
+                  known -> DistinctMatches.compute(state, matches.rule(), (DistinctMatches) known))
               .rows();
       case ListingKey.LinkedFolder folder ->
           loadMembership(
@@ -134,7 +136,12 @@ final class ListingLoader {
     }
     RoaringBitmap rows = Bitmaps.createBitmap(linked);
     if (folder.getDefinition().rule() != null) {
-      rows.or(loadRows(new ListingKey.Matches(folder.getDefinition().rule())));
+      RoaringBitmap matches = loadRows(new ListingKey.Matches(folder.getDefinition().rule()));
+      RoaringBitmap linkedCopies = new RoaringBitmap();
+      if (!folder.getDefinition().rule().showsCopies()) {
+        state.getCopyGroups().forEachGroupOf(rows, linkedCopies::add);
+      }
+      rows.or(SharedBitmaps.subtract(matches, linkedCopies));
     }
     return rows;
   }

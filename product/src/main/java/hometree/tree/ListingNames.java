@@ -84,10 +84,15 @@ final class ListingNames {
     for (long stream : state.snapshot.findStreams(suffix::matchesStream)) {
       Id id = new Id(stream, suffix.sequence());
       int row = state.snapshot.findRow(table.findRecord(id));
-      if (row != NONE
-          && listing.rows.contains(row)
-          && EntryNames.isSuffixedForm(name, readName(listing.getNameRow(row)), id)) {
-        return listing.getNameRow(row);
+      if (row == NONE || !listing.rows.contains(row)) {
+        continue;
+      }
+      int nameRow = listing.getNameRow(row);
+      if (!EntryNames.isSuffixedForm(name, readName(nameRow), id)) {
+        nameRow = new LivePhotos(listing, takenNames, readName(nameRow)).findVideoNameRow(nameRow);
+      }
+      if (nameRow != NONE && EntryNames.isSuffixedForm(name, readName(nameRow), id)) {
+        return nameRow;
       }
     }
     return NONE;
@@ -130,12 +135,18 @@ final class ListingNames {
   private String[] makeUnique(int[] nameRows, byte[][] rawNames, boolean[] clashesWithMember) {
     Id[] ids = table.readRecordIds(state.displayNames.getEntryRows(state.snapshot, nameRows));
     String[] names = new String[nameRows.length];
+    Arrays.setAll(names, i -> Names.decodeName(rawNames[i]));
+    LivePhotos livePhotos = new LivePhotos(listing, takenNames, names);
     for (int i = 0; i < names.length; i++) {
-      String name = Names.decodeName(rawNames[i]);
+      String name = names[i];
       boolean clashes =
           clashesWithMember[i]
               || (!takenNames.isEmpty() && takenNames.contains(Names.foldText(name)));
-      names[i] = EntryNames.getUniqueName(name, ids[i], clashes);
+      LivePhotos.Pair pair = livePhotos.findPair(nameRows[i]);
+      names[i] =
+          pair == null
+              ? EntryNames.getUniqueName(name, ids[i], clashes)
+              : EntryNames.getUniqueName(name, pair.photo(), pair.clashes());
     }
     return names;
   }

@@ -60,6 +60,10 @@ sealed interface Location {
     }
   }
 
-  /** A file, directory or symbolic link. */
-  record OfRow(String name, int row) implements Location {}
+  /**
+   * A file, directory or symbolic link.
+   *
+   * @param isInFolder whether it was reached as a member of a virtual folder or group
+   */
+  record OfRow(String name, int row, boolean isInFolder) implements Location {}
 }

@@ -1,7 +1,6 @@
 package hometree.tree;
 
 import hometree.tree.order.RowOrder;
-import hometree.tree.rule.Dependency;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -122,10 +121,7 @@ final class Maintainer {
       state.getCopyGroups();
     }
     if (isStale || isRequested) {
-      List<CacheSlot> slots =
-          selectSlots(state, isStale && !isBurst).stream()
-              .filter(slot -> isRequested || isIncremental(slot.key))
-              .toList();
+      List<CacheSlot> slots = selectSlots(state, isStale && !isBurst);
       // Members come first: they are cheap, and every request needs them.
       slots.forEach(slot -> new ListingLoader(state, false).loadListing(slot.key));
       // On a phone, a merge during a burst would take a processor from replication.
@@ -153,10 +149,8 @@ final class Maintainer {
     isRefreshScheduled.set(false);
     TreeState state = getState.get();
     for (CacheSlot slot : selectSlots(state, false)) {
-      if (isIncremental(slot.key)) {
-        state.getColumns();
-        new ListingLoader(state, false).loadListing(slot.key);
-      }
+      state.getColumns();
+      new ListingLoader(state, false).loadListing(slot.key);
     }
   }
 
@@ -177,16 +171,6 @@ final class Maintainer {
 
   private static boolean isSearch(CacheSlot slot, TreeState state) {
     return slot.key instanceof ListingKey.Matches matches && !state.folders.hasRule(matches.rule());
-  }
-
-  /** Returns false if any change makes the members of {@code key} cost a full scan again. */
-  private static boolean isIncremental(ListingKey key) {
-    return switch (key) {
-      case ListingKey.Matches matches -> !matches.rule().dependsOn(Dependency.OTHER_FILES);
-      case ListingKey.Partition partition -> isIncremental(partition.whole());
-      case ListingKey.Group group -> isIncremental(group.partition());
-      case ListingKey.Directory _, ListingKey.LinkedFolder _ -> true;
-    };
   }
 
   /** Merges the orders that are far behind; returns false if new rows interrupted it. */

@@ -74,7 +74,8 @@ final class Navigator {
         ? null
         : new Location.OfRow(
             names.getUniqueNames(new int[] {nameRow})[0],
-            state.displayNames.getEntryRow(state.snapshot, nameRow));
+            state.displayNames.getEntryRow(state.snapshot, nameRow),
+            !listing.isDirectory());
   }
 
   @Nullable Location findFixedSubfolder(Location parent, String name) {

@@ -5,6 +5,8 @@ import static hometree.store.index.RecordTable.NONE;
 import hometree.model.RecordType;
 import hometree.store.index.Household;
 import hometree.store.index.RecordTable;
+import hometree.tree.copies.CopyGroups;
+import hometree.tree.copies.RowMap;
 import hometree.tree.identity.AnnotationIndex;
 import hometree.tree.identity.Component;
 import hometree.tree.rule.Dependency;
@@ -24,6 +26,8 @@ import org.roaringbitmap.RoaringBitmap;
 /**
  * The files that match one rule, and everything outside their rows that the result depends on.
  *
+ * @param copyVersion the groups of copies in the snapshot
+ * @param readsCopies whether the result depends on them
  * @param resolvedPaths the container that each path in the rule named
  */
 record RuleMatches(
@@ -32,6 +36,8 @@ record RuleMatches(
     int placementEpoch,
     Household household,
     RoaringBitmap hiddenDirectories,
+    RowMap copyVersion,
+    boolean readsCopies,
     Map<String, Integer> resolvedPaths)
     implements CacheSlot.Membership {
 
@@ -59,7 +65,13 @@ record RuleMatches(
         state.placementEpoch,
         state.household,
         state.annotations.getHiddenDirectories(),
+        state.getCopyGroups().getVersion(),
+        dependsOnCopies(state, rule),
         resolver.resolvedPaths);
+  }
+
+  private static boolean dependsOnCopies(TreeState state, Rule rule) {
+    return rule.dependsOn(Dependency.COPIES) || !state.annotations.getHiddenRecords().isEmpty();
   }
 
   private static RuleEvaluator createEvaluator(
@@ -75,7 +87,6 @@ record RuleMatches(
     return placementEpoch == state.placementEpoch
         && hiddenDirectories.equals(state.annotations.getHiddenDirectories())
         && Math.abs(rowCount - state.getRowCount()) <= state.getRowCount() / MIN_ROWS_PER_CHANGE
-        && !rule.dependsOn(Dependency.OTHER_FILES)
         && (household.timeZone().equals(state.getZone()) || !rule.dependsOn(Dependency.TIME_ZONE))
         && (household.referenceDate().equals(state.household.referenceDate())
             || !rule.dependsOn(Dependency.REFERENCE_DATE))
@@ -122,10 +133,21 @@ record RuleMatches(
         movedDirectories.add(table.getRecord(row));
       }
     }
+    CopyGroups groups = state.getCopyGroups();
+    RoaringBitmap changedRows = new RoaringBitmap();
+    if (readsCopies || dependsOnCopies(state, rule)) {
+      changedRows.or(groups.findChangedRows(copyVersion));
+      changedRows.remove(state.getRowCount(), (long) Integer.MAX_VALUE);
+    }
     Component.forEachComponent(
         state.snapshot,
         editedRecords,
-        component -> component.streamMemberRows().forEach(candidates::add));
+        component -> component.streamMemberRows().forEach(changedRows::add));
+    if (changedRows.cardinalityExceeds(getTestLimit(state))) {
+      return null;
+    }
+    groups.forEachGroupOf(
+        changedRows, members -> candidates.addElements(candidates.size(), members));
     return addDescendants(state, movedDirectories, candidates) ? candidates : null;
   }
 

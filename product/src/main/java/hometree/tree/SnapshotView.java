@@ -99,7 +99,7 @@ final class SnapshotView implements TreeView {
   @Override
   public @Nullable EntryDetails findDetails(Entry entry) {
     Location location = Identities.findLocation(state, entry.recordId());
-    return location == null ? null : new Inspector(state).createDetails(location, entry, "");
+    return location == null ? null : CopyDetails.createDetails(state, location, entry, "");
   }
 
   @Override
@@ -195,8 +195,8 @@ final class SnapshotView implements TreeView {
   }
 
   private EntryDetails createDetails(Location location, Entry entryWithPath) {
-    return new Inspector(state)
-        .createDetails(location, entryWithPath, String.valueOf(entryWithPath.path()));
+    return CopyDetails.createDetails(
+        state, location, entryWithPath, String.valueOf(entryWithPath.path()));
   }
 
   private Contents getContents(String path) {

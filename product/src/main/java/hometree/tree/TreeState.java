@@ -10,7 +10,7 @@ import hometree.store.index.ReplicaSnapshot;
 import hometree.tree.column.RowColumns;
 import hometree.tree.copies.CopyGroups;
 import hometree.tree.copies.CopyIndex;
-import hometree.tree.copies.Placement;
+import hometree.tree.copies.GroupingContext;
 import hometree.tree.identity.AnnotationIndex;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.time.ZoneId;
@@ -106,7 +106,14 @@ final class TreeState {
   CopyGroups getCopyGroups() {
     CopyGroups groups = copyGroups;
     if (groups == null) {
-      groups = copyIndex.deriveGroups(new Placement(snapshot, layout::findVolume, layoutEpoch));
+      groups =
+          copyIndex.deriveGroups(
+              new GroupingContext(
+                  snapshot,
+                  layout::findVolume,
+                  layoutEpoch,
+                  annotations,
+                  displayNames.getRenamedRows()));
       copyGroups = groups;
     }
     return groups;

@@ -886,6 +886,7 @@ components:
         revision: { type: [string, "null"] }
         device: { type: [string, "null"], description: The name of the device or portable drive that holds it }
         availability: { enum: [local, cached, online, offline] }
+        copy_count: { type: integer, minimum: 1, description: "The compared copies of a file, itself included. In virtual folders, search results and details only" }
         path: { type: string, description: In search results and details only }
         tags: { type: array, items: { type: string }, description: With `annotations=true` and in details }
         rating: { type: string, description: "With `annotations=true`: a digit from 0 to 5" }
@@ -917,6 +918,16 @@ components:
             links: { type: array, description: The folders that it is linked into, items: { type: string } }
             conflicts: { type: array, description: The losers, items: { $ref: "#/components/schemas/FieldRevision" } }
             history: { type: array, description: Newest first, items: { $ref: "#/components/schemas/FieldRevision" } }
+            annotated_copies:
+              type: array
+              description: The other copies that have annotations. For a path in a virtual folder, `attributes`, `tags` and `links` include theirs
+              items:
+                type: object
+                properties:
+                  id: { $ref: "#/components/schemas/Id" }
+                  path: { type: string }
+                  attributes: { type: object, additionalProperties: { type: string } }
+                  tags: { type: array, items: { type: string } }
             rule: { type: string, description: Virtual folders only }
             group_by: { type: array, description: Virtual folders only, items: { type: string } }
     Edit:

@@ -11,8 +11,11 @@ import hometree.model.Member;
 import hometree.model.Presence;
 import hometree.model.RecordKey;
 import hometree.model.RecordType;
+import hometree.model.Revision;
+import hometree.model.Sha256;
 import hometree.model.Volume;
 import hometree.store.BodyCodec;
+import hometree.tree.copies.Fingerprint;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.util.ArrayList;
@@ -29,6 +32,7 @@ final class RandomHousehold {
           "alpha",
           "b.jpg",
           "B.JPG",
+          "b.mov",
           "caf\u00e9.jpg",
           "cafe\u0301.jpg",
           "caf%E9.jpg",
@@ -81,11 +85,85 @@ final class RandomHousehold {
       folders.add(log.create(pickDevice(), createFolder()));
     }
     for (int i = 0; i < fileCount; i++) {
-      files.add(log.create(pickDevice(), createFile()));
+      if (i % 3 == 2) {
+        copyFile();
+      } else {
+        files.add(log.create(pickDevice(), createFile()));
+      }
     }
   }
 
   void applyRandomChange() {
+    switch (random.nextInt(16)) {
+      case 0 -> copyFile();
+      case 1, 2 -> putFingerprint(pickFrequentFile());
+      case 3 -> moveFile(pickFrequentFile());
+      case 4 -> addLivePhotoVideo(getWinner(pick(files)).body());
+      default -> applyTreeChange();
+    }
+  }
+
+  private void copyFile() {
+    Id original = random.nextBoolean() ? pickFrequentFile() : pick(files);
+    Body body = getWinner(original).body();
+    String name = random.nextInt(4) == 0 ? pickName() : body.decodeText();
+    files.add(log.create(pickDevice(), relocateFile(body, pickContainer(), name, Id.NONE)));
+    putFingerprint(original);
+    putFingerprint(files.getLast());
+    if (random.nextInt(4) == 0) {
+      addLivePhotoVideo(body);
+    }
+  }
+
+  /** Mostly lets files of equal size be copies; some differ, or share an inode. */
+  private void putFingerprint(Id file) {
+    Revision winner = getWinner(file);
+    Fingerprint fingerprint = Fingerprint.ofSamples(pickDigest(winner.body().size() / 2));
+    if (random.nextBoolean()) {
+      fingerprint = fingerprint.withDigest(pickDigest(0));
+    }
+    log.put(
+        pickDevice(),
+        new RecordKey(file, Fields.FINGERPRINT),
+        fingerprint.withStorage(random.nextInt(6), false).encodeBody(winner.contentVersion()));
+  }
+
+  private byte[] pickDigest(long content) {
+    return Sha256.computeDigest((content + (random.nextInt(12) == 0 ? "x" : "")).getBytes(UTF_8));
+  }
+
+  private void moveFile(Id file) {
+    Revision winner = getWinner(file);
+    putEntity(
+        file, relocateFile(winner.body(), pickContainer(), pickName(), winner.contentVersion()));
+  }
+
+  private void addLivePhotoVideo(Body photo) {
+    String name = photo.decodeText().replaceFirst("(?i)jpg$", "MOV");
+    files.add(log.create(pickDevice(), relocateFile(createFile(), photo.parent(), name, Id.NONE)));
+  }
+
+  private Body relocateFile(Body file, Id parent, String name, Id contentVersion) {
+    return new Body(
+        RecordType.FILE,
+        false,
+        parent,
+        name.getBytes(UTF_8),
+        file.size(),
+        file.modifiedMillis() + random.nextInt(3) * 1000L,
+        file.takenSeconds(),
+        contentVersion);
+  }
+
+  private Revision getWinner(Id id) {
+    return Objects.requireNonNull(log.winners.get(RecordKey.ofEntity(id)));
+  }
+
+  private Id pickFrequentFile() {
+    return files.get(random.nextInt(Math.min(files.size(), 20)));
+  }
+
+  private void applyTreeChange() {
     switch (random.nextInt(25)) {
       case 0, 1, 2, 3 -> files.add(log.create(pickDevice(), createFile()));
       case 4, 5, 6 -> putEntity(pick(files), createFile());
@@ -112,7 +190,12 @@ final class RandomHousehold {
     int device = pickDevice();
     Volume volume =
         new Volume(pick(DEVICE_NAMES), ChangeLog.DEVICES.get(device), random.nextBoolean());
-    switch (random.nextInt(10)) {
+    switch (random.nextInt(11)) {
+      case 10 ->
+          log.put(
+              0,
+              RecordKey.ofHousehold(Fields.RETIRED_PREFIX + ChangeLog.DEVICES.getLast()),
+              Body.ofText(""));
       case 0 -> putMember(device, pick(DEVICE_NAMES));
       case 1 -> volumes.add(log.create(device, BodyCodec.encodeVolume(volume)));
       case 2 -> putEntity(pick(volumes), BodyCodec.encodeVolume(volume));
@@ -147,15 +230,13 @@ final class RandomHousehold {
   }
 
   private void deleteEntity(Id id) {
-    Body body = Objects.requireNonNull(log.winners.get(RecordKey.ofEntity(id))).body();
+    Body body = getWinner(id).body();
     putEntity(id, random.nextInt(5) == 0 ? Body.ofTombstone(body.type()) : body.asDeleted());
   }
 
   /** Returns one of few entries, so that properties are also replaced and deleted. */
   private Id pickSubject() {
-    return random.nextInt(8) == 0
-        ? pick(directories)
-        : files.get(random.nextInt(Math.min(files.size(), 20)));
+    return random.nextInt(8) == 0 ? pick(directories) : pickFrequentFile();
   }
 
   /** Writes or rejects an edge, sometimes only in one of its halves. */

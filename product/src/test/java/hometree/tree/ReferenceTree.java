@@ -44,6 +44,9 @@ final class ReferenceTree {
           "",
           "kind:photo",
           "tag:red",
+          "-tag:red",
+          "copies:>1",
+          "show:copies",
           "path:alpha",
           "taken:2019",
           "modified:past-14d",
@@ -58,6 +61,7 @@ final class ReferenceTree {
 
   final Map<String, Directory> directories = new TreeMap<>();
   final Map<Id, String> canonicalPaths = new HashMap<>();
+  final ReferenceCopies copies;
 
   private final Map<RecordKey, Revision> winners;
   private final Map<Id, Body> entities = new TreeMap<>();
@@ -68,6 +72,7 @@ final class ReferenceTree {
   private final Map<Id, String> deviceNames = new HashMap<>();
   private final Map<Id, List<Id>> diskChildren;
   private final Map<Id, List<Id>> folderChildren;
+  private final Set<String> annotationFields = new HashSet<>();
 
   ReferenceTree(Map<RecordKey, Revision> winners, Household household) {
     this.winners = Map.copyOf(winners);
@@ -77,6 +82,7 @@ final class ReferenceTree {
         entities.put(key.subject(), winner.body());
       } else if (Fields.isAnnotation(key.field())) {
         annotatedIds.add(key.subject());
+        annotationFields.add(key.field());
       } else if (key.field().startsWith(Fields.EDGE_PREFIX)
           && isLive(key)
           && isLive(new RecordKey(winner.body().parent(), Fields.EDGE_PREFIX + key.subject()))) {
@@ -88,6 +94,11 @@ final class ReferenceTree {
     diskChildren = findChildren(RecordType::isDiskEntry, RecordType.DIRECTORY);
     folderChildren = findChildren(type -> type == RecordType.FOLDER, RecordType.FOLDER);
     addDevices();
+    List<Id> entriesOnVolumes =
+        deviceNames.keySet().stream()
+            .filter(id -> !"Lost and found".equals(deviceNames.get(id)))
+            .toList();
+    copies = new ReferenceCopies(this.winners, household, entriesOnVolumes, this::rankAnnotations);
     addFolder("", List.of(Id.NONE), new Folder("", "", List.of()));
   }
 
@@ -128,13 +139,33 @@ final class ReferenceTree {
           case "modified:past-14d" ->
               id ->
                   !getModified(id).isBefore(household.referenceDate().minusDays(14).atStartOfDay());
-          case "size:>=0" -> _ -> true;
+          case "-tag:red" ->
+              id ->
+                  copies.getGroup(id).stream()
+                      .allMatch(copy -> findProperty(copy, "tag:red") == null);
+          case "copies:>1" -> id -> copies.countDevices(id) > 1;
+          case "size:>=0", "show:copies" -> _ -> true;
           default ->
               id -> under != null && canonicalPaths.getOrDefault(id, "").startsWith(under + "/");
         };
-    return canonicalPaths.keySet().stream()
-        .filter(id -> getBody(id).type() == RecordType.FILE && !isHidden(id) && predicate.test(id))
-        .toList();
+    List<Id> matches =
+        canonicalPaths.keySet().stream()
+            .filter(
+                id -> getBody(id).type() == RecordType.FILE && !isHidden(id) && predicate.test(id))
+            .filter(id -> copies.getGroup(id).stream().noneMatch(this::hasHiddenFlag))
+            .toList();
+    return rule.equals("show:copies") ? matches : copies.selectPreferredFiles(matches);
+  }
+
+  private int rankAnnotations(Id id) {
+    if (findProperty(id, Fields.DISPLAY_NAME) != null && takesDisplayName(id)) {
+      return 2;
+    }
+    return annotationFields.stream().anyMatch(field -> findProperty(id, field) != null) ? 1 : 0;
+  }
+
+  private boolean hasHiddenFlag(Id id) {
+    return "true".equals(findProperty(id, Fields.HIDDEN));
   }
 
   private @Nullable String findDirectoryPath(String... segments) {
@@ -251,11 +282,17 @@ final class ReferenceTree {
       subfolders.add(EntryNames.getUniqueName(child.name(), ids.getFirst(), clashes));
       addFolder(path + "/" + subfolders.getLast(), ids, child);
     }
-    Set<Id> members = new HashSet<>(findMatches(folder.rule()));
+    Set<Id> members = new HashSet<>();
     records.forEach(id ->
         findLinks(id).stream()
             .filter(link -> isPrimary(link, canonicalPaths::containsKey) && !isHidden(link))
             .forEach(members::add));
+    members.addAll(
+        findMatches(folder.rule()).stream()
+            .filter(id ->
+                folder.rule().equals("show:copies")
+                    || Collections.disjoint(copies.getGroup(id), members))
+            .toList());
     addGroup(path, subfolders, List.copyOf(members), folder.groupBy());
   }
 
@@ -311,14 +348,20 @@ final class ReferenceTree {
       counts.merge(Names.foldText(name), 1, Integer::sum);
     }
     List<Item> items = new ArrayList<>();
-    names.forEach((id, name) ->
-        items.add(
-            new Item(
-                id,
-                nameIds.getOrDefault(id, id),
-                name,
-                EntryNames.getUniqueName(
-                    name, id, counts.getOrDefault(Names.foldText(name), 0) > 1))));
+    Map<Id, List<Id>> livePhotos = usesDisplayNames ? copies.findLivePhotos(names) : Map.of();
+    names.forEach((id, name) -> {
+      List<Id> files = livePhotos.getOrDefault(id, List.of(id));
+      boolean clashes =
+          files.stream()
+              .map(file -> Names.foldText(names.getOrDefault(file, "")))
+              .anyMatch(folded -> counts.getOrDefault(folded, 0) > 1);
+      items.add(
+          new Item(
+              id,
+              nameIds.getOrDefault(id, id),
+              name,
+              EntryNames.getUniqueName(name, files.getFirst(), clashes)));
+    });
     return items;
   }
 
@@ -329,8 +372,7 @@ final class ReferenceTree {
 
   private boolean isHidden(Id id) {
     return !id.isNone()
-        && ("true".equals(findProperty(id, Fields.HIDDEN))
-            || isHidden(getShownParent(id, RecordType.DIRECTORY)));
+        && (hasHiddenFlag(id) || isHidden(getShownParent(id, RecordType.DIRECTORY)));
   }
 
   private boolean takesDisplayName(Id id) {

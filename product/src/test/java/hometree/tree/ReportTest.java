@@ -66,7 +66,7 @@ class ReportTest extends TreeFixture {
     create(BodyCodec.encodeFolder(Id.NONE, new Folder("Photos", "kind:photo", List.of("year"))));
     DiskUsage root = DiskUsage.measurePath(tree.getView(), "/", 10);
     assertThat(root.total()).isEqualTo(new Total(367, 8));
-    assertThat(root.children().getLast().total()).isEqualTo(new Total(307, 4));
+    assertThat(root.children().getLast().total()).isEqualTo(new Total(107, 2));
   }
 
   @Test
@@ -149,10 +149,10 @@ class ReportTest extends TreeFixture {
 
   @Test
   void countsDevicesAndFollowsRetirement() {
-    assertThat(searchPaths("copies:1 size:>0"))
+    assertThat(searchPaths("copies:1 size:>0 show:copies"))
         .containsExactlyInAnyOrder(MEDIA + "/old/a.jpg", MEDIA + "/b.pdf", MEDIA + "/old/b.pdf");
     assertThat(searchPaths("copies:1 size:0")).hasSize(2);
-    assertThat(searchPaths("copies:>=3")).hasSize(3);
+    assertThat(searchPaths("copies:>=3 show:copies")).hasSize(3);
     put(new RecordKey(drive, Fields.RETIRED), Body.ofText(""));
     assertThat(searchPaths("copies:>=3")).isEmpty();
     assertCopiesOfNasPhoto(2, false);

@@ -95,7 +95,10 @@ class TreePropertyTest {
         .isEqualTo(expected.findMatches(rule).stream().sorted().toList());
     assertThat(results)
         .allMatch(
-            entry -> Objects.equals(entry.path(), expected.canonicalPaths.get(entry.recordId())));
+            entry -> Objects.equals(entry.path(), expected.canonicalPaths.get(entry.recordId())))
+        .allMatch(entry ->
+            entry.copyCount()
+                == Math.max(1, expected.copies.listCountedCopies(entry.recordId()).size()));
   }
 
   private static void assertDirectoryMatches(

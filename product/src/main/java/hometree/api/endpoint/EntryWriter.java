@@ -23,6 +23,7 @@ public final class EntryWriter implements Json.ItemWriter<Entry> {
   private static final SerializedString REVISION = new SerializedString("revision");
   private static final SerializedString DEVICE = new SerializedString("device");
   private static final SerializedString AVAILABILITY = new SerializedString("availability");
+  private static final SerializedString COPY_COUNT = new SerializedString("copy_count");
   private static final SerializedString PATH = new SerializedString("path");
 
   private final ContentService content;
@@ -65,6 +66,10 @@ public final class EntryWriter implements Json.ItemWriter<Entry> {
     writeString(json, REVISION, entry.revision().isNone() ? null : entry.revision().toString());
     writeString(json, DEVICE, entry.device().isEmpty() ? null : entry.device());
     writeString(json, AVAILABILITY, content.getAvailability(entry).getWireName());
+    if (entry.copyCount() > 0) {
+      json.writeFieldName(COPY_COUNT);
+      json.writeNumber(entry.copyCount());
+    }
     if (path != null) {
       writeString(json, PATH, path);
     }

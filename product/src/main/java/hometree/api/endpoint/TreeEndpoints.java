@@ -136,6 +136,16 @@ public final class TreeEndpoints implements Endpoints {
       Json.writeStrings(json, "links", details.links());
       Json.writeObjects(json, "conflicts", details.conflicts(), EntryWriter::writeRevision);
       Json.writeObjects(json, "history", details.history(), EntryWriter::writeRevision);
+      Json.writeObjects(
+          json,
+          "annotated_copies",
+          details.annotatedCopies(),
+          (item, copy) -> {
+            item.writeStringField("id", copy.entry().id());
+            item.writeStringField("path", copy.path());
+            writeTextMap(item, "attributes", copy.attributes());
+            Json.writeStrings(item, "tags", copy.tags());
+          });
       Folder folder = details.folder();
       if (folder != null) {
         json.writeStringField("rule", folder.rule());

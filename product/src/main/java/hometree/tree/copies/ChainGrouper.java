@@ -5,7 +5,7 @@ import static hometree.store.index.RecordTable.NONE;
 import hometree.model.RecordType;
 import hometree.store.index.RecordTable;
 import hometree.store.index.ReplicaSnapshot;
-import hometree.tree.copies.Placement.Holder;
+import hometree.tree.copies.GroupingContext.Holder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -30,7 +30,7 @@ final class ChainGrouper {
   ChainGrouper(FingerprintChains chains, GroupWriter writer) {
     this.chains = chains;
     this.writer = writer;
-    this.snapshot = writer.placement.snapshot;
+    this.snapshot = writer.context.snapshot;
     this.table = snapshot.getTable();
     Arrays.fill(cachedContainers, NONE);
   }
@@ -55,7 +55,9 @@ final class ChainGrouper {
     Fingerprint fingerprint = Fingerprint.findCurrent(snapshot, row);
     Holder holder = findHolder(table.getParentRecord(row));
     if (fingerprint != null && holder != null) {
-      members.add(new GroupMember(row, table.getSize(row), fingerprint, holder));
+      members.add(
+          new GroupMember(
+              row, table.getSize(row), fingerprint, holder, writer.context.rankAnnotations(row)));
     }
   }
 
@@ -63,7 +65,7 @@ final class ChainGrouper {
     int slot = container % CACHED_CONTAINERS;
     if (cachedContainers[slot] != container) {
       cachedContainers[slot] = container;
-      cachedHolders[slot] = writer.placement.findHolder(container);
+      cachedHolders[slot] = writer.context.findHolder(container);
     }
     return cachedHolders[slot];
   }
@@ -115,9 +117,15 @@ final class ChainGrouper {
         : Long.compare(left.fingerprint().sampleHash(), right.fingerprint().sampleHash());
   }
 
-  /** Prefers the probable original: copying can only add to an mtime, and mostly to a name. */
+  /**
+   * Prefers the file that people have worked with, and then the probable original: copying can only
+   * add to an mtime, and mostly to a name.
+   */
   private int comparePreference(GroupMember left, GroupMember right) {
     int order = Boolean.compare(right.holder().isActive(), left.holder().isActive());
+    if (order == 0) {
+      order = Integer.compare(right.annotationRank(), left.annotationRank());
+    }
     if (order == 0) {
       order = Long.compare(getModifiedStep(left.row()), getModifiedStep(right.row()));
     }

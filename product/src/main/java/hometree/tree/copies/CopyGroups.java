@@ -4,7 +4,13 @@ import static hometree.store.index.RecordTable.NONE;
 
 import hometree.store.index.ReplicaSnapshot;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.lang.ref.WeakReference;
+import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.BitSetUtil;
+import org.roaringbitmap.RoaringBitmap;
+import org.roaringbitmap.RoaringBitmapWriter;
 
 /**
  * The groups of compared copies in one snapshot. Immutable. A row is that of a live file.
@@ -14,7 +20,9 @@ import java.util.function.IntConsumer;
  * copy</i> unless its device is retired or another member stands for its storage.
  */
 public final class CopyGroups {
-  final Placement placement;
+  private record Difference(WeakReference<RowMap> version, RoaringBitmap rows) {}
+
+  final GroupingContext context;
 
   /** For each file whose storage has several names: the row that stands for it, plus one. */
   final RowMap storageRows;
@@ -22,36 +30,92 @@ public final class CopyGroups {
   /** For each member: see {@link GroupLinks}. */
   private final RowMap links;
 
-  CopyGroups(Placement placement, RowMap links, RowMap storageRows) {
-    this.placement = placement;
+  /** The cached listings are updated together, so they ask for the same difference. */
+  private volatile @Nullable Difference lastDifference;
+
+  CopyGroups(GroupingContext context, RowMap links, RowMap storageRows) {
+    this.context = context;
     this.links = links;
     this.storageRows = storageRows;
   }
 
   public ReplicaSnapshot getSnapshot() {
-    return placement.snapshot;
+    return context.snapshot;
   }
 
-  /** Returns the argument of {@link #forEachChangedRow}, which does not retain the snapshot. */
+  /** Returns the argument of {@link #findChangedRows}, which does not retain the snapshot. */
   public RowMap getVersion() {
     return links;
   }
 
   /**
-   * Visits the rows, of either snapshot, whose link or counts differ in {@code version}. They
+   * Returns the rows, of either snapshot, whose link or counts differ in {@code version}. They
    * include a member of each group that differs.
    */
-  public void forEachChangedRow(RowMap version, IntConsumer action) {
-    links.forEachDifference(version, action);
+  public RoaringBitmap findChangedRows(RowMap version) {
+    Difference known = lastDifference;
+    if (known != null && version.equals(known.version().get())) {
+      return known.rows();
+    }
+    RoaringBitmapWriter<RoaringBitmap> writer = RoaringBitmapWriter.writer().get();
+    links.forEachDifference(version, writer::add);
+    RoaringBitmap rows = writer.get();
+    lastDifference = new Difference(new WeakReference<>(version), rows);
+    return rows;
+  }
+
+  /** Returns true only if there is no group. */
+  public boolean isEmpty() {
+    return links.equals(RowMap.EMPTY);
+  }
+
+  /** Visits {@link #getMembers} of each of {@code rows}, which may be any rows, once per group. */
+  public void forEachGroupOf(RoaringBitmap rows, Consumer<int[]> action) {
+    RoaringBitmap visited = new RoaringBitmap();
+    rows.forEach((int row) -> {
+      if (!visited.contains(row)) {
+        int[] members = getMembers(row);
+        if (members.length > 1) {
+          visited.add(members);
+        }
+        action.accept(members);
+      }
+    });
+  }
+
+  /** Returns {@code rows} without those to which another of them in the same group is preferred. */
+  public RoaringBitmap selectPreferredRows(RoaringBitmap rows) {
+    long[] words = BitSetUtil.toLongArray(rows);
+    long[] selected = words.clone();
+    links.forEachRowIn(
+        words,
+        (row, ownLink) -> {
+          // The walk ends at the nearest preferred row, so a group costs time linear in its size.
+          for (long link = ownLink; !GroupLinks.isFirst(link); ) {
+            int previous = GroupLinks.getPreviousRow(link);
+            if (previous / Long.SIZE < words.length
+                && (words[previous / Long.SIZE] >>> previous & 1) != 0) {
+              selected[row / Long.SIZE] &= ~(1L << row);
+              return;
+            }
+            link = links.getValue(previous);
+          }
+        });
+    return BitSetUtil.bitmapOf(selected);
   }
 
   public boolean isGrouped(int row) {
     return links.getValue(row) != 0;
   }
 
+  public boolean isAnnotated(int row) {
+    return context.isAnnotated(row);
+  }
+
   /** Returns whether the device that holds {@code row} is not retired. */
   public boolean isOnActiveDevice(int row) {
-    Placement.Holder holder = placement.findHolder(getSnapshot().getTable().getParentRecord(row));
+    GroupingContext.Holder holder =
+        context.findHolder(getSnapshot().getTable().getParentRecord(row));
     return holder != null && holder.isActive();
   }
 

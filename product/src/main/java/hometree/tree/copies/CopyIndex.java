@@ -7,8 +7,12 @@ import hometree.model.RecordType;
 import hometree.store.index.RecordTable;
 import hometree.store.index.ReplicaSnapshot;
 import hometree.tree.column.ParallelBlocks;
+import hometree.tree.identity.AnnotationIndex;
+import hometree.tree.identity.Component;
+import hometree.tree.order.SharedBitmaps;
 import java.util.concurrent.Executor;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.IntConsumer;
 import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
@@ -36,17 +40,17 @@ public final class CopyIndex {
     return newest;
   }
 
-  /** Returns the groups of the snapshot that {@code placement} describes. */
-  public CopyGroups deriveGroups(Placement placement) {
+  /** Returns the groups of the snapshot that {@code context} describes. */
+  public CopyGroups deriveGroups(GroupingContext context) {
     lock.lock();
     try {
-      int rowCount = placement.snapshot.getRowCount();
+      int rowCount = context.snapshot.getRowCount();
       CopyGroups known = newest;
       if (known != null && known.getSnapshot().getRowCount() == rowCount) {
         return known;
       }
       chains.extendTo(rowCount);
-      CopyGroups groups = computeGroups(known, placement);
+      CopyGroups groups = computeGroups(known, context);
       if (known == null || known.getSnapshot().getRowCount() < rowCount) {
         newest = groups;
       }
@@ -56,47 +60,55 @@ public final class CopyIndex {
     }
   }
 
-  private CopyGroups computeGroups(@Nullable CopyGroups known, Placement placement) {
-    CopyGroups empty = new CopyGroups(placement, RowMap.EMPTY, RowMap.EMPTY);
+  private CopyGroups computeGroups(@Nullable CopyGroups known, GroupingContext context) {
+    CopyGroups empty = new CopyGroups(context, RowMap.EMPTY, RowMap.EMPTY);
     if (chains.getNodeCount() == 0) {
       return empty;
     }
-    if (known == null || !known.placement.agreesWith(placement)) {
-      GroupWriter writer = new GroupWriter(known == null ? empty : known, placement, true);
+    if (known == null || !known.context.agreesWith(context)) {
+      GroupWriter writer = new GroupWriter(known == null ? empty : known, context, true);
       regroupChains(writer, chains.getNodeCount(), node -> chains.isHead(node) ? node : NONE);
       return writer.buildGroups();
     }
-    GroupWriter writer = new GroupWriter(known, placement, false);
-    int[] heads = removeChangedFiles(writer, known.getSnapshot().getRowCount()).toArray();
+    GroupWriter writer = new GroupWriter(known, context, false);
+    int[] heads = removeChangedFiles(writer, known.context).toArray();
     regroupChains(writer, heads.length, index -> heads[index]);
     return writer.buildGroups();
   }
 
-  /** Ungroups the files that differ at {@code otherRowCount}, and returns their chains' heads. */
-  private RoaringBitmap removeChangedFiles(GroupWriter writer, int otherRowCount) {
-    ReplicaSnapshot snapshot = writer.placement.snapshot;
+  /** Ungroups the files that differ in {@code other}, and returns their chains' heads. */
+  private RoaringBitmap removeChangedFiles(GroupWriter writer, GroupingContext other) {
+    int otherRowCount = other.snapshot.getRowCount();
+    ReplicaSnapshot snapshot = writer.context.snapshot;
     RoaringBitmap heads = new RoaringBitmap();
+    RoaringBitmap editedRecords = new RoaringBitmap();
     int end = Math.max(otherRowCount, snapshot.getRowCount());
     for (int row = Math.min(otherRowCount, snapshot.getRowCount()); row < end; row++) {
       int previous = table.getPreviousRow(row);
-      int file = table.getRecord(row);
+      int record = table.getRecord(row);
       if (table.getType(row) == RecordType.PROPERTY) {
-        String field = table.getField(file);
+        String field = table.getField(record);
         if (field.equals(Fields.FINGERPRINT)) {
           addHead(heads, row);
           addHead(heads, previous);
           writer.removeRow(snapshot.findRow(table.getParentRecord(row)));
-        } else if (field.equals(Fields.SHA256)) {
-          addHead(heads, snapshot.findPropertyRow(table.getParentRecord(row), Fields.FINGERPRINT));
+        } else if (field.equals(Fields.SHA256) || AnnotationIndex.isIndexedField(field)) {
+          AnnotationIndex.addSubjects(table, row, field, editedRecords);
         }
       } else if (previous != NONE) {
-        addHead(heads, snapshot.findPropertyRow(file, Fields.FINGERPRINT));
+        addHead(heads, snapshot.findPropertyRow(record, Fields.FINGERPRINT));
         writer.removeRow(previous);
       }
       if (row >= snapshot.getRowCount()) {
         writer.removeRow(row);
       }
     }
+    IntConsumer addFile =
+        row -> addHead(heads, snapshot.findPropertyRow(table.getRecord(row), Fields.FINGERPRINT));
+    Component.forEachComponent(
+        snapshot, editedRecords, component -> component.streamMemberRows().forEach(addFile));
+    SharedBitmaps.subtract(other.renamedRows, writer.context.renamedRows).stream().forEach(addFile);
+    SharedBitmaps.subtract(writer.context.renamedRows, other.renamedRows).stream().forEach(addFile);
     return heads;
   }
 

@@ -14,16 +14,16 @@ final class GroupWriter {
   /** What a network file system passes on of a file, whatever it does to inode numbers. */
   private record ExportedFile(String foldedName, long modifiedStep) {}
 
-  final Placement placement;
+  final GroupingContext context;
   private final RecordTable table;
   private final RowMap.Editor links;
   private final RowMap.Editor storageRows;
 
   /** Starts from the groups of {@code base}, or with {@code startsEmpty} from none. */
-  GroupWriter(CopyGroups base, Placement placement, boolean startsEmpty) {
-    this.placement = placement;
-    this.table = placement.snapshot.getTable();
-    int rowCount = Math.max(base.getSnapshot().getRowCount(), placement.snapshot.getRowCount());
+  GroupWriter(CopyGroups base, GroupingContext context, boolean startsEmpty) {
+    this.context = context;
+    this.table = context.snapshot.getTable();
+    int rowCount = Math.max(base.getSnapshot().getRowCount(), context.snapshot.getRowCount());
     links = new RowMap.Editor(base.getVersion(), rowCount, startsEmpty);
     storageRows = new RowMap.Editor(base.storageRows, rowCount, startsEmpty);
   }
@@ -53,7 +53,7 @@ final class GroupWriter {
     boolean isWorthHashing = isDisputed;
     for (int index = 0; index < members.size(); index++) {
       nameCounts[storageIndexes[index]]++;
-      Placement.Holder holder = members.get(index).holder();
+      GroupingContext.Holder holder = members.get(index).holder();
       // A snapshot has the inode of a file that may since have changed outside the samples.
       isWorthHashing |=
           storageIndexes[index] != storageIndexes[0]
@@ -84,7 +84,7 @@ final class GroupWriter {
   }
 
   CopyGroups buildGroups() {
-    return new CopyGroups(placement, links.buildMap(), storageRows.buildMap());
+    return new CopyGroups(context, links.buildMap(), storageRows.buildMap());
   }
 
   /**

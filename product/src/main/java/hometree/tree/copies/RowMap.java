@@ -136,6 +136,22 @@ public final class RowMap {
     }
   }
 
+  /** As {@link #forEachRow}, for the rows whose bit in {@code filterWords} is set. */
+  void forEachRowIn(long[] filterWords, Visitor visitor) {
+    int wordCount = Math.min(filterWords.length, pages.length * PAGE_WORDS);
+    for (int index = 0, rank = 0; index < wordCount; index++) {
+      Page page = pages[index / PAGE_WORDS];
+      long word = page.words[index % PAGE_WORDS];
+      rank = index % PAGE_WORDS == 0 ? 0 : rank;
+      for (long rest = word & filterWords[index]; rest != 0; rest &= rest - 1) {
+        visitor.visitRow(
+            index * Long.SIZE + Long.numberOfTrailingZeros(rest),
+            page.values[rank + Long.bitCount(word & (Long.lowestOneBit(rest) - 1))]);
+      }
+      rank += Long.bitCount(word);
+    }
+  }
+
   /** Visits the rows that {@code other} maps to another value, in ascending order. */
   void forEachDifference(RowMap other, IntConsumer action) {
     int pageCount = this == other ? 0 : Math.max(pages.length, other.pages.length);

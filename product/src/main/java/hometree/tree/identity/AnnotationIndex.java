@@ -131,6 +131,16 @@ public final class AnnotationIndex {
     return candidates.getOrDefault(fieldPrefix, NO_RECORDS);
   }
 
+  /** Returns whether {@code record} is in any of the {@link #getCandidates}. */
+  public boolean isCandidate(int record) {
+    for (RoaringBitmap records : candidates.values()) {
+      if (records.contains(record)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Returns the union of all {@link #getCandidates}. */
   public RoaringBitmap computeAllCandidates() {
     return RoaringBitmap.or(candidates.values().iterator());

@@ -4,6 +4,7 @@ import static hometree.store.index.RecordTable.NONE;
 
 import hometree.tree.column.RowColumns;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Arrays;
@@ -48,6 +49,18 @@ final class HashLookup {
     IntSet openHashes = new IntOpenHashSet(new int[] {hash});
     scanUnsorted(openHashes, visitor);
     return openHashes.isEmpty();
+  }
+
+  /** See {@link Overlay#findAllWithHashes}. */
+  int[] findAll(int[] hashes) {
+    IntSet distinctHashes = new IntOpenHashSet(hashes);
+    IntArrayList rows = new IntArrayList();
+    IntPredicate addRow = rows::add;
+    for (Search search : searchSorted(distinctHashes.toIntArray())) {
+      findInRun(search, addRow.negate());
+    }
+    scanUnsorted(distinctHashes, addRow);
+    return rows.toIntArray();
   }
 
   /** See {@link Overlay#findHashPeers}. */

@@ -103,6 +103,13 @@ public final class Overlay {
     return createHashLookup().findPeers(rows);
   }
 
+  /**
+   * Returns the members with one of {@code hashes}. The order must be {@link RowOrder#NAME_HASH}.
+   */
+  public int[] findAllWithHashes(int[] hashes) {
+    return createHashLookup().findAll(hashes);
+  }
+
   /** Returns the members as a base with nothing pending. The keys must be ascending. */
   public SortedRows merge() {
     if (getPendingCount() == 0) {

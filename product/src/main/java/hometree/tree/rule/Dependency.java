@@ -10,6 +10,6 @@ public enum Dependency {
   TIME_ZONE,
   /** The household's reference date. */
   REFERENCE_DATE,
-  /** Every other file: no delta is enough. */
-  OTHER_FILES
+  /** Which files are copies of the file, and their annotations. */
+  COPIES
 }

@@ -6,6 +6,7 @@ import hometree.store.index.RecordTable;
 import hometree.store.index.ReplicaSnapshot;
 import hometree.tree.column.LocalTimes;
 import hometree.tree.column.RowColumns;
+import hometree.tree.copies.CopyGroups;
 import hometree.tree.identity.AnnotationIndex;
 import hometree.tree.rule.Expression.And;
 import hometree.tree.rule.Expression.Literal;
@@ -23,7 +24,12 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.roaringbitmap.RoaringBitmap;
 
-/** Turns a rule into a filter over one snapshot, cheapest terms first. Thread-safe. */
+/**
+ * Turns a rule into a filter over one snapshot, cheapest terms first. Thread-safe.
+ *
+ * <p>A parameter {@code isExcluding} says that a match counts against a file. An annotation then
+ * applies to all copies, or a copy would be listed in place of the file that it excludes.
+ */
 final class FilterCompiler {
   private final Expression expression;
   private final ReplicaSnapshot snapshot;
@@ -34,6 +40,7 @@ final class FilterCompiler {
   private final LocalTimes times;
   private final boolean isFullScan;
   private final IdentityHashMap<RoaringBitmap, RowFilter> recordFilters = new IdentityHashMap<>();
+  private final IdentityHashMap<RoaringBitmap, RowFilter> groupFilters = new IdentityHashMap<>();
   private final Map<String, Integer> containersByPath = new ConcurrentHashMap<>();
 
   /** {@code isFullScan} enables preparations that pay off only over many rows. */
@@ -56,31 +63,31 @@ final class FilterCompiler {
 
   /** Returns a new filter for one thread. Its candidates must be live files. */
   RowFilter createFilter() {
-    RowFilter filter = compileExpression(expression);
+    RowFilter filter = compileExpression(expression, false);
     if (!resolver.showsAllFiles()) {
       filter = RowFilter.ofAll(filter, locations.createShownFilter());
     }
     return expression.containsTerm(term -> term.key() == Key.HIDDEN)
         ? filter
-        : RowFilter.ofAll(filter, compileExpression(new Literal(Key.HIDDEN, "false")));
+        : RowFilter.ofAll(filter, compileExpression(new Literal(Key.HIDDEN, "false"), false));
   }
 
-  private RowFilter compileExpression(Expression expression) {
+  private RowFilter compileExpression(Expression expression, boolean isExcluding) {
     return switch (expression) {
-      case And and -> RowFilter.ofAll(compileOperands(and.operands()));
-      case Or or -> compileAlternatives(or.operands());
-      case Not not -> compileExpression(not.operand()).negate();
-      case Literal literal -> compileLiteral(literal);
-      case Pattern pattern -> compilePattern(pattern);
-      case Range range -> compileRange(range);
+      case And and -> RowFilter.ofAll(compileOperands(and.operands(), isExcluding));
+      case Or or -> compileAlternatives(or.operands(), isExcluding);
+      case Not not -> compileExpression(not.operand(), !isExcluding).negate();
+      case Literal literal -> compileLiteral(literal, isExcluding);
+      case Pattern pattern -> compilePattern(pattern, isExcluding);
+      case Range range -> compileRange(range, isExcluding);
       case Past past -> {
         long firstDay = snapshot.getHousehold().referenceDate().minus(past.period()).toEpochDay();
-        yield compileRange(new Range(past.key(), firstDay, Scale.EPOCH_DAYS.max));
+        yield compileRange(new Range(past.key(), firstDay, Scale.EPOCH_DAYS.max), isExcluding);
       }
     };
   }
 
-  private RowFilter compileAlternatives(List<Expression> operands) {
+  private RowFilter compileAlternatives(List<Expression> operands, boolean isExcluding) {
     List<Literal> extensionTerms = new ArrayList<>();
     List<Expression> others = new ArrayList<>();
     for (Expression operand : operands) {
@@ -90,25 +97,26 @@ final class FilterCompiler {
         others.add(operand);
       }
     }
-    RowFilter filter = RowFilter.ofAny(compileOperands(others));
+    RowFilter filter = RowFilter.ofAny(compileOperands(others, isExcluding));
     return extensionTerms.isEmpty()
         ? filter
         : RowFilter.ofAny(ColumnFilters.createExtensionFilter(columns, extensionTerms), filter);
   }
 
-  private RowFilter[] compileOperands(List<Expression> operands) {
+  private RowFilter[] compileOperands(List<Expression> operands, boolean isExcluding) {
     return operands.stream()
         .sorted(Comparator.comparingInt(FilterCompiler::estimateCost))
-        .map(this::compileExpression)
+        .map(operand -> compileExpression(operand, isExcluding))
         .toArray(RowFilter[]::new);
   }
 
-  private RowFilter compileLiteral(Literal term) {
+  private RowFilter compileLiteral(Literal term, boolean isExcluding) {
     return switch (term.key()) {
-      case HIDDEN -> {
-        RowFilter hidden = createHiddenFilter();
-        yield Boolean.parseBoolean(term.value()) ? hidden : hidden.negate();
-      }
+      case SHOW -> (_, candidates) -> candidates;
+      case HIDDEN ->
+          Boolean.parseBoolean(term.value())
+              ? createHiddenFilter(isExcluding)
+              : createHiddenFilter(!isExcluding).negate();
       case UNDER ->
           locations.createUnderFilter(
               term, containersByPath.computeIfAbsent(term.value(), resolver::findContainer));
@@ -116,46 +124,63 @@ final class FilterCompiler {
     };
   }
 
-  private RowFilter compilePattern(Pattern term) {
+  private RowFilter compilePattern(Pattern term, boolean isExcluding) {
     Glob glob = new Glob(term.glob());
     return switch (term.key()) {
       case PATH -> locations.createPathFilter(term, columns, glob);
       case DEVICE -> locations.createDeviceFilter(term, glob);
       case VOLUME -> locations.createVolumeFilter(term, glob, Volume::name);
       case TAG ->
-          RowFilter.ofAll(
-              getAnnotatedFiles(Fields.TAG_PREFIX),
+          restrictToAnnotated(
+              Fields.TAG_PREFIX,
+              isExcluding,
               PropertyFilter.createTagFilter(snapshot, resolver.getAnnotationIndex(), glob));
-      case NOTE -> createTextFilter(Fields.NOTE, glob);
+      case NOTE -> createTextFilter(Fields.NOTE, glob, isExcluding);
       default ->
           RowFilter.ofAny(
               ColumnFilters.createNameFilter(columns, glob),
-              createTextFilter(Fields.DISPLAY_NAME, glob));
+              createTextFilter(Fields.DISPLAY_NAME, glob, false));
     };
   }
 
-  private RowFilter compileRange(Range range) {
+  private RowFilter compileRange(Range range, boolean isExcluding) {
     return switch (range.key()) {
       case SIZE -> ColumnFilters.createSizeFilter(table, range.min(), range.max());
       case COPIES -> ColumnFilters.createCopiesFilter(resolver.getCopyGroups(), range);
-      case RATING -> createRatingFilter(range.min(), range.max());
+      case RATING -> createRatingFilter(range.min(), range.max(), isExcluding);
       default -> ColumnFilters.createDateFilter(table, times, range);
     };
   }
 
-  private RowFilter createHiddenFilter() {
+  private RowFilter createHiddenFilter(boolean isExcluding) {
     AnnotationIndex annotations = resolver.getAnnotationIndex();
-    RowFilter files = getRecordFilter(annotations.getHiddenRecords());
+    RoaringBitmap hidden = annotations.getHiddenRecords();
+    RowFilter files = restrictToRecords(hidden, isExcluding, (_, candidates) -> candidates);
     return annotations.getHiddenDirectories().isEmpty()
         ? files
         : RowFilter.ofAny(files, locations.createHiddenFilter(annotations.getHiddenDirectories()));
   }
 
-  /**
-   * Returns a filter that passes at least the files with a field that starts with {@code prefix}.
-   */
-  private RowFilter getAnnotatedFiles(String prefix) {
-    return getRecordFilter(resolver.getAnnotationIndex().getCandidates(prefix));
+  /** Returns {@code filter}, applied only to the files that may have the field {@code prefix}. */
+  private RowFilter restrictToAnnotated(String prefix, boolean isExcluding, RowFilter filter) {
+    return restrictToRecords(
+        resolver.getAnnotationIndex().getCandidates(prefix), isExcluding, filter);
+  }
+
+  private synchronized RowFilter restrictToRecords(
+      RoaringBitmap records, boolean isExcluding, RowFilter filter) {
+    RowFilter own = RowFilter.ofAll(getRecordFilter(records), filter);
+    if (!isExcluding || records.isEmpty()) {
+      return own;
+    }
+    CopyGroups groups = resolver.getCopyGroups();
+    RowFilter copies = new CopyFilter(groups, own);
+    return isFullScan
+        ? RowFilter.ofAll(
+            groupFilters.computeIfAbsent(
+                records, _ -> CopyFilter.createGroupFilter(groups, records)),
+            copies)
+        : copies;
   }
 
   private synchronized RowFilter getRecordFilter(RoaringBitmap records) {
@@ -168,18 +193,20 @@ final class FilterCompiler {
         : RowFilter.ofPredicate(row -> records.contains(table.getRecord(row)));
   }
 
-  private RowFilter createTextFilter(String field, Glob glob) {
-    return RowFilter.ofAll(
-        getAnnotatedFiles(field),
+  private RowFilter createTextFilter(String field, Glob glob, boolean isExcluding) {
+    return restrictToAnnotated(
+        field,
+        isExcluding,
         PropertyFilter.createTextFilter(snapshot, resolver.getAnnotationIndex(), field, glob));
   }
 
   /** A file without a rating has the rating 0. */
-  private RowFilter createRatingFilter(long min, long max) {
+  private RowFilter createRatingFilter(long min, long max, boolean isExcluding) {
     return min == 0
-        ? createRatingFilter(max + 1, Scale.STARS.max).negate()
-        : RowFilter.ofAll(
-            getAnnotatedFiles(Fields.RATING),
+        ? createRatingFilter(max + 1, Scale.STARS.max, !isExcluding).negate()
+        : restrictToAnnotated(
+            Fields.RATING,
+            isExcluding,
             PropertyFilter.createRatingFilter(snapshot, resolver.getAnnotationIndex(), min, max));
   }
 

@@ -5,19 +5,20 @@ import java.util.Set;
 
 /** What a term tests, in ascending order of the cost per row. */
 enum Key {
+  SHOW,
   KIND,
   EXT,
   SIZE,
   MODIFIED(Dependency.TIME_ZONE),
   TAKEN(Dependency.TIME_ZONE),
-  COPIES(Dependency.OTHER_FILES),
+  COPIES(Dependency.COPIES),
   DEVICE(Dependency.PATHS),
   VOLUME(Dependency.PATHS),
   UNDER(Dependency.PATHS),
-  TAG(Dependency.PROPERTIES),
-  RATING(Dependency.PROPERTIES),
+  TAG(Dependency.PROPERTIES, Dependency.COPIES),
+  RATING(Dependency.PROPERTIES, Dependency.COPIES),
   HIDDEN(Dependency.PROPERTIES),
-  NOTE(Dependency.PROPERTIES),
+  NOTE(Dependency.PROPERTIES, Dependency.COPIES),
   NAME(Dependency.PROPERTIES),
   PATH(Dependency.PATHS);
 

@@ -64,6 +64,11 @@ public final class Rule {
             || (readsDisplayName && field.equals(Fields.DISPLAY_NAME));
   }
 
+  /** Returns whether every matching file is listed, instead of one per group of copies. */
+  public boolean showsCopies() {
+    return expression.containsTerm(new Expression.Literal(Key.SHOW, "copies")::equals);
+  }
+
   private boolean hasKey(Key key) {
     return expression.containsTerm(term -> term.key() == key);
   }

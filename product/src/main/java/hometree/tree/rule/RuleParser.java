@@ -53,6 +53,14 @@ final class RuleParser {
     if (!parser.scanner.isAtEnd()) {
       throw parser.createError("a term, or an earlier \"(\" for this parenthesis");
     }
+    List<Expression> conjuncts =
+        expression instanceof Expression.And and ? and.operands() : List.of(expression);
+    if (conjuncts.stream()
+        .filter(each -> !(each instanceof Expression.Term))
+        .anyMatch(each -> each.containsTerm(term -> term.key() == Key.SHOW))) {
+      throw parser.scanner.createError(
+          0, "show: outside every \"-\" and \"OR\", because it applies to the whole rule");
+    }
     return expression;
   }
 

@@ -23,6 +23,7 @@ final class TextValueParser {
         switch (key) {
           case KIND -> "one of the kinds " + KINDS;
           case HIDDEN -> "true or false";
+          case SHOW -> "copies";
           case UNDER -> "a path that starts with /Devices";
           default -> "a value for " + key.getText();
         };
@@ -32,6 +33,7 @@ final class TextValueParser {
         switch (key) {
           case KIND -> createKind(text);
           case HIDDEN -> createHidden(text);
+          case SHOW -> text.equals("copies") ? new Literal(Key.SHOW, text) : null;
           case UNDER -> createUnder(text);
           case EXT -> createExtension(Glob.normalizePattern(glob));
           case PATH, NOTE -> createSubstring(key, glob);

@@ -23,7 +23,7 @@ import hometree.store.index.ReplicaSnapshot;
 import hometree.tree.column.Names;
 import hometree.tree.copies.CopyGroups;
 import hometree.tree.copies.CopyIndex;
-import hometree.tree.copies.Placement;
+import hometree.tree.copies.GroupingContext;
 import hometree.tree.identity.AnnotationIndex;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -33,6 +33,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
 
 /** Builds snapshots without a replica, with a resolver that follows the rows' own parents. */
 final class IndexFixture {
@@ -114,7 +115,8 @@ final class IndexFixture {
     return new DirectoryResolver() {
       @Override
       public CopyGroups getCopyGroups() {
-        return copyIndex.deriveGroups(new Placement(snapshot, this::findVolume, 0));
+        return copyIndex.deriveGroups(
+            new GroupingContext(snapshot, this::findVolume, 0, annotations, new RoaringBitmap()));
       }
 
       @Override

@@ -6,9 +6,11 @@ import hometree.model.Body;
 import hometree.model.Fields;
 import hometree.model.Id;
 import hometree.model.RecordKey;
+import hometree.model.Sha256;
 import hometree.store.index.OffHeapPageAllocator;
 import hometree.store.index.ReplicaSnapshot;
 import hometree.tree.column.RowColumns;
+import hometree.tree.copies.Fingerprint;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -112,6 +114,13 @@ public final class RuleBenchmark {
               taken);
       originals[i % originals.length] = body;
       Id id = fixture.createRecord(body);
+      if (i % 5 < 2) {
+        byte[] digest = Sha256.computeDigest((body.decodeText() + body.size()).getBytes(UTF_8));
+        fixture.putRecord(
+            new RecordKey(id, Fields.FINGERPRINT),
+            Fingerprint.ofWholeFile(digest).encodeBody(id),
+            null);
+      }
       if (random.nextInt(50) == 0) {
         fixture.putRecord(new RecordKey(id, Fields.TAG_PREFIX + "tax"), Body.ofText(""), null);
         fixture.putRecord(new RecordKey(id, Fields.RATING), Body.ofText("4"), null);

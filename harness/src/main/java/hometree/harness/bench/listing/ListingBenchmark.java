@@ -25,7 +25,10 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 
-/** Times pages, searches and iteration on a {@link Tree}. The argument is the number of files. */
+/**
+ * Times pages, searches and iteration on a {@link Tree}. The arguments are the number of files and,
+ * optionally, how many of them are copies.
+ */
 public final class ListingBenchmark {
   private static final int PAGE_SIZE = 200;
   private static final int BURST_CHANGES = 300_000;
@@ -47,13 +50,18 @@ public final class ListingBenchmark {
   private final SplittableRandom random = new SplittableRandom(2);
   private LatencyRecorder latencies = new LatencyRecorder();
 
-  private ListingBenchmark(Replica replica, int fileCount) {
+  private ListingBenchmark(Replica replica, int fileCount, int copyCount) {
     this.replica = replica;
-    populator = new ReplicaPopulator(replica, fileCount);
+    populator = new ReplicaPopulator(replica, fileCount - copyCount);
+    BackupPopulator backups = new BackupPopulator(replica);
+    backups.writeFingerprints(backups.createCopies(copyCount));
     long start = System.nanoTime();
     tree = Tree.start(replica);
     tree.getView();
     latencies.recordSince("first view", start);
+    start = System.nanoTime();
+    tree.getView().getCopyGroups();
+    latencies.recordSince("first grouping of copies", start);
   }
 
   public static void main(String[] arguments) {
@@ -64,7 +72,9 @@ public final class ListingBenchmark {
       Environment environment =
           Environment.ofSystem(apply, background, new OffHeapPageAllocator(directory));
       new ListingBenchmark(
-              Replica.open(store, new DeviceId(1, 1), environment), Integer.parseInt(arguments[0]))
+              Replica.open(store, new DeviceId(1, 1), environment),
+              Integer.parseInt(arguments[0]),
+              arguments.length > 1 ? Integer.parseInt(arguments[1]) : 0)
           .runPhases();
     } finally {
       Directories.deleteRecursively(directory);

@@ -4,15 +4,18 @@ import hometree.model.Id;
 import hometree.model.Volume;
 import hometree.store.index.Household;
 import hometree.store.index.ReplicaSnapshot;
+import hometree.tree.identity.AnnotationIndex;
+import hometree.tree.identity.Component;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
 
-/** The device or portable drive that holds each directory of one snapshot. Immutable. */
-public final class Placement {
+/** What the groups of one snapshot depend on besides the files and fingerprints. Immutable. */
+public final class GroupingContext {
   /**
    * What a volume is stored on.
    *
@@ -24,18 +27,28 @@ public final class Placement {
   final ReplicaSnapshot snapshot;
   private final IntUnaryOperator findVolume;
   private final int epoch;
+  private final AnnotationIndex annotations;
+  final RoaringBitmap renamedRows;
   private final Map<Integer, Holder> holdersByVolume = new HashMap<>();
 
   /**
-   * Creates the placement.
+   * Creates the context.
    *
    * @param findVolume maps a container's record to that of its volume, or of the household if none
    * @param epoch differs between two snapshots if a directory has changed its volume
+   * @param renamedRows the rows that are listed under a display name
    */
-  public Placement(ReplicaSnapshot snapshot, IntUnaryOperator findVolume, int epoch) {
+  public GroupingContext(
+      ReplicaSnapshot snapshot,
+      IntUnaryOperator findVolume,
+      int epoch,
+      AnnotationIndex annotations,
+      RoaringBitmap renamedRows) {
     this.snapshot = snapshot;
     this.findVolume = findVolume;
     this.epoch = epoch;
+    this.annotations = annotations;
+    this.renamedRows = renamedRows;
     Household household = snapshot.getHousehold();
     for (Map.Entry<Id, Volume> entry : household.volumes().entrySet()) {
       Volume volume = entry.getValue();
@@ -54,8 +67,18 @@ public final class Placement {
     return holdersByVolume.get(findVolume.applyAsInt(container));
   }
 
+  boolean isAnnotated(int row) {
+    int record = snapshot.getTable().getRecord(row);
+    return annotations.isCandidate(record) && Component.ofRecord(snapshot, record).isAnnotated();
+  }
+
+  /** Returns 2 for a file with a display name, 1 for one with other annotations, and else 0. */
+  int rankAnnotations(int row) {
+    return !isAnnotated(row) ? 0 : renamedRows.contains(row) ? 2 : 1;
+  }
+
   /** Returns whether each directory that both snapshots have has the same holder in both. */
-  boolean agreesWith(Placement other) {
+  boolean agreesWith(GroupingContext other) {
     int commonRecordCount = Math.min(snapshot.getRecordCount(), other.snapshot.getRecordCount());
     return epoch == other.epoch
         && Stream.concat(holdersByVolume.keySet().stream(), other.holdersByVolume.keySet().stream())

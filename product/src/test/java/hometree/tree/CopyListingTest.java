@@ -1,0 +1,116 @@
+package hometree.tree;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+
+import hometree.model.ErrorCode;
+import hometree.model.Fields;
+import hometree.model.Id;
+import hometree.model.RecordKey;
+import hometree.model.RecordType;
+import hometree.model.Volume;
+import hometree.store.BodyCodec;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class CopyListingTest extends TreeFixture {
+  private final Id drive = create(BodyCodec.encodeVolume(new Volume("drive", NAS, true)));
+  private final Id backup = createComparedFile(drive, "IMG_1 (1).JPG", "beach");
+  private final Id original = createComparedFile(volume, "IMG_1.JPG", "beach");
+
+  CopyListingTest() {
+    editor.putFolder("/Photos", "kind:photo,video", List.of());
+  }
+
+  @Test
+  void listsThePreferredCopyThatMatches() {
+    assertThat(search("kind:photo"))
+        .extracting(Entry::recordId, Entry::copyCount)
+        .containsExactly(tuple(original, 2));
+    assertThat(search("device:drive")).extracting(Entry::recordId).containsExactly(backup);
+    assertThat(search("kind:photo SHOW:Copies")).hasSize(2);
+    assertThat(listNames("/Devices/drive")).containsExactly("IMG_1 (1).JPG");
+  }
+
+  @Test
+  void refusesShowInsideAnotherOperator() {
+    for (String rule : List.of("-show:copies", "a OR show:copies", "a -(b show:copies)")) {
+      assertRefused(ErrorCode.INVALID_RULE, "whole rule", () -> search(rule));
+    }
+  }
+
+  @Test
+  void listsACopyApartAsSoonAsItChanges() {
+    assertThat(listNames("/Photos")).containsExactly("IMG_1.JPG");
+    put(RecordKey.ofEntity(backup), createFileBody(drive, "IMG_1 (1).JPG", 100));
+    assertThat(listNames("/Photos")).containsExactlyInAnyOrder("IMG_1 (1).JPG", "IMG_1.JPG");
+  }
+
+  @Test
+  void showsTheAnnotationsOfAllCopiesOnTheEntryOnly() {
+    editor.applyEdits(List.of(createFieldEdit(backup, Fields.DISPLAY_NAME, "Beach.jpg")));
+    editor.applyEdits(
+        List.of(
+            createTagEdit(backup, List.of("sea"), List.of()),
+            createTagEdit(original, List.of("SEA", "summer"), List.of()),
+            createFieldEdit(original, Fields.RATING, "5")));
+    EntryDetails entry = tree.getView().stat("/Photos/Beach.jpg");
+    assertThat(entry.tags()).containsExactly("sea", "summer");
+    assertThat(entry.attributes()).isEqualTo(Map.of("display_name", "Beach.jpg", "rating", "5"));
+    EntryDetails file = tree.getView().statById(backup.toString());
+    assertThat(file.tags()).containsExactly("sea");
+    assertThat(file.annotatedCopies())
+        .extracting(EntryDetails::path)
+        .containsExactly(MEDIA + "/IMG_1.JPG");
+  }
+
+  @Test
+  void listsNoCopyInPlaceOfAnExcludedFile() {
+    editor.applyEdits(
+        List.of(
+            createTagEdit(original, List.of("sorted"), List.of()),
+            createFieldEdit(original, Fields.RATING, "3")));
+    assertThat(search("-tag:sorted")).isEmpty();
+    assertThat(search("rating:0")).isEmpty();
+    editor.applyEdits(List.of(createFieldEdit(original, Fields.HIDDEN, "true")));
+    assertThat(listNames("/Photos")).isEmpty();
+    assertThat(search("hidden:true")).extracting(Entry::recordId).containsExactly(original);
+  }
+
+  @Test
+  void keepsThePhotoWhoseBackupDirectoryIsHidden() {
+    Id directory = create(createBody(RecordType.DIRECTORY, drive, "old"));
+    createComparedFile(directory, "a.jpg", "beach");
+    editor.applyEdits(List.of(createFieldEdit(directory, Fields.HIDDEN, "true")));
+    assertThat(listNames("/Photos")).containsExactly("IMG_1.JPG");
+  }
+
+  @Test
+  void givesALivePhotoOneStemWhicheverNameClashes() {
+    Id photo = createComparedFile(volume, "IMG_2.HEIC", "dog");
+    createComparedFile(drive, "IMG_2.HEIC", "dog");
+    Id video = createComparedFile(drive, "IMG_2.MOV", "dog running");
+    assertThat(listNames("/Photos")).containsExactly("IMG_1.JPG", "IMG_2.HEIC", "IMG_2.MOV");
+
+    Id directory = create(createBody(RecordType.DIRECTORY, volume, "second phone"));
+    Id other = createFile(directory, "other");
+    for (String name : List.of("img_2.heic", "IMG_2.MOV")) {
+      put(RecordKey.ofEntity(other), createFileBody(directory, name, 7));
+      assertThat(listNames("/Photos"))
+          .containsExactlyInAnyOrder(
+              "IMG_1.JPG",
+              EntryNames.appendSuffix("IMG_2.HEIC", photo),
+              EntryNames.appendSuffix("IMG_2.MOV", photo),
+              EntryNames.appendSuffix(name, other));
+    }
+    for (Id suffix : List.of(photo, video)) {
+      String path = "/Photos/" + EntryNames.appendSuffix("IMG_2.MOV", suffix);
+      assertThat(tree.getView().resolve(path).recordId()).isEqualTo(video);
+    }
+  }
+
+  private List<Entry> search(String rule) {
+    return tree.getView().search(rule, PageRequest.ofFirst(SortKey.NAME, false, 100)).entries();
+  }
+}
