@@ -7,9 +7,11 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
 
-/** A fixed sequence of rows, whose elements are created one page at a time. */
+/** A fixed sequence of rows, whose elements are created one batch at a time. */
 final class RowListSource<T> implements PageSource<T> {
-  private final int[] rows;
+  private static final int BATCH_ROW_COUNT = 100;
+
+private final int[] rows;
   private final Function<int[], List<T>> createElements;
 
   RowListSource(int[] rows, Function<int[], List<T>> createElements) {
@@ -34,7 +36,7 @@ final class RowListSource<T> implements PageSource<T> {
 
   @Override
   public Slice<T> readSlice(int offset, int previousRow, int limit) {
-    return new Slice<>(
-        createElements.apply(Arrays.stream(rows).skip(offset).limit(limit).toArray()), NONE);
+    return new Slice<>(new LazyList<>(Math.clamp((long) rows.length - offset, 0, limit), BATCH_ROW_COUNT,
+ (start, end) -> createElements.apply(Arrays.copyOfRange(rows, offset + start, offset + end))), NONE);
   }
 }

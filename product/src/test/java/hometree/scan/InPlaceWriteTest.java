@@ -1,5 +1,6 @@
 package hometree.scan;
 
+import hometree.platform.disk.TestFileSystems;
 import static hometree.transport.Waiting.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -27,8 +28,12 @@ class InPlaceWriteTest extends ScanTestBase {
   private static final int IMAGE_BYTES = 64 << 20;
 
   @ParameterizedTest
-  @ValueSource(strings = {"status=none", "oflag=direct"})
-  void currentVersionWasNeverServedWithOtherBytes(String writeOption) throws Exception {
+  @CsvSource({"status=none, false", "oflag=direct, false", "status=none, true"})
+  void currentVersionWasNeverServedWithOtherBytes(String writeOption, boolean isPortableImplementation) throws Exception {
+    if (isPortableImplementation) {
+      laptop.fileSystems = TestFileSystems::openPortable;
+      laptop.faults.isWatched = true;
+    }
     byte[] bytes = new byte[IMAGE_BYTES];
     Path image = Files.write(disk.resolve("image"), bytes);
     attachFiles();
@@ -48,6 +53,12 @@ class InPlaceWriteTest extends ScanTestBase {
               .start();
       while (writer.isAlive()) {
         readLastByte(firstBytesByVersion);
+      }
+      if (isPortableImplementation) {
+        // Notifications arrive in order, so that of the write precedes this one.
+        String marker = "marker" + value;
+        writeFile(marker, "");
+        waitUntil("the marker is listed", () -> laptop.listEntries().containsKey(marker));
       }
       waitUntil("the image is read", () -> readLastByte(firstBytesByVersion));
 

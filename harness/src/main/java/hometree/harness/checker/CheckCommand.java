@@ -27,6 +27,9 @@ public final class CheckCommand implements Callable<Integer> {
   @Option(names = "--runs", description = "Number of consecutive seeds (default: 1).")
   int runCount = 1;
 
+@Option(names = "--no-faults", description = "Run only the load, so that every refusal is a violation.")
+boolean omitsFaults;
+
   @Override
   public Integer call() {
     Options.requireRange(command, "--runs", runCount, 1, Integer.MAX_VALUE);
@@ -35,7 +38,7 @@ public final class CheckCommand implements Callable<Integer> {
       Plan plan = planOptions.createPlan(command, run, 0);
       Path directory = Directories.createTemporary("hometree-check-" + plan.seed() + "-");
       System.out.println("seed " + plan.seed() + " in " + directory);
-      Report report = LocalRun.checkPlan(plan, directory);
+      Report report = LocalRun.checkPlan(plan, directory, !omitsFaults);
       System.out.println(report);
       if (report.hasViolations()) {
         failureCount++;

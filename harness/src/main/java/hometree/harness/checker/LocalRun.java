@@ -28,6 +28,11 @@ public final class LocalRun {
 
   /** Runs {@code plan} in the empty {@code directory}, which keeps the history and the logs. */
   public static Report checkPlan(Plan plan, Path directory) {
+    return checkPlan(plan, directory, true);
+  }
+
+  /** Without {@code injectsFaults}, nothing but a rewrite excuses a failed read. */
+  static Report checkPlan(Plan plan, Path directory, boolean injectsFaults) {
     Path historyFile = Directories.createRecursively(directory).resolve("history.jsonl");
     String[] names =
         IntStream.range(0, plan.deviceCount())
@@ -44,7 +49,7 @@ public final class LocalRun {
       devices.forEach(CheckedDevice::recordSetup);
       household.waitUntilConverged();
       Concurrency.runInParallel(devices, CheckedDevice::loadSlotIds);
-      new Load(devices, Event.getCurrentMicros()).runClients(List.of(), true);
+      new Load(devices, Event.getCurrentMicros()).runClients(List.of(), injectsFaults);
       devices.forEach(device -> device.recordStop(Event.getCurrentMicros()));
       readFinalStates(devices).forEach(recorder::recordEvent);
     }

@@ -35,6 +35,7 @@ public final class NioFileSystem extends DirectoryFileSystem {
 
   private final Path root;
   private final boolean hasBirthTimes;
+private final OpenedPaths openedPaths = new OpenedPaths();
 
   /**
    * Opens {@code root}.
@@ -82,7 +83,9 @@ public final class NioFileSystem extends DirectoryFileSystem {
   @Override
   public OpenFile openFile(VolumePath path) throws IOException {
     readFileStatus(path);
-    FileChannel channel = FileChannel.open(resolve(path), StandardOpenOption.READ, NOFOLLOW_LINKS);
+    Path file = resolve(path);
+    openedPaths.recordOpen(file, toNanos((FileTime) Files.getAttribute(file, "unix:ctime", NOFOLLOW_LINKS)));
+    FileChannel channel = FileChannel.open(file, StandardOpenOption.READ, NOFOLLOW_LINKS);
     return new OpenFile() {
       @Override
       public FileStatus readStatus() throws IOException {
@@ -112,7 +115,7 @@ public final class NioFileSystem extends DirectoryFileSystem {
 
   @Override
   public Watcher startWatcher(ChangeListener listener) throws IOException {
-    return new NioWatcher(root, listener);
+    return new NioWatcher(root, listener, openedPaths);
   }
 
   @Override
@@ -157,12 +160,13 @@ public final class NioFileSystem extends DirectoryFileSystem {
     }
     FileTime modified = (FileTime) requireNonNull(attributes.get("lastModifiedTime"));
     FileTime created = (FileTime) requireNonNull(attributes.get("creationTime"));
-    return new InodeAttributes(
+    long changedNanos = toNanos((FileTime) requireNonNull(attributes.get("ctime")));
+return new InodeAttributes(
             type,
             (Long) requireNonNull(attributes.get("size")),
             modified.toInstant().toEpochMilli(),
             toNanos(modified),
-            toNanos((FileTime) requireNonNull(attributes.get("ctime"))),
+            changedNanos + openedPaths.countWrites(path, changedNanos),
             hasBirthTimes ? toNanos(created) : 0,
             (Long) requireNonNull(attributes.get("ino")),
             (Long) requireNonNull(attributes.get("dev")),

@@ -25,10 +25,12 @@ final class NioWatcher implements VolumeFileSystem.Watcher {
 
   private final Path root;
   private final ChangeListener listener;
+private final OpenedPaths openedPaths;
   private final WatchService service;
   private final WatchTable<WatchKey> watches = new WatchTable<>();
 
-  NioWatcher(Path root, ChangeListener listener) throws IOException {
+  NioWatcher(Path root, ChangeListener listener, OpenedPaths openedPaths) throws IOException {
+this.openedPaths = openedPaths;
     this.root = root;
     this.listener = listener;
     this.service = root.getFileSystem().newWatchService();
@@ -98,7 +100,8 @@ final class NioWatcher implements VolumeFileSystem.Watcher {
           watches.expireSubtree(path);
           listener.onEntryMovedAway(path);
         } else if (!Files.isDirectory(resolve(path), NOFOLLOW_LINKS)) {
-          listener.onFileWritten(path);
+          openedPaths.recordWrite(resolve(path));
+listener.onFileWritten(path);
         }
       } else {
         listener.onDirectoryOverflow(directory);
