@@ -11,7 +11,7 @@ import java.util.function.Function;
 final class RowListSource<T> implements PageSource<T> {
   private static final int BATCH_ROW_COUNT = 100;
 
-private final int[] rows;
+  private final int[] rows;
   private final Function<int[], List<T>> createElements;
 
   RowListSource(int[] rows, Function<int[], List<T>> createElements) {
@@ -36,7 +36,12 @@ private final int[] rows;
 
   @Override
   public Slice<T> readSlice(int offset, int previousRow, int limit) {
-    return new Slice<>(new LazyList<>(Math.clamp((long) rows.length - offset, 0, limit), BATCH_ROW_COUNT,
- (start, end) -> createElements.apply(Arrays.copyOfRange(rows, offset + start, offset + end))), NONE);
+    return new Slice<>(
+        new LazyList<>(
+            Math.clamp((long) rows.length - offset, 0, limit),
+            BATCH_ROW_COUNT,
+            (start, end) ->
+                createElements.apply(Arrays.copyOfRange(rows, offset + start, offset + end))),
+        NONE);
   }
 }

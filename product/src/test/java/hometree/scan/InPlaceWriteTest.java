@@ -1,6 +1,5 @@
 package hometree.scan;
 
-import hometree.platform.disk.TestFileSystems;
 import static hometree.transport.Waiting.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,6 +7,7 @@ import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
 import hometree.model.Id;
 import hometree.model.Revision;
+import hometree.platform.disk.TestFileSystems;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -29,7 +29,8 @@ class InPlaceWriteTest extends ScanTestBase {
 
   @ParameterizedTest
   @CsvSource({"status=none, false", "oflag=direct, false", "status=none, true"})
-  void currentVersionWasNeverServedWithOtherBytes(String writeOption, boolean isPortableImplementation) throws Exception {
+  void currentVersionWasNeverServedWithOtherBytes(
+      String writeOption, boolean isPortableImplementation) throws Exception {
     if (isPortableImplementation) {
       laptop.fileSystems = TestFileSystems::openPortable;
       laptop.faults.isWatched = true;

@@ -35,7 +35,7 @@ public final class NioFileSystem extends DirectoryFileSystem {
 
   private final Path root;
   private final boolean hasBirthTimes;
-private final OpenedPaths openedPaths = new OpenedPaths();
+  private final OpenedPaths openedPaths = new OpenedPaths();
 
   /**
    * Opens {@code root}.
@@ -84,7 +84,8 @@ private final OpenedPaths openedPaths = new OpenedPaths();
   public OpenFile openFile(VolumePath path) throws IOException {
     readFileStatus(path);
     Path file = resolve(path);
-    openedPaths.recordOpen(file, toNanos((FileTime) Files.getAttribute(file, "unix:ctime", NOFOLLOW_LINKS)));
+    openedPaths.recordOpen(
+        file, toNanos((FileTime) Files.getAttribute(file, "unix:ctime", NOFOLLOW_LINKS)));
     FileChannel channel = FileChannel.open(file, StandardOpenOption.READ, NOFOLLOW_LINKS);
     return new OpenFile() {
       @Override
@@ -161,7 +162,7 @@ private final OpenedPaths openedPaths = new OpenedPaths();
     FileTime modified = (FileTime) requireNonNull(attributes.get("lastModifiedTime"));
     FileTime created = (FileTime) requireNonNull(attributes.get("creationTime"));
     long changedNanos = toNanos((FileTime) requireNonNull(attributes.get("ctime")));
-return new InodeAttributes(
+    return new InodeAttributes(
             type,
             (Long) requireNonNull(attributes.get("size")),
             modified.toInstant().toEpochMilli(),

@@ -25,12 +25,12 @@ final class NioWatcher implements VolumeFileSystem.Watcher {
 
   private final Path root;
   private final ChangeListener listener;
-private final OpenedPaths openedPaths;
+  private final OpenedPaths openedPaths;
   private final WatchService service;
   private final WatchTable<WatchKey> watches = new WatchTable<>();
 
   NioWatcher(Path root, ChangeListener listener, OpenedPaths openedPaths) throws IOException {
-this.openedPaths = openedPaths;
+    this.openedPaths = openedPaths;
     this.root = root;
     this.listener = listener;
     this.service = root.getFileSystem().newWatchService();
@@ -101,7 +101,7 @@ this.openedPaths = openedPaths;
           listener.onEntryMovedAway(path);
         } else if (!Files.isDirectory(resolve(path), NOFOLLOW_LINKS)) {
           openedPaths.recordWrite(resolve(path));
-listener.onFileWritten(path);
+          listener.onFileWritten(path);
         }
       } else {
         listener.onDirectoryOverflow(directory);

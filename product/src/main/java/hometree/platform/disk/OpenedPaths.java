@@ -5,8 +5,9 @@ import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 
 /**
- * Changes the ctime of a recently opened file when a write is notified that had set the ctime before
- * the open. It is the part of {@link InodeWatches} that directory watches allow. Thread-safe.
+ * Changes the ctime of a recently opened file when a write is notified that had set the ctime
+ * before the open. It is the part of {@link InodeWatches} that directory watches allow.
+ * Thread-safe.
  */
 final class OpenedPaths {
   private static final int MAX_PATH_COUNT = 1024;
@@ -18,13 +19,14 @@ final class OpenedPaths {
 
   synchronized void recordOpen(Path path, long changedNanos) {
     states.putLast(path, new OpenedState(changedNanos, countWrites(path, changedNanos)));
-if (states.size() > MAX_PATH_COUNT) {
+    if (states.size() > MAX_PATH_COUNT) {
       states.pollFirstEntry();
     }
   }
 
   synchronized void recordWrite(Path path) {
-    states.computeIfPresent(path, (_, state) -> new OpenedState(state.changedNanos(), state.writeCount() + 1));
+    states.computeIfPresent(
+        path, (_, state) -> new OpenedState(state.changedNanos(), state.writeCount() + 1));
   }
 
   /** Returns the notified writes that left {@code path} with the ctime {@code changedNanos}. */
