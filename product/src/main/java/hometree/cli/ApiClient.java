@@ -123,7 +123,8 @@ final class ApiClient {
 
   /** Sends {@code request} and returns the successful response, whose body the caller closes. */
   HttpURLConnection openResponse(ApiRequest request) {
-    Endpoint usedEndpoint = endpoint;
+    // A stopped device removes its address, so the token reaches no program that takes its port.
+    Endpoint usedEndpoint = readEndpoint();
     try {
       return exchange(usedEndpoint, request);
     } catch (ConnectException e) {

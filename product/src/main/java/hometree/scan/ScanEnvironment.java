@@ -48,10 +48,7 @@ public interface ScanEnvironment {
   /**
    * Like {@link #awaitResult}, but may give up after {@code timeout}. Returns whether it is done.
    */
-  default boolean awaitCompletion(CompletableFuture<?> future, Duration timeout) {
-    awaitResult(future);
-    return true;
-  }
+  boolean awaitCompletion(CompletableFuture<?> future, Duration timeout);
 
   void sleep(Duration duration) throws InterruptedException;
 }

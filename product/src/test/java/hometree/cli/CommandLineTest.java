@@ -2,6 +2,7 @@ package hometree.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
@@ -174,6 +175,25 @@ class CommandLineTest {
     assertThat(runCommand()).isEqualTo(runCommand("--help"));
     assertThat(runCommand("help", "volume", "add").output())
         .startsWith("Usage: hometree volume add");
+  }
+
+  @Test
+  void runningClientSendsNoTokenToThePortOfAStoppedDevice() throws IOException {
+    List<String> tokens = new CopyOnWriteArrayList<>();
+    server.createContext(
+        "/v1/status",
+        exchange -> {
+          tokens.add(String.valueOf(exchange.getRequestHeaders().getFirst("Authorization")));
+          sendJson(exchange, 200, "{}");
+        });
+    ApiClient client = ApiClient.create(home, null, false);
+    client.sendRequest(ApiRequest.get("/v1/status"));
+
+    Files.delete(home.resolve("api.json"));
+
+    assertThatThrownBy(() -> client.sendRequest(ApiRequest.get("/v1/status")))
+        .isInstanceOf(CommandException.class);
+    assertThat(tokens).hasSize(1);
   }
 
   @Test

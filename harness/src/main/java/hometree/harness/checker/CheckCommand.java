@@ -27,8 +27,10 @@ public final class CheckCommand implements Callable<Integer> {
   @Option(names = "--runs", description = "Number of consecutive seeds (default: 1).")
   int runCount = 1;
 
-@Option(names = "--no-faults", description = "Run only the load, so that every refusal is a violation.")
-boolean omitsFaults;
+  @Option(
+      names = "--no-faults",
+      description = "Run only the load, so that every refusal is a violation.")
+  boolean omitsFaults;
 
   @Override
   public Integer call() {

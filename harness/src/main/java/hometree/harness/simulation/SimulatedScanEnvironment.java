@@ -58,6 +58,12 @@ record SimulatedScanEnvironment(World world, SimulatedProcess process) implement
   }
 
   @Override
+  public boolean awaitCompletion(CompletableFuture<?> future, Duration timeout) {
+    awaitResult(future);
+    return true;
+  }
+
+  @Override
   public void sleep(Duration duration) {
     CompletableFuture<Boolean> timer = new CompletableFuture<>();
     process.schedule(TimeUnit.MICROSECONDS.convert(duration), () -> timer.complete(true));

@@ -1,15 +1,15 @@
 package hometree.harness.content;
 
-import hometree.harness.Concurrency;
-import hometree.harness.process.ChildProcesses;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import hometree.harness.Concurrency;
 import hometree.harness.client.ApiClient;
 import hometree.harness.client.Edit;
 import hometree.harness.client.PageQuery;
+import hometree.harness.process.ChildProcesses;
 import hometree.harness.process.DeviceProcess;
 import hometree.harness.process.DeviceSpec;
 import hometree.harness.process.LocalHousehold;
@@ -72,8 +72,15 @@ class SmallHeapIT {
   void pageLargerThanTheHeapIsSentWhole() {
     AtomicLong byteCount = new AtomicLong();
 
-    int status = client.sendRequest("GET", "/v1/search?rule=ext:leaf&limit=10000", null,
-                BodyHandlers.ofByteArrayConsumer(chunk -> chunk.ifPresent(bytes -> byteCount.addAndGet(bytes.length)))).statusCode();
+    int status =
+        client
+            .sendRequest(
+                "GET",
+                "/v1/search?rule=ext:leaf&limit=10000",
+                null,
+                BodyHandlers.ofByteArrayConsumer(
+                    chunk -> chunk.ifPresent(bytes -> byteCount.addAndGet(bytes.length))))
+            .statusCode();
 
     assertThat(status).isEqualTo(200);
     assertThat(byteCount).hasValueGreaterThan(300_000_000);
@@ -92,7 +99,8 @@ class SmallHeapIT {
             _ -> client.sendRequest("POST", "/v1/edits", Map.of("edits", edits)).getStatusCode());
 
     assertThat(statuses).contains(200).isSubsetOf(200, 429);
-    assertThat(client.statPath(VOLUME + "/notes/7.txt").at("/attributes/note").asText()).startsWith("xxx");
+    assertThat(client.statPath(VOLUME + "/notes/7.txt").at("/attributes/note").asText())
+        .startsWith("xxx");
   }
 
   @Test
@@ -101,12 +109,18 @@ class SmallHeapIT {
     try {
       for (int index = 0; index < 300; index++) {
         sockets.add(startRequest("GET /v1/content?path=" + VOLUME + "/video", 0));
-        assertThat(sockets.getLast().getInputStream().readNBytes(12)).asString(US_ASCII).isEqualTo("HTTP/1.1 200");
+        assertThat(sockets.getLast().getInputStream().readNBytes(12))
+            .asString(US_ASCII)
+            .isEqualTo("HTTP/1.1 200");
         sockets.add(startRequest("POST /v1/edits", 100_000));
         sockets.getLast().getOutputStream().write(new byte[10_000]);
       }
 
-      assertThat(client.withTimeout(Duration.ofSeconds(15)).listEntries(PageQuery.ofPath(VOLUME).withLimit(200))).hasSize(3);
+      assertThat(
+              client
+                  .withTimeout(Duration.ofSeconds(15))
+                  .listEntries(PageQuery.ofPath(VOLUME).withLimit(200)))
+          .hasSize(3);
     } finally {
       for (Socket socket : sockets) {
         socket.close();
@@ -115,19 +129,25 @@ class SmallHeapIT {
   }
 
   private static Socket startRequest(String methodAndTarget, int bodyBytes) throws IOException {
-    JsonNode api = new ObjectMapper().readTree(phone.getHomeDirectory().resolve("api.json").toFile());
+    JsonNode api =
+        new ObjectMapper().readTree(phone.getHomeDirectory().resolve("api.json").toFile());
     URI url = URI.create(api.path("url").asText());
     Socket socket = new Socket();
     socket.setReceiveBufferSize(4096);
     socket.setSoTimeout(60_000);
     socket.connect(new InetSocketAddress(InetAddress.getLoopbackAddress(), url.getPort()));
-    socket.getOutputStream().write(
-        "%s HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n"
-            .formatted(methodAndTarget, api.path("token").asText(), bodyBytes).getBytes(US_ASCII));
+    socket
+        .getOutputStream()
+        .write(
+            "%s HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n"
+                .formatted(methodAndTarget, api.path("token").asText(), bodyBytes)
+                .getBytes(US_ASCII));
     return socket;
   }
 
   private static void runScript(String script) {
-    ChildProcesses.runCommand(new ProcessBuilder("bash", "-c", script).directory(directory.resolve("disk").toFile())).requireSuccess();
+    ChildProcesses.runCommand(
+            new ProcessBuilder("bash", "-c", script).directory(directory.resolve("disk").toFile()))
+        .requireSuccess();
   }
 }
