@@ -7,110 +7,120 @@ import hometree.scan.disk.FileStatus;
 import hometree.scan.disk.VolumePath;
 import hometree.scan.identity.BackupNames;
 import hometree.scan.identity.EntryHistory;
-import hometree.store.index.RecordTable;
 import hometree.store.index.ReplicaSnapshot;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.stream.IntStream;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The recent replacements that kept their ID because the old inode was not in the volume. If a scan
- * then finds that inode, on any volume of this device, the entry had moved and its name was reused.
- * Its record is deleted, so that an edge leads to the moved entry, and the name gets a new ID.
+ * The recent replacements that kept their ID because the old inode was not found. If a scan of any
+ * volume of this device then finds that inode, the entry had moved and its name was reused.
  */
 final class AssumedSaves {
   private static final int MAX_SAVES = 1024;
   private static final long CHECK_INTERVAL_NANOS = Duration.ofMillis(500).toNanos();
-  private static final long RETENTION_NANOS =
-      Duration.ofMillis(EntryHistory.SAVE_WINDOW_MILLIS).toNanos();
 
-  private record Save(Revision replaced, Baseline baseline, long savedNanos, long savedMillis) {}
+  /** Longer than the interval of the rescans that cover unwatched directories. */
+  private static final long RETENTION_NANOS = Duration.ofMinutes(30).toNanos();
+
+  /**
+   * One replacement.
+   *
+   * @param links the entries that shared the old inode before: hard links and snapshots
+   */
+  private record Save(Revision replaced, Baseline baseline, List<Id> links, long savedNanos) {}
 
   private final Deque<Save> saves = new ArrayDeque<>();
   private @Nullable Long checkedNanos;
 
   void addSave(ScanContext context, Revision replaced, FileStatus status) {
     Baseline baseline = context.baselines().find(replaced.key().subject());
-    if (baseline == null
-        || baseline.identity() == status.identity()
-        || !status.hasUniqueIdentity()) {
+    if (baseline == null || baseline.identity() == status.identity() || !status.hasUniqueIdentity()) {
       return;
     }
     if (saves.size() == MAX_SAVES) {
       saves.removeFirst();
     }
-    ScanEnvironment environment = context.environment();
-    saves.add(
-        new Save(
-            replaced, baseline, environment.getMonotonicNanos(), environment.getWallClockMillis()));
+    // The scanner of another volume may have seen the target of a move first.
+    long moveStartMillis = context.environment().getWallClockMillis() - EntryHistory.MOVE_WINDOW_MILLIS;
+    List<Id> links =
+        streamLiveEntries(context, baseline.identity())
+            .filter(id -> context.findPath(id) != null || readCreationMillis(context, id) < moveStartMillis)
+            .toList();
+    saves.add(new Save(replaced, baseline, links, context.environment().getMonotonicNanos()));
   }
 
   /** Corrects the saves that have turned out to be moves, at most twice a second. */
   void correctSavesIfDue(ScanContext context) {
     long nowNanos = context.environment().getMonotonicNanos();
-    if (saves.isEmpty()
-        || (checkedNanos != null && nowNanos - checkedNanos < CHECK_INTERVAL_NANOS)) {
+    if (saves.isEmpty() || (checkedNanos != null && nowNanos - checkedNanos < CHECK_INTERVAL_NANOS)) {
       return;
     }
     checkedNanos = nowNanos;
-    boolean isScanning = context.identities().getDisks().isScanning();
     for (int count = saves.size(); count > 0; count--) {
       Save save = saves.removeFirst();
-      if (hasMoved(context, save)) {
-        deleteMovedRecord(context, save);
-      } else if (isScanning || nowNanos - save.savedNanos() < RETENTION_NANOS) {
+      Id target = findMoveTarget(context, save);
+      if (target != null) {
+        correctSave(context, save, target);
+      } else if (nowNanos - save.savedNanos() < RETENTION_NANOS) {
         saves.add(save);
       }
     }
   }
 
-  /** An older entry with the inode is a hard link or a snapshot. */
-  private static boolean hasMoved(ScanContext context, Save save) {
-
-    ReplicaSnapshot snapshot = context.getSnapshot();
-    RecordTable table = snapshot.getTable();
-    long startMillis =
-        Math.max(save.replaced().timestamp(), save.savedMillis() - EntryHistory.MOVE_WINDOW_MILLIS);
-    return streamLiveRows(context, snapshot, save.baseline().identity())
-        .anyMatch(row ->
-            !BackupNames.isBackupName(table.readData(row))
-                && EntryHistory.readFrom(table, row).getCreationMillis() > startMillis
-                && !isInClonedDirectory(context, snapshot, row));
+  private static @Nullable Id findMoveTarget(ScanContext context, Save save) {
+    List<Id> entries = streamLiveEntries(context, save.baseline().identity()).toList();
+    if (entries.size() != 1 || save.links().contains(entries.getFirst())) {
+      return null;
+    }
+    Body body = Objects.requireNonNull(Records.findWinner(context.getSnapshot(), entries.getFirst())).body();
+    long parentIdentity = context.identities().getDisks().findIdentity(body.parent());
+    boolean isInClonedDirectory = streamLiveEntries(context, parentIdentity).count() > 1;
+    return isInClonedDirectory || BackupNames.isBackupName(body.data()) ? null : entries.getFirst();
   }
 
-  private static boolean isInClonedDirectory(
-      ScanContext context, ReplicaSnapshot snapshot, int row) {
-    Id directory = snapshot.getTable().getRecordId(snapshot.getTable().getParentRecord(row));
-    long identity = context.identities().getDisks().findIdentity(directory);
-    return streamLiveRows(context, snapshot, identity).count() > 1;
-  }
-
-  private static IntStream streamLiveRows(
-      ScanContext context, ReplicaSnapshot snapshot, long identity) {
-    return context.identities().getDisks().listEntries(identity).stream()
-        .mapToInt(id -> Records.findRow(snapshot, id))
-        .filter(row -> row != RecordTable.NONE && snapshot.isLive(row));
-  }
-
-  private static void deleteMovedRecord(ScanContext context, Save save) {
+  /**
+   * Within a volume, restores the baseline, so that the next pass moves the record. Otherwise
+   * deletes the record, so that an edge leads to {@code target}. The reused name gets a new ID.
+   */
+  private static void correctSave(ScanContext context, Save save, Id target) {
     context.batch().commit();
+    ReplicaSnapshot snapshot = context.getSnapshot();
     Id id = save.replaced().key().subject();
     VolumePath path = context.findPath(id);
-    ReplicaSnapshot snapshot = context.getSnapshot();
     if (path == null || Records.isDeleted(snapshot, id)) {
       return;
     }
-    for (int row : Records.listChildRows(snapshot, id)) {
+    for (int row : Records.listChildRows(snapshot, id).toIntArray()) {
       MissingEntries.deleteSubtree(context, Records.getId(snapshot.getTable(), row));
     }
-    // The last revision before the deletion must describe the entry that moved.
     Body replaced = save.replaced().body();
     Body restored = Records.carryBody(save.replaced(), replaced.parent(), replaced.takenSeconds());
-    context.batch().reviseRecord(id, restored, save.baseline());
-    context.batch().deleteRecord(id, restored.asDeleted());
+    VolumePath targetPath = context.findPath(target);
+    if (targetPath != null) {
+      MissingEntries.deleteSubtree(context, target);
+      context.batch().putBaseline(id, save.baseline());
+      context.dirtyPaths().onEntryChanged(targetPath);
+    } else {
+      // The last revision before the deletion must describe the entry that moved.
+      context.batch().reviseRecord(id, restored, save.baseline());
+      context.batch().deleteRecord(id, restored.asDeleted());
+    }
     context.batch().commit();
     context.dirtyPaths().onEntryChanged(path);
+  }
+
+  private static Stream<Id> streamLiveEntries(ScanContext context, long identity) {
+    return context.identities().getDisks().listEntries(identity).stream()
+        .filter(id -> !Records.isDeleted(context.getSnapshot(), id));
+  }
+
+  private static long readCreationMillis(ScanContext context, Id id) {
+    ReplicaSnapshot snapshot = context.getSnapshot();
+    return EntryHistory.readFrom(snapshot.getTable(), Records.findRow(snapshot, id)).getCreationMillis();
   }
 }

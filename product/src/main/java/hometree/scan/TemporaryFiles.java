@@ -31,8 +31,7 @@ final class TemporaryFiles {
     EntryHistory history = EntryHistory.readFrom(table, row);
     return !file.body().deleted()
         && !(targetPath != null && context.dirtyPaths().isMoveSource(targetPath))
-        && history.getCreationMillis()
-            > EntryHistory.readFrom(table, snapshot.findRow(target.key())).getCreationMillis()
+        && !history.isRecordedNoLaterThan(EntryHistory.readFrom(table, snapshot.findRow(target.key())))
         && history.hasAppearedSince(
             context.environment().getWallClockMillis() - EntryHistory.SAVE_WINDOW_MILLIS);
   }

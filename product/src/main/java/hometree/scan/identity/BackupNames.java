@@ -1,5 +1,8 @@
 package hometree.scan.identity;
 
+import hometree.scan.disk.FileName;
+import java.util.List;
+
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.util.Arrays;
@@ -34,6 +37,13 @@ public final class BackupNames {
     int dotIndex = originalText.lastIndexOf('.');
     return text.startsWith("~")
         || text.contains(dotIndex > 0 ? originalText.substring(0, dotIndex) : originalText);
+  }
+
+  /** Returns {@code original} with each suffix that marks a backup. */
+  public static List<FileName> listBackupNames(FileName original) {
+    return Arrays.stream(SUFFIXES)
+        .map(suffix -> new FileName((decodeName(original.bytes()) + decodeName(suffix)).getBytes(ISO_8859_1)))
+        .toList();
   }
 
   private static String decodeName(byte[] name) {

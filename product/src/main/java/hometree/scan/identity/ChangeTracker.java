@@ -63,6 +63,10 @@ final class ChangeTracker {
       }
       affected.add(table.getRecord(entryRow));
       indexedSources.remove(table.getRecord(entryRow));
+      if (examinesCandidates && hasDirectoryMember && table.getPreviousRow(entryRow) != NONE) {
+        // The directories that the entry has left.
+        VolumeRoles.findVolume(snapshot, table.getParentRecord(table.getPreviousRow(entryRow)), affected::add);
+      }
       if (examinesCandidates && isHosted.test(entryRow)) {
         collectSources(context, entryRow, foundKeys, affected);
       }

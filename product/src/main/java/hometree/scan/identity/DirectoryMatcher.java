@@ -13,7 +13,9 @@ import org.roaringbitmap.RoaringBitmap;
 
 /** Finds the directories that hold most of the sample of a deleted one. */
 final class DirectoryMatcher {
-  private final MatchContext context;
+  private static final int MIN_FILES_WITHOUT_TIMES = 2;
+
+private final MatchContext context;
   private final ReplicaSnapshot snapshot;
   private final ChangeTracker tracker;
   private final ChildIndex children;
@@ -35,10 +37,7 @@ final class DirectoryMatcher {
             row != NONE && visitedRows.checkedAdd(row)
                 ? context.findCandidate(row, RecordType.DIRECTORY)
                 : null;
-        if (candidate != null
-            && (candidate.getName().equals(source.path().getName())
-                || !source.hasCoexistedWith(candidate))
-            && files.stream().filter(each -> containsFile(row, each)).count() * 2 > files.size()) {
+        if (candidate != null && isCopyOf(source, files, candidate)) {
           matches.addMatch(source, candidate, Matches.Evidence.CONTENT);
         }
       }
@@ -57,9 +56,23 @@ final class DirectoryMatcher {
     return row;
   }
 
-  private boolean containsFile(int directoryRow, SampledFile file) {
-    int row =
-        children.findDescendant(directoryRow, file.names().stream().map(FileName::new).toList());
-    return row != NONE && snapshot.getTable().getSize(row) == file.size();
+  private boolean isCopyOf(Source source, List<SampledFile> files, Candidate candidate) {
+    int presentCount = 0;
+    int sameTimeCount = 0;
+    for (SampledFile file : files) {
+      int row = children.findDescendant(candidate.row(), file.names().stream().map(FileName::new).toList());
+      if (row != NONE && snapshot.getTable().getSize(row) == file.size()) {
+        presentCount++;
+        sameTimeCount += Source.isSameTime(snapshot.getTable().getModifiedMillis(row), file.modifiedMillis()) ? 1 : 0;
+      }
+    }
+    boolean hasSameName = candidate.getName().equals(source.path().getName());
+    boolean hasSameTimes = sameTimeCount * 2 > files.size();
+    if (presentCount * 2 <= files.size() || source.hasCoexistedWith(candidate)) {
+      return hasSameName && hasSameTimes;
+    }
+    // One subdirectory may have been moved on its own, and one name and size can coincide.
+    boolean isOneSubdirectory = files.size() == 1 && files.getFirst().names().size() > 1;
+    return hasSameName || (hasSameTimes ? !isOneSubdirectory : presentCount >= MIN_FILES_WITHOUT_TIMES);
   }
 }

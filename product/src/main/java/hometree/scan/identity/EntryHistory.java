@@ -1,5 +1,7 @@
 package hometree.scan.identity;
 
+import hometree.model.Id;
+
 import hometree.model.Body;
 import hometree.model.RecordState;
 import hometree.model.Revision;
@@ -36,6 +38,22 @@ public record EntryHistory(List<Revision> revisions) {
   /** Returns the time of the first revision, or {@code Long.MIN_VALUE} if it is not retained. */
   public long getCreationMillis() {
     return isCreationRetained() ? revisions.getLast().timestamp() : Long.MIN_VALUE;
+  }
+
+  /**
+   * Returns whether one process recorded this entry before {@code other} or together with it. That
+   * rules out that it is a new version of {@code other}, however recent the scan is.
+   */
+  public boolean isRecordedNoLaterThan(EntryHistory other) {
+    Id id = revisions.getFirst().key().subject();
+    Id otherId = other.revisions.getFirst().key().subject();
+    return id.stream() == otherId.stream()
+        && (id.sequence() < otherId.sequence() || (isCreationRetained() && getCreationMillis() == other.getCreationMillis()));
+  }
+
+  /** Returns whether the entry has been revived or has got other content since its creation. */
+  boolean hasReappeared() {
+    return IntStream.range(0, revisions.size() - 1).anyMatch(this::isAppearance);
   }
 
   /** Returns whether the entry is known to have appeared at or after {@code startMillis}. */

@@ -119,7 +119,7 @@ public final class IdentityMatcher {
 
   /** Returns the time since the deletion, also if the clock has been set back. */
   private static long getAgeMillis(Source source, MatchContext context) {
-    return Math.abs(context.nowMillis() - source.history().revisions().getFirst().timestamp());
+    return Math.abs(context.nowMillis() - source.getWinnerMillis());
   }
 
   private void matchPaths(MatchContext context, Predicate<Source> isDue) {

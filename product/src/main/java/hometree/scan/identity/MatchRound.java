@@ -145,7 +145,7 @@ final class MatchRound {
     }
     if (entry.body().type() == RecordType.DIRECTORY) {
       DirectorySample sample = DirectorySample.sampleDirectory(snapshot, id);
-      if (!DirectorySample.readStored(snapshot, id).containsAll(sample)) {
+      if (sample.supersedes(snapshot.findState(new RecordKey(id, Fields.SAMPLE)))) {
         edits.accept(transaction -> sample.writeTo(transaction, id));
       }
     } else if (entry.body().type() == RecordType.FILE

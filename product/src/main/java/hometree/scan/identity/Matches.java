@@ -1,5 +1,7 @@
 package hometree.scan.identity;
 
+import hometree.model.RecordType;
+
 import hometree.model.Id;
 import hometree.replication.Transaction;
 import hometree.store.index.ReplicaSnapshot;
@@ -80,7 +82,14 @@ final class Matches {
     boolean isBackup =
         BackupNames.isBackupName(match.candidate().getName().bytes())
             && !BackupNames.isBackupName(match.source().path().getName().bytes());
-    boolean isLastResort = isBackup || component.getMemberCount() >= LARGE_COMPONENT_MEMBERS;
+    long deletionMillis = match.source().deletionMillis();
+    // People move files out of a directory long after the directory itself was moved.
+    boolean isLaterSelection =
+        match.evidence() == Evidence.CONTENT
+            && match.source().type() == RecordType.DIRECTORY
+            && !match.candidate().getName().equals(match.source().path().getName())
+            && match.candidate().history().getCreationMillis() > deletionMillis + EntryHistory.MOVE_WINDOW_MILLIS;
+    boolean isLastResort = isBackup || isLaterSelection || component.getMemberCount() >= LARGE_COMPONENT_MEMBERS;
     return component.isAnnotated()
         && (!isLastResort
             || component

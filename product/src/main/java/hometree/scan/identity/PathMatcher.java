@@ -34,7 +34,7 @@ final class PathMatcher {
    */
   @Nullable Candidate findReplacement(Source source) {
     Candidate replacement =
-        findReplacementAt(source, source.path().getNames(), source.deletionMillis());
+        findReplacementAt(source, source.path().getNames(), source.getWinnerMillis());
     RecordTable table = snapshot.getTable();
     int row = source.row();
     for (int index = source.path().getNames().size() - 1;
@@ -55,7 +55,7 @@ final class PathMatcher {
       Source source, List<FileName> names, long vacatedMillis) {
     int row = children.findDescendant(snapshot.findRow(RecordKey.ofEntity(source.volume())), names);
     Candidate candidate = context.findCandidate(row, source.type());
-    if (candidate == null || source.isCreatedNoEarlierThan(candidate)) {
+    if (candidate == null || source.isPrecededBy(candidate)) {
       return null;
     }
     // The files of a directory that replaces another are written before it is renamed.
@@ -96,11 +96,12 @@ final class PathMatcher {
         source.identity() != AttachedDisks.UNKNOWN_IDENTITY
             && source.identity()
                 == context.disks().findIdentity(table.getRecordId(table.getRecord(row)));
-    long startMillis =
-        Math.max(
-            source.deletionMillis() - (hasSameInode ? MOVE_WINDOW_MILLIS : SAVE_WINDOW_MILLIS),
-            source.history().getCreationMillis() + 1);
-    return !BackupNames.isBackupName(table.readData(row))
-        && EntryHistory.readFrom(table, row).mayHaveAppearedSince(startMillis);
+    long startMillis = source.deletionMillis() - (hasSameInode ? MOVE_WINDOW_MILLIS : SAVE_WINDOW_MILLIS);
+    Candidate member = Candidate.readFrom(snapshot, row);
+    // Within a volume a moved inode keeps its ID, so another entry with it is a hard link.
+    return !(hasSameInode && member.volume().equals(source.volume()))
+        && !BackupNames.isBackupName(table.readData(row))
+        && !source.isPrecededBy(member)
+        && member.history().mayHaveAppearedSince(startMillis);
   }
 }

@@ -73,23 +73,33 @@ record Source(
         Math.min(deletionMillis, context.nowMillis()));
   }
 
-  /** Returns whether {@code millis} is the mtime, or a copy to FAT or over SMB rounds it so. */
+  /** Returns whether two mtimes are equal, or a copy to FAT or over SMB rounds one to the other. */
+  static boolean isSameTime(long firstMillis, long secondMillis) {
+    return firstMillis == secondMillis
+        || ((firstMillis % 1000 == 0 || secondMillis % 1000 == 0)
+            && Math.abs(firstMillis - secondMillis) < FileStatus.FAT_MTIME_STEP_MILLIS);
+  }
+
   boolean hasModifiedMillis(long millis) {
-    return millis == modifiedMillis
-        || ((millis % 1000 == 0 || modifiedMillis % 1000 == 0)
-            && Math.abs(millis - modifiedMillis) < FileStatus.FAT_MTIME_STEP_MILLIS);
+    return isSameTime(modifiedMillis, millis);
   }
 
   /** Returns whether {@code candidate} existed beside this entry for longer than a move takes. */
   boolean hasCoexistedWith(Candidate candidate) {
-    return isCreatedNoEarlierThan(candidate)
+    return isPrecededBy(candidate)
         || !candidate.history().hasAppearedSince(deletionMillis - EntryHistory.MOVE_WINDOW_MILLIS);
   }
 
-  /** Compares only within a volume, where one clock stamped both entries. */
-  boolean isCreatedNoEarlierThan(Candidate candidate) {
+  /** Returns whether {@code candidate} was in the volume, as it is now, when this entry came. */
+  boolean isPrecededBy(Candidate candidate) {
     return candidate.volume().equals(volume)
-        && !candidate.history().hasAppearedSince(history.getCreationMillis() + 1);
+        && candidate.history().isRecordedNoLaterThan(history)
+        && !candidate.history().hasReappeared();
+  }
+
+  /** Returns the timestamp of the deletion, which a clock that was set back leaves in the future. */
+  long getWinnerMillis() {
+    return history.revisions().getFirst().timestamp();
   }
 
   /** A bare tombstone ends the history, but the rows before it remain until a compaction. */

@@ -6,107 +6,144 @@ import hometree.model.Id;
 import hometree.model.RecordKey;
 import hometree.model.RecordState;
 import hometree.model.RecordType;
+import hometree.model.Revision;
 import hometree.replication.Transaction;
 import hometree.store.ByteReader;
 import hometree.store.ByteWriter;
 import hometree.store.MalformedDataException;
 import hometree.store.index.RecordTable;
 import hometree.store.index.ReplicaSnapshot;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import org.roaringbitmap.RoaringBitmap;
+
+import static hometree.store.index.RecordTable.NONE;
 
 /**
  * A few files below an annotated directory, by which a copy of it is recognized. The files of a
  * deleted directory leave only bare tombstones.
+ *
+ * @param files each is, or is below, another child of the directory
  */
 public record DirectorySample(List<SampledFile> files) {
   private static final int MAX_FILES = 8;
-  private static final int MAX_DIRECTORIES = 64;
 
-  /** With {@link #MAX_FILES} and names of 255 bytes, this stays below the limit of a body. */
-  private static final int MAX_DEPTH = 8;
+  /** Also bounds the depth: with names of 255 bytes, a sample fits into a body. */
+  private static final int MAX_DIRECTORIES_PER_FILE = 12;
 
   /**
    * One file of a sample.
    *
    * @param names the raw names from the sampled directory to the file
    */
-  public record SampledFile(List<byte[]> names, long size) {
-    private boolean isSameAs(SampledFile other) {
-      return size == other.size && Arrays.deepEquals(names.toArray(), other.names.toArray());
-    }
-  }
-
-  private record PendingDirectory(int record, List<byte[]> names) {}
+  public record SampledFile(List<byte[]> names, long size, long modifiedMillis) {}
 
   /** Returns the stored sample of {@code directory}; empty if it has none or a malformed one. */
   public static DirectorySample readStored(ReplicaSnapshot snapshot, Id directory) {
-    return decodeSample(snapshot.findState(new RecordKey(directory, Fields.SAMPLE)));
-  }
-
-  /** Samples the oldest non-empty files of the highest levels of {@code directory}. */
-  public static DirectorySample sampleDirectory(ReplicaSnapshot snapshot, Id directory) {
-    RecordTable table = snapshot.getTable();
-    List<SampledFile> files = new ArrayList<>();
-    List<PendingDirectory> pending = new ArrayList<>();
-    if (table.findRecord(directory) != RecordTable.NONE) {
-      pending.add(new PendingDirectory(table.findRecord(directory), List.of()));
-    }
-    for (int index = 0; index < pending.size() && files.size() < MAX_FILES; index++) {
-      PendingDirectory parent = pending.get(index);
-      RoaringBitmap records = new RoaringBitmap();
-      snapshot.forEachChild(parent.record(), row -> records.add(table.getRecord(row)));
-      for (var iterator = records.getIntIterator();
-          iterator.hasNext() && files.size() < MAX_FILES; ) {
-        int row = snapshot.findRow(iterator.next());
-        List<byte[]> names = new ArrayList<>(parent.names());
-        names.add(table.readData(row));
-        if (table.getType(row) == RecordType.FILE && table.getSize(row) > 0) {
-          files.add(new SampledFile(names, table.getSize(row)));
-        } else if (table.getType(row) == RecordType.DIRECTORY
-            && pending.size() < MAX_DIRECTORIES
-            && names.size() < MAX_DEPTH) {
-          pending.add(new PendingDirectory(table.getRecord(row), names));
-        }
-      }
-    }
-    return new DirectorySample(files);
-  }
-
-  public boolean containsAll(DirectorySample other) {
-    return other.files.stream().allMatch(file -> files.stream().anyMatch(file::isSameAs));
-  }
-
-  /**
-   * Stores this sample unless the stored one contains it. A sample thus outlasts a move between
-   * disks, which empties the directory before it deletes it.
-   */
-  public void writeTo(Transaction transaction, Id directory) {
-    RecordKey key = new RecordKey(directory, Fields.SAMPLE);
-    if (!decodeSample(transaction.findState(key)).containsAll(this)) {
-      ByteWriter writer = new ByteWriter();
-      writer.writeList(
-          files,
-          (target, file) ->
-              target.writeList(file.names(), ByteWriter::writeBytes).writeVarint(file.size()));
-      transaction.putResolved(key, Body.of(RecordType.PROPERTY, Id.NONE, writer.toByteArray()));
-    }
-  }
-
-  private static DirectorySample decodeSample(@Nullable RecordState state) {
-    if (state == null || state.winner().body().deleted()) {
+    Revision winner = snapshot.findWinner(new RecordKey(directory, Fields.SAMPLE));
+    if (winner == null) {
       return new DirectorySample(List.of());
     }
     try {
       return new DirectorySample(
-          new ByteReader(state.winner().body().data())
+          new ByteReader(winner.body().data())
               .readList(reader ->
-                  new SampledFile(reader.readList(ByteReader::readBytes), reader.readVarint())));
+                  new SampledFile(
+                      reader.readList(ByteReader::readBytes), reader.readVarint(), reader.readSignedVarint())));
     } catch (MalformedDataException e) {
       return new DirectorySample(List.of());
     }
+  }
+
+  /** Samples the non-empty files in {@code directory}, then one of each subdirectory. */
+  public static DirectorySample sampleDirectory(ReplicaSnapshot snapshot, Id directory) {
+    int record = snapshot.getTable().findRecord(directory);
+    if (record == NONE) {
+      return new DirectorySample(List.of());
+    }
+    IntStream nestedFiles =
+        streamChildren(snapshot, record, RecordType.DIRECTORY)
+            .map(child -> findFileBelow(snapshot, child))
+            .filter(file -> file != NONE);
+    return new DirectorySample(
+        IntStream.concat(streamChildren(snapshot, record, RecordType.FILE), nestedFiles)
+            .limit(MAX_FILES)
+            .mapToObj(file -> describeFile(snapshot, record, file))
+            .toList());
+  }
+
+  /**
+   * Returns whether this should replace {@code stored}, the state of {@link Fields#SAMPLE}. An empty
+   * sample replaces none, because a move between disks empties a directory before deleting it.
+   */
+  public boolean supersedes(@Nullable RecordState stored) {
+    return !files.isEmpty()
+        && (stored == null
+            || !stored.conflicts().isEmpty()
+            || !stored.winner().body().equals(encodeBody()));
+  }
+
+  /** Stores this sample if it {@link #supersedes} that of {@code directory}. */
+  public void writeTo(Transaction transaction, Id directory) {
+    RecordKey key = new RecordKey(directory, Fields.SAMPLE);
+    if (supersedes(transaction.findState(key))) {
+      transaction.putResolved(key, encodeBody());
+    }
+  }
+
+  private Body encodeBody() {
+    ByteWriter writer = new ByteWriter();
+    writer.writeList(
+        files,
+        (target, file) ->
+            target
+                .writeList(file.names(), ByteWriter::writeBytes)
+                .writeVarint(file.size())
+                .writeSignedVarint(file.modifiedMillis()));
+    return Body.of(RecordType.PROPERTY, Id.NONE, writer.toByteArray());
+  }
+
+  /** Returns the records of the subdirectories or non-empty files that have the smallest IDs. */
+  private static IntStream streamChildren(ReplicaSnapshot snapshot, int directory, RecordType type) {
+    RecordTable table = snapshot.getTable();
+    NavigableSet<Id> ids = new TreeSet<>();
+    snapshot.forEachChild(
+        directory,
+        row -> {
+          if (table.getType(row) == type && (type == RecordType.DIRECTORY || table.getSize(row) > 0)) {
+            ids.add(table.getRecordId(table.getRecord(row)));
+            if (ids.size() > MAX_FILES) {
+              ids.removeLast();
+            }
+          }
+        });
+    return ids.stream().mapToInt(table::findRecord);
+  }
+
+  private static int findFileBelow(ReplicaSnapshot snapshot, int directory) {
+    IntList directories = IntArrayList.of(directory);
+    for (int index = 0; index < Math.min(directories.size(), MAX_DIRECTORIES_PER_FILE); index++) {
+      int file = streamChildren(snapshot, directories.getInt(index), RecordType.FILE).findFirst().orElse(NONE);
+      if (file != NONE) {
+        return file;
+      }
+      streamChildren(snapshot, directories.getInt(index), RecordType.DIRECTORY).forEach(directories::add);
+    }
+    return NONE;
+  }
+
+  private static SampledFile describeFile(ReplicaSnapshot snapshot, int directory, int file) {
+    RecordTable table = snapshot.getTable();
+    List<byte[]> names = new ArrayList<>();
+    for (int record = file; record != directory; record = table.getParentRecord(snapshot.findRow(record))) {
+      names.addFirst(table.readData(snapshot.findRow(record)));
+    }
+    int row = snapshot.findRow(file);
+    return new SampledFile(names, table.getSize(row), table.getModifiedMillis(row));
   }
 }
