@@ -39,17 +39,21 @@ final class AssumedSaves {
 
   void addSave(ScanContext context, Revision replaced, FileStatus status) {
     Baseline baseline = context.baselines().find(replaced.key().subject());
-    if (baseline == null || baseline.identity() == status.identity() || !status.hasUniqueIdentity()) {
+    if (baseline == null
+        || baseline.identity() == status.identity()
+        || !status.hasUniqueIdentity()) {
       return;
     }
     if (saves.size() == MAX_SAVES) {
       saves.removeFirst();
     }
     // The scanner of another volume may have seen the target of a move first.
-    long moveStartMillis = context.environment().getWallClockMillis() - EntryHistory.MOVE_WINDOW_MILLIS;
+    long moveStartMillis =
+        context.environment().getWallClockMillis() - EntryHistory.MOVE_WINDOW_MILLIS;
     List<Id> links =
         streamLiveEntries(context, baseline.identity())
-            .filter(id -> context.findPath(id) != null || readCreationMillis(context, id) < moveStartMillis)
+            .filter(id ->
+                context.findPath(id) != null || readCreationMillis(context, id) < moveStartMillis)
             .toList();
     saves.add(new Save(replaced, baseline, links, context.environment().getMonotonicNanos()));
   }
@@ -57,7 +61,8 @@ final class AssumedSaves {
   /** Corrects the saves that have turned out to be moves, at most twice a second. */
   void correctSavesIfDue(ScanContext context) {
     long nowNanos = context.environment().getMonotonicNanos();
-    if (saves.isEmpty() || (checkedNanos != null && nowNanos - checkedNanos < CHECK_INTERVAL_NANOS)) {
+    if (saves.isEmpty()
+        || (checkedNanos != null && nowNanos - checkedNanos < CHECK_INTERVAL_NANOS)) {
       return;
     }
     checkedNanos = nowNanos;
@@ -77,7 +82,9 @@ final class AssumedSaves {
     if (entries.size() != 1 || save.links().contains(entries.getFirst())) {
       return null;
     }
-    Body body = Objects.requireNonNull(Records.findWinner(context.getSnapshot(), entries.getFirst())).body();
+    Body body =
+        Objects.requireNonNull(Records.findWinner(context.getSnapshot(), entries.getFirst()))
+            .body();
     long parentIdentity = context.identities().getDisks().findIdentity(body.parent());
     boolean isInClonedDirectory = streamLiveEntries(context, parentIdentity).count() > 1;
     return isInClonedDirectory || BackupNames.isBackupName(body.data()) ? null : entries.getFirst();
@@ -121,6 +128,7 @@ final class AssumedSaves {
 
   private static long readCreationMillis(ScanContext context, Id id) {
     ReplicaSnapshot snapshot = context.getSnapshot();
-    return EntryHistory.readFrom(snapshot.getTable(), Records.findRow(snapshot, id)).getCreationMillis();
+    return EntryHistory.readFrom(snapshot.getTable(), Records.findRow(snapshot, id))
+        .getCreationMillis();
   }
 }

@@ -130,20 +130,16 @@ final class MoveDetector {
       }
       // Some editors save by renaming the original to a backup name. The ID stays with the name.
       boolean isBackup =
-          oldPathStatus.type() == RecordType.FILE && entry.status().type() == RecordType.FILE
- && ((isSibling && BackupNames.isBackupOf(entry.name().bytes(), winner.body().data())) || isLinkOfBackup(entry, oldPath));
+          oldPathStatus.type() == RecordType.FILE
+              && entry.status().type() == RecordType.FILE
+              && ((isSibling && BackupNames.isBackupOf(entry.name().bytes(), winner.body().data()))
+                  || TemporaryFiles.hasBackup(context, oldPath, entry.status().identity()));
       return !isBackup
           && (oldPathStatus.hasUniqueIdentity()
               || !resemblesRecord(winner, oldPath, oldPathStatus));
     } catch (IOException e) {
       return false;
     }
-  }
-
-  private boolean isLinkOfBackup(DiskEntry entry, VolumePath original) {
-    return BackupNames.listBackupNames(original.getName()).stream()
-        .map(name -> context.tryReadStatus(original.getParent().resolve(name)))
-        .anyMatch(status -> status != null && status.identity() == entry.status().identity());
   }
 
   /** An inode that seems to be at both paths may have moved between the two readings. */

@@ -24,16 +24,28 @@ final class TemporaryFiles {
         || Members.isMember(snapshot, table.getRecord(row))) {
       return false;
     }
-    if (isDerivedName(file.body().data(), target.body().data())) {
+    VolumePath targetPath = context.findPath(target.key().subject());
+    Baseline baseline = context.baselines().find(target.key().subject());
+    if (isDerivedName(file.body().data(), target.body().data())
+        || (targetPath != null
+            && baseline != null
+            && hasBackup(context, targetPath, baseline.identity()))) {
       return true;
     }
-    VolumePath targetPath = context.findPath(target.key().subject());
     EntryHistory history = EntryHistory.readFrom(table, row);
     return !file.body().deleted()
         && !(targetPath != null && context.dirtyPaths().isMoveSource(targetPath))
-        && !history.isRecordedNoLaterThan(EntryHistory.readFrom(table, snapshot.findRow(target.key())))
+        && !history.isRecordedNoLaterThan(
+            EntryHistory.readFrom(table, snapshot.findRow(target.key())))
         && history.hasAppearedSince(
             context.environment().getWallClockMillis() - EntryHistory.SAVE_WINDOW_MILLIS);
+  }
+
+  /** Returns whether a backup name of {@code original} has the inode {@code identity}. */
+  static boolean hasBackup(ScanContext context, VolumePath original, long identity) {
+    return BackupNames.listBackupNames(original.getName()).stream()
+        .map(name -> context.tryReadStatus(original.getParent().resolve(name)))
+        .anyMatch(status -> status != null && status.identity() == identity);
   }
 
   /** For {@code a.txt}: {@code a.txt.new}, {@code .a.txt.Xy12} or the backup {@code a.txt~}. */

@@ -1,11 +1,10 @@
 package hometree.scan.identity;
 
-import hometree.scan.disk.FileName;
-import java.util.List;
-
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import hometree.scan.disk.FileName;
 import java.util.Arrays;
+import java.util.List;
 import java.util.stream.Stream;
 
 /** Recognizes the names to which editors and scripts rename the previous version of an entry. */
@@ -42,7 +41,8 @@ public final class BackupNames {
   /** Returns {@code original} with each suffix that marks a backup. */
   public static List<FileName> listBackupNames(FileName original) {
     return Arrays.stream(SUFFIXES)
-        .map(suffix -> new FileName((decodeName(original.bytes()) + decodeName(suffix)).getBytes(ISO_8859_1)))
+        .map(suffix ->
+            new FileName((decodeName(original.bytes()) + decodeName(suffix)).getBytes(ISO_8859_1)))
         .toList();
   }
 

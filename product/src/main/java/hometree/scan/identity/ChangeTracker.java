@@ -65,7 +65,8 @@ final class ChangeTracker {
       indexedSources.remove(table.getRecord(entryRow));
       if (examinesCandidates && hasDirectoryMember && table.getPreviousRow(entryRow) != NONE) {
         // The directories that the entry has left.
-        VolumeRoles.findVolume(snapshot, table.getParentRecord(table.getPreviousRow(entryRow)), affected::add);
+        VolumeRoles.findVolume(
+            snapshot, table.getParentRecord(table.getPreviousRow(entryRow)), affected::add);
       }
       if (examinesCandidates && isHosted.test(entryRow)) {
         collectSources(context, entryRow, foundKeys, affected);

@@ -15,7 +15,7 @@ import org.roaringbitmap.RoaringBitmap;
 final class DirectoryMatcher {
   private static final int MIN_FILES_WITHOUT_TIMES = 2;
 
-private final MatchContext context;
+  private final MatchContext context;
   private final ReplicaSnapshot snapshot;
   private final ChangeTracker tracker;
   private final ChildIndex children;
@@ -60,10 +60,15 @@ private final MatchContext context;
     int presentCount = 0;
     int sameTimeCount = 0;
     for (SampledFile file : files) {
-      int row = children.findDescendant(candidate.row(), file.names().stream().map(FileName::new).toList());
+      int row =
+          children.findDescendant(
+              candidate.row(), file.names().stream().map(FileName::new).toList());
       if (row != NONE && snapshot.getTable().getSize(row) == file.size()) {
         presentCount++;
-        sameTimeCount += Source.isSameTime(snapshot.getTable().getModifiedMillis(row), file.modifiedMillis()) ? 1 : 0;
+        sameTimeCount +=
+            Source.isSameTime(snapshot.getTable().getModifiedMillis(row), file.modifiedMillis())
+                ? 1
+                : 0;
       }
     }
     boolean hasSameName = candidate.getName().equals(source.path().getName());
@@ -73,6 +78,7 @@ private final MatchContext context;
     }
     // One subdirectory may have been moved on its own, and one name and size can coincide.
     boolean isOneSubdirectory = files.size() == 1 && files.getFirst().names().size() > 1;
-    return hasSameName || (hasSameTimes ? !isOneSubdirectory : presentCount >= MIN_FILES_WITHOUT_TIMES);
+    return hasSameName
+        || (hasSameTimes ? !isOneSubdirectory : presentCount >= MIN_FILES_WITHOUT_TIMES);
   }
 }

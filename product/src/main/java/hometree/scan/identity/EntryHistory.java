@@ -1,8 +1,7 @@
 package hometree.scan.identity;
 
-import hometree.model.Id;
-
 import hometree.model.Body;
+import hometree.model.Id;
 import hometree.model.RecordState;
 import hometree.model.Revision;
 import hometree.scan.disk.FileName;
@@ -48,7 +47,8 @@ public record EntryHistory(List<Revision> revisions) {
     Id id = revisions.getFirst().key().subject();
     Id otherId = other.revisions.getFirst().key().subject();
     return id.stream() == otherId.stream()
-        && (id.sequence() < otherId.sequence() || (isCreationRetained() && getCreationMillis() == other.getCreationMillis()));
+        && (id.sequence() < otherId.sequence()
+            || (isCreationRetained() && getCreationMillis() == other.getCreationMillis()));
   }
 
   /** Returns whether the entry has been revived or has got other content since its creation. */

@@ -1,8 +1,7 @@
 package hometree.scan.identity;
 
-import hometree.model.RecordType;
-
 import hometree.model.Id;
+import hometree.model.RecordType;
 import hometree.replication.Transaction;
 import hometree.store.index.ReplicaSnapshot;
 import hometree.tree.identity.Component;
@@ -88,8 +87,10 @@ final class Matches {
         match.evidence() == Evidence.CONTENT
             && match.source().type() == RecordType.DIRECTORY
             && !match.candidate().getName().equals(match.source().path().getName())
-            && match.candidate().history().getCreationMillis() > deletionMillis + EntryHistory.MOVE_WINDOW_MILLIS;
-    boolean isLastResort = isBackup || isLaterSelection || component.getMemberCount() >= LARGE_COMPONENT_MEMBERS;
+            && match.candidate().history().getCreationMillis()
+                > deletionMillis + EntryHistory.MOVE_WINDOW_MILLIS;
+    boolean isLastResort =
+        isBackup || isLaterSelection || component.getMemberCount() >= LARGE_COMPONENT_MEMBERS;
     return component.isAnnotated()
         && (!isLastResort
             || component

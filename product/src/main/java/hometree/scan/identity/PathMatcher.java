@@ -96,7 +96,8 @@ final class PathMatcher {
         source.identity() != AttachedDisks.UNKNOWN_IDENTITY
             && source.identity()
                 == context.disks().findIdentity(table.getRecordId(table.getRecord(row)));
-    long startMillis = source.deletionMillis() - (hasSameInode ? MOVE_WINDOW_MILLIS : SAVE_WINDOW_MILLIS);
+    long startMillis =
+        source.deletionMillis() - (hasSameInode ? MOVE_WINDOW_MILLIS : SAVE_WINDOW_MILLIS);
     Candidate member = Candidate.readFrom(snapshot, row);
     // Within a volume a moved inode keeps its ID, so another entry with it is a hard link.
     return !(hasSameInode && member.volume().equals(source.volume()))

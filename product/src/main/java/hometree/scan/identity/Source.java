@@ -97,7 +97,9 @@ record Source(
         && !candidate.history().hasReappeared();
   }
 
-  /** Returns the timestamp of the deletion, which a clock that was set back leaves in the future. */
+  /**
+   * Returns the timestamp of the deletion, which a clock that was set back leaves in the future.
+   */
   long getWinnerMillis() {
     return history.revisions().getFirst().timestamp();
   }

@@ -1,5 +1,7 @@
 package hometree.tree.identity;
 
+import static hometree.store.index.RecordTable.NONE;
+
 import hometree.model.Body;
 import hometree.model.Fields;
 import hometree.model.Id;
@@ -21,8 +23,6 @@ import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-
-import static hometree.store.index.RecordTable.NONE;
 
 /**
  * A few files below an annotated directory, by which a copy of it is recognized. The files of a
@@ -54,7 +54,9 @@ public record DirectorySample(List<SampledFile> files) {
           new ByteReader(winner.body().data())
               .readList(reader ->
                   new SampledFile(
-                      reader.readList(ByteReader::readBytes), reader.readVarint(), reader.readSignedVarint())));
+                      reader.readList(ByteReader::readBytes),
+                      reader.readVarint(),
+                      reader.readSignedVarint())));
     } catch (MalformedDataException e) {
       return new DirectorySample(List.of());
     }
@@ -78,8 +80,9 @@ public record DirectorySample(List<SampledFile> files) {
   }
 
   /**
-   * Returns whether this should replace {@code stored}, the state of {@link Fields#SAMPLE}. An empty
-   * sample replaces none, because a move between disks empties a directory before deleting it.
+   * Returns whether this should replace {@code stored}, the state of {@link Fields#SAMPLE}. An
+   * empty sample replaces none, because a move between disks empties a directory before deleting
+   * it.
    */
   public boolean supersedes(@Nullable RecordState stored) {
     return !files.isEmpty()
@@ -109,13 +112,15 @@ public record DirectorySample(List<SampledFile> files) {
   }
 
   /** Returns the records of the subdirectories or non-empty files that have the smallest IDs. */
-  private static IntStream streamChildren(ReplicaSnapshot snapshot, int directory, RecordType type) {
+  private static IntStream streamChildren(
+      ReplicaSnapshot snapshot, int directory, RecordType type) {
     RecordTable table = snapshot.getTable();
     NavigableSet<Id> ids = new TreeSet<>();
     snapshot.forEachChild(
         directory,
         row -> {
-          if (table.getType(row) == type && (type == RecordType.DIRECTORY || table.getSize(row) > 0)) {
+          if (table.getType(row) == type
+              && (type == RecordType.DIRECTORY || table.getSize(row) > 0)) {
             ids.add(table.getRecordId(table.getRecord(row)));
             if (ids.size() > MAX_FILES) {
               ids.removeLast();
@@ -128,11 +133,15 @@ public record DirectorySample(List<SampledFile> files) {
   private static int findFileBelow(ReplicaSnapshot snapshot, int directory) {
     IntList directories = IntArrayList.of(directory);
     for (int index = 0; index < Math.min(directories.size(), MAX_DIRECTORIES_PER_FILE); index++) {
-      int file = streamChildren(snapshot, directories.getInt(index), RecordType.FILE).findFirst().orElse(NONE);
+      int file =
+          streamChildren(snapshot, directories.getInt(index), RecordType.FILE)
+              .findFirst()
+              .orElse(NONE);
       if (file != NONE) {
         return file;
       }
-      streamChildren(snapshot, directories.getInt(index), RecordType.DIRECTORY).forEach(directories::add);
+      streamChildren(snapshot, directories.getInt(index), RecordType.DIRECTORY)
+          .forEach(directories::add);
     }
     return NONE;
   }
@@ -140,7 +149,9 @@ public record DirectorySample(List<SampledFile> files) {
   private static SampledFile describeFile(ReplicaSnapshot snapshot, int directory, int file) {
     RecordTable table = snapshot.getTable();
     List<byte[]> names = new ArrayList<>();
-    for (int record = file; record != directory; record = table.getParentRecord(snapshot.findRow(record))) {
+    for (int record = file;
+        record != directory;
+        record = table.getParentRecord(snapshot.findRow(record))) {
       names.addFirst(table.readData(snapshot.findRow(record)));
     }
     int row = snapshot.findRow(file);
