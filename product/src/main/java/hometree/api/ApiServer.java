@@ -39,7 +39,6 @@ import hometree.node.Node;
 import hometree.node.StateDirectory;
 import hometree.transport.Address;
 import hometree.webdav.WebDavEndpoints;
-import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.time.InstantSource;
@@ -64,11 +63,13 @@ public final class ApiServer implements AutoCloseable {
   private final Credential owner;
   private final RequestMetrics metrics = new RequestMetrics();
   private final ChangeSignal changes = new ChangeSignal();
+  private final AddressFile addressFile;
   private final LanAccess lan;
   private final List<Route> routes;
 
   private ApiServer(Node node, InetSocketAddress address) {
     this.node = node;
+    addressFile = new AddressFile(node);
     owner = new Credential(loadToken(node.getStateDirectory()), Route.Role.OWNER);
     lan = new LanAccess(node.getStateDirectory(), this::startListener);
     listener = new HttpListener(address, null);
@@ -146,11 +147,7 @@ public final class ApiServer implements AutoCloseable {
   /** Removes {@link #ADDRESS_FILE} and aborts open requests. Call it before closing the node. */
   @Override
   public void close() {
-    try {
-      Files.deleteIfExists(node.getStateDirectory().getPath().resolve(ADDRESS_FILE));
-    } catch (IOException e) {
-      LOG.warn("cannot remove {}", ADDRESS_FILE, e);
-    }
+    addressFile.close();
     changes.close();
     lan.close();
     listener.close();
@@ -160,13 +157,11 @@ public final class ApiServer implements AutoCloseable {
     node.getReplica().addListener(_ -> changes.signalChange());
     List<Credential> credentials = List.of(owner, Credential.deriveReader(owner.token()));
     startListener(listener, new RequestGuard(HostPolicy.LOOPBACK, () -> credentials));
-    node.getStateDirectory()
-        .writeFile(
-            ADDRESS_FILE,
-            Json.encodeObject(json -> {
-              json.writeStringField("url", url);
-              json.writeStringField("token", owner.token());
-            }));
+    addressFile.publishContent(
+        Json.encodeObject(json -> {
+          json.writeStringField("url", url);
+          json.writeStringField("token", owner.token());
+        }));
     lan.restoreListener();
   }
 

@@ -40,7 +40,12 @@ final class BundleCommand {
   }
 
   @Command(name = "import", description = "Apply a bundle that another device has exported.")
-  void importBundle(@Parameters(paramLabel = "FILE", description = "The bundle.") String path) {
+  void importBundle(
+      @Parameters(paramLabel = "FILE", description = "The bundle.") String path,
+      @Option(
+              names = "--from-retired",
+              description = "Accept the unsynced edits of a retired device.")
+          boolean acceptsRetired) {
     Path file = context.parseLocalPath(path);
     if (!Files.isRegularFile(file) || !Files.isReadable(file)) {
       throw new CommandException(file + " is not a readable file: check the path");
@@ -49,7 +54,9 @@ final class BundleCommand {
         context
             .getClient()
             .sendRequest(
-                ApiRequest.post("/v1/bundle").withUpload(file).withReadTimeout(Duration.ZERO));
+                ApiRequest.post(acceptsRetired ? "/v1/bundle/from-retired" : "/v1/bundle")
+                    .withUpload(file)
+                    .withReadTimeout(Duration.ZERO));
     long newChangeCount = result.path("new_changes").asLong();
     String exporter = result.path("exporter_name").asText();
     context.printResult(

@@ -1,6 +1,8 @@
 package hometree.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
 
 /**
  * Prints entries as they arrive, so that a listing of any size needs the memory of one page. The
@@ -14,6 +16,7 @@ final class EntryPrinter {
   private final boolean longFormat;
   private final Table table = new Table().alignRight(0).withMinimumWidths(8, 16, 10, 7);
   private boolean hasEntries;
+  private boolean hasReportedReferenceDate;
 
   EntryPrinter(CommandContext context, boolean longFormat) {
     this.terminal = context.getTerminal();
@@ -41,6 +44,19 @@ final class EntryPrinter {
       hasEntries = true;
     }
     table.printRows(terminal);
+  }
+
+  /** Explains old entries in {@code page} if its rule is relative to a date before yesterday. */
+  void reportReferenceDate(JsonNode page) {
+    String date = page.path("reference_date").textValue();
+    if (date != null
+        && !hasReportedReferenceDate
+        && LocalDate.parse(date).isBefore(LocalDate.now(ZoneOffset.UTC).minusDays(1))) {
+      hasReportedReferenceDate = true;
+      terminal.printError(
+          "warning: relative dates count from %s, the latest date that a second device has confirmed: sync with another device to advance it"
+              .formatted(date));
+    }
   }
 
   void finishListing(long totalCount) {

@@ -48,6 +48,7 @@ final class FindCommand implements Runnable {
             options.getLimit(),
             page -> {
               totalCount.set(page.path("total_count").asLong());
+              printer.reportReferenceDate(page);
               printer.printEntries(page.path("entries"));
             });
     printer.finishListing(totalCount.get());

@@ -66,6 +66,7 @@ final class ListCommand implements Runnable {
               if (recursive) {
                 addPaths(page.path("entries"), directoryPath, subdirectories);
               }
+              printer.reportReferenceDate(page);
               printer.printEntries(page.path("entries"));
             });
     long totalCount = ownCount.get();

@@ -16,11 +16,16 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.logging.Level;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
 @Command(name = "serve", description = "Run the device in the foreground.")
 final class ServeCommand implements Callable<Integer> {
+  private interface FileOperation {
+    void run() throws IOException;
+  }
+
   private static final String API_PORT_FILE = "api-port";
 
   @Option(
@@ -65,13 +70,16 @@ final class ServeCommand implements Callable<Integer> {
     ApiServer.prepareStart();
     try (ShutdownSignal shutdownSignal = new ShutdownSignal();
         Node node = Node.start(home, options)) {
-      Logging.logToFiles(home);
+      runDespiteFullDisk("open the log files", () -> Logging.logToFiles(home));
       InetSocketAddress address = api == null ? selectApiAddress(home) : api.resolve();
       try (ApiServer server = ApiServer.start(node, address);
           WarmUpThread _ = new WarmUpThread(node, home)) {
         String url = server.getUrl();
-        if (api == null) {
-          Files.writeString(home.resolve(API_PORT_FILE), URI.create(url).getPort() + "\n");
+        int port = URI.create(url).getPort();
+        if (api == null && port != address.getPort()) {
+          runDespiteFullDisk(
+              "save the API port",
+              () -> Files.writeString(home.resolve(API_PORT_FILE), port + "\n"));
         }
         context
             .getTerminal()
@@ -85,6 +93,15 @@ final class ServeCommand implements Callable<Integer> {
       }
     }
     return 0;
+  }
+
+  private static void runDespiteFullDisk(String description, FileOperation operation) {
+    try {
+      operation.run();
+    } catch (IOException e) {
+      LoggerFactory.getLogger(ServeCommand.class)
+          .warn("cannot {}: {}", description, Formats.formatIoFailure(e));
+    }
   }
 
   /** Prefers the port of the previous run, which keeps WebDAV and browser bookmarks valid. */

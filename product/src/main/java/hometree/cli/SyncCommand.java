@@ -1,6 +1,7 @@
 package hometree.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import hometree.model.ErrorCode;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
@@ -61,7 +62,10 @@ final class SyncCommand {
           }
         }
         boolean isolated = connectedCount == 0 && !status.path("peers").isEmpty();
-        if (pendingCount == 0 && !isolated && status.path("state").asText().equals("ready")) {
+        if (pendingCount == 0
+            && !isolated
+            && status.path("state").asText().equals("ready")
+            && confirmSync(connectedCount, status.path("peers").size())) {
           progress.close();
           context.printResult(
               status,
@@ -99,6 +103,35 @@ final class SyncCommand {
         }
         LockSupport.parkNanos(ProgressBar.REDRAW_INTERVAL.toNanos());
       }
+    }
+  }
+
+  /**
+   * The status may predate a suspend or a recent edit, and ignores the session, so this asks the
+   * peers.
+   */
+  private boolean confirmSync(int connectedCount, int peerCount) {
+    try {
+      JsonNode result = context.getClient().sendRequest(ApiRequest.post("/v1/sync/check"));
+      return result.path("connected_peers").asInt() == connectedCount
+          && result.path("changes_to_exchange").asLong() == 0;
+    } catch (CommandException e) {
+      if (!e.hasCode(ErrorCode.REPLICA_BEHIND)) {
+        throw e;
+      }
+      if (!context
+          .getClient()
+          .sendRequest(ApiRequest.get("/v1/status"))
+          .path("state")
+          .asText()
+          .equals("ready")) {
+        return false;
+      }
+      throw new CommandException(
+          ("this device was restored and lacks changes that earlier commands have seen, and so do its connected peers (%d of %d):"
+                  + " connect a device that has them, or run \"hometree sync accept-stale\" to continue without them")
+              .formatted(connectedCount, peerCount),
+          e);
     }
   }
 

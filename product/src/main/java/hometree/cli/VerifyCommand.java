@@ -29,6 +29,6 @@ final class VerifyCommand implements Runnable {
     throw new CommandException(
         "verification found "
             + Formats.formatCount(problems.size(), "problem")
-            + ": restart \"hometree serve\", which rebuilds the index");
+            + ": a damaged index is now being rebuilt; if the store is damaged, restart \"hometree serve\"");
   }
 }

@@ -2,10 +2,14 @@ package hometree.node;
 
 import hometree.model.DeviceId;
 import hometree.model.ErrorCode;
+import hometree.model.Fields;
 import hometree.model.HometreeException;
+import hometree.model.RecordKey;
+import hometree.model.Revision;
 import hometree.replication.Replica;
 import hometree.replication.SyncEngine;
 import hometree.replication.SyncStatus;
+import hometree.store.BodyCodec;
 import hometree.store.index.Household;
 import hometree.store.index.ReplicaSnapshot;
 import hometree.transport.Address;
@@ -27,6 +31,10 @@ import org.slf4j.LoggerFactory;
 final class DeviceRegistry {
   private static final SyncStatus.Peer UNKNOWN_PEER = new SyncStatus.Peer(false, 0, 0, 0);
   private static final int MIN_ID_PREFIX_LENGTH = 8;
+  private static final String RETIRED_MESSAGE =
+      "this device is retired and saves no changes: to keep its unsynced edits, run \"hometree bundle export FILE\" here"
+          + " and \"hometree bundle import --from-retired FILE\" on another device;"
+          + " then move its state directory away and join again";
 
   private final Replica replica;
   private final SyncEngine engine;
@@ -46,6 +54,18 @@ final class DeviceRegistry {
     this.identity = identity;
     this.transport = transport;
     savedIdentity = identity;
+  }
+
+  /** Returns whether this device has the record of its retirement, or a member has told it so. */
+  boolean isRetired() {
+    return identity.retired().contains(replica.getDeviceId()) || transport.isReportedRetired();
+  }
+
+  /** Throws {@code device_retired} if no member would accept a change of this device. */
+  void requireActive() {
+    if (isRetired()) {
+      throw new HometreeException(ErrorCode.DEVICE_RETIRED, RETIRED_MESSAGE);
+    }
   }
 
   /** Passes the membership of {@code snapshot} to the transport, if it has changed. */
@@ -139,7 +159,7 @@ final class DeviceRegistry {
     List<String> warnings = new ArrayList<>();
     for (DeviceStatus device : devices) {
       if (device.local() && device.retired()) {
-        warnings.add("this device is retired: move its state directory away and join again");
+        warnings.add(RETIRED_MESSAGE);
       }
       if (device.cloned()) {
         warnings.add(
@@ -150,6 +170,12 @@ final class DeviceRegistry {
         warnings.add("device \"%s\" %s".formatted(device.name(), device.lastError()));
       }
       device.findClockWarning().ifPresent(warnings::add);
+    }
+    Revision zone = replica.getSnapshot().findWinner(RecordKey.ofHousehold(Fields.TIME_ZONE));
+    if (zone != null && !BodyCodec.isKnownTimeZone(zone.body())) {
+      warnings.add(
+          "this device does not know the household's time zone \"%s\" and uses the offset %s: upgrade hometree or its JDK"
+              .formatted(zone.body().decodeText(), BodyCodec.decodeTimeZone(zone.body())));
     }
     return warnings;
   }
@@ -201,7 +227,7 @@ final class DeviceRegistry {
         device,
         name,
         local,
-        identity.retired().contains(device),
+        local ? isRetired() : identity.retired().contains(device),
         link.connected(),
         local ? sync.isCloneSuspected() : link.cloned(),
         addresses.stream().map(Address::toString).toList(),

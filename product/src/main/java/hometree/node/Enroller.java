@@ -1,6 +1,5 @@
 package hometree.node;
 
-import hometree.model.Body;
 import hometree.model.DeviceId;
 import hometree.model.Fields;
 import hometree.model.Member;
@@ -19,6 +18,7 @@ import hometree.transport.Tls;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.time.ZoneId;
 import java.util.Base64;
 import java.util.List;
@@ -43,7 +43,7 @@ final class Enroller {
                     putMember(transaction, createMember(key.getPublicKey(), name));
                     return transaction.put(
                         RecordKey.ofHousehold(Fields.TIME_ZONE),
-                        Body.ofText(ZoneId.systemDefault().getId()));
+                        BodyCodec.encodeTimeZone(ZoneId.systemDefault(), Instant.now()));
                   }));
       return new Enrolment(device, name, List.of());
     }

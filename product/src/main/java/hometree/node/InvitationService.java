@@ -154,7 +154,8 @@ final class InvitationService {
           "the inviting device is still catching up: try the same code again when it is ready",
           e);
     }
-    if (!replica.getSnapshot().getHousehold().isActive(replica.getDeviceId())) {
+    if (!replica.getSnapshot().getHousehold().isActive(replica.getDeviceId())
+        || transport.isReportedRetired()) {
       throw createRefusal("the inviting device is not an active member: invite from another one");
     }
   }

@@ -49,6 +49,7 @@ public final class Node implements AutoCloseable {
   /** What {@link #close} closes, the most recently opened first. */
   private final Deque<AutoCloseable> resources;
 
+  private final NodeThreads threads = new NodeThreads();
   private final StateDirectory directory;
   private final List<String> storeWarnings;
   private final Replica replica;
@@ -69,7 +70,7 @@ public final class Node implements AutoCloseable {
     this.resources = resources;
     directory = registerForClose(StateDirectory.open(home));
     Identity identity = Identity.load(directory);
-    NodeThreads threads = new NodeThreads();
+
     CompletableFuture<DeviceKey> key =
         CompletableFuture.supplyAsync(
             () -> Identity.loadKey(directory), threads.getBackgroundExecutor());
@@ -105,6 +106,7 @@ public final class Node implements AutoCloseable {
     invitations =
         new InvitationService(
             replica, identity, Futures.awaitResult(key), transport, gate, InstantSource.system());
+    replica.setChangeGuard(devices::requireActive);
     replica.addListener(devices::applyMembership);
     devices.applyMembership(replica.getSnapshot());
 
@@ -149,7 +151,7 @@ public final class Node implements AutoCloseable {
                 cacheDirectory,
                 Platform.detectPlatform().getProgramRunner()));
     pins = registerForClose(PinManager.start(replica, tree::getView, content));
-    startSyncing(threads, Futures.awaitResult(key).getPublicKey());
+    startSyncing(Futures.awaitResult(key).getPublicKey());
   }
 
   /** Creates a household whose only member is a new device with its state in {@code home}. */
@@ -221,6 +223,7 @@ public final class Node implements AutoCloseable {
     DeviceStatus local = all.stream().filter(DeviceStatus::local).findAny().orElseThrow();
     List<String> warnings = new ArrayList<>(devices.findWarnings(all));
     warnings.addAll(storeWarnings);
+    warnings.addAll(replica.getJobMonitor().listFailures());
     warnings.addAll(drives.findWarnings(volumes.listVolumes()));
     String storageError = replica.getStorageError();
     if (storageError != null) {
@@ -243,6 +246,24 @@ public final class Node implements AutoCloseable {
   /** Returns the progress of replication: missing changes and any state transfer. */
   public SyncStatus getSyncStatus() {
     return engine.getStatus();
+  }
+
+  /** Like {@link #getSyncStatus}, after a round trip to each connected peer. */
+  public SyncStatus probePeers() {
+    return Futures.awaitResult(engine.probePeers());
+  }
+
+  /** Returns whether this device knows that it is retired, and therefore refuses changes. */
+  public boolean isRetired() {
+    return devices.isRetired();
+  }
+
+  /**
+   * Runs {@code job} every few seconds until this node closes, and reports its failures in the
+   * status.
+   */
+  public void repeatJob(String jobName, Runnable job) {
+    threads.repeatJob(replica.getJobMonitor(), jobName, job, MAINTENANCE_INTERVAL);
   }
 
   /** Returns every member by name, this device and retired ones included. */
@@ -294,7 +315,7 @@ public final class Node implements AutoCloseable {
         : tree.getView().getFileCount();
   }
 
-  private void startSyncing(NodeThreads threads, byte[] publicKey) {
+  private void startSyncing(byte[] publicKey) {
     // Peers must be gone before the services that answer them close.
     registerForClose(() -> devices.saveKnownMembers(directory));
     registerForClose(transport);
@@ -304,16 +325,17 @@ public final class Node implements AutoCloseable {
             .orTimeout(STARTUP_GRACE.toMillis(), TimeUnit.MILLISECONDS)
             .whenComplete((_, _) -> engine.endStartupGrace());
     threads.repeatApplyTask(engine::tick, Duration.ofMillis(SyncEngine.TICK_INTERVAL_MILLIS));
-    threads.repeatTask(new ReplacedIndexCollector(replica), MAINTENANCE_INTERVAL);
+    repeatJob("releasing a replaced index", new ReplacedIndexCollector(replica));
+    repeatJob("reserving disk space", directory::restoreReserve);
     PresencePublisher presence = new PresencePublisher(replica);
-    threads.repeatTask(
+    repeatJob(
+        "publishing this device's addresses",
         () -> {
           transport.refresh();
           presence.publishIfChanged(transport.getAddresses());
           devices.restoreOwnMemberRecord(publicKey);
           devices.saveKnownMembers(directory);
-        },
-        MAINTENANCE_INTERVAL);
+        });
   }
 
   private <T extends AutoCloseable> T registerForClose(T resource) {

@@ -1,5 +1,6 @@
 package hometree.node;
 
+import hometree.runtime.JobMonitor;
 import hometree.runtime.ResourceBudget;
 import java.time.Duration;
 import java.util.List;
@@ -51,20 +52,11 @@ final class NodeThreads implements AutoCloseable {
     return backgroundPool;
   }
 
-  /** Runs {@code task} now and then {@code interval} after each run, also after a failed one. */
-  void repeatTask(Runnable task, Duration interval) {
+  /** Runs {@code job} under {@code monitor} now and then {@code interval} after each run. */
+  void repeatJob(JobMonitor monitor, String jobName, Runnable job, Duration interval) {
     var _ =
         timer.scheduleWithFixedDelay(
-            () -> {
-              try {
-                task.run();
-              } catch (RuntimeException e) {
-                LOG.warn("a periodic task failed", e);
-              }
-            },
-            0,
-            interval.toNanos(),
-            TimeUnit.NANOSECONDS);
+            () -> monitor.runJob(jobName, job), 0, interval.toNanos(), TimeUnit.NANOSECONDS);
   }
 
   /** Repeats {@code task} on the apply thread's own timer, so that no second thread wakes up. */

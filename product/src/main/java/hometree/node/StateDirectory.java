@@ -10,17 +10,21 @@ import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
 import hometree.store.DirectorySync;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFileAttributeView;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
+import org.slf4j.LoggerFactory;
 
 /**
  * The exclusively locked directory that holds one device's state. The {@code format} file is
@@ -29,6 +33,11 @@ import java.util.concurrent.ConcurrentHashMap;
 public final class StateDirectory implements AutoCloseable {
   private static final String FORMAT_FILE = "format";
   private static final String LOCK_FILE = "lock";
+
+  /** Holds disk space for {@link #writeFileUsingReserve}. */
+  private static final String RESERVE_FILE = "reserve";
+
+  private static final int RESERVE_BYTES = 64 << 10;
 
   /** The entries that a device replaces or moves. */
   private static final List<String> RESERVED_NAMES =
@@ -41,6 +50,7 @@ public final class StateDirectory implements AutoCloseable {
           "index",
           "lan.json",
           "lan.p12",
+          "reserve",
           "store");
 
   private static final String FORMAT = "hometree state 1";
@@ -133,6 +143,67 @@ public final class StateDirectory implements AutoCloseable {
     }
   }
 
+  /** Like {@link #writeFile}, for a small file that must be written on a full disk too. */
+  public synchronized void writeFileUsingReserve(String name, byte[] content) {
+    try {
+      writeFile(name, content);
+    } catch (HometreeException e) {
+      if (!overwriteReserve(name, content)) {
+        writeFile(name, content);
+      }
+    }
+  }
+
+  /**
+   * Turns the reserve into the file {@code name}. Where overwriting needs new blocks, as on btrfs,
+   * frees the reserve and returns false.
+   */
+  private boolean overwriteReserve(String name, byte[] content) {
+    Path reserve = path.resolve(RESERVE_FILE);
+    try {
+      try (FileChannel channel = FileChannel.open(reserve, WRITE)) {
+        Channels.newOutputStream(channel).write(content);
+        channel.truncate(content.length);
+      }
+      Files.move(reserve, path.resolve(name), StandardCopyOption.ATOMIC_MOVE);
+      return true;
+    } catch (IOException e) {
+      var _ = reserve.toFile().delete();
+      return false;
+    }
+  }
+
+  /** Extends the reserve as far as the disk has space. */
+  public synchronized void restoreReserve() {
+    Path reserve = path.resolve(RESERVE_FILE);
+    long missingBytes = RESERVE_BYTES - reserve.toFile().length();
+    if (missingBytes <= 0) {
+      return;
+    }
+    // Random, so that a compressing file system allocates all of it.
+    byte[] bytes = new byte[(int) missingBytes];
+    ThreadLocalRandom.current().nextBytes(bytes);
+    try (OutputStream output = Files.newOutputStream(reserve, CREATE, StandardOpenOption.APPEND)) {
+      restrictAccess(reserve, "rw-------");
+      output.write(bytes);
+    } catch (IOException e) {
+      LoggerFactory.getLogger(StateDirectory.class)
+          .debug("cannot extend {}: {}", reserve, e.toString());
+    }
+  }
+
+  /**
+   * Removes the file {@code name} if it exists. Its block becomes the reserve, so that no other
+   * program takes it.
+   */
+  public synchronized void recycleFile(String name) throws IOException {
+    Path reserve = path.resolve(RESERVE_FILE);
+    if (reserve.toFile().length() == 0 && Files.exists(path.resolve(name))) {
+      Files.move(path.resolve(name), reserve, StandardCopyOption.ATOMIC_MOVE);
+    }
+    Files.deleteIfExists(path.resolve(name));
+  }
+
   /** Renames an entry of this directory, durably. */
   void moveFile(Path source, String newName) throws IOException {
     Files.move(source, path.resolve(newName), StandardCopyOption.ATOMIC_MOVE);
@@ -222,8 +293,10 @@ public final class StateDirectory implements AutoCloseable {
 
   private static void restrictAccess(Path file, String permissions) throws IOException {
     PosixFileAttributeView view = Files.getFileAttributeView(file, PosixFileAttributeView.class);
-    if (view != null) {
-      view.setPermissions(PosixFilePermissions.fromString(permissions));
+    var expected = PosixFilePermissions.fromString(permissions);
+    // A full btrfs refuses even a change of mode.
+    if (view != null && !view.readAttributes().permissions().equals(expected)) {
+      view.setPermissions(expected);
     }
   }
 

@@ -34,7 +34,7 @@ final class Announcer {
   void announceCommit(List<Batch> localBatches, List<Batch> receivedBatches) {
     long now = replica.environment.getMonotonicMillis();
     boolean isBulk =
-        receivedBatches.stream().anyMatch(batch -> batch.getBytes().length > MAX_PUSH_BYTES);
+        receivedBatches.stream().anyMatch(batch -> batch.getByteCount() > MAX_PUSH_BYTES);
     for (PeerSession peer : sessions) {
       boolean isDelivered =
           localBatches.isEmpty()
@@ -73,7 +73,7 @@ final class Announcer {
    */
   private static boolean pushIfNext(PeerSession peer, Batch batch) {
     Id previous = new Id(batch.getFirst().stream(), batch.getFirst().sequence() - 1);
-    if (batch.getBytes().length > MAX_PUSH_BYTES
+    if (batch.getByteCount() > MAX_PUSH_BYTES
         || !(peer.covers(previous) || peer.lastPushed.equals(previous))) {
       return false;
     }

@@ -58,7 +58,7 @@ final class BatchQueue {
     TreeMap<Long, Batch> batches =
         streams.computeIfAbsent(batch.getFirst().stream(), _ -> new TreeMap<>());
     if (batches.putIfAbsent(batch.getFirst().sequence(), batch) == null) {
-      byteCount += batch.getBytes().length;
+      byteCount += batch.getByteCount();
       runEnds.remove(new Id(batch.getFirst().stream(), batch.getFirst().sequence() - 1));
       if (!batches.containsKey(batch.getLast().sequence() + 1)) {
         runEnds.add(batch.getLast());
@@ -122,7 +122,7 @@ final class BatchQueue {
   }
 
   private void recordRemoval(NavigableMap<Long, Batch> remaining, Batch removed) {
-    byteCount -= removed.getBytes().length;
+    byteCount -= removed.getByteCount();
     runEnds.remove(removed.getLast());
     Map.Entry<Long, Batch> previous = remaining.lowerEntry(removed.getFirst().sequence());
     if (previous != null && previous.getValue().getLast().next().equals(removed.getFirst())) {

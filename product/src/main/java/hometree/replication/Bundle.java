@@ -1,9 +1,14 @@
 package hometree.replication;
 
 import hometree.model.DeviceId;
+import hometree.model.ErrorCode;
+import hometree.model.HometreeException;
 import hometree.model.Id;
+import hometree.model.Revision;
 import hometree.model.StreamHeader;
 import hometree.model.VersionVector;
+import hometree.runtime.HeapShare;
+import hometree.runtime.ResourceBudget;
 import hometree.store.ByteReader;
 import hometree.store.ByteWriter;
 import hometree.store.MalformedDataException;
@@ -14,6 +19,7 @@ import hometree.store.log.Manifest;
 import hometree.store.log.StreamChains;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,12 +43,41 @@ public record Bundle(
     @Nullable Manifest checkpoint,
     List<byte[]> chunks) {
 
+  /**
+   * A bundle is held in memory. This is 64 MB with a 256 MB heap, about twice a complete bundle of
+   * 3 million files.
+   */
+  public static final long MAX_BYTES = ResourceBudget.PROCESS.getShareBytes(HeapShare.JOBS);
+
   /** {@code vector} is compressed. */
   public record Confirmation(DeviceId device, VersionVector vector) {}
 
   /** Returns the number of changes between {@link #base} and {@link #vector}. */
   public long countChanges() {
     return vector.countChanges() - base.countChanges();
+  }
+
+  /** Throws {@code limit_exceeded} if {@code byteCount} exceeds {@link #MAX_BYTES}. */
+  public static void requireSize(long byteCount) {
+    if (byteCount > MAX_BYTES) {
+      throw new HometreeException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "the bundle has at least %d MB and the limit is %d MB, a quarter of the heap: raise -Xmx in HOMETREE_JAVA_OPTS, or sync over a network"
+              .formatted(Math.ceilDiv(byteCount, 1 << 20), MAX_BYTES >> 20));
+    }
+  }
+
+  /**
+   * Decodes and visits each change, and each leaf of the checkpoint. Throws {@link
+   * MalformedDataException}.
+   */
+  public void forEachRevision(Consumer<Revision> action) {
+    batches.forEach(
+        batch -> batch.decodeChanges().forEach(change -> action.accept(change.revision())));
+    for (int index = 0; checkpoint != null && index < chunks.size(); index++) {
+      ChunkCodec.decode(checkpoint, index, chunks.get(index))
+          .forEach(state -> state.leaves().forEach(action));
+    }
   }
 
   /** Returns a descriptor, then the batches and the chunks, which are not copied. */
@@ -122,6 +157,7 @@ public record Bundle(
                 snapshot, checkpointId, replica.environment.backgroundExecutor(), () -> {});
         batches = List.of();
       }
+      requireSize(manifest.getByteCount() + countBytes(batches));
       return new Bundle(
           replica.getDeviceId(),
           VersionVector.EMPTY,
@@ -134,21 +170,35 @@ public record Bundle(
     }
   }
 
-  /** Returns the batches from {@code from} to {@code to}, or null if the log lacks any. */
+  /**
+   * Returns the batches from {@code from} to {@code to}, or null if the log lacks any or they
+   * exceed {@link #MAX_BYTES}.
+   */
   private static @Nullable List<Batch> readBatches(
       ReplicaStorage storage, VersionVector from, VersionVector to) {
     List<Batch> batches = new ArrayList<>();
+    long remainingBytes = MAX_BYTES;
     for (Id last : to.getEntries()) {
       if (!from.covers(last)) {
         Id first = new Id(last.stream(), from.getSequence(last.stream()) + 1);
-        batches.addAll(
-            storage.log.readBatches(first, last.sequence(), Integer.MAX_VALUE, Integer.MAX_VALUE));
-        if (batches.isEmpty() || !batches.getLast().getLast().equals(last)) {
+        List<Batch> run =
+            storage.log.readBatches(
+                first,
+                last.sequence(),
+                (int) Math.min(remainingBytes, Integer.MAX_VALUE),
+                Integer.MAX_VALUE);
+        batches.addAll(run);
+        remainingBytes -= countBytes(run);
+        if (remainingBytes < 0 || batches.isEmpty() || !batches.getLast().getLast().equals(last)) {
           return null;
         }
       }
     }
     return batches;
+  }
+
+  private static long countBytes(List<Batch> batches) {
+    return batches.stream().mapToLong(Batch::getByteCount).sum();
   }
 
   private static List<byte[]> readChunks(ReplicaStorage storage, Manifest manifest) {

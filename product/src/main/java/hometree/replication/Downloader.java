@@ -1,6 +1,10 @@
 package hometree.replication;
 
+import static java.util.Objects.requireNonNull;
+
+import hometree.model.Body;
 import hometree.model.Id;
+import hometree.model.RecordKey;
 import hometree.model.StreamHeader;
 import hometree.replication.Message.BatchRequest;
 import hometree.replication.Message.BatchResponse;
@@ -21,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  * at one peer. Small backlogs are requested at once; bulk ones take turns.
  */
 final class Downloader {
-  private record Request(PeerSession peer, Id first, boolean isBulk, long sentAtNanos) {}
+  private record Request(
+      PeerSession peer, Id first, boolean isBulk, long maxResponseBytes, long sentAtNanos) {}
 
   /** A stream of which some peer holds more. */
   private static final class Download {
@@ -37,7 +42,11 @@ final class Downloader {
   private static final int MAX_BULK_REQUESTS = 2;
   private static final int MAX_QUEUED_COMMITS_PER_STREAM = 4;
   private static final int MAX_RELAY_LAG_COMMITS = 2;
-  private static final long MAX_QUEUED_BYTES = 8 << 20;
+
+  /** A block is closed at 512 KB, and one change adds at most {@link #MAX_CHANGE_BYTES}. */
+  private static final long MAX_BATCH_BYTES = 550 << 10;
+
+  private static final long MAX_CHANGE_BYTES = Body.MAX_DATA_BYTES + 2 * RecordKey.MAX_FIELD_BYTES;
   private static final long BUSY_RETRY_MILLIS = 40;
   private static final long STORAGE_RETRY_MILLIS = 1000;
 
@@ -109,8 +118,7 @@ final class Downloader {
         && request.peer() == peer
         && request.first().equals(first)) {
       download.request = null;
-      long byteCount =
-          response.batches().stream().mapToLong(batch -> batch.getBytes().length).sum();
+      long byteCount = response.batches().stream().mapToLong(batch -> batch.getByteCount()).sum();
       peer.estimate.recordResponse(byteCount, receivedAtNanos - request.sentAtNanos());
     }
     switch (response.outcome()) {
@@ -155,16 +163,20 @@ final class Downloader {
     }
     requested.removeIf(download -> download.request == null || !isPending(download.request));
     int bulkCount = 0;
+    long requestedBytes = 0;
     for (Download download : requested) {
-      bulkCount += download.request != null && download.request.isBulk() ? 1 : 0;
+      Request request = requireNonNull(download.request);
+      bulkCount += request.isBulk() ? 1 : 0;
+      requestedBytes += request.maxResponseBytes();
     }
     boolean rotates = downloads.size() > maxStreamCount;
     for (Long stream : downloads.keySet().stream().limit(maxStreamCount).toList()) {
-      if (requested.size() >= MAX_REQUESTS) {
+      if (requested.size() >= MAX_REQUESTS || requestedBytes >= MemoryLimits.MAX_REQUESTED_BYTES) {
         return;
       }
       Request request = sendRequest(stream, bulkCount < MAX_BULK_REQUESTS);
       bulkCount += request != null && request.isBulk() ? 1 : 0;
+      requestedBytes += request == null ? 0 : request.maxResponseBytes();
       Download download = downloads.get(stream);
       if (rotates && download != null) {
         downloads.putLast(stream, download);
@@ -223,7 +235,7 @@ final class Downloader {
     if (source == null) {
       return null;
     }
-    download.request = new Request(source, first, isBulk, environment.monotonicNanos().getAsLong());
+
     downloads.putLast(stream, download);
     requested.add(download);
     backlogMonitor.recordBatchRequest(backlog);
@@ -231,6 +243,13 @@ final class Downloader {
         recovery.isRecovering()
             ? source.estimate.getCreditBytes() * RECOVERY_CREDIT_FACTOR
             : source.estimate.getLowLatencyCreditBytes();
+    download.request =
+        new Request(
+            source,
+            first,
+            isBulk,
+            Math.min(creditBytes + MAX_BATCH_BYTES, (backlog + 1) * MAX_CHANGE_BYTES),
+            environment.monotonicNanos().getAsLong());
     source.send(new BatchRequest(first, creditBytes, source.estimate.isFast()));
     return download.request;
   }
@@ -288,7 +307,7 @@ final class Downloader {
    * be requested, because everything else that is queued may be waiting for it.
    */
   private boolean hasQueueSpace(long stream, long queuedCount) {
-    if (replica.receivedBatches.getByteCount() < MAX_QUEUED_BYTES) {
+    if (replica.receivedBatches.getByteCount() < MemoryLimits.MAX_QUEUED_BYTES) {
       return queuedCount
           < (long) MAX_QUEUED_COMMITS_PER_STREAM * environment.limits().commitChanges();
     }

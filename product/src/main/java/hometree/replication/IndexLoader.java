@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
@@ -72,8 +73,7 @@ final class IndexLoader {
         isIncluded,
         damageHandler,
         installation -> merge(index, installation),
-        batches ->
-            forEachPrepared(index, batches, (batch, rows) -> applyBatch(index, batch, rows)));
+        batches -> applyBatches(index, batches));
   }
 
   /** Applies every stored change that {@code index} lacks, and throws if any is damaged. */
@@ -118,7 +118,11 @@ final class IndexLoader {
     log.forEachEntry((last, bytes) -> {
       try {
         if (!index.covers(last) && isIncluded.test(last)) {
-          queue.add(new Batch(bytes));
+          Batch batch = new Batch(bytes);
+          queue.add(
+              queue.getByteCount() < MemoryLimits.MAX_REPLAY_BYTES
+                  ? batch
+                  : log.createReference(batch));
         }
       } catch (MalformedDataException e) {
         damageHandler.accept(last, e);
@@ -133,14 +137,25 @@ final class IndexLoader {
     return new Result(appliedBatchCount, queue);
   }
 
-  /** Decodes {@code batches} in parallel and passes them to {@code consumer} in order. */
+  void applyBatches(IndexWriter index, List<Batch> batches) {
+    forEachPrepared(index, batches, (batch, rows) -> applyBatch(index, batch, rows), () -> false);
+  }
+
+  /**
+   * Decodes {@code batches} in parallel and passes them to {@code consumer} in order, until {@code
+   * isDone}.
+   */
   void forEachPrepared(
-      IndexWriter index, List<Batch> batches, BiConsumer<Batch, RowBlock<Change>> consumer) {
+      IndexWriter index,
+      List<Batch> batches,
+      BiConsumer<Batch, RowBlock<Change>> consumer,
+      BooleanSupplier isDone) {
     batches.stream().map(Batch::getStreamHeader).filter(Objects::nonNull).forEach(index::addStream);
     Prefetcher.forEachDecoded(
         batches,
         batch -> index.prepareChanges(batch.decodeChanges(), new LazyChangeList(batch)),
         consumer,
+        isDone,
         executor);
   }
 

@@ -82,7 +82,10 @@ sealed interface Message {
 
   enum Outcome {
     SERVED,
-    /** The sender is uploading this stream to another peer, which will relay it. */
+    /**
+     * The sender is uploading this stream to another peer, which will relay it, or has too much to
+     * send.
+     */
     BUSY,
     /** The sender's log lacks the batch, so only its checkpoint can supply the change. */
     TRIMMED

@@ -8,6 +8,11 @@ public interface PeerLink {
   /** Queues {@code frame} without blocking. Does nothing once the connection is closed. */
   void send(byte[] frame);
 
+  /** Returns the size of the frames that {@link #send} has queued and that still take memory. */
+  default long getQueuedBytes() {
+    return 0;
+  }
+
   /** Closes the connection without blocking. Idempotent. */
   void close(String reason);
 }

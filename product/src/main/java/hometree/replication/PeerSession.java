@@ -101,6 +101,10 @@ public final class PeerSession {
     link.send(MessageCodec.encode(message));
   }
 
+  long getUnsentBytes() {
+    return link.getQueuedBytes();
+  }
+
   /** Ends the connection from this side. Thread-safe. */
   void abort(String reason) {
     link.close(reason);

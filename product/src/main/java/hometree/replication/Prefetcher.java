@@ -8,6 +8,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.FutureTask;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 
 /** Decodes items ahead on other threads while the calling thread consumes them in order. */
@@ -23,9 +24,23 @@ final class Prefetcher {
 
   static <T, R> void forEachDecoded(
       List<T> items, Function<T, R> decoder, BiConsumer<T, R> consumer, Executor executor) {
+    forEachDecoded(items, decoder, consumer, () -> false, executor);
+  }
+
+  /** Stops before the first item at which {@code isDone} holds. */
+  static <T, R> void forEachDecoded(
+      List<T> items,
+      Function<T, R> decoder,
+      BiConsumer<T, R> consumer,
+      BooleanSupplier isDone,
+      Executor executor) {
     Deque<FutureTask<R>> tasks = new ArrayDeque<>();
     int startedCount = 0;
     for (T item : items) {
+      if (isDone.getAsBoolean()) {
+        tasks.forEach(task -> task.cancel(false));
+        return;
+      }
       while (startedCount < items.size() && tasks.size() < MAX_DECODED_ITEMS) {
         T next = items.get(startedCount++);
         FutureTask<R> task = new FutureTask<>(() -> decoder.apply(next));

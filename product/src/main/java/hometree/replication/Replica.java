@@ -97,6 +97,7 @@ public final class Replica {
 
   private volatile ReplicaSnapshot snapshot;
   private volatile @Nullable String storageError;
+  private volatile Runnable changeGuard = () -> {};
   private volatile @Nullable CommitObserver observer;
   private volatile IndexPreparer indexPreparer = (_, _) -> () -> {};
   private IndexWriter index;
@@ -156,6 +157,14 @@ public final class Replica {
 
   public void removeListener(Consumer<ReplicaSnapshot> listener) {
     listeners.remove(listener);
+  }
+
+  /**
+   * Makes {@code guard} run on the apply thread before the first local change of each commit. It
+   * may throw to refuse the write.
+   */
+  public void setChangeGuard(Runnable guard) {
+    changeGuard = guard;
   }
 
   public void setIndexPreparer(IndexPreparer preparer) {
@@ -318,10 +327,7 @@ public final class Replica {
     } catch (RuntimeException e) {
       LOG.warn("cannot apply a commit; rebuilding the index from the store", e);
       reloadIndex(snapshot);
-      storage.loader.forEachPrepared(
-          index,
-          List.copyOf(batches.keySet()),
-          (batch, rows) -> IndexLoader.applyBatch(index, batch, rows));
+      storage.loader.applyBatches(index, List.copyOf(batches.keySet()));
     }
   }
 
@@ -341,7 +347,7 @@ public final class Replica {
     if (!writeRequests.isEmpty()) {
       StreamHeader stream = getOwnStream();
       Transaction transaction =
-          new Transaction(snapshot, stream, environment.wallClockMillis().getAsLong());
+          new Transaction(snapshot, stream, environment.wallClockMillis().getAsLong(), changeGuard);
       while (transaction.getChanges().size() < maxChanges && !writeRequests.isEmpty()) {
         WriteRequest<?> request = writeRequests.remove();
         requests.add(request);
@@ -401,13 +407,26 @@ public final class Replica {
     }
   }
 
-  /** Adds the applicable batches before the first invalid one to {@code target}; returns them. */
+  /**
+   * Adds applicable batches to {@code target}, up to the size of a commit or the first invalid one,
+   * and returns them.
+   */
   private List<Batch> decodeReceivedBatches(int maxChanges, Map<Batch, RowBlock<Change>> target) {
     List<Batch> applicable = receivedBatches.takeApplicable(index::getSequence, maxChanges);
     int initialSize = target.size();
     try {
-      storage.loader.forEachPrepared(index, applicable, target::put);
-      return applicable;
+      long[] byteCount = {0};
+      storage.loader.forEachPrepared(
+          index,
+          applicable,
+          (batch, rows) -> {
+            target.put(batch, rows);
+            byteCount[0] += rows.estimateBytes();
+          },
+          () -> byteCount[0] > MemoryLimits.MAX_COMMIT_BYTES);
+      int decodedCount = target.size() - initialSize;
+      applicable.subList(decodedCount, applicable.size()).forEach(receivedBatches::add);
+      return applicable.subList(0, decodedCount);
     } catch (MalformedDataException e) {
       int validCount = target.size() - initialSize;
       applicable.subList(validCount + 1, applicable.size()).forEach(this::receive);

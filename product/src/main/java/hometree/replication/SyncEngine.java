@@ -28,8 +28,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 
 /**
@@ -52,9 +54,12 @@ public final class SyncEngine {
   /** With more messages waiting, an announcement is only recorded, so that the queue drains. */
   private static final int MAX_TIMELY_MESSAGES = 64;
 
+  /** The heap that a decoded message and its task take beyond its frame. */
+  private static final int MESSAGE_OVERHEAD_BYTES = 256;
+
   private final Replica replica;
   private final Environment environment;
-  private final List<PeerSession> sessions = new ArrayList<>();
+  private final List<PeerSession> sessions = new CopyOnWriteArrayList<>();
   private final StreamDirectory directory;
   private final Confirmations confirmations;
   private final Recovery recovery;
@@ -71,6 +76,7 @@ public final class SyncEngine {
   private final AtomicBoolean isTickScheduled = new AtomicBoolean();
   private final AtomicInteger waitingMessageCount = new AtomicInteger();
 
+  private final AtomicLong unsolicitedBytes = new AtomicLong();
   private volatile boolean isInStartupGrace = true;
   private long graceDeadlineMillis = Long.MAX_VALUE;
   private boolean wasRecovering;
@@ -87,7 +93,7 @@ public final class SyncEngine {
     compactor =
         new Compactor(
             replica, backlogMonitor, vector -> confirmations.computeTrimmable(vector, sessions));
-    uploader = new Uploader(replica, compactor, backlogMonitor);
+    uploader = new Uploader(replica, sessions, compactor, backlogMonitor);
     transfer = new StateTransfer(replica, sessions);
     downloader = new Downloader(replica, directory, sessions, transfer, recovery, backlogMonitor);
     announcer = new Announcer(replica, sessions);
@@ -235,12 +241,37 @@ public final class SyncEngine {
       case HeaderRequest request -> peer.send(uploader.answer(request));
       case BatchRequest request -> peer.send(uploader.answer(peer, request));
       case ManifestRequest request -> peer.send(uploader.answer(request));
-      case ChunkRequest request -> peer.send(uploader.answer(request));
-      default -> {
-        waitingMessageCount.incrementAndGet();
-        environment.applyExecutor().execute(() -> handle(peer, message, receivedAtNanos));
-      }
+      case ChunkRequest request -> peer.send(uploader.answer(peer, request));
+      default -> queueMessage(peer, message, frame.length, receivedAtNanos);
     }
+  }
+
+  /**
+   * Requests bound the responses. A dropped push is requested later, and a new hello replaces
+   * dropped announcements.
+   */
+  private void queueMessage(
+      PeerSession peer, Message message, int frameBytes, long receivedAtNanos) {
+    if (message instanceof Push
+        && unsolicitedBytes.get() > MemoryLimits.MAX_UNSOLICITED_BYTES / 2) {
+      return;
+    }
+    long byteCount =
+        message instanceof Have || message instanceof Push
+            ? frameBytes + MESSAGE_OVERHEAD_BYTES
+            : 0;
+    if (byteCount > 0 && unsolicitedBytes.get() > MemoryLimits.MAX_UNSOLICITED_BYTES) {
+      peer.abort("this device is too busy to keep up with the peer's announcements");
+      return;
+    }
+    unsolicitedBytes.addAndGet(byteCount);
+    waitingMessageCount.incrementAndGet();
+    environment
+        .applyExecutor()
+        .execute(() -> {
+          unsolicitedBytes.addAndGet(-byteCount);
+          handle(peer, message, receivedAtNanos);
+        });
   }
 
   void disconnect(PeerSession peer) {
@@ -329,7 +360,10 @@ public final class SyncEngine {
     if (header != null) {
       directory.add(header);
     }
-    downloader.acceptBatch(peer, batch);
+    // The peer also announces the batch, so it is requested once there is space.
+    if (replica.receivedBatches.getByteCount() < MemoryLimits.MAX_QUEUED_BYTES) {
+      downloader.acceptBatch(peer, batch);
+    }
   }
 
   private void handleHeaders(PeerSession peer, List<StreamHeader> headers) {

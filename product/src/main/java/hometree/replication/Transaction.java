@@ -36,6 +36,7 @@ public final class Transaction {
   private final StreamHeader stream;
   private final long firstSequence;
   private final long wallClockMillis;
+  private final Runnable changeGuard;
   private final List<Change> changes = new ArrayList<>();
   private final List<Mutation> localMutations = new ArrayList<>();
 
@@ -45,7 +46,9 @@ public final class Transaction {
   /** The leaves of each record that has uncommitted changes other than its creation. */
   private final Map<RecordKey, RecordState> changedRecords = new HashMap<>();
 
-  Transaction(ReplicaSnapshot snapshot, StreamHeader stream, long wallClockMillis) {
+  Transaction(
+      ReplicaSnapshot snapshot, StreamHeader stream, long wallClockMillis, Runnable changeGuard) {
+    this.changeGuard = changeGuard;
     this.snapshot = snapshot;
     this.stream = stream;
     this.firstSequence = snapshot.getSequence(stream.stream()) + 1;
@@ -210,6 +213,9 @@ public final class Transaction {
   }
 
   private Change addChange(RecordKey key, Body body, long timestamp, List<Id> parents) {
+    if (changes.isEmpty()) {
+      changeGuard.run();
+    }
     if (key.isEntity() == (body.type() == RecordType.PROPERTY)) {
       throw new IllegalArgumentException("a " + body.type() + " cannot have the key " + key);
     }

@@ -18,6 +18,7 @@ import hometree.store.log.Batch;
 import hometree.store.log.CheckpointStore;
 import hometree.store.log.ChunkCodec;
 import hometree.store.log.Manifest;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -42,12 +43,19 @@ final class Uploader {
   private static final int COMMITS_PER_RESPONSE = 4;
 
   private final Replica replica;
+  private final Collection<PeerSession> sessions;
   private final Compactor compactor;
   private final BacklogMonitor backlogMonitor;
   private final Map<Long, Lease> leases = new HashMap<>();
   private long fastUntilMillis = Long.MIN_VALUE;
 
-  Uploader(Replica replica, Compactor compactor, BacklogMonitor backlogMonitor) {
+  /** {@code sessions} must be thread-safe. */
+  Uploader(
+      Replica replica,
+      Collection<PeerSession> sessions,
+      Compactor compactor,
+      BacklogMonitor backlogMonitor) {
+    this.sessions = sessions;
     this.replica = replica;
     this.compactor = compactor;
     this.backlogMonitor = backlogMonitor;
@@ -67,6 +75,9 @@ final class Uploader {
 
   Message answer(PeerSession peer, BatchRequest request) {
     Id first = request.first();
+    if (isCongested(peer)) {
+      return new BatchResponse(first, Outcome.BUSY, List.of());
+    }
     Limits limits = replica.environment.limits();
     // The store may already hold later batches whose sync has not finished.
     long lastSequence = replica.getSnapshot().getSequence(first.stream());
@@ -87,7 +98,7 @@ final class Uploader {
     }
     if (!batches.isEmpty() && batches.getLast().getLast().sequence() < lastSequence) {
       backlogMonitor.recordPartialResponse(
-          batches.stream().mapToLong(batch -> batch.getBytes().length).sum());
+          batches.stream().mapToLong(batch -> batch.getByteCount()).sum());
     }
     return new BatchResponse(first, batches.isEmpty() ? Outcome.TRIMMED : Outcome.SERVED, batches);
   }
@@ -105,8 +116,11 @@ final class Uploader {
     return new CheckpointUnavailable();
   }
 
-  Message answer(ChunkRequest request) {
+  Message answer(PeerSession peer, ChunkRequest request) {
     compactor.recordChunkRequest();
+    if (isCongested(peer)) {
+      return new CheckpointUnavailable();
+    }
     backlogMonitor.recordActivity();
     try {
       CheckpointStore checkpoints = replica.storage.checkpoints;
@@ -125,6 +139,13 @@ final class Uploader {
   /** Returns whether a receiver has ever reported this device's uplink as fast. */
   synchronized boolean wasUplinkFast() {
     return fastUntilMillis != Long.MIN_VALUE;
+  }
+
+  /** Returns whether {@code peer} has more than its part of too many unsent responses. */
+  private boolean isCongested(PeerSession peer) {
+    return peer.getUnsentBytes() * sessions.size() > MemoryLimits.MAX_UNSENT_BYTES
+        && sessions.stream().mapToLong(PeerSession::getUnsentBytes).sum()
+            > MemoryLimits.MAX_UNSENT_BYTES;
   }
 
   private void recordRelay(PeerSession peer, Id first) {

@@ -84,7 +84,7 @@ final class DirectoryLister implements AutoCloseable {
         abandonListing(e);
       } catch (UncheckedIOException e) {
         abandonListing(requireNonNull(e.getCause()));
-      } catch (RuntimeException e) {
+      } catch (RuntimeException | Error e) {
         abandonListing(new IOException(e));
       }
     }

@@ -221,7 +221,7 @@ final class VolumeScanner implements AutoCloseable {
     post(() -> {
       try {
         var _ = command.get().thenAccept(finished -> outcomes.add(() -> result.complete(finished)));
-      } catch (RuntimeException e) {
+      } catch (RuntimeException | Error e) {
         outcomes.add(() -> result.complete(false));
         throw e;
       }
@@ -283,7 +283,7 @@ final class VolumeScanner implements AutoCloseable {
   private boolean runStep(Runnable task) {
     try {
       return tryStep(task);
-    } catch (RuntimeException e) {
+    } catch (RuntimeException | Error e) {
       logger.warn("the scan of {} failed", attachment.root(), e);
       // The baselines in memory may include those of a failed commit.
       areBaselinesLoaded = false;

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
+import hometree.store.KeyValueStore.Mutation;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -97,7 +98,9 @@ public final class RocksKeyValueStore implements KeyValueStore {
       return store;
     } catch (IOException e) {
       store.close();
-      throw store.createStorageFailure(e);
+      throw ReadErrors.indicatesDamage(e)
+          ? store.createDamage(e.toString(), e)
+          : store.createStorageFailure(e);
     } catch (RuntimeException e) {
       store.close();
       throw e;
@@ -278,7 +281,12 @@ public final class RocksKeyValueStore implements KeyValueStore {
         return operation.run(rocks);
       } catch (RocksDBException e) {
         writable = false;
-        throw e;
+        // A record whose fsync failed may be in the log all the same.
+        throw new HometreeException(
+            ErrorCode.STORAGE_FAILURE,
+            "a write to the store in %s failed (%s), so its outcome is unknown and it may take effect after a restart: free space on the disk or check it, then repeat the write"
+                .formatted(directory, e.getMessage()),
+            e);
       }
     });
   }
@@ -396,7 +404,10 @@ public final class RocksKeyValueStore implements KeyValueStore {
     return switch (getCode(e)) {
       // Opening reports a missing CURRENT file as an invalid argument.
       case Corruption, InvalidArgument -> createDamage(String.valueOf(e.getMessage()), e);
-      default -> createStorageFailure(e);
+      default ->
+          ReadErrors.indicatesDamage(e)
+              ? createDamage(String.valueOf(e.getMessage()), e)
+              : createStorageFailure(e);
     };
   }
 

@@ -1,6 +1,7 @@
 package hometree.store;
 
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.file.Files;
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class RocksLogReader {
   private static final int BLOCK_BYTES = 32 * 1024;
+  private static final int SECTOR_BYTES = 4096;
   private static final int HEADER_BYTES = 7;
   private static final int LENGTH_OFFSET = 4;
   private static final int TYPE_OFFSET = 6;
@@ -115,8 +117,22 @@ final class RocksLogReader {
     }
   }
 
+  /** An unreadable sector reads as zeros, which are no valid record. */
   private static ByteBuffer readLog(Path file) throws IOException {
-    return ByteBuffer.wrap(Files.readAllBytes(file)).order(ByteOrder.LITTLE_ENDIAN);
+    try (RandomAccessFile input = new RandomAccessFile(file.toFile(), "r")) {
+      byte[] bytes = new byte[Math.toIntExact(input.length())];
+      for (int offset = 0; offset < bytes.length; offset += SECTOR_BYTES) {
+        try {
+          input.seek(offset);
+          input.readFully(bytes, offset, Math.min(SECTOR_BYTES, bytes.length - offset));
+        } catch (IOException e) {
+          if (!ReadErrors.indicatesDamage(e)) {
+            throw e;
+          }
+        }
+      }
+      return ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
+    }
   }
 
   /**

@@ -68,6 +68,11 @@ public final class Link implements PeerLink {
     queueFrame(frame);
   }
 
+  @Override
+  public long getQueuedBytes() {
+    return queuedBytes.get();
+  }
+
   /** Makes the peer's transport answer, unless a ping was sent a moment ago. Never blocks. */
   synchronized void sendPing() {
     long nowNanos = System.nanoTime();

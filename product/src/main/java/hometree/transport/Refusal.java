@@ -5,7 +5,7 @@ enum Refusal {
   UNSUPPORTED_VERSION("it speaks another protocol version: upgrade hometree on both devices"),
   OTHER_HOUSEHOLD("it belongs to another household"),
   NOT_A_MEMBER("it has not heard of this device yet: let it sync with the inviting device"),
-  RETIRED("this device is retired: move its state directory away and join again"),
+  RETIRED("this device is retired"),
   SAME_DEVICE("it runs a copy of this device's state directory: stop one copy"),
   INVITER_RETIRED(
       "it has not heard of this device, which was invited through a retired one: let it sync with a"

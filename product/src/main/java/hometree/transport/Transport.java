@@ -124,6 +124,14 @@ public final class Transport implements ContentPeers, AutoCloseable {
     redialers.forEach((device, redialer) -> redialer.setEnabled(isDialable(device)));
   }
 
+  /**
+   * Returns whether a member that is itself active has last refused this device as retired. Never
+   * blocks.
+   */
+  public boolean isReportedRetired() {
+    return store.getRetirementReporters().stream().anyMatch(directory::isAuthorized);
+  }
+
   /** Returns the devices that are trusted only for their admission chains. */
   public Set<DeviceId> getAdmittedDevices() {
     return directory.getAdmittedDevices();
@@ -347,6 +355,11 @@ public final class Transport implements ContentPeers, AutoCloseable {
       if (established) {
         threads.execute(() -> runLink(peer, link, reply));
       }
+    } catch (RefusedException e) {
+      if (e.getRefusal() == Refusal.RETIRED) {
+        store.recordVerdict(peer.getId(), true);
+      }
+      throw e;
     } finally {
       if (!established) {
         connection.close();
@@ -384,6 +397,7 @@ public final class Transport implements ContentPeers, AutoCloseable {
   private void runLink(Peer peer, Link link, Hello peerHello) {
     try {
       threads.execute(link::runWriter);
+      store.recordVerdict(peer.getId(), false);
       directory.rememberAddresses(link.getConnection(), peerHello);
       TransportHandler.Receiver receiver = getHandler().openSession(link);
       try {

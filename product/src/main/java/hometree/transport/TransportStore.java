@@ -9,6 +9,7 @@ import hometree.store.KeyValueStore;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -19,14 +20,22 @@ final class TransportStore {
   private static final byte[] PAUSED_KEY = KeySpace.NODE.startKey().writeByte('p').toByteArray();
   private static final byte[] PORT_KEY = KeySpace.NODE.startKey().writeByte('s').toByteArray();
 
+  private static final byte[] RETIREMENT_KEY =
+      KeySpace.NODE.startKey().writeByte('r').toByteArray();
+
   /** When a device was last connected, and where it could be reached then. */
   private record Contact(Instant time, List<Address> addresses) {}
 
   private final KeyValueStore store;
+  private final Set<DeviceId> retirementReporters = ConcurrentHashMap.newKeySet();
   private final Map<DeviceId, Contact> contacts = new ConcurrentHashMap<>();
 
   TransportStore(KeyValueStore store) {
     this.store = store;
+    byte[] reporters = store.get(RETIREMENT_KEY);
+    if (reporters != null) {
+      retirementReporters.addAll(new ByteReader(reporters).readList(ByteReader::readDeviceId));
+    }
     byte[] prefix = startContactKey().toByteArray();
     store.scan(
         prefix,
@@ -40,7 +49,7 @@ final class TransportStore {
   }
 
   static boolean isOwnKey(byte[] key) {
-    return Stream.of(PAUSED_KEY, PORT_KEY, startContactKey().toByteArray())
+    return Stream.of(PAUSED_KEY, PORT_KEY, RETIREMENT_KEY, startContactKey().toByteArray())
         .anyMatch(prefix -> KeyValueStore.hasPrefix(key, prefix));
   }
 
@@ -83,7 +92,20 @@ final class TransportStore {
         new ByteWriter().writeLong(now.toEpochMilli()).writeList(addresses, Address::write));
   }
 
-  /** Writes a value whose loss only slows a later reconnection, so a full disk is no error. */
+  /** Returns the devices whose latest answer was that this device is retired. */
+  Set<DeviceId> getRetirementReporters() {
+    return Set.copyOf(retirementReporters);
+  }
+
+  synchronized void recordVerdict(DeviceId device, boolean reportsRetirement) {
+    if (reportsRetirement ? retirementReporters.add(device) : retirementReporters.remove(device)) {
+      writeHint(
+          RETIREMENT_KEY,
+          new ByteWriter().writeList(retirementReporters, ByteWriter::writeDeviceId));
+    }
+  }
+
+  /** Writes a value that the next connection supplies again, so a full disk is no error. */
   private void writeHint(byte[] key, ByteWriter value) {
     try {
       store.write(List.of(new KeyValueStore.Mutation(key, value.toByteArray())), false);

@@ -618,13 +618,34 @@ paths:
       summary: Verify and apply a bundle; answers once its changes are durable and visible
       description: >-
         400 `invalid_bundle` for a truncated or damaged file; 403 `forbidden` for another household's or a retired device's bundle,
-        or one not encrypted for this device; 413 `limit_exceeded` above a third of the heap; 503 `replica_behind` if it needs `all=true`.
+        or one not encrypted for this device; 413 `limit_exceeded` above a quarter of the heap; 503 `replica_behind` if it needs `all=true`.
       x-always-answers: true
       requestBody: { required: true, content: { application/octet-stream: {} } }
       responses:
         "200":
           description: The bundle is applied
           content: { application/json: { schema: { type: object, properties: { exporter: { type: string }, exporter_name: { type: string }, new_changes: { type: integer } } } } }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/bundle/from-retired:
+    post:
+      summary: As `POST /v1/bundle`, but the exporter may be retired
+      description: 403 `forbidden` if a retired exporter's bundle enrols or retires a device.
+      x-owner-only: true
+      x-always-answers: true
+      requestBody: { required: true, content: { application/octet-stream: {} } }
+      responses:
+        "200":
+          description: The bundle is applied
+          content: { application/json: { schema: { type: object, properties: { exporter: { type: string }, exporter_name: { type: string }, new_changes: { type: integer } } } } }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/sync/check:
+    post:
+      summary: Ask each connected peer for its current changes; a peer that is silent for 8 s is disconnected
+      x-owner-only: true
+      responses:
+        "200":
+          description: The peers that answered, and the changes that they or this device lack
+          content: { application/json: { schema: { type: object, properties: { connected_peers: { type: integer }, changes_to_exchange: { type: integer } } } } }
         default: { $ref: "#/components/responses/Problem" }
   /v1/sync/pause:
     post:
@@ -1077,6 +1098,8 @@ components:
           type: object
           description: Present during a state transfer
           properties: { received_bytes: { type: integer }, total_bytes: { type: integer } }
+        retired: { type: boolean, description: "Whether this device knows that it is retired; edits then get 403 `device_retired`" }
+        reference_date: { type: string, format: date, description: The date from which relative rules count }
         pending_changes: { type: integer, description: Changes that this device is known to lack }
         volumes: { type: array, description: The volumes of this device, items: { $ref: "#/components/schemas/Volume" } }
         errors: { type: array, description: "Problems that need attention, one line each", items: { type: string } }

@@ -10,6 +10,7 @@ import static hometree.transport.Waiting.waitUntil;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hometree.model.ErrorCode;
 import hometree.node.bundle.BundleService.ImportResult;
 import hometree.transport.TransportOptions;
 import java.io.ByteArrayInputStream;
@@ -96,7 +97,42 @@ class BundleExchangeTest {
 
     assertRefused(FORBIDDEN, "retired device \"cabin\"", () -> importBundle(home, fromRetired));
     assertRefused(FORBIDDEN, "invited through the retired", () -> importBundle(home, fromInvitee));
+    assertRefused(
+        FORBIDDEN,
+        "enrols or retires",
+        () -> home.getBundleService().importBundle(new ByteArrayInputStream(fromRetired), true));
     assertRefused(FORBIDDEN, "not encrypted for this", () -> importBundle(cabin, fromActive));
+  }
+
+  @Test
+  void importsTheUnsyncedEditsOfARetiredDeviceOnRequest() throws IOException {
+    writeMarker(cabin, "unsynced");
+    home.retireDevice("cabin");
+    cabin.setPaused(false);
+    waitUntil("it learns of its retirement", cabin::isRetired);
+    cabin.setPaused(true);
+    cabin.close();
+    cabin = household.startReady("cabin");
+    assertRefused(ErrorCode.DEVICE_RETIRED, "bundle export", () -> writeMarker(cabin, "late"));
+
+    home.getBundleService()
+        .importBundle(new ByteArrayInputStream(exportBundle(cabin, false)), true);
+    assertThat(hasMarker(home, "unsynced")).isTrue();
+    assertThat(home.getStatus().peers()).isEmpty();
+  }
+
+  @Test
+  void neverImportsARetirementFromARetiredDevice() throws IOException {
+    household.startMember(home, "tablet");
+    importBundle(cabin, exportBundle(home, false));
+    home.retireDevice("cabin");
+    cabin.retireDevice("tablet");
+    ByteArrayInputStream bundle = new ByteArrayInputStream(exportBundle(cabin, false));
+    assertRefused(
+        FORBIDDEN,
+        "retires device \"tablet\"",
+        () -> home.getBundleService().importBundle(bundle, true));
+    assertThat(home.getStatus().peers()).extracting(DeviceStatus::name).containsExactly("tablet");
   }
 
   @Test

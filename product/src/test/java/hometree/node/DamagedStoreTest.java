@@ -23,6 +23,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -100,6 +102,25 @@ class DamagedStoreTest {
       }
     }
     assertRecovers("crashed");
+  }
+
+  /**
+   * Address 0 is never mapped, so reading the start of the process's own memory file fails with
+   * EIO.
+   */
+  @ParameterizedTest
+  @ValueSource(strings = {"CURRENT", "MANIFEST-*", "SYNCED", "*.log"})
+  @EnabledOnOs(OS.LINUX)
+  void recoversFromAFileThatReadsAsAnIoError(String glob) throws IOException {
+    nas.close();
+    try (DirectoryStream<Path> files =
+        Files.newDirectoryStream(household.getHome("nas").resolve("store"), glob)) {
+      for (Path file : files) {
+        Files.delete(file);
+        Files.createSymbolicLink(file, Path.of("/proc/self/mem"));
+      }
+    }
+    assertRecovers("nas");
   }
 
   @Test

@@ -5,10 +5,16 @@ import static hometree.node.TestHousehold.createCode;
 import static hometree.node.TestHousehold.hasMarker;
 import static hometree.node.TestHousehold.writeMarker;
 import static hometree.transport.Waiting.waitUntil;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hometree.model.Body;
 import hometree.model.ErrorCode;
+import hometree.model.Fields;
+import hometree.model.Id;
+import hometree.model.RecordKey;
 import hometree.replication.SyncEngine;
+import hometree.store.BodyCodec;
 import hometree.store.KeyValueStore;
 import hometree.store.RocksKeyValueStore;
 import hometree.transport.Address;
@@ -18,7 +24,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
+import java.time.Instant;
 import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Locale;
 import java.util.UUID;
@@ -145,6 +153,27 @@ class EnrolmentTest {
   }
 
   @Test
+  void aMemberSyncsAlthoughItDoesNotKnowTheTimeZone() {
+    Body known = BodyCodec.encodeTimeZone(ZoneId.of("Asia/Kolkata"), Instant.now());
+    Body unknown =
+        new Body(
+            known.type(),
+            false,
+            Id.NONE,
+            "Asia/Renamed".getBytes(UTF_8),
+            known.size(),
+            0,
+            Body.NO_DATE,
+            Id.NONE);
+    nas.getReplica()
+        .write(transaction -> transaction.put(RecordKey.ofHousehold(Fields.TIME_ZONE), unknown));
+    Node laptop = household.startMember(nas, "laptop");
+    assertThat(laptop.getReplica().getSnapshot().getHousehold().timeZone())
+        .isEqualTo(ZoneOffset.of("+05:30"));
+    assertThat(laptop.getStatus().warnings()).singleElement().asString().contains("Asia/Renamed");
+  }
+
+  @Test
   void retiredDeviceIsRefusedEverywhereAndItsChangesStay() {
     Node laptop = household.startMember(nas, "laptop");
     Node phone = household.startMember(nas, "phone");
@@ -158,7 +187,7 @@ class EnrolmentTest {
         "both refuse it",
         () ->
             phone.getStatus().warnings().stream().filter(w -> w.contains("refused")).count() == 2);
-    writeMarker(phone, "after");
+    assertRefused(ErrorCode.DEVICE_RETIRED, "--from-retired", () -> writeMarker(phone, "after"));
     writeMarker(nas, "private");
     waitUntil(
         "the edits arrive", () -> hasMarker(laptop, "private") && hasMarker(laptop, "before"));

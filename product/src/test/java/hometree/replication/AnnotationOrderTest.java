@@ -63,7 +63,8 @@ class AnnotationOrderTest {
     }
 
     void write(long wallClockMillis, Consumer<Transaction> action) {
-      Transaction transaction = new Transaction(index.createSnapshot(), stream, wallClockMillis);
+      Transaction transaction =
+          new Transaction(index.createSnapshot(), stream, wallClockMillis, () -> {});
       action.accept(transaction);
       List<Id> dependencies =
           transaction.getDependencies().stream()

@@ -46,6 +46,8 @@ class RocksFullDiskTest {
             writeNext(store);
           }
           fillDisk(filler);
+          assertThatThrownBy(() -> writeUntilFailure(store))
+              .hasMessageContaining("outcome is unknown");
           assertRefusesWrites(store);
           Files.delete(filler);
         }
@@ -69,15 +71,16 @@ class RocksFullDiskTest {
       acknowledged.add(index);
     }
 
+    /** A compaction may release some space after the disk was filled. */
+    private void writeUntilFailure(KeyValueStore store) {
+      while (nextIndex < 1000) {
+        writeNext(store);
+      }
+    }
+
     private void assertRefusesWrites(KeyValueStore store) {
       for (int attempt = 0; attempt < 3; attempt++) {
-        assertThatThrownBy(
-                () -> {
-                  // A compaction may release some space after the disk was filled.
-                  while (nextIndex < 1000) {
-                    writeNext(store);
-                  }
-                })
+        assertThatThrownBy(() -> writeUntilFailure(store))
             .isInstanceOfSatisfying(
                 HometreeException.class,
                 e -> assertThat(e.getCode()).isEqualTo(ErrorCode.STORAGE_FAILURE));

@@ -25,7 +25,11 @@ public final class BundleEndpoints implements Endpoints {
   public List<Route> getRoutes() {
     return List.of(
         Route.of("GET", "/v1/bundle", this::exportBundle).withParameters("all"),
-        Route.of("POST", "/v1/bundle", this::importBundle).withoutSessionCheck());
+        Route.of("POST", "/v1/bundle", exchange -> importBundle(exchange, false))
+            .withoutSessionCheck(),
+        Route.of("POST", "/v1/bundle/from-retired", exchange -> importBundle(exchange, true))
+            .withRequiredRole(Route.Role.OWNER)
+            .withoutSessionCheck());
   }
 
   private void exportBundle(Exchange exchange) throws IOException {
@@ -41,8 +45,9 @@ public final class BundleEndpoints implements Endpoints {
             includesAll, exchange.openBody(HttpStatus.OK_200, "application/octet-stream"));
   }
 
-  private void importBundle(Exchange exchange) throws IOException {
-    ImportResult result = node.getBundleService().importBundle(exchange.openRequestBody());
+  private void importBundle(Exchange exchange, boolean acceptsRetired) throws IOException {
+    ImportResult result =
+        node.getBundleService().importBundle(exchange.openRequestBody(), acceptsRetired);
     exchange.sendJson(json -> {
       json.writeStringField("exporter", result.exporter().toString());
       json.writeStringField("exporter_name", result.exporterName());

@@ -8,6 +8,7 @@ import hometree.http.Route;
 import hometree.node.DeviceStatus;
 import hometree.node.Node;
 import hometree.node.SessionGate;
+import hometree.replication.SyncStatus;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -33,6 +34,7 @@ public final class DeviceEndpoints implements Endpoints {
             .withoutSessionCheck(),
         createOwnerRoute("/v1/sync/resume", exchange -> setPaused(exchange, false))
             .withoutSessionCheck(),
+        createOwnerRoute("/v1/sync/check", this::checkSync),
         createOwnerRoute("/v1/sync/accept-stale", this::acceptStale).withoutSessionCheck());
   }
 
@@ -81,6 +83,18 @@ public final class DeviceEndpoints implements Endpoints {
   private void setPaused(Exchange exchange, boolean paused) throws IOException {
     node.setPaused(paused);
     exchange.sendSuccess();
+  }
+
+  private void checkSync(Exchange exchange) throws IOException {
+    SyncStatus status = node.probePeers();
+    List<SyncStatus.Peer> peers =
+        status.peers().values().stream().filter(SyncStatus.Peer::isConnected).toList();
+    exchange.sendJson(json -> {
+      json.writeNumberField("connected_peers", peers.size());
+      json.writeNumberField(
+          "changes_to_exchange",
+          status.missingChanges() + peers.stream().mapToLong(SyncStatus.Peer::changesBehind).sum());
+    });
   }
 
   private void acceptStale(Exchange exchange) throws IOException {

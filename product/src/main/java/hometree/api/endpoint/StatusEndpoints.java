@@ -43,6 +43,9 @@ public final class StatusEndpoints implements Endpoints {
     json.writeStringField("device_name", status.name());
     Json.writeStrings(json, "addresses", status.addresses());
     json.writeBooleanField("paused", status.paused());
+    json.writeBooleanField("retired", node.isRetired());
+    Json.writeText(
+        json, "reference_date", node.getReplica().getSnapshot().getHousehold().referenceDate());
     json.writeNumberField("pending_changes", sync.missingChanges());
     SyncStatus.Transfer transfer = sync.transfer();
     if (transfer != null) {

@@ -7,7 +7,6 @@ import hometree.model.VersionVector;
 import hometree.replication.Bundle;
 import hometree.replication.Replica;
 import hometree.replication.SyncEngine;
-import hometree.runtime.ResourceBudget;
 import hometree.store.MalformedDataException;
 import hometree.store.index.Household;
 import hometree.store.index.ReplicaSnapshot;
@@ -37,8 +36,6 @@ import java.util.stream.Stream;
  * run one at a time. Refusals are {@link HometreeException}s and leave the replica unchanged.
  */
 public final class BundleService {
-  /** 85 MB with a 256 MB heap, about twice a complete bundle of 3 million files. */
-  public static final long MAX_BUNDLE_BYTES = ResourceBudget.PROCESS.getHeapBytes() / 3;
 
   private static final Duration OPERATION_TIMEOUT = Duration.ofMinutes(10);
   private static final Duration LOCK_TIMEOUT = Duration.ofMinutes(1);
@@ -87,14 +84,23 @@ public final class BundleService {
 
   /** Verifies the whole bundle, then applies it. Returns once it is durable and visible. */
   public ImportResult importBundle(InputStream input) throws IOException {
+    return importBundle(input, false);
+  }
+
+  /**
+   * With {@code acceptsRetired}, the exporter may be retired, unless the bundle enrols or retires a
+   * device.
+   */
+  public ImportResult importBundle(InputStream input, boolean acceptsRetired) throws IOException {
     BundleReader reader = new BundleReader(new BufferedInputStream(input, BUFFER_BYTES));
     BundleHeader header = reader.readHeader();
-    requireImportable(header);
+    requireImportable(header, acceptsRetired);
     acquireLock();
     try {
       Bundle bundle = decodeBundle(header, reader.readParts(header, key));
       // The exporter may have been retired while the file was being read.
-      requireImportable(header);
+      requireImportable(header, acceptsRetired);
+      ExporterPolicy.requireAcceptableChanges(bundle, membership.get(), replica.getSnapshot());
       VersionVector held = bundle.vector().intersect(replica.getSnapshot().getFullVector());
       requireWritableStore();
       awaitResult(engine.importBundle(bundle));
@@ -141,8 +147,13 @@ public final class BundleService {
         .toList();
   }
 
-  private void requireImportable(BundleHeader header) {
-    ExporterPolicy.requireTrustedExporter(header, household, membership.get(), getRecords());
+  private void requireImportable(BundleHeader header, boolean acceptsRetired) {
+    Membership current = membership.get();
+    if (!(acceptsRetired
+        && header.household().equals(household)
+        && current.retired().contains(header.getExporter()))) {
+      ExporterPolicy.requireTrustedExporter(header, household, current, getRecords());
+    }
     if (!header.encryptedKeys().containsKey(replica.getDeviceId())) {
       throw new HometreeException(
           ErrorCode.FORBIDDEN,
@@ -150,13 +161,7 @@ public final class BundleService {
                   + " heard of: import a bundle from here on that device, then export again")
               .formatted(getRecords().getDeviceName(header.getExporter())));
     }
-    if (header.payloadBytes() > MAX_BUNDLE_BYTES) {
-      throw new HometreeException(
-          ErrorCode.LIMIT_EXCEEDED,
-          ("the bundle has %d MB and the limit is %d MB, a third of the heap: raise -Xmx in"
-                  + " HOMETREE_JAVA_OPTS, or sync over a network")
-              .formatted(Math.ceilDiv(header.payloadBytes(), 1 << 20), MAX_BUNDLE_BYTES >> 20));
-    }
+    Bundle.requireSize(header.payloadBytes());
   }
 
   private void requireWritableStore() {

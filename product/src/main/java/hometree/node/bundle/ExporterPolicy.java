@@ -2,8 +2,12 @@ package hometree.node.bundle;
 
 import hometree.model.DeviceId;
 import hometree.model.ErrorCode;
+import hometree.model.Fields;
 import hometree.model.HometreeException;
+import hometree.replication.Bundle;
+import hometree.store.BodyCodec;
 import hometree.store.index.Household;
+import hometree.store.index.ReplicaSnapshot;
 import hometree.transport.Membership;
 
 /** Decides whose bundles a device accepts. The caller then verifies the exporter's signature. */
@@ -31,13 +35,34 @@ final class ExporterPolicy {
     }
     if (anchor.equals(header.getExporter())) {
       throw createRefusal(
-          "the bundle was exported by the retired device \"%s\": export one on an active device"
+          "the bundle was exported by the retired device \"%s\": export one on an active device, or, if you trust its last edits, import it with --from-retired"
               .formatted(records.getDeviceName(anchor)));
     }
     throw createRefusal(
         ("the bundle's exporter is unknown here and was invited through the retired device"
                 + " \"%s\": export a bundle on a device that this one knows")
             .formatted(records.getDeviceName(anchor)));
+  }
+
+  /**
+   * Refuses a retired exporter's changes to the membership, which could admit a thief or retire the
+   * importer.
+   */
+  static void requireAcceptableChanges(
+      Bundle bundle, Membership membership, ReplicaSnapshot snapshot) {
+    if (!membership.retired().contains(bundle.exporter())) {
+      return;
+    }
+    bundle.forEachRevision(revision -> {
+      String field = revision.key().field();
+      if (revision.key().subject().isNone()
+          && !snapshot.covers(revision.id())
+          && (field.startsWith(Fields.MEMBER_PREFIX) || field.startsWith(Fields.RETIRED_PREFIX))) {
+        throw createRefusal(
+            "the bundle of the retired device enrols or retires device \"%s\", so nothing was imported: repeat its edits on an active device"
+                .formatted(snapshot.getHousehold().getDeviceName(BodyCodec.parseDevice(field))));
+      }
+    });
   }
 
   private static HometreeException createRefusal(String message) {

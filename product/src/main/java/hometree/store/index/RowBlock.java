@@ -18,6 +18,8 @@ public final class RowBlock<T> {
   /** In {@link #supersededRevisions}: the change does not have exactly one parent. */
   static final long NO_SINGLE_PARENT = -1;
 
+  private static final int FIXED_BYTES_PER_ROW = 100;
+
   final List<T> sources;
   final long[] subjects;
   final @Nullable String[] fields;
@@ -38,6 +40,7 @@ public final class RowBlock<T> {
   private final RecordCatalog catalog;
   private final RetainedRevisionCodec codec;
   private int rowCount;
+  private long fieldBytes;
 
   RowBlock(RecordCatalog catalog, List<T> sources) {
     this(catalog, sources, sources.size());
@@ -61,6 +64,14 @@ public final class RowBlock<T> {
     revisionHashes = new long[capacity];
     data = new BlobColumn.Buffer(capacity);
     details = new BlobColumn.Buffer(capacity);
+  }
+
+  /** Returns about how much of the heap this block takes, without its sources. */
+  public long estimateBytes() {
+    return (long) FIXED_BYTES_PER_ROW * flags.length
+        + fieldBytes
+        + data.writer.getBuffer().length
+        + details.writer.getBuffer().length;
   }
 
   /** Adds a row that is valid if {@code revision} supersedes its record's only leaf, if any. */
@@ -116,6 +127,7 @@ public final class RowBlock<T> {
         RecordTable.encodeContentVersion(catalog.pack(body.contentVersion()), revisions[rowCount]);
     if (body.type() == RecordType.PROPERTY) {
       fields[rowCount] = winner.key().field();
+      fieldBytes += 2L * winner.key().field().length();
       codec.writeId(details.writer, body.parent());
     }
   }

@@ -10,6 +10,7 @@ import hometree.store.MalformedDataException;
 import hometree.store.log.BlockFormat.Role;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,10 +20,8 @@ import org.jspecify.annotations.Nullable;
  * mentioned ID of each stream; a block (see {@link BlockFormat}); and a CRC-32C.
  */
 public final class Batch {
-  /** A batch is closed once its columns reach this size, so it always fits in a frame. */
-  private static final int TARGET_UNCOMPRESSED_BYTES = 512 << 10;
-
-  private final byte[] bytes;
+  private final Supplier<byte[]> source;
+  private final int byteCount;
   private final Id first;
   private final @Nullable StreamHeader header;
   private final int changeCount;
@@ -30,7 +29,8 @@ public final class Batch {
 
   /** Verifies the checksum and reads the header. Throws {@link MalformedDataException}. */
   public Batch(byte[] bytes) {
-    this.bytes = bytes;
+    source = () -> bytes;
+    byteCount = bytes.length;
     ByteReader reader = ByteReader.ofChecksummed(bytes);
     first = reader.readId();
     header = readHeader(reader, first);
@@ -49,6 +49,19 @@ public final class Batch {
   }
 
   /**
+   * Creates a copy that does not retain the encoding, and calls {@code source} whenever it is
+   * needed.
+   */
+  Batch(Batch batch, Supplier<byte[]> source) {
+    this.source = source;
+    byteCount = batch.byteCount;
+    first = batch.first;
+    header = batch.header;
+    changeCount = batch.changeCount;
+    dependencies = batch.dependencies;
+  }
+
+  /**
    * Encodes consecutive changes as batches of at most {@code maxChanges}.
    *
    * @param earlierChanges changes of other streams that every replica must apply first
@@ -64,9 +77,7 @@ public final class Batch {
       do {
         Change change = changes.get(next++);
         block.add(change.revision(), change.parents(), Role.WINNER);
-      } while (next < changes.size()
-          && block.getRevisionCount() < maxChanges
-          && block.getUncompressedBytes() < TARGET_UNCOMPRESSED_BYTES);
+      } while (next < changes.size() && !block.isFull(maxChanges));
       ByteWriter output = new ByteWriter().writeId(first);
       if (first.sequence() == 1) {
         output.writeStreamHeader(stream);
@@ -79,7 +90,11 @@ public final class Batch {
 
   /** Returns the encoding, which the caller must not modify. */
   public byte[] getBytes() {
-    return bytes;
+    return source.get();
+  }
+
+  public int getByteCount() {
+    return byteCount;
   }
 
   public Id getFirst() {
@@ -106,7 +121,7 @@ public final class Batch {
 
   /** Decodes and validates the changes. Throws {@link MalformedDataException}. */
   public List<Change> decodeChanges() {
-    ByteReader reader = ByteReader.ofChecksummed(bytes);
+    ByteReader reader = ByteReader.ofChecksummed(getBytes());
     readHeader(reader, reader.readId());
     BlockDecoder block =
         new BlockDecoder(reader, new BatchIdCoder(reader.readList(ByteReader::readId)));

@@ -36,11 +36,18 @@ final class BlockEncoder {
   /** Changing between the two codings of the mtime costs flag bits, so the age is preferred. */
   private static final long MODIFIED_AGE_PREFERENCE = 256;
 
+  /** A block is closed once its columns reach this size, so it always fits in a frame. */
+  private static final int TARGET_UNCOMPRESSED_BYTES = 512 << 10;
+
+  /** Bounds the decoded block: a repeated value takes no space in the columns. */
+  private static final int TARGET_DATA_BYTES = 1 << 20;
+
   private final IdCoder ids;
   private final BlockPredictor predictor;
   private final ColumnWriter columns = new ColumnWriter();
   private final Int2IntOpenHashMap flagIndexes = new Int2IntOpenHashMap();
   private int revisionCount;
+  private int dataBytes;
 
   BlockEncoder(IdCoder ids) {
     this.ids = ids;
@@ -51,8 +58,10 @@ final class BlockEncoder {
     return revisionCount;
   }
 
-  int getUncompressedBytes() {
-    return columns.getUncompressedBytes();
+  boolean isFull(int maxRevisions) {
+    return revisionCount >= maxRevisions
+        || columns.getUncompressedBytes() >= TARGET_UNCOMPRESSED_BYTES
+        || dataBytes >= TARGET_DATA_BYTES;
   }
 
   void add(Revision revision, List<Id> parents, Role role) {
@@ -69,6 +78,7 @@ final class BlockEncoder {
     writeFlags(flags);
     predictor.recordRevision(flags, revision);
     revisionCount++;
+    dataBytes += body.data().length;
   }
 
   void writeTo(ByteWriter output) {

@@ -70,6 +70,22 @@ public final class ChangeLog {
         });
   }
 
+  /**
+   * Returns a copy of the stored {@code batch} that reads its encoding from the log at each use.
+   */
+  public Batch createReference(Batch batch) {
+    Id last = batch.getLast();
+    return new Batch(
+        batch,
+        () -> {
+          byte[] bytes = store.get(createKey(last));
+          if (bytes == null) {
+            throw new MalformedDataException("log entry " + last + " is missing");
+          }
+          return bytes;
+        });
+  }
+
   private static byte[] createKey(Id id) {
     return KeySpace.LOG
         .startKey()

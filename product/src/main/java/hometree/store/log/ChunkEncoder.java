@@ -25,8 +25,6 @@ public final class ChunkEncoder {
     }
   }
 
-  private static final int TARGET_UNCOMPRESSED_BYTES = 512 << 10;
-
   private final StreamTable streams;
   private final int maxRevisions;
   private final List<Chunk> chunks = new ArrayList<>();
@@ -58,8 +56,7 @@ public final class ChunkEncoder {
           block.add(revision, List.of(), role);
         });
     lastSubject = state.key().subject();
-    if (block.getRevisionCount() >= maxRevisions
-        || block.getUncompressedBytes() >= TARGET_UNCOMPRESSED_BYTES) {
+    if (block.isFull(maxRevisions)) {
       flushChunk();
     }
   }

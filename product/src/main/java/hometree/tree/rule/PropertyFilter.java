@@ -15,6 +15,8 @@ import org.roaringbitmap.RoaringBitmap;
 
 /** Matches files whose component has an annotation with an accepted field and value. */
 final class PropertyFilter implements RowFilter, IntConsumer {
+  private static final int MAX_CACHED_TAGS = 256;
+
   private final ReplicaSnapshot snapshot;
   private final RecordTable table;
   private final RoaringBitmap connectedRecords;
@@ -52,10 +54,14 @@ final class PropertyFilter implements RowFilter, IntConsumer {
     return new PropertyFilter(
         snapshot,
         annotations,
-        field ->
-            field.startsWith(Fields.TAG_PREFIX)
-                && resultByField.computeIfAbsent(
-                    field, tag -> glob.matchesText(tag.substring(Fields.TAG_PREFIX.length()))),
+        field -> {
+          if (resultByField.size() == MAX_CACHED_TAGS) {
+            resultByField.clear();
+          }
+          return field.startsWith(Fields.TAG_PREFIX)
+              && resultByField.computeIfAbsent(
+                  field, tag -> glob.matchesText(tag.substring(Fields.TAG_PREFIX.length())));
+        },
         _ -> true);
   }
 
