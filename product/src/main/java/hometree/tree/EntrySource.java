@@ -94,11 +94,12 @@ final class EntrySource implements PageSource<Entry> {
             Math.max(0, offset - subfolders.size()), previousRow, limit - entries.size());
     int[] nameRows = order.isByName() ? rows : listing.getNameRows(rows);
     int[] entryRows = order.isByName() ? getEntryRows(rows) : rows;
-    entries.addAll(
-        isSearch
-            ? createResults(entryRows, nameRows)
-            : createChildren(entryRows, contents.getNames(listing).getUniqueNames(nameRows)));
-    return new Slice<>(entries, rows.length == 0 ? NONE : rows[rows.length - 1]);
+    int lastRow = rows.length == 0 ? NONE : rows[rows.length - 1];
+    if (isSearch) {
+      return new Slice<>(createResults(entryRows, nameRows), lastRow); // It has no subfolders.
+    }
+    entries.addAll(createChildren(entryRows, contents.getNames(listing).getUniqueNames(nameRows)));
+    return new Slice<>(entries, lastRow);
   }
 
   /** Returns the offset of {@code request} after applying its {@link PageRequest#anchors}. */
@@ -179,13 +180,16 @@ final class EntrySource implements PageSource<Entry> {
 
   private List<Entry> createResults(int[] rows, int[] nameRows) {
     CanonicalPaths paths = new CanonicalPaths(state, rows);
-    return createEntries(
-        rows,
-        i ->
-            rows[i] == nameRows[i]
-                ? paths.getName(rows[i])
-                : Names.decodeName(state.table.readData(nameRows[i])),
-        i -> paths.getPath(rows[i]));
+    List<Entry> entries =
+        createEntries(
+            rows,
+            i ->
+                rows[i] == nameRows[i]
+                    ? paths.getName(rows[i])
+                    : Names.decodeName(state.table.readData(nameRows[i])),
+            _ -> null);
+    return new LazyList<>(
+        rows.length, 1, (i, _) -> List.of(entries.get(i).withPath(paths.getPath(rows[i]))));
   }
 
   private int[] getEntryRows(int[] nameRows) {
