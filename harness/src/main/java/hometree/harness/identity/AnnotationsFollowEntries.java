@@ -37,16 +37,16 @@ record AnnotationsFollowEntries(FileModel model, AnnotationLog log) implements I
           ListedEntry listed = state.findLiveEntry(carrier.getPath());
           require(
               listed != null && listed.hasValue(write.field, write.value),
-              () -> "%s, which kept its %s, lacks %s".formatted(listed, carrier.evidence, write));
+              () ->
+                  "%s, which kept its %s, lacks %s"
+                      .formatted(listed, model.getUsableEvidence(carrier), write));
         }
       }
     }
   }
 
   boolean isTraceable(AnnotationWrite write, LogicalEntry carrier) {
-    return !model.families.isAmbiguous(carrier)
-        && !model.families.hasDetachment(carrier)
-        && carrier.evidence.stream()
-            .anyMatch(kind -> kind != Evidence.DIGEST || write.hashedCarriers.contains(carrier));
+    return model.getUsableEvidence(carrier).stream()
+        .anyMatch(kind -> kind != Evidence.DIGEST || write.hashedCarriers.contains(carrier));
   }
 }

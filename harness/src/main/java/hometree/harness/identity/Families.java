@@ -6,7 +6,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Stream;
 
 /** Tracks which logical entries may share annotations. All others are unrelated. */
 final class Families {
@@ -15,6 +14,7 @@ final class Families {
   private final Map<LogicalEntry, LogicalEntry> parents = new HashMap<>();
   private final Set<LogicalEntry> changedRepresentatives = new HashSet<>();
   private final List<LogicalEntry> detachedEntries = new ArrayList<>();
+  private final Set<LogicalEntry> newlyLinkedFiles = new HashSet<>();
   private final List<Pair> contentPairs = new ArrayList<>();
   private final List<Pair> pathPairs = new ArrayList<>();
 
@@ -30,6 +30,12 @@ final class Families {
   void addSharedPath(LogicalEntry first, LogicalEntry second) {
     pathPairs.add(new Pair(first, second));
     mergeDuePairs();
+  }
+
+  /** Notes a new hard link, which looks like a rename if {@code file} leaves its name unseen. */
+  void addHardLink(LogicalEntry file, LogicalEntry link) {
+    newlyLinkedFiles.add(file);
+    addSharedContent(file, link);
   }
 
   void markChanged(LogicalEntry entry) {
@@ -52,26 +58,39 @@ final class Families {
 
   /** Returns whether a scanner may have given the ID of {@code entry} to another in this round. */
   boolean isAmbiguous(LogicalEntry entry) {
-    return pathPairs.stream()
-        .anyMatch(pair ->
-            lacksInode(pair) && (pair.first().equals(entry) || pair.second().equals(entry)));
+    return listIndistinguishableEntries().contains(entry)
+        || (newlyLinkedFiles.contains(entry)
+            && !entry.evidence.containsAll(Set.of(Evidence.INODE, Evidence.PATH)));
   }
 
   void finishRound() {
-    pathPairs.stream()
-        .filter(Families::lacksInode)
-        .forEach(
-            pair -> List.of(pair.first(), pair.second()).forEach(entry -> entry.evidence.clear()));
     pathPairs.clear();
+    newlyLinkedFiles.clear();
   }
 
-  private static boolean lacksInode(Pair pair) {
-    return Stream.of(pair.first(), pair.second())
-        .anyMatch(entry -> !entry.evidence.contains(Evidence.INODE));
+  /**
+   * Returns the entries that have exchanged paths, directly or not, with one that lost its inode.
+   */
+  private Set<LogicalEntry> listIndistinguishableEntries() {
+    Set<LogicalEntry> entries = new HashSet<>();
+    for (int pass = 0; pass < pathPairs.size(); pass++) {
+      for (Pair pair : pathPairs) {
+        List<LogicalEntry> members = List.of(pair.first(), pair.second());
+        if (members.stream()
+            .anyMatch(
+                entry -> entries.contains(entry) || !entry.evidence.contains(Evidence.INODE))) {
+          entries.addAll(members);
+        }
+      }
+    }
+    return entries;
   }
 
   private void mergeDuePairs() {
-    pathPairs.stream().filter(Families::lacksInode).forEach(this::mergePair);
+    Set<LogicalEntry> indistinguishable = listIndistinguishableEntries();
+    pathPairs.stream()
+        .filter(pair -> indistinguishable.contains(pair.first()))
+        .forEach(this::mergePair);
     for (int i = 0; i < contentPairs.size(); i++) {
       Pair pair = contentPairs.get(i);
       if (changedRepresentatives.contains(findRepresentative(pair.first()))

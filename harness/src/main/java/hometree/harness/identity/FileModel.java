@@ -3,6 +3,7 @@ package hometree.harness.identity;
 import hometree.harness.identity.DeviceState.Metadata;
 import hometree.harness.identity.LogicalEntry.Storage;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -15,6 +16,12 @@ import org.jspecify.annotations.Nullable;
 /** The logical entries, the metadata that each has ever had, and the evidence that each retains. */
 final class FileModel {
   final Families families = new Families();
+
+  /** The devices whose timestamps do not tell how much time lay between two changes. */
+  private final BitSet jumpedClocks = new BitSet();
+
+  /** Timestamps never decrease within a record, so these stay unreliable. */
+  private final BitSet setBackClocks = new BitSet();
 
   private final List<LogicalEntry> entries = new ArrayList<>();
   private final Map<Metadata, Set<LogicalEntry>> entriesByMetadata = new HashMap<>();
@@ -75,6 +82,30 @@ final class FileModel {
         .forEach(entry -> retainEvidence(entry, preserved));
   }
 
+  void recordClockJump(int device, boolean isBackward) {
+    jumpedClocks.set(device);
+    if (isBackward) {
+      setBackClocks.set(device);
+    }
+    listEntries(entry -> entry.getRoot().device == device)
+        .forEach(entry -> entry.hasUnreliableTimes = true);
+  }
+
+  /** Returns the evidence of {@code entry} that a scanner can use. */
+  Set<Evidence> getUsableEvidence(LogicalEntry entry) {
+    Set<Evidence> usable = EnumSet.copyOf(entry.evidence);
+    if (families.isAmbiguous(entry) || families.hasDetachment(entry)) {
+      usable.clear();
+    } else if (entry.hasUnreliableTimes || jumpedClocks.get(entry.getRoot().device)) {
+      // A path, and content under another name, match only within a time window.
+      usable.retainAll(
+          entry.name.equals(entry.listedName)
+              ? Set.of(Evidence.INODE, Evidence.METADATA)
+              : Set.of(Evidence.INODE));
+    }
+    return usable;
+  }
+
   void markContentsChanged(LogicalEntry directory) {
     for (LogicalEntry ancestor = directory; ancestor != null; ancestor = ancestor.parent) {
       ancestor.evidence.remove(Evidence.METADATA);
@@ -83,13 +114,15 @@ final class FileModel {
 
   /** Notes that every device has seen every listed entry as it is now. */
   void finishRound() {
+    listEntries(families::isAmbiguous).forEach(entry -> entry.evidence.clear());
     families.finishRound();
+    jumpedClocks.and(setBackClocks);
     listExpectedEntries().forEach(this::resetEvidence);
     expireVacantPaths();
   }
 
   /** Notes that the paths of the entries that are not listed have been vacant for long. */
-  void expireVacantPaths() {
+  private void expireVacantPaths() {
     for (LogicalEntry entry : listEntries(candidate -> !candidate.isListed())) {
       entry.evidence.removeAll(EnumSet.of(Evidence.PATH, Evidence.DIRECTORY_ENTRY));
     }
@@ -97,11 +130,14 @@ final class FileModel {
 
   private void retainEvidence(LogicalEntry entry, Set<Evidence> preserved) {
     entry.evidence.retainAll(preserved);
+    entry.hasUnreliableTimes |= jumpedClocks.get(entry.getRoot().device);
     families.markChanged(entry);
   }
 
   private void resetEvidence(LogicalEntry entry) {
     entry.evidence.addAll(EnumSet.allOf(Evidence.class));
+    entry.hasUnreliableTimes = false;
+    entry.listedName = entry.name;
     if (entry.isDirectory()) {
       entry.evidence.remove(Evidence.DIGEST);
       if (listChildren(entry).stream().allMatch(LogicalEntry::isDirectory)) {

@@ -8,7 +8,7 @@ import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
 /** One run: rounds of actions on files and annotations under faults, all drawn from one seed. */
-public final class IdentityScenario {
+public final class IdentityScenario implements FaultListener {
   private final TestedHousehold household;
   private final RandomGenerator random;
   private final ScenarioContext context;
@@ -34,7 +34,7 @@ public final class IdentityScenario {
     annotationActions = new AnnotationActions(context, oracle, log);
     moveActions = new MoveActions(context);
     saveActions = new SaveActions(context);
-    volumeActions = new VolumeActions(context, this::recordLoss);
+    volumeActions = new VolumeActions(context, this);
     pausesPerFault = random.nextInt(2, 12);
   }
 
@@ -86,13 +86,19 @@ public final class IdentityScenario {
     do {
       household.sleepRandomly();
       if (random.nextInt(pausesPerFault) == 0) {
-        household.injectFault(this::recordLoss);
+        household.injectFault(this);
       }
       annotationActions.editRandomEntry();
     } while (random.nextBoolean());
   }
 
-  private void recordLoss(int device) {
+  @Override
+  public void onClockJump(int device, boolean isBackward) {
+    context.model().recordClockJump(device, isBackward);
+  }
+
+  @Override
+  public void onRollback(int device) {
     log.removeHolder(device);
     volumeActions.forgetInodes(device);
   }

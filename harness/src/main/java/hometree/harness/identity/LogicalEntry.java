@@ -33,6 +33,12 @@ final class LogicalEntry {
   /** Null for a directory. */
   @Nullable Storage storage;
 
+  /** The name at the end of the last round in which the entry was listed. */
+  String listedName = "";
+
+  /** Whether the clock of a device that had the entry has jumped since then. */
+  boolean hasUnreliableTimes;
+
   boolean isOnDisk = true;
 
   /** Whether ignore rules, or the removal of the volume, leave it out of the tree. */

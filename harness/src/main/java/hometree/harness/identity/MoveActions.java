@@ -128,7 +128,7 @@ final class MoveActions {
         model.addEntry(file.getRoot(), operations.generateName("link"), file.getStorage());
     context.logAction("create a hard link", file + " at " + link);
     link.isAuxiliary = true;
-    model.families.addSharedContent(file, link);
+    model.families.addHardLink(file, link);
     operations.addStep(
         () -> context.household().getDisks().createHardLink(file.getPath(), link.getPath()));
   }

@@ -2,7 +2,6 @@ package hometree.harness.identity;
 
 import java.time.Duration;
 import java.util.List;
-import java.util.function.IntConsumer;
 
 /** The devices under test, simulated or real. They are numbered from 0. */
 public interface TestedHousehold {
@@ -25,7 +24,7 @@ public interface TestedHousehold {
   /**
    * Wipes the state of {@code device}, joins again, adds its volumes and retires the old member.
    */
-  void reinstallDevice(int device, IntConsumer onLoss);
+  void reinstallDevice(int device, FaultListener faultListener);
 
   /** Lets a random time of up to a few seconds pass. */
   void sleepRandomly();
@@ -33,10 +32,8 @@ public interface TestedHousehold {
   /** Advances every clock by {@code duration}, and returns false if that is impossible. */
   boolean tryAdvanceClocks(Duration duration);
 
-  /**
-   * Injects or repairs a random fault. Passes a device that loses saved changes to {@code onLoss}.
-   */
-  void injectFault(IntConsumer onLoss);
+  /** Injects or repairs a random fault. */
+  void injectFault(FaultListener faultListener);
 
   /** Ends all faults, and returns once the devices are idle and hold the same changes. */
   void awaitConvergence();

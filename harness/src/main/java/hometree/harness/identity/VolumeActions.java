@@ -9,7 +9,6 @@ import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.IntConsumer;
 import java.util.random.RandomGenerator;
 
 /** The ways in which people set up, ignore, replace and reinstall whole volumes and devices. */
@@ -19,12 +18,11 @@ final class VolumeActions {
   private final FileModel model;
   private final FileOperations operations;
   private final RandomGenerator random;
-  private final IntConsumer onLoss;
+  private final FaultListener faultListener;
 
-  /** Passes a device whose state is wiped to {@code onLoss}. */
-  VolumeActions(ScenarioContext context, IntConsumer onLoss) {
+  VolumeActions(ScenarioContext context, FaultListener faultListener) {
     this.context = context;
-    this.onLoss = onLoss;
+    this.faultListener = faultListener;
     household = context.household();
     model = context.model();
     operations = context.operations();
@@ -142,6 +140,6 @@ final class VolumeActions {
 
   private void reinstallDevice(int device) {
     context.logAction("reinstall", "device " + device);
-    household.reinstallDevice(device, onLoss);
+    household.reinstallDevice(device, faultListener);
   }
 }

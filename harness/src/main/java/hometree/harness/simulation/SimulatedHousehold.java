@@ -5,6 +5,7 @@ import static hometree.harness.simulation.EventQueue.SECOND;
 
 import hometree.harness.InvariantViolation;
 import hometree.harness.identity.Disks;
+import hometree.harness.identity.FaultListener;
 import hometree.harness.identity.IdentityScenario;
 import hometree.harness.identity.Promise;
 import hometree.harness.identity.RollbackBudget;
@@ -25,13 +26,13 @@ import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.IntConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Runs an {@link IdentityScenario} on simulated machines. */
 final class SimulatedHousehold implements TestedHousehold {
   private static final Logger logger = LoggerFactory.getLogger(SimulatedHousehold.class);
+  private static final long MAX_SKEW_MILLIS = Duration.ofHours(3).toMillis();
   private static final long STEP_MICROS = 250 * MILLISECOND;
   private static final long REQUEST_TIMEOUT_MICROS = 60 * SECOND;
   private static final List<Long> MAX_SLEEP_MICROS =
@@ -63,6 +64,11 @@ final class SimulatedHousehold implements TestedHousehold {
         household.devices.put(
             process.machine.index, new SimulatedDevice(world, process, household.disks)));
     Simulation.foundHousehold(world, world.random.nextInt(2, 5));
+    for (Machine machine : world.machines) {
+      if (world.random.nextInt(4) == 0) {
+        machine.clockOffsetMillis = world.random.nextLong(-MAX_SKEW_MILLIS, MAX_SKEW_MILLIS);
+      }
+    }
     Invariant survival = new SavedChangesSurvive(world.model);
     world.addInvariant((process, snapshot) -> {
       if (world.random.nextInt(STATES_PER_RECORD_CHECK) == 0) {
@@ -131,12 +137,12 @@ final class SimulatedHousehold implements TestedHousehold {
   }
 
   @Override
-  public void reinstallDevice(int device, IntConsumer onLoss) {
+  public void reinstallDevice(int device, FaultListener faultListener) {
     if (!rollbacks.tryAddRollback(device)) {
       awaitConvergence();
       rollbacks.tryAddRollback(device);
     }
-    onLoss.accept(device);
+    faultListener.onRollback(device);
     Machine retired = world.machines.get(device);
     Machine replacement = world.replaceMachine(retired);
     runCommand(
@@ -182,7 +188,9 @@ final class SimulatedHousehold implements TestedHousehold {
   }
 
   @Override
-  public void injectFault(IntConsumer onLoss) {
+  public void injectFault(FaultListener faultListener) {
+    List<Long> clockOffsets =
+        world.machines.stream().map(machine -> machine.clockOffsetMillis).toList();
     faults.injectFault((fault, machine) -> {
       boolean losesChanges = fault == Fault.RESTORE || fault == Fault.DAMAGE;
       // A reinstall stands for the wipe, and a clone would need disks of its own.
@@ -194,10 +202,16 @@ final class SimulatedHousehold implements TestedHousehold {
       logAction("fault " + fault + " on device " + machine.index);
       if (losesChanges) {
 
-        onLoss.accept(machine.index);
+        faultListener.onRollback(machine.index);
       }
       return true;
     });
+    for (Machine machine : world.machines) {
+      long jumpMillis = machine.clockOffsetMillis - clockOffsets.get(machine.index);
+      if (jumpMillis != 0) {
+        faultListener.onClockJump(machine.index, jumpMillis < 0);
+      }
+    }
   }
 
   @Override

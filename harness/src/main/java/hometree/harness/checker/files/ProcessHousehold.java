@@ -7,6 +7,7 @@ import hometree.harness.Directories;
 import hometree.harness.client.ApiClient;
 import hometree.harness.identity.DeviceClient;
 import hometree.harness.identity.Disks;
+import hometree.harness.identity.FaultListener;
 import hometree.harness.identity.IdentityScenario;
 import hometree.harness.identity.Promise;
 import hometree.harness.identity.RollbackBudget;
@@ -28,7 +29,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
-import java.util.function.IntConsumer;
 import java.util.random.RandomGenerator;
 
 /** Runs an {@link IdentityScenario} on device processes of this machine. */
@@ -143,7 +143,7 @@ public final class ProcessHousehold implements TestedHousehold {
   }
 
   @Override
-  public void reinstallDevice(int device, IntConsumer onLoss) {
+  public void reinstallDevice(int device, FaultListener faultListener) {
     if (!rollbacks.tryAddRollback(device)) {
       awaitConvergence();
       rollbacks.tryAddRollback(device);
@@ -154,7 +154,7 @@ public final class ProcessHousehold implements TestedHousehold {
     String oldId =
         process.getClient().sendGet("/v1/status").parseJson().required("device_id").asText();
     DeviceProcess inviter = prepareCommand((device + 1) % devices.size());
-    onLoss.accept(device);
+    faultListener.onRollback(device);
     process.wipeState();
     LocalHousehold.joinDevice(process, inviter);
     process.waitUntilReady();
@@ -180,7 +180,7 @@ public final class ProcessHousehold implements TestedHousehold {
   }
 
   @Override
-  public void injectFault(IntConsumer onLoss) {
+  public void injectFault(FaultListener faultListener) {
     int device = random.nextInt(devices.size());
     DeviceFaults.Kind kind =
         DeviceFaults.Kind.values()[random.nextInt(DeviceFaults.Kind.values().length)];
@@ -193,7 +193,7 @@ public final class ProcessHousehold implements TestedHousehold {
       if (!rollbacks.tryAddRollback(device)) {
         return;
       }
-      onLoss.accept(device);
+      faultListener.onRollback(device);
     }
     logAction("fault " + kind + " on device " + device);
     counters.increment("fault: " + kind.name().toLowerCase(Locale.ROOT));

@@ -1,0 +1,9 @@
+package hometree.harness.identity;
+
+/** Learns of the faults that change what the oracle may demand. */
+public interface FaultListener {
+  /** {@code device} is about to lose saved changes, and what it knew of its disks. */
+  void onRollback(int device);
+
+  void onClockJump(int device, boolean isBackward);
+}
