@@ -90,7 +90,7 @@ REFUSAL_FAULTS = {
     "admit-other-household": create_test_fault(
         "transport/Acceptor.java", "return hello.household().equals(household)", "return true", "TransportTest"),
     "admit-other-version": create_test_fault(
-        "transport/Hello.java", "reader.readVarint() != PROTOCOL_VERSION", "reader.readVarint() < 0", "TransportTest"),
+        "transport/Hello.java", "version != Transport.PROTOCOL_VERSION", "version < 0", "TransportTest"),
     "reuse-invitation": create_test_fault(
         "node/InvitationService.java", "grant.usedBy() != null &&", "false &&", "EnrolmentTest"),
     "ignore-invitation-expiry": create_test_fault(

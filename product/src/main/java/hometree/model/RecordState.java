@@ -90,7 +90,9 @@ public record RecordState(List<Revision> leaves, List<Revision> history) {
     List<Revision> superseded = new ArrayList<>(history);
     superseded.addAll(remote.history);
     for (Revision leaf : leaves) {
-      boolean survives = remote.leaves.contains(leaf) || !seenRemotely.test(leaf.id());
+      boolean survives =
+          remote.leaves.stream().anyMatch(other -> other.id().equals(leaf.id()))
+              || !seenRemotely.test(leaf.id());
       (survives ? newLeaves : superseded).add(leaf);
     }
     for (Revision leaf : remote.leaves) {

@@ -203,6 +203,13 @@ final class FolderTree {
     return TreePaths.ROOT + String.join("/", names);
   }
 
+  /** Returns the total length of the rules of the shown folders. */
+  int sumRuleLengths() {
+    return nodes.values().stream()
+        .mapToInt(node -> node.getDefinition().folder().rule().length())
+        .sum();
+  }
+
   /** Returns whether a shown folder has {@code rule}. */
   boolean hasRule(Rule rule) {
     return rules.contains(rule);

@@ -25,6 +25,9 @@ final class FolderWriter {
   static final int MAX_DEPTH = 64;
   static final int MAX_FOLDERS = 10_000;
 
+  /** Every member keeps all rules parsed on its heap. */
+  static final int MAX_TOTAL_RULE_LENGTH = 500_000;
+
   private static final int MAX_RULE_BYTES = Body.MAX_DATA_BYTES - 1024;
 
   private final TreeState state;
@@ -74,6 +77,7 @@ final class FolderWriter {
     for (FolderRecord record : folder.records) {
       Folder current = FolderRecord.decode(transaction.getSnapshot(), record.id()).folder();
       if (rule != null && !rule.equals(current.rule())) {
+        checkRuleLengths(rule.length() - current.rule().length());
         transaction.put(new RecordKey(record.id(), Fields.RULE), Body.ofText(rule));
       }
       if (groupBy != null && !groupBy.equals(current.groupBy())) {
@@ -278,8 +282,18 @@ final class FolderWriter {
     }
   }
 
+  private void checkRuleLengths(int addedLength) {
+    if (addedLength > 0 && state.folders.sumRuleLengths() + addedLength > MAX_TOTAL_RULE_LENGTH) {
+      throw new HometreeException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "the rules of all folders would exceed %d characters, the limit: shorten or delete some first"
+              .formatted(MAX_TOTAL_RULE_LENGTH));
+    }
+  }
+
   private Id createFolder(Id parent, Folder folder) {
     checkFolderCount();
+    checkRuleLengths(folder.rule().length());
     String name = Attributes.normalizeName("folder name", folder.name());
     return transaction.create(
         BodyCodec.encodeFolder(parent, new Folder(name, folder.rule(), folder.groupBy())));

@@ -8,8 +8,6 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Keeps the cache close to the newest state, so that requests have little to catch up on. No result
@@ -17,7 +15,6 @@ import org.slf4j.LoggerFactory;
  * the processors to replication.
  */
 final class Maintainer {
-  private static final Logger LOG = LoggerFactory.getLogger(Maintainer.class);
 
   /** More new rows than this between two passes are a burst. */
   private static final int MIN_BURST_ROWS = 1000;
@@ -98,8 +95,6 @@ final class Maintainer {
     boolean isFinished = true;
     try {
       isFinished = maintainCache(getState.get(), hasRequests.getAndSet(false));
-    } catch (RuntimeException e) {
-      LOG.error("cannot prepare listings in the background; requests will compute them", e);
     } finally {
       isScheduled.set(false);
     }

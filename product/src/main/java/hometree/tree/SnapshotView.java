@@ -6,6 +6,7 @@ import hometree.model.Id;
 import hometree.store.index.ReplicaSnapshot;
 import hometree.tree.column.RowColumns;
 import hometree.tree.copies.CopyGroups;
+import hometree.tree.rule.Dependency;
 import hometree.tree.rule.DirectoryResolver;
 import hometree.tree.rule.Rule;
 import java.util.Iterator;
@@ -110,6 +111,17 @@ final class SnapshotView implements TreeView {
   @Override
   public Page<Entry> search(String rule, PageRequest request) {
     return readPage(() -> getMatches(rule), request, true);
+  }
+
+  @Override
+  public boolean hasRelativeRule(String path) {
+    Rule rule =
+        switch (navigator.resolvePath(path)) {
+          case Location.OfFolder folder -> folder.node().getDefinition().rule();
+          case Location.OfGroup group -> group.folder().getDefinition().rule();
+          default -> null;
+        };
+    return rule != null && rule.dependsOn(Dependency.REFERENCE_DATE);
   }
 
   @Override

@@ -50,17 +50,18 @@ public final class Tree implements AutoCloseable {
       Runnable stopBackground) {
     this.replica = replica;
     this.stopBackground = stopBackground;
+    Executor monitoredPromptBackground = monitorExecutor(promptBackground);
     index =
         new TreeIndex(
             replica::getSnapshot,
-            background,
+            monitorExecutor(background),
             workers,
             clock,
             ResourceBudget.PROCESS.getHeapBytes());
     editor = new ReplicaEditor(replica, index::getState);
     listener =
         snapshot -> {
-          index.maintainer.refreshAfterBatch(snapshot.getRowCount(), promptBackground);
+          index.maintainer.refreshAfterBatch(snapshot.getRowCount(), monitoredPromptBackground);
           index.maintainer.notifySnapshot();
         };
     replica.addListener(listener);
@@ -69,7 +70,7 @@ public final class Tree implements AutoCloseable {
   }
 
   /** Creates a tree with one background thread, which {@link #close} stops. */
-  @SuppressWarnings("FutureReturnValueIgnored") // A pass logs its own failures.
+  @SuppressWarnings("FutureReturnValueIgnored") // The job monitor reports failures.
   public static Tree start(Replica replica) {
     ScheduledThreadPoolExecutor scheduler =
         new ScheduledThreadPoolExecutor(
@@ -116,5 +117,10 @@ public final class Tree implements AutoCloseable {
   public void close() {
     replica.removeListener(listener);
     stopBackground.run();
+  }
+
+  private Executor monitorExecutor(Executor executor) {
+    return task ->
+        executor.execute(() -> replica.getJobMonitor().runJob("preparing listings", task));
   }
 }

@@ -58,6 +58,12 @@ public interface TreeView {
   /** Returns a page of the files that match {@code rule}, each with its path. */
   Page<Entry> search(String rule, PageRequest request);
 
+  /**
+   * Returns whether {@code path} is a folder, or a group in one, whose rule counts from the
+   * reference date.
+   */
+  boolean hasRelativeRule(String path);
+
   /** Returns the entries of the directory at {@code path} by name, from {@code offset}, lazily. */
   Iterator<Entry> iterate(String path, int offset);
 

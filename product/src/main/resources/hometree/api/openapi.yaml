@@ -919,6 +919,7 @@ components:
         total_count: { type: integer }
         next_cursor: { type: [string, "null"] }
         offset: { type: integer, description: The index of the first of `entries` }
+        reference_date: { type: string, format: date, description: "Without `cursor`, if the rule is relative (`past-14d`): the date from which it counts" }
     FieldRevision:
       type: object
       properties:

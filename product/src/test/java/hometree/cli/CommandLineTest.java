@@ -15,6 +15,8 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -68,6 +70,18 @@ class CommandLineTest {
                 .at("/entries/0/name")
                 .asText())
         .isEqualTo(name);
+  }
+
+  @Test
+  void anOldReferenceDateIsReported() {
+    server.createContext(
+        "/v1/list",
+        exchange -> sendJson(exchange, 200, "{\"entries\":[],\"reference_date\":\"2020-01-10\"}"));
+    String currentPage =
+        "{\"entries\":[],\"reference_date\":\"%s\"}".formatted(LocalDate.now(ZoneOffset.UTC));
+    server.createContext("/v1/search", exchange -> sendJson(exchange, 200, currentPage));
+    assertThat(runCommand("ls", "/Recent").errorOutput()).contains("count from 2020-01-10");
+    assertThat(runCommand("find", "modified:past-14d").errorOutput()).isEmpty();
   }
 
   @Test

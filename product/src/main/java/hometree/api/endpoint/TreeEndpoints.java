@@ -20,6 +20,8 @@ import hometree.tree.PageRequest;
 import hometree.tree.SortKey;
 import hometree.tree.TreeView;
 import hometree.tree.column.TakenSources;
+import hometree.tree.rule.Dependency;
+import hometree.tree.rule.Rule;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -86,16 +88,30 @@ public final class TreeEndpoints implements Endpoints {
   private void sendListing(Exchange exchange) throws IOException {
     Query query = exchange.getQuery();
     TreeView view = node.getTree().getView();
-    sendPage(exchange, view, view.list(query.getString("path", "/"), parsePageRequest(query)));
+    String path = query.getString("path", "/");
+    PageRequest request = parsePageRequest(query);
+    sendPage(
+        exchange,
+        view,
+        view.list(path, request),
+        request.cursor() == null && view.hasRelativeRule(path));
   }
 
   private void sendMatches(Exchange exchange) throws IOException {
     Query query = exchange.getQuery();
     TreeView view = node.getTree().getView();
-    sendPage(exchange, view, view.search(query.getString("rule", ""), parsePageRequest(query)));
+    String rule = query.getString("rule", "");
+    PageRequest request = parsePageRequest(query);
+    sendPage(
+        exchange,
+        view,
+        view.search(rule, request),
+        request.cursor() == null && Rule.parse(rule).dependsOn(Dependency.REFERENCE_DATE));
   }
 
-  private void sendPage(Exchange exchange, TreeView view, Page<Entry> page) throws IOException {
+  private void sendPage(
+      Exchange exchange, TreeView view, Page<Entry> page, boolean showsReferenceDate)
+      throws IOException {
     Json.ItemWriter<Entry> writer =
         exchange.getQuery().getBoolean("annotations")
             ? (json, entry) -> writeAnnotatedEntry(json, entry, view.findDetails(entry))
@@ -104,6 +120,10 @@ public final class TreeEndpoints implements Endpoints {
         json -> {
           EntryWriter.writePage(json, page, writer);
           json.writeNumberField("offset", page.offset());
+          if (showsReferenceDate) {
+            Json.writeText(
+                json, "reference_date", view.getSnapshot().getHousehold().referenceDate());
+          }
         },
         (page.entries().size() + 1) * EXPECTED_BYTES_PER_ENTRY);
   }

@@ -1,0 +1,29 @@
+# Index integrity
+
+**Problem.** One flipped bit of a name in a running phone's `index/*.page` became permanent. A checkpoint is written from the index and gets
+fresh checksums, the log is then trimmed, and the digest covered only revision IDs, so `verify` passed and new devices received the wrong name.
+
+| Option | Result |
+|---|---|
+| Write checkpoints from the store | Not built: it needs a second index per checkpoint, and leaves the other exit open. The scanner and the editor copy parts of a row into new changes |
+| Checksums of pages alone | Cover every column, history and derived ones included, but cannot be checked per read |
+| A digest of values alone | Replacing a row must subtract its hash, which would read about eight columns on the apply thread |
+| **Both, with a 32-bit hash per row** | The hash is computed on the decoding threads. It verifies each decoded revision, and the apply thread reads one more column |
+
+Cost, at 3 million files and 600,000 edits in memory, alternating with `3b34ae3` on a machine with other load:
+
+| | Before | After |
+|---|---|---|
+| Replay of the log, ms (median of 5, three runs) | 1,251; 1,297; 948 | 1,378; 1,205; 1,784 |
+| Decoding every record, ms | 2,737; 2,433; 2,663 | 2,986; 2,974; 3,274 |
+| Verifying every page, ms | | 28; 31; 32 |
+
+The replay figures are too noisy to give a ratio. The index grows by 4 bytes per row.
+Listings stay unverified: they read single columns, and a check would fault in the pages of all the others on a phone. A scrub bounds that window.
+
+**Peers that differ.** Two consistent stores can hold different values under one revision ID, such as after the fault above. A vote fails in a
+household of two, and the author may be the damaged side, so neither side overwrites the other. Both values are written as concurrent changes.
+
+**Wrong guesses.**
+- Throwing from the decoder was not enough. The apply thread decodes the household's records lazily, so a damaged one ended the process. They are now decoded before a snapshot is published, where a rebuild is possible.
+- Compaction copies columns into pages with new checksums, so it must verify its source after copying, not before.

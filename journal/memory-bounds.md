@@ -1,0 +1,19 @@
+# Memory that a peer controls
+
+**Problem.** A million distinct tags of 140 bytes, each within the limits, ended a member with a 256 MB heap at every start.
+Looking for the same kind found more places whose size another member decides.
+
+| Place | Unbounded because | Now |
+|---|---|---|
+| Field names | A heap map held every distinct tag | A column and a hash table outside the heap, with two caches of 2,048 entries |
+| Replay | The whole log was read before the first batch was applied | Beyond the replication share, only a batch's header is kept, and it is read again |
+| A batch or chunk | A repeated note takes no space in the columns: 4,096 notes of 16 KB decode to 64 MB | A block also ends at 1 MB of decoded values |
+| A commit | It was limited in changes | It also ends at a decoded size |
+| Requests, unsent responses, pushes | They were limited in number, or per link | Limited in bytes over all peers (`MemoryLimits`) |
+| A bundle export | Only imports had a limit | Both are refused above the share for jobs |
+| A `tag:` rule | It cached its result for every tag. `SmallHeapIT` found this after the others were fixed | 256 entries |
+| Parsed rules | 10,000 folders of 256 terms | 500,000 characters in all. A phone survived 2,795 such folders, the most that was tried |
+
+A limit on distinct tags was rejected: members that are apart cannot enforce it, and stores that exceed it exist.
+
+With the million tags, the phone converged 0.9 s after the last write, restarted and converged in 5.8 s, and answered `tag:zz*` in 5.1 s.
