@@ -277,6 +277,8 @@ final class Pass {
    */
   private void searchReplacedInodes() {
     hasSearchedReplacedInodes = true;
+    // A second listing of one Directory does not see the pending edits of the first as contested.
+    context.batch().commit();
     if (isExhaustive()
         || findings.replacements.stream()
             .anyMatch(found -> Records.isComponentMember(context.getSnapshot(), found.known()))) {

@@ -13,7 +13,6 @@ import org.roaringbitmap.RoaringBitmap;
 
 /** Finds the directories that hold most of the sample of a deleted one. */
 final class DirectoryMatcher {
-  private static final int MIN_FILES_WITHOUT_TIMES = 2;
 
   private final MatchContext context;
   private final ReplicaSnapshot snapshot;
@@ -76,9 +75,14 @@ final class DirectoryMatcher {
     if (presentCount * 2 <= files.size() || source.hasCoexistedWith(candidate)) {
       return hasSameName && hasSameTimes;
     }
-    // One subdirectory may have been moved on its own, and one name and size can coincide.
-    boolean isOneSubdirectory = files.size() == 1 && files.getFirst().names().size() > 1;
+    // One subdirectory may have been moved on its own, and a few names and sizes can coincide.
+    boolean isDistinctive =
+        files.size() == 1
+            ? hasSameTimes && files.getFirst().names().size() == 1
+            : hasSameTimes || presentCount == files.size();
     return hasSameName
-        || (hasSameTimes ? !isOneSubdirectory : presentCount >= MIN_FILES_WITHOUT_TIMES);
+        || (isDistinctive
+            && presentCount * 2
+                > DirectorySample.sampleDirectory(snapshot, candidate.getId()).files().size());
   }
 }

@@ -90,6 +90,16 @@ public record EntryHistory(List<Revision> revisions) {
         .anyMatch(timestamp -> timestamp >= startMillis && timestamp <= endMillis);
   }
 
+  /** Returns whether the entry had its present name and parent at or before {@code millis}. */
+  boolean hasArrivedBy(long millis) {
+    Body current = revisions.getFirst().body();
+    return listLiveRevisions().stream()
+        .anyMatch(revision ->
+            revision.timestamp() <= millis
+                && revision.body().parent().equals(current.parent())
+                && Arrays.equals(revision.body().data(), current.data()));
+  }
+
   /** As {@link #hasAppearedSince}, but also true if the history is too short to tell. */
   boolean mayHaveAppearedSince(long startMillis) {
     return hasAppearedSince(startMillis) || revisions.getLast().timestamp() >= startMillis;

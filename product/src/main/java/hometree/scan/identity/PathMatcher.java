@@ -66,7 +66,11 @@ final class PathMatcher {
                 revision -> revision.body().parent().equals(candidate.getWinner().body().parent()));
     long startMillis =
         vacatedMillis - (isInSameDirectory ? SAVE_WINDOW_MILLIS : MOVE_WINDOW_MILLIS);
-    return candidate.history().hasAppearedBetween(startMillis, vacatedMillis + SAVE_WINDOW_MILLIS)
+    long endMillis = vacatedMillis + SAVE_WINDOW_MILLIS;
+    boolean isPrompt =
+        candidate.history().hasAppearedBetween(startMillis, endMillis)
+            && candidate.history().hasArrivedBy(endMillis);
+    return isPrompt
             || (candidate.history().hasAppearedSince(startMillis) && hasSampledName(source, row))
         ? candidate
         : null;
