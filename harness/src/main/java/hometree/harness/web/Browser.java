@@ -54,7 +54,7 @@ public abstract class Browser implements AutoCloseable {
   /** Signs in as {@code hometree open} does, in a desktop-sized viewport. */
   public void signIn(DeviceProcess device) {
     setViewport(1360, 900);
-    driver.get(
+    openSignInLink(
         device
             .getClient()
             .sendRequest("POST", "/v1/login-codes", null)
@@ -62,9 +62,13 @@ public abstract class Browser implements AutoCloseable {
             .parseJson()
             .path("url")
             .asText());
+    waitForText(".sidebar footer", device.getName());
+  }
+
+  void openSignInLink(String url) {
+    driver.get(url);
     // In Firefox, a script that the sign-in page's redirect interrupts returns null.
     waitForExpression("document.querySelector('.sidebar') !== null");
-    waitForText(".sidebar footer", device.getName());
   }
 
   abstract void setViewport(int width, int height);

@@ -62,6 +62,7 @@ public final class ChromiumBrowser extends Browser {
     LoggingPreferences logging = new LoggingPreferences();
     logging.enable(LogType.BROWSER, Level.SEVERE);
     options.setCapability(ChromeOptions.LOGGING_PREFS, logging);
+    options.setAcceptInsecureCerts(true); // The LAN listener signs its own certificate.
     ChromeDriverService service =
         new ChromeDriverService.Builder()
             .usingDriverExecutable(findProgram("chromedriver"))

@@ -44,6 +44,7 @@ final class FirefoxBrowser extends Browser {
             .addPreference("network.dns.disabled", true)
             .addPreference("network.proxy.type", 0)
             .enableBiDi();
+    options.setAcceptInsecureCerts(true); // The LAN listener signs its own certificate.
     GeckoDriverService service =
         new GeckoDriverService.Builder().usingDriverExecutable(findProgram("geckodriver")).build();
     return new FirefoxDriver(service, options);

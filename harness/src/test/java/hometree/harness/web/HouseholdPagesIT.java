@@ -145,12 +145,17 @@ class HouseholdPagesIT extends WebPageFixture {
     DeviceProcess tablet = household.registerDevice(DeviceSpec.ofName("tablet"));
     try {
       tablet.runCommand("join", code, "--name", "tablet").requireSuccess();
+      tablet.start();
+      tablet.waitUntilReady();
+      household.waitUntilConnected();
+      browser.clickElement("[aria-label='Retire tablet']");
+      browser.clickElement("dialog button", "Retire device");
+      browser.waitForText(".device-card[data-name=tablet]", "Retired");
+      browser.signIn(tablet);
+      browser.waitForText("#banner", "This device was retired");
     } finally {
       household.removeDevice(tablet);
     }
-    browser.clickElement("[aria-label='Retire tablet']");
-    browser.clickElement("dialog button", "Retire device");
-    browser.waitForText(".device-card[data-name=tablet]", "Retired");
   }
 
   @Test
@@ -253,6 +258,30 @@ class HouseholdPagesIT extends WebPageFixture {
     browser.clickElement("[aria-label='Rescan drive']");
     browser.waitForText(".toast.error", "drive");
     browser.waitForText(".volume[data-name=drive]", "Not attached");
+  }
+
+  @Test
+  void aPairedPhoneIsNotToldThatPinsAreOnIt() throws IOException {
+    String volume = addNasVolume("paired", Map.of("pass.txt", "gate 7"));
+    laptop.getClient().sendRequest("PUT", "/v1/lan", Map.of("listen", "127.0.0.1:0")).requireSuccess();
+    JsonNode pairing = laptop.getClient().sendRequest("POST", "/v1/lan/clients", Map.of("name", "phone")).requireSuccess().parseJson();
+    browser.openSignInLink(pairing.path("url").asText());
+    browser.openPath(volume);
+    selectEntry("pass.txt");
+    assertThat(browser.getTexts(".details .button")).containsExactly("Download", "Add to folder");
+    browser.waitForAbsence(".sidebar [href='#/pins']");
+    browser.openPage("pins");
+    browser.waitForText(".page", "This phone stores no files");
+  }
+
+  @Test
+  void showsAReferenceDateThatIsOld() {
+    browser.openPage("files?rule=modified:past-14d");
+    browser.waitForText("#entry-count", "file");
+    assertThat(browser.getTexts(".listing-notes p")).isEmpty();
+    browser.evaluateScript("const now = Date.now(); return Boolean(window.Date.now = () => now + 21 * 86400000)");
+    browser.openPage("files?rule=modified:past-7d");
+    browser.waitForText(".listing-notes", "Relative dates count back from");
   }
 
   private void deleteListedFolder() {

@@ -100,7 +100,15 @@ export function createBrowsePage(signal) {
     const { isGrid } = getCellOptions(shown);
     updateChildren(
       toolbar,
-      createToolbar({ source, settings, selection, isGrid, totalCount, changeSettings }),
+      createToolbar({
+        source,
+        settings,
+        selection,
+        isGrid,
+        totalCount,
+        changeSettings,
+        openDetails,
+      }),
     );
     notes.showListing(source, window.summary);
     updateChildren(message, messageContent);
@@ -122,7 +130,7 @@ export function createBrowsePage(signal) {
       preview ??= openPreview({
         moveSelection: (step) =>
           selection.selectIndex(list.revealIndex(selection.focusedIndex + step)),
-        openDetails: () => setOverlay(NARROW_LAYOUT.matches ? "details" : null),
+        openDetails,
         handleClose: () => setOverlay(null),
       });
       preview.showEntry(shown.selection.focusedEntry, selection.focusedIndex, window.totalCount);
@@ -173,7 +181,8 @@ export function createBrowsePage(signal) {
       });
     } else if (JSON.stringify(source) !== JSON.stringify(requested?.source)) {
       const isNewSearch = source.rule && !isRevisit;
-      loadListing(source, isNewSearch ? TOP_POSITION : (readViewPosition(source) ?? TOP_POSITION));
+      const position = (!isNewSearch && readViewPosition(source)) || TOP_POSITION;
+      loadListing(source, isRevisit ? position : { ...position, selectedIds: [] });
     }
     renderOverlay();
   }
@@ -198,6 +207,11 @@ export function createBrowsePage(signal) {
     prefetchThumbnails([]);
   });
   return { element: createBox("browse-page", listingElement, details.element), showRoute };
+}
+
+/** A wide layout always shows the panel, unless the preview covers it. */
+function openDetails() {
+  setOverlay(NARROW_LAYOUT.matches ? "details" : null);
 }
 
 /** @param {Listing} listing */

@@ -1,7 +1,7 @@
 /** @import { EntrySelection } from "./entry-selection.js" */
 import { formatCount } from "../core/format.js";
 import { getBaseName, getParentPath } from "../core/paths.js";
-import { buildPathLink, setOverlay } from "../core/router.js";
+import { buildPathLink } from "../core/router.js";
 import { openRuleEditor } from "../folders/rule-editor.js";
 import { createBreadcrumbs } from "../ui/breadcrumbs.js";
 import { createButton, createIconButton, createSelect } from "../ui/controls.js";
@@ -23,8 +23,17 @@ const SORT_OPTIONS = [
  * @param {number | null} state.totalCount null if the listing failed
  * @param {(changes: Partial<ViewSettings>) => void} state.changeSettings
  * @param {EntrySelection} state.selection
+ * @param {() => void} state.openDetails
  */
-export function createToolbar({ source, settings, isGrid, totalCount, changeSettings, selection }) {
+export function createToolbar({
+  source,
+  settings,
+  isGrid,
+  totalCount,
+  changeSettings,
+  selection,
+  openDetails,
+}) {
   const { path, rule } = source;
   const isAscending = settings.order === "asc";
   const changeSort = (/** @type {Event} */ event) => {
@@ -32,9 +41,9 @@ export function createToolbar({ source, settings, isGrid, totalCount, changeSett
     changeSettings({ sort, order: sort === "name" ? "asc" : "desc" });
   };
   const reverseOrder = () => changeSettings({ order: isAscending ? "desc" : "asc" });
-  const openDetails = () => {
+  const openFolderDetails = () => {
     selection.selectIndex(-1);
-    setOverlay("details");
+    openDetails();
   };
   const toggleSelecting = () =>
     selection.isMultiple ? selection.selectIndex(-1) : selection.startToggling();
@@ -81,9 +90,7 @@ export function createToolbar({ source, settings, isGrid, totalCount, changeSett
           "aria-pressed": String(isGrid),
         }),
       ),
-      path &&
-        path !== "/" &&
-        createIconButton("info", "Folder details", openDetails, { id: "details-button" }),
+      path && path !== "/" && createIconButton("info", "Folder details", openFolderDetails),
     ),
   ];
 }

@@ -61,22 +61,21 @@ export function createPreviewStage(signal) {
     }
   }
 
+  /** @param {Event} event */
+  function savePlaybackTime({ target }) {
+    if (target instanceof HTMLMediaElement) playbackSeconds = target.currentTime;
+  }
+
+  /** @param {Event} event */
+  function restorePlaybackTime({ target }) {
+    if (target instanceof HTMLMediaElement && playbackSeconds > 0)
+      target.currentTime = playbackSeconds;
+  }
+
   // Media events do not bubble.
-  element.addEventListener(
-    "timeupdate",
-    ({ target }) => {
-      playbackSeconds = /** @type {HTMLMediaElement} */ (target).currentTime;
-    },
-    { capture: true },
-  );
-  element.addEventListener(
-    "loadedmetadata",
-    ({ target }) => {
-      if (target instanceof HTMLMediaElement && playbackSeconds > 0)
-        target.currentTime = playbackSeconds;
-    },
-    { capture: true },
-  );
+  element.addEventListener("timeupdate", savePlaybackTime, { capture: true });
+  element.addEventListener("seeking", savePlaybackTime, { capture: true });
+  element.addEventListener("loadedmetadata", restorePlaybackTime, { capture: true });
   subscribe("connection", handleConnectionChange, signal);
   signal.addEventListener("abort", () => attempt.abort());
   return { element, showEntry };
