@@ -23,10 +23,15 @@ type Anchor = { id: string; index: number };
 /** `pivotTop` is the distance of the first anchor, or else of index 0, from the top of the viewport. */
 type ViewPosition = { anchors: Anchor[]; pivotTop: number; selectedIds: string[] };
 
+type Changes = {
+  set?: Record<string, string | number | null>;
+  add_tags?: string[];
+  remove_tags?: string[];
+};
 /** Sends one edit and reloads the entry. `isSaved` is false if a base revision was outdated. */
 type ApplyEdit = (
-  changes: object,
-  getBaseRevisions: () => Record<string, string | null>,
+  changes: Changes,
+  getBaseRevisions?: () => Record<string, string | null>,
 ) => Promise<{ isSaved: boolean; details: Details }>;
 
 interface Responses {
@@ -95,7 +100,7 @@ interface Details extends Entry {
   conflicts: FieldRevision[];
   history: FieldRevision[];
   taken_source?: "metadata" | "sidecar" | "name" | "modified";
-  annotated_copies?: { id: string; tags: string[]; attributes: Record<string, string> }[];
+  annotated_copies: { id: string; tags: string[]; attributes: Record<string, string> }[];
   rule?: string;
   group_by?: string[];
 }

@@ -263,8 +263,16 @@ class HouseholdPagesIT extends WebPageFixture {
   @Test
   void aPairedPhoneIsNotToldThatPinsAreOnIt() throws IOException {
     String volume = addNasVolume("paired", Map.of("pass.txt", "gate 7"));
-    laptop.getClient().sendRequest("PUT", "/v1/lan", Map.of("listen", "127.0.0.1:0")).requireSuccess();
-    JsonNode pairing = laptop.getClient().sendRequest("POST", "/v1/lan/clients", Map.of("name", "phone")).requireSuccess().parseJson();
+    laptop
+        .getClient()
+        .sendRequest("PUT", "/v1/lan", Map.of("listen", "127.0.0.1:0"))
+        .requireSuccess();
+    JsonNode pairing =
+        laptop
+            .getClient()
+            .sendRequest("POST", "/v1/lan/clients", Map.of("name", "phone"))
+            .requireSuccess()
+            .parseJson();
     browser.openSignInLink(pairing.path("url").asText());
     browser.openPath(volume);
     selectEntry("pass.txt");
@@ -279,7 +287,8 @@ class HouseholdPagesIT extends WebPageFixture {
     browser.openPage("files?rule=modified:past-14d");
     browser.waitForText("#entry-count", "file");
     assertThat(browser.getTexts(".listing-notes p")).isEmpty();
-    browser.evaluateScript("const now = Date.now(); return Boolean(window.Date.now = () => now + 21 * 86400000)");
+    browser.evaluateScript(
+        "const now = Date.now(); return Boolean(window.Date.now = () => now + 21 * 86400000)");
     browser.openPage("files?rule=modified:past-7d");
     browser.waitForText(".listing-notes", "Relative dates count back from");
   }

@@ -139,6 +139,26 @@ class OrganizingIT extends WebPageFixture {
   }
 
   @Test
+  void oneEntryStandsForItsCopies() throws IOException {
+    String original = addNasVolume("original", Map.of("poem.txt", "roses are red")) + "/poem.txt";
+    String backup = addNasVolume("backup", Map.of("poem.txt", "roses are red")) + "/poem.txt";
+    String originalId = nas.getClient().getFileId(original);
+    String backupId = nas.getClient().getFileId(backup);
+    nas.getClient()
+        .applyEdits(List.of(Edit.addTag(originalId, "old"), Edit.addTag(backupId, "verse")));
+    browser.openPage("files?rule=poem");
+    browser.waitForExactTexts(".entry-mark", "2", "old, verse");
+    selectEntry("poem.txt");
+    browser.clickElement("#copies summary", "2 copies");
+    browser.waitForText("#copies", original, backup);
+    browser.saveScreenshot("desktop-copies");
+    browser.clickElement("[aria-label='Remove tag verse']");
+    browser.clickElement("[aria-label='Remove tag old']");
+    browser.waitForExactTexts(".entry-mark", "2");
+    browser.waitForAbsence(".tag");
+  }
+
+  @Test
   void termButtonsOfOneKeyAreAlternatives() throws IOException {
     addNasVolume("kinds", Map.of("a.png", "1", "b.mp4", "22", "c.pdf", "333"));
     browser.clickElement(".sidebar [aria-label='New folder']");

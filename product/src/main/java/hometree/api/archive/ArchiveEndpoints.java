@@ -1,10 +1,10 @@
 package hometree.api.archive;
 
 import hometree.content.Availability;
+import hometree.http.ContentSender;
 import hometree.http.Endpoints;
 import hometree.http.Exchange;
 import hometree.http.Json;
-import hometree.http.PercentEncoding;
 import hometree.http.Query;
 import hometree.http.Route;
 import hometree.model.ErrorCode;
@@ -109,8 +109,8 @@ public final class ArchiveEndpoints implements Endpoints {
           .getResponseHeaders()
           .put(
               "Content-Disposition",
-              "attachment; filename*=UTF-8''"
-                  + PercentEncoding.encodeSegment((name.isEmpty() ? DEFAULT_NAME : name) + ".zip"));
+              ContentSender.formatDisposition(
+                  (name.isEmpty() ? DEFAULT_NAME : name) + ".zip", true));
       OutputStream body = exchange.openBody(HttpStatus.OK_200, "application/zip");
       if (!exchange.isHead()) {
         ArchiveWriter.writeArchive(plan, node.getContentService(), skipsUnavailable, body);

@@ -112,13 +112,12 @@ export function createBrowsePage(signal) {
     );
     notes.showListing(source, window.summary);
     updateChildren(message, messageContent);
-    updateChildren(selectionBar, selection.isMultiple && createSelectionBar(selection));
+    updateChildren(selectionBar, selection.isMultiple && createSelectionBar(selection, source));
     list.renderCells();
     const [id] = selection.ids;
+    // An entry that is replaced or leaves the listing while its note is being typed keeps the panel.
     if (selection.isMultiple) details.showSelectionHint();
-    else if (id) details.showTarget({ id });
-    // An entry that leaves the listing while its note is being typed keeps the panel.
-    else if (!details.hasFocusedInput()) details.showTarget(source.path ? source : null);
+    else if (!details.hasFocusedInput()) details.showTarget(source, id);
     renderOverlay();
   }
 

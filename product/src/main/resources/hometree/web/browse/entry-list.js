@@ -65,7 +65,7 @@ export class EntryList {
     this.setOptions(options, move);
     if (pivotTop !== undefined) this.scroller.scrollToIndex((this.#pivotIndex = move.to), pivotTop);
     this.selection?.followWindow();
-    this.selection?.dropUnlisted(oldIds);
+    this.selection?.replaceUnlisted(oldIds);
   }
 
   /**

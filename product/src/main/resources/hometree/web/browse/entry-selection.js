@@ -45,15 +45,22 @@ export class EntrySelection {
   }
 
   /**
-   * Deselects those of `ids` that have left the listing.
+   * Deselects those of `ids` that have left the listing, and selects what is listed instead.
    * @param {string[]} ids
    */
-  async dropUnlisted(ids) {
+  async replaceUnlisted(ids) {
     for (const id of ids.filter((id) => this.ids.has(id))) {
       // After a failure, the entry stays selected.
-      if ((await this.#window.loadIndex(id).catch(() => 0)) >= 0) continue;
-      if (id === this.focusedEntry?.id) this.focusedEntry = null;
-      this.#setIds([...this.ids].filter((other) => other !== id));
+      const result = await this.#window.locateEntry(id).catch(() => null);
+      if (!result || result.entry?.id === id || !this.ids.has(id)) continue;
+      if (id === this.#originId) this.#originId = result.entry?.id;
+      if (id === this.focusedEntry?.id) {
+        this.focusedEntry = result.entry ?? null;
+        if (result.entry) this.focusedIndex = result.index;
+      }
+      this.#setIds(
+        [...this.ids].flatMap((other) => (other === id ? (result.entry?.id ?? []) : other)),
+      );
     }
   }
 
@@ -89,9 +96,12 @@ export class EntrySelection {
   async extendTo(index) {
     const changeCount = ++this.#changeCount;
     this.#focusIndex(index);
-    const originIndex = this.#originId ? await this.#window.loadIndex(this.#originId) : -1;
-    if (originIndex < 0) return this.selectIndex(index);
-    const ids = await this.#loadIds(Math.min(originIndex, index), Math.max(originIndex, index) + 1);
+    const origin = this.#originId ? await this.#window.locateEntry(this.#originId) : null;
+    if (!origin?.entry) return this.selectIndex(index);
+    const ids = await this.#loadIds(
+      Math.min(origin.index, index),
+      Math.max(origin.index, index) + 1,
+    );
     if (changeCount === this.#changeCount)
       this.#setIds(this.isToggling ? [...this.ids, ...ids] : ids);
   }

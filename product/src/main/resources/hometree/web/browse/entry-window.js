@@ -9,6 +9,7 @@ const MIN_MARGIN_ENTRY_COUNT = 60;
 const RELOAD_PAUSE_FACTOR = 3;
 /** The entries at these distances on both sides of the pivot outvote it if it is reordered alone. */
 const ANCHOR_DISTANCES = [1, 40];
+const INDEX_PAST_THE_END = 999_999_999;
 
 /**
  * The part of a listing or search around the viewport. It is always one response, so its entries
@@ -64,13 +65,14 @@ export class EntryWindow {
   }
 
   /**
-   * Resolves to the index of an entry anywhere in the listing, or to -1.
+   * Finds an entry anywhere in the listing, or the successor or copy that is listed instead.
    * @param {string} id
    */
-  async loadIndex(id) {
-    if (this.findIndex(id) >= 0) return this.findIndex(id);
-    const page = await this.loadPage(0, 1, [{ id, index: 0 }]);
-    return page.entries[0]?.id === id ? page.offset : -1;
+  async locateEntry(id) {
+    const index = this.findIndex(id);
+    if (index >= 0) return { index, entry: this.getEntry(index) };
+    const page = await this.loadPage(INDEX_PAST_THE_END, 1, [{ id, index: INDEX_PAST_THE_END }]);
+    return { index: page.offset, entry: page.entries[0] };
   }
 
   /**

@@ -21,6 +21,8 @@ export function installListInput(list, { handleClick, handleOpen }) {
     const target = /** @type {Element} */ (event.target);
     const index = Number(target.closest(".entry")?.ariaPosInSet ?? 0) - 1;
     if (!selection) return;
+    // On some touch screens, a tap does not take the focus from an input.
+    list.element.focus();
     if (event.shiftKey && index >= 0) return selection.extendTo(index);
     selection.isToggling ||= target.closest(".entry-checkbox") !== null;
     if (selection.isToggling || event.ctrlKey || event.metaKey) return selection.toggleIndex(index);

@@ -3,6 +3,7 @@ import { getJson, ignoreErrorCode, sendJson } from "../core/api.js";
 import { formatInteger } from "../core/format.js";
 import { mapConcurrently } from "../core/tasks.js";
 import { openBulkEditor } from "../details/bulk-editor.js";
+import { scopeDetails } from "../details/entry-edits.js";
 import { hasAttributes } from "../details/fields.js";
 import { openLinkDialog } from "../folders/folder-actions.js";
 import { downloadArchive } from "../preview/archive.js";
@@ -14,14 +15,17 @@ const MAX_CONCURRENT_REQUESTS = 4;
 /**
  * Creates the actions on several selected entries.
  * @param {EntrySelection} selection
+ * @param {Source} source
  */
-export function createSelectionBar(selection) {
+export function createSelectionBar(selection, source) {
   /** Skips the entries that were deleted after they were selected. */
   async function loadDetails() {
     const results = await mapConcurrently([...selection.ids], MAX_CONCURRENT_REQUESTS, (id) =>
       getJson("stat", { id }).catch(ignoreErrorCode("not_found")),
     );
-    return results.filter((details) => details !== null);
+    return results
+      .filter((details) => details !== null)
+      .map((details) => scopeDetails(details, source));
   }
 
   async function loadDiskEntries() {

@@ -10,12 +10,16 @@ import {
   createUserText,
   updateChildren,
 } from "../ui/dom.js";
+import { buildEdit, getRating, getTags, loadCopyEdits, scopeDetails } from "./entry-edits.js";
 import { createTextAttribute } from "./text-attribute.js";
 
 const RATINGS = [1, 2, 3, 4, 5];
 
-/** @param {Details} initialDetails */
-export function createAttributeEditor(initialDetails) {
+/**
+ * @param {Details} initialDetails
+ * @param {Source} source the listing that shows the entry
+ */
+export function createAttributeEditor(initialDetails, source) {
   const { id } = initialDetails;
   let details = initialDetails;
   /** Edits run in order, each based on the result of the previous one. */
@@ -48,8 +52,14 @@ export function createAttributeEditor(initialDetails) {
     const result = lastEdit
       .then(async () => {
         try {
-          const edit = { id, ...changes, base_revisions: getBaseRevisions() };
-          await sendJson("POST", "edits", {}, { edits: [edit] });
+          const edit = buildEdit(details, changes);
+          Object.assign(edit.base_revisions, getBaseRevisions?.());
+          await sendJson(
+            "POST",
+            "edits",
+            {},
+            { edits: [edit, ...(await loadCopyEdits(details, changes))] },
+          );
           return true;
         } catch (error) {
           if (hasErrorCode(error, "edit_conflict")) return false;
@@ -57,7 +67,7 @@ export function createAttributeEditor(initialDetails) {
         }
       })
       .then(async (isSaved) => {
-        details = await getJson("stat", { id });
+        details = scopeDetails(await getJson("stat", { id }), source);
         return { isSaved, details };
       });
     const finishEdit = () => {
@@ -68,14 +78,9 @@ export function createAttributeEditor(initialDetails) {
     return result;
   }
 
-  /**
-   * @param {string} field
-   * @param {object} changes
-   */
-  async function editField(field, changes) {
-    const { isSaved } = await applyEdit(changes, () => ({
-      [field]: details.attribute_revisions[field] ?? null,
-    }));
+  /** @param {Changes} changes */
+  async function saveChanges(changes) {
+    const { isSaved } = await applyEdit(changes);
     if (!isSaved)
       throw new Error(
         "Not saved: it was just changed elsewhere. Check the new value and try again.",
@@ -87,7 +92,7 @@ export function createAttributeEditor(initialDetails) {
     tagInput.value = "";
     if (!tag) return;
     runAction(() =>
-      editField(`tag:${tag}`, { add_tags: [tag] }).catch((error) => {
+      saveChanges({ add_tags: [tag] }).catch((error) => {
         tagInput.value ||= tag;
         throw error;
       }),
@@ -95,9 +100,9 @@ export function createAttributeEditor(initialDetails) {
   }
 
   function createRatingButtons() {
-    const currentValue = Number(details.attributes.rating ?? 0);
+    const currentValue = getRating(details);
     const setRating = (/** @type {number | null} */ value) =>
-      editField("rating", { set: { rating: value } });
+      saveChanges({ set: { rating: value } });
     return [
       RATINGS.map((value) =>
         createIconButton("star", `Rate ${value} of 5`, () => setRating(value), {
@@ -118,9 +123,7 @@ export function createAttributeEditor(initialDetails) {
         { href: buildSearchLink(`tag:${quoteRuleValue(tag)}`) },
         createUserText(tag),
       ),
-      createIconButton("close", `Remove tag ${tag}`, () =>
-        editField(`tag:${tag}`, { remove_tags: [tag] }),
-      ),
+      createIconButton("close", `Remove tag ${tag}`, () => saveChanges({ remove_tags: [tag] })),
     );
   }
 
@@ -128,9 +131,9 @@ export function createAttributeEditor(initialDetails) {
   function showDetails(newDetails) {
     // A reload that started before a pending edit would show, and become the base of, an older state.
     if (pendingEditCount > 0) return;
-    details = newDetails;
+    details = scopeDetails(newDetails, source);
     updateChildren(rating, createRatingButtons());
-    updateChildren(tags, details.tags.map(createTag));
+    updateChildren(tags, getTags(details).map(createTag));
     note.showDetails(details);
     displayName.showDetails(details);
   }

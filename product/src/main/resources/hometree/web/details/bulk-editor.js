@@ -4,6 +4,7 @@ import { createField, createSelect } from "../ui/controls.js";
 import { openDialog } from "../ui/dialog.js";
 import { createElement } from "../ui/dom.js";
 import { showToast } from "../ui/toast.js";
+import { buildEdit, getTags, loadCopyEdits } from "./entry-edits.js";
 
 /** @type {[string, string][]} */
 const RATING_OPTIONS = [
@@ -21,7 +22,7 @@ const RATING_OPTIONS = [
  * @param {Details[]} entries
  */
 export function openBulkEditor(entries) {
-  const tags = [...new Set(entries.flatMap((entry) => entry.tags))].sort();
+  const tags = [...new Set(entries.flatMap(getTags))].sort();
   const tagInput = createElement("input", {
     id: "added-tag",
     autofocus: true,
@@ -33,21 +34,21 @@ export function openBulkEditor(entries) {
   const subject = formatCount(entries.length, "item");
 
   async function saveEdits() {
+    /** @type {Changes} */
     const changes = {
       add_tags: [tagInput.value.trim().normalize()].filter(Boolean),
       remove_tags: [tagSelect.value].filter(Boolean),
       set: ratingSelect.value ? { rating: Number(ratingSelect.value) || null } : {},
     };
-    const tagFields = [...changes.add_tags, ...changes.remove_tags].map((tag) => `tag:${tag}`);
-    const fields = [...tagFields, ...Object.keys(changes.set)];
-    if (fields.length === 0) return;
-    const edits = entries.map(({ id, attribute_revisions: revisions }) => ({
-      id,
-      ...changes,
-      base_revisions: Object.fromEntries(fields.map((field) => [field, revisions[field] ?? null])),
-    }));
+    if (!tagInput.value.trim() && !tagSelect.value && !ratingSelect.value) return;
+    // A copy of one selected entry may be selected itself.
+    const edits = new Map(entries.map((entry) => [entry.id, buildEdit(entry, changes)]));
+    for (const entry of entries) {
+      for (const edit of await loadCopyEdits(entry, changes))
+        edits.set(edit.id, edits.get(edit.id) ?? edit);
+    }
     try {
-      await sendJson("POST", "edits", {}, { edits });
+      await sendJson("POST", "edits", {}, { edits: [...edits.values()] });
     } catch (error) {
       if (!hasErrorCode(error, "edit_conflict")) throw error;
       throw new Error(

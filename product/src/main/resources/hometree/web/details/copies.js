@@ -42,7 +42,7 @@ export function createCopiesSection(signal) {
 
   /** @param {Details} details */
   function showDetails(details) {
-    const { copy_count: copyCount = 1, annotated_copies: annotatedCopies = [] } = details;
+    const { copy_count: copyCount = 1, annotated_copies: annotatedCopies } = details;
     const hasChanged = details.copy_count !== shownDetails?.copy_count;
     shownDetails = details;
     element.hidden = details.type !== "file";

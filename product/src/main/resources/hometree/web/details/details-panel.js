@@ -42,15 +42,20 @@ export function createDetailsPanel(closeSheet, pageSignal) {
   let targetKey = "";
   let lifetime = new AbortController();
 
-  /** @param {Target | null} target null for a search without a selection */
-  function showTarget(target) {
-    if (JSON.stringify(target) === targetKey) return;
-    targetKey = JSON.stringify(target);
+  /**
+   * @param {Source} source
+   * @param {string} [id] the selected entry; by default, the listed folder
+   */
+  function showTarget(source, id) {
+    const target = id ? { id } : source.path ? source : null;
+    const key = JSON.stringify(target && [source, id]);
+    if (key === targetKey) return;
+    targetKey = key;
     lifetime.abort();
     lifetime = new AbortController();
     // The previous entry stays visible until the new one has loaded, but must not take edits.
     content.inert = target !== null && target.path !== "/";
-    if (target && content.inert) showEntry(content, target, lifetime.signal);
+    if (target && content.inert) showEntry(content, target, source, lifetime.signal);
     else showIntroduction(content, lifetime.signal);
   }
 
@@ -113,9 +118,10 @@ function showIntroduction(container, signal) {
  * Keeps `container` showing the details of `target` until `signal` is aborted.
  * @param {HTMLElement} container
  * @param {Target} target
+ * @param {Source} source
  * @param {AbortSignal} signal
  */
-function showEntry(container, target, signal) {
+function showEntry(container, target, source, signal) {
   const picture = createBox("details-picture");
   const summary = createBox("stack");
   const editorSlot = createBox("stack");
@@ -147,7 +153,7 @@ function showEntry(container, target, signal) {
     const title = createUserText(details.attributes.display_name ?? getBaseName(details.path));
     updateChildren(summary, createElement("h2", {}, title), createEntryActions(details, pins));
     if (hasAttributes(details)) {
-      editor ??= createAttributeEditor(details);
+      editor ??= createAttributeEditor(details, source);
       if (!editor.element.isConnected) editorSlot.append(editor.element);
       editor.showDetails(details);
     }

@@ -30,6 +30,15 @@ export function createPreviewStage(signal) {
       handleConnectionChange();
   }
 
+  /** @param {...Node} nodes */
+  function replaceContent(...nodes) {
+    const media = element.querySelector("video, audio");
+    element.replaceChildren(...nodes);
+    // A removed element keeps its transfer, even a failed one, for the next element with that URL.
+    media?.removeAttribute("src");
+    if (media instanceof HTMLMediaElement) media.load();
+  }
+
   function handleConnectionChange() {
     hasConnectionChanged = true;
     if (hasFailed && shownEntry) loadViewer(shownEntry);
@@ -40,14 +49,14 @@ export function createPreviewStage(signal) {
     attempt.abort();
     const { signal } = (attempt = new AbortController());
     hasFailed = hasConnectionChanged = false;
-    element.replaceChildren(createThumbnail(entry));
+    replaceContent(createThumbnail(entry));
     element.focus();
 
     /** @param {unknown} error */
     function showFailure(error) {
       if (signal.aborted) return;
       hasFailed = true;
-      element.replaceChildren(createFailure(entry, error, () => loadViewer(entry)));
+      replaceContent(createFailure(entry, error, () => loadViewer(entry)));
       if (hasConnectionChanged) loadViewer(entry);
     }
 
@@ -77,7 +86,10 @@ export function createPreviewStage(signal) {
   element.addEventListener("seeking", savePlaybackTime, { capture: true });
   element.addEventListener("loadedmetadata", restorePlaybackTime, { capture: true });
   subscribe("connection", handleConnectionChange, signal);
-  signal.addEventListener("abort", () => attempt.abort());
+  signal.addEventListener("abort", () => {
+    attempt.abort();
+    replaceContent();
+  });
   return { element, showEntry };
 }
 

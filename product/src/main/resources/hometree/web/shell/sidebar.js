@@ -60,7 +60,7 @@ export function createSidebar() {
 
   subscribe("change", loadOpenCounts);
   subscribe("connection", async () => {
-    canPin = await findOwnerJson("cache").then(Boolean, () => canPin);
+    canPin = await findOwnerJson("pins").then(Boolean, () => canPin);
     renderLinks();
   });
   subscribe("status", () => {

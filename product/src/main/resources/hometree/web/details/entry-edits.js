@@ -1,0 +1,63 @@
+// In a virtual folder or a search, an entry stands for its copies and shows their tags and rating too.
+import { getJson } from "../core/api.js";
+import { DEVICES_PATH, isWithin } from "../core/paths.js";
+
+/**
+ * Returns `details` as the listing of `source` shows them.
+ * @param {Details} details
+ * @param {Source} source
+ */
+export function scopeDetails(details, source) {
+  return isWithin(source.path ?? "/", DEVICES_PATH)
+    ? { ...details, annotated_copies: [] }
+    : details;
+}
+
+/** @param {Details} details */
+export function getTags(details) {
+  const tags = [...details.annotated_copies, details].flatMap((file) => file.tags);
+  return [...new Map(tags.map((tag) => [tag.toLowerCase(), tag])).values()].sort(
+    new Intl.Collator().compare,
+  );
+}
+
+/** @param {Details} details */
+export function getRating(details) {
+  const ratings = [details, ...details.annotated_copies].map((file) => file.attributes.rating);
+  return Number(ratings.find(Boolean) ?? 0);
+}
+
+/**
+ * Returns the edit of one entry, based on the revisions in its details.
+ * @param {Details} details
+ * @param {Changes} changes
+ */
+export function buildEdit({ id, attribute_revisions: revisions }, changes) {
+  const { add_tags: addedTags = [], remove_tags: removedTags = [], set = {} } = changes;
+  const fields = [
+    ...[...addedTags, ...removedTags].map((tag) => `tag:${tag}`),
+    ...Object.keys(set),
+  ];
+  return {
+    id,
+    ...changes,
+    base_revisions: Object.fromEntries(fields.map((field) => [field, revisions[field] ?? null])),
+  };
+}
+
+/**
+ * Resolves to the edits that repeat the removals among `changes` on the copies, whose values would
+ * otherwise stay visible.
+ * @param {Details} details
+ * @param {Changes} changes
+ */
+export async function loadCopyEdits(details, { remove_tags: removedTags = [], set }) {
+  const clearsRating = set?.rating === null;
+  if (removedTags.length === 0 && !clearsRating) return [];
+  const copies = await Promise.all(
+    details.annotated_copies.map(({ id }) => getJson("stat", { id })),
+  );
+  return copies.map((copy) =>
+    buildEdit(copy, { remove_tags: removedTags, set: clearsRating ? { rating: null } : {} }),
+  );
+}
