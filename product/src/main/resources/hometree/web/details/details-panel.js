@@ -47,6 +47,7 @@ export function createDetailsPanel(closeSheet, pageSignal) {
    * @param {string} [id] the selected entry; by default, the listed folder
    */
   function showTarget(source, id) {
+    /** @type {Target | null} */
     const target = id ? { id } : source.path ? source : null;
     const key = JSON.stringify(target && [source, id]);
     if (key === targetKey) return;
