@@ -10,8 +10,9 @@ or one page of long paths ended the process.
 | **A thread per connection, and reservations of heap** | Chosen. Bytes are the scarce thing, so they bound the requests that run long |
 
 - An open file reserves two runs. Once half of the content share is taken, new ones get 16 KiB runs without read-ahead, so a 256 MB heap admits about 350 downloads instead of 40.
-- A body over 4 KiB reserves 16 times its length, and a page 1 KiB per entry. Bodies and pages over 200 entries take at most three quarters of the HTTP share.
-  An estimate over half of the share is capped there: refusing it would break requests that 0.1.0 accepted, and two such requests cannot run at once.
+- A body over 4 KiB reserves 16 times its length, and a page 512 bytes per entry. Bodies take at most half of the HTTP share, and pages over 200 entries three eighths.
+  One limit for both was a mistake: 300 stalled uploads then delayed a listing with `limit=10000` by over 15 s.
+- An estimate over three quarters of its limit is capped there: refusing it would break requests that 0.1.0 accepted, and two such requests cannot run at once.
 - A client that stalls with such a reservation is disconnected after 20 s, before the 30 s wait of the others ends.
 - Cutting a page at a byte limit would change what `limit` means. Instead paths and conflicts are computed as they are written, and JSON over 128 KiB is streamed.
 

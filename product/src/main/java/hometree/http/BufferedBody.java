@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * streamed, so that no response is held in memory whole.
  */
 final class BufferedBody extends OutputStream {
-  private static final int MAX_BUFFER_BYTES = 128 * 1024;
+  static final int MAX_BUFFER_BYTES = 128 * 1024;
 
   private final Exchange exchange;
   private final String contentType;

@@ -36,7 +36,7 @@ public final class Exchange implements AutoCloseable {
   /** Read before reserving, because a chunked body does not state its length. */
   private static final int BODY_PREFIX_BYTES = 4096;
 
-  private static final int HEAP_BYTES_PER_PAGE_ENTRY = 1024;
+  private static final int HEAP_BYTES_PER_PAGE_ENTRY = 512;
 
   /** A client that stalls must release its bulk reservation before the others' wait ends. */
   private static final Duration BULK_IDLE_TIMEOUT = Duration.ofSeconds(20);
@@ -109,11 +109,11 @@ public final class Exchange implements AutoCloseable {
 
   /** Reserves the heap for a page of {@code entryCount} entries until the response ends. */
   public void reservePage(int entryCount) {
-    long byteCount = (long) entryCount * HEAP_BYTES_PER_PAGE_ENTRY;
+    long byteCount = (long) entryCount * HEAP_BYTES_PER_PAGE_ENTRY + BufferedBody.MAX_BUFFER_BYTES;
     if (entryCount <= PageRequest.DEFAULT_LIMIT) {
       reservations.add(RequestMemory.PROCESS.reserveBytes(byteCount));
     } else {
-      reserveBulkBytes(byteCount);
+      holdBulkReservations(RequestMemory.PROCESS.reserveLargePage(byteCount));
     }
   }
 
@@ -124,7 +124,7 @@ public final class Exchange implements AutoCloseable {
       byte[] body = input.readNBytes(BODY_PREFIX_BYTES);
       if (body.length == BODY_PREFIX_BYTES) {
         long length = request.getLength() < 0 ? maxBytes : request.getLength();
-        reserveBulkBytes(length * HEAP_BYTES_PER_BODY_BYTE);
+        holdBulkReservations(RequestMemory.PROCESS.reserveBody(length * HEAP_BYTES_PER_BODY_BYTE));
         body =
             new SequenceInputStream(new ByteArrayInputStream(body), input).readNBytes(maxBytes + 1);
       }
@@ -204,8 +204,8 @@ public final class Exchange implements AutoCloseable {
     reservations.forEach(Reservation::close);
   }
 
-  private void reserveBulkBytes(long byteCount) {
-    reservations.addAll(RequestMemory.PROCESS.reserveBulkBytes(byteCount));
+  private void holdBulkReservations(List<Reservation> bulkReservations) {
+    reservations.addAll(bulkReservations);
     ConnectionMetaData connection = request.getConnectionMetaData();
     AbstractEndPoint endPoint = (AbstractEndPoint) connection.getConnection().getEndPoint();
     AbstractEndPoint socket =

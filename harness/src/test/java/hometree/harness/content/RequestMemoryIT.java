@@ -33,7 +33,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Requests within the API's limits, on a device with a phone's heap. */
-class SmallHeapIT {
+class RequestMemoryIT {
   private static final String VOLUME = "/Devices/phone/disk";
 
   /** Paths of 30 KB, beyond {@code PATH_MAX}, so a page of 10,000 has 300 MB. */
@@ -116,10 +116,7 @@ class SmallHeapIT {
         sockets.getLast().getOutputStream().write(new byte[10_000]);
       }
 
-      assertThat(
-              client
-                  .withTimeout(Duration.ofSeconds(15))
-                  .listEntries(PageQuery.ofPath(VOLUME).withLimit(200)))
+      assertThat(client.withTimeout(Duration.ofSeconds(15)).listEntries(PageQuery.ofPath(VOLUME)))
           .hasSize(3);
     } finally {
       for (Socket socket : sockets) {
