@@ -68,6 +68,7 @@ final class DirectoryComparison {
   void finishListing() {
     getKnownEntries().forEachUnseen(findings::addMissing);
     context.report().removeProblem(directory.path);
+    context.unlistedDirectories().remove(directory.id);
     close();
   }
 

@@ -126,6 +126,9 @@ final class EntryRecorder {
     } else if (!observed.bindTo(winner.id()).equals(baseline)) {
       context.batch().putBaseline(id, observed.bindTo(winner.id()));
     }
+    if (baseline != null && baseline.changeStamp() != status.changeStamp()) {
+      context.unlistedDirectories().add(id);
+    }
     Directory directory = new Directory(entry.directory(), entry.getPath(), status, isCopy, id);
     findings.listings.push(new Findings.Listing(directory, true));
   }

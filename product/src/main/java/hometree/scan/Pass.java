@@ -3,7 +3,9 @@ package hometree.scan;
 import hometree.model.Id;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +37,8 @@ final class Pass {
 
     /** Returns whether a change may be unnotified: no watch covers it, or a crawl has yet to. */
     boolean mayLackNotifications();
+
+    List<Pass> getOpenPasses();
   }
 
   private static final int MAX_OPEN_LISTINGS = 1024;
@@ -260,6 +264,7 @@ final class Pass {
       if (mayMissMoves && !hasSearchedReplacedInodes) {
         searchReplacedInodes();
       } else {
+        adoptMoveTargets(pending.getOpenPasses());
         resolver.resolveReplacements();
       }
       return true;
@@ -269,6 +274,25 @@ final class Pass {
       return true;
     }
     return false;
+  }
+
+  /** Copies the replacements in which other passes have found the inodes that this one lacks. */
+  private void adoptMoveTargets(List<Pass> passes) {
+    Map<Long, Findings.Replacement> othersByIdentity = new HashMap<>();
+    passes.stream()
+        .filter(other -> !other.equals(this))
+        .flatMap(other -> other.findings.replacements.stream())
+        .forEach(found -> othersByIdentity.put(found.entry().status().identity(), found));
+    for (int index = 0;
+        index < findings.replacements.size() && !othersByIdentity.isEmpty();
+        index++) {
+      Baseline baseline = context.baselines().find(findings.replacements.get(index).known());
+      Findings.Replacement target =
+          baseline == null ? null : othersByIdentity.remove(baseline.identity());
+      if (target != null) {
+        findings.replacements.add(target);
+      }
+    }
   }
 
   /**
@@ -284,7 +308,7 @@ final class Pass {
             .anyMatch(found -> Records.isComponentMember(context.getSnapshot(), found.known()))) {
       sweep = new StampSweep(context, findings);
     }
-    // A sweep skips the directories that a crawl has queued.
+
     findings.replacements.stream()
         .map(found -> found.entry().directory())
         .distinct()

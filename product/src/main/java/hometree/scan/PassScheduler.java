@@ -149,6 +149,7 @@ final class PassScheduler implements Pass.PendingChanges {
         || rootBaseline == null
         || rootBaseline.changeStamp() != root.status.changeStamp()) {
       context.batch().putBaseline(context.volume(), Baseline.of(root.status, 0));
+      context.unlistedDirectories().add(context.volume());
     }
     context.watcher().start(attachment);
     context.watcher().expireWatches();
@@ -200,6 +201,11 @@ final class PassScheduler implements Pass.PendingChanges {
       count += pass.kind == kind ? 1 : 0;
     }
     return count;
+  }
+
+  @Override
+  public List<Pass> getOpenPasses() {
+    return passes;
   }
 
   @Override

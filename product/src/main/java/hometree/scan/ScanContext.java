@@ -13,10 +13,15 @@ import hometree.store.index.Household;
 import hometree.store.index.ReplicaSnapshot;
 import java.io.IOException;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** What all passes over one volume share. */
+/**
+ * What all passes over one volume share.
+ *
+ * @param unlistedDirectories those whose new change stamp is recorded, but not yet their entries
+ */
 record ScanContext(
     Replica replica,
     ScanEnvironment environment,
@@ -28,6 +33,7 @@ record ScanContext(
     AssumedSaves assumedSaves,
     EditBatch batch,
     DirtyPaths dirtyPaths,
+    Set<Id> unlistedDirectories,
     VolumeWatcher watcher,
     ScanReport report) {
 

@@ -40,7 +40,9 @@ final class StampSweep {
       if (directory == null) {
         continue;
       }
-      if (baseline == null || baseline.changeStamp() != directory.status.changeStamp()) {
+      if (baseline == null
+          || context.unlistedDirectories().contains(id)
+          || baseline.changeStamp() != directory.status.changeStamp()) {
         findings.listings.push(new Findings.Listing(directory, false));
       }
       snapshot.forEachChild(

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
@@ -86,6 +87,7 @@ final class VolumeScanner implements AutoCloseable {
             new AssumedSaves(),
             batch,
             dirtyPaths,
+            new HashSet<>(),
             new VolumeWatcher(fileSystem, dirtyPaths),
             new ScanReport());
     lister = new DirectoryLister(context, this::post);

@@ -15,6 +15,7 @@ final class Families {
   private final Set<LogicalEntry> changedRepresentatives = new HashSet<>();
   private final List<LogicalEntry> detachedEntries = new ArrayList<>();
   private final Set<LogicalEntry> newlyLinkedFiles = new HashSet<>();
+  private final Map<Integer, List<Pair>> pathPairsByDevice = new HashMap<>();
   private final List<Pair> contentPairs = new ArrayList<>();
   private final List<Pair> pathPairs = new ArrayList<>();
 
@@ -29,7 +30,21 @@ final class Families {
   /** Notes a path that passes from one to the other, which only their inodes tell from a save. */
   void addSharedPath(LogicalEntry first, LogicalEntry second) {
     pathPairs.add(new Pair(first, second));
+    addReusedPath(first, second);
     mergeDuePairs();
+  }
+
+  /** Notes a path that passes from one to the other, which a scanner that saw both can tell. */
+  void addReusedPath(LogicalEntry first, LogicalEntry second) {
+    pathPairsByDevice
+        .computeIfAbsent(second.getRoot().device, _ -> new ArrayList<>())
+        .add(new Pair(first, second));
+  }
+
+  /** Notes that {@code device} may see every path that has ever changed hands as saved. */
+  void reopenSharedPaths(int device) {
+    pathPairs.addAll(pathPairsByDevice.getOrDefault(device, List.of()));
+    pathPairsByDevice.getOrDefault(device, List.of()).forEach(this::mergePair);
   }
 
   /** Notes a new hard link, which looks like a rename if {@code file} leaves its name unseen. */

@@ -93,6 +93,12 @@ public final class IdentityScenario implements FaultListener {
   }
 
   @Override
+  public void onRestore(int device) {
+    context.model().families.reopenSharedPaths(device);
+    onRollback(device);
+  }
+
+  @Override
   public void onClockJump(int device, boolean isBackward) {
     context.model().recordClockJump(device, isBackward);
   }

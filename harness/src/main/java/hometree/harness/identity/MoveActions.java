@@ -60,7 +60,9 @@ final class MoveActions {
         file -> {
           if (context.household().tryAdvanceClocks(LONG_VACANCY)) {
             context.logAction("reuse a path much later", file);
-            operations.createFile(file.getParent(), file.name, operations.generateBytes());
+            model.families.addReusedPath(
+                file,
+                operations.createFile(file.getParent(), file.name, operations.generateBytes()));
             operations.flushSteps();
           }
         });

@@ -202,7 +202,7 @@ final class SimulatedHousehold implements TestedHousehold {
       logAction("fault " + fault + " on device " + machine.index);
       if (losesChanges) {
 
-        faultListener.onRollback(machine.index);
+        faultListener.onRestore(machine.index);
       }
       return true;
     });

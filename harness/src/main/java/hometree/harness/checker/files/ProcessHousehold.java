@@ -193,7 +193,7 @@ public final class ProcessHousehold implements TestedHousehold {
       if (!rollbacks.tryAddRollback(device)) {
         return;
       }
-      faultListener.onRollback(device);
+      faultListener.onRestore(device);
     }
     logAction("fault " + kind + " on device " + device);
     counters.increment("fault: " + kind.name().toLowerCase(Locale.ROOT));
