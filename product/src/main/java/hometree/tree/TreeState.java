@@ -110,7 +110,7 @@ final class TreeState {
           copyIndex.deriveGroups(
               new GroupingContext(
                   snapshot,
-                  layout::findVolume,
+                  layout::findVolumes,
                   layoutEpoch,
                   annotations,
                   displayNames.getRenamedRows()));

@@ -12,7 +12,7 @@ import java.util.Arrays;
  * <p>The arrays of a table take about 15 bytes per record, and two tables exist during a
  * compaction, so the pages come from the allocator instead of a phone's heap.
  */
-final class LinkArray {
+public final class LinkArray {
   /** With smaller pages, finding the page is a cache miss too: see journal/apply-speed.md. */
   private static final int PAGE_SHIFT = 12;
 
@@ -31,7 +31,7 @@ final class LinkArray {
     this.allocator = allocator;
   }
 
-  int get(int index) {
+  public int get(int index) {
     int pageIndex = index >>> PAGE_SHIFT;
     int stored;
     if (pageIndex == 0) {
@@ -47,7 +47,7 @@ final class LinkArray {
     return stored - 1;
   }
 
-  void set(int index, int value) {
+  public void set(int index, int value) {
     int pageIndex = index >>> PAGE_SHIFT;
     VarHandle.releaseFence();
     if (pageIndex == 0) {

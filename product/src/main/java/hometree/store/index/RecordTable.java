@@ -106,6 +106,11 @@ public final class RecordTable {
     return new LongColumn(new ScratchAllocator(allocator));
   }
 
+  /** Returns a new off-heap array that no image stores. */
+  public LinkArray createLinkArray() {
+    return new LinkArray(allocator);
+  }
+
   /** Returns the columns that images store to the first caller, and empty ones to any other. */
   public DerivedColumns openDerivedColumns() {
     return areDerivedColumnsOpen.getAndSet(true) ? new DerivedColumns(allocator) : derivedColumns;

@@ -23,16 +23,18 @@ public final class ParallelBlocks {
 
   private final int from;
   private final int to;
+  private final int blockLength;
   private final Supplier<Worker> workerFactory;
   private final AtomicInteger nextBlock;
   private final Semaphore finishedBlocks = new Semaphore(0);
   private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
 
-  private ParallelBlocks(int from, int to, Supplier<Worker> workerFactory) {
+  private ParallelBlocks(int from, int to, int blockLength, Supplier<Worker> workerFactory) {
     this.from = from;
     this.to = to;
+    this.blockLength = blockLength;
     this.workerFactory = workerFactory;
-    this.nextBlock = new AtomicInteger(from / BLOCK_ROWS);
+    this.nextBlock = new AtomicInteger(from / blockLength);
   }
 
   /**
@@ -41,15 +43,21 @@ public final class ParallelBlocks {
    */
   public static void processRange(
       Executor executor, int from, int to, Supplier<Worker> workerFactory) {
+    processRange(executor, from, to, BLOCK_ROWS, workerFactory);
+  }
+
+  /** As above, for items of which {@code blockLength} are worth handing to another thread. */
+  public static void processRange(
+      Executor executor, int from, int to, int blockLength, Supplier<Worker> workerFactory) {
     if (from >= to) {
       return;
     }
-    ParallelBlocks blocks = new ParallelBlocks(from, to, workerFactory);
-    for (int i = 1; i < Math.min(MAX_THREADS, (to - from) / BLOCK_ROWS); i++) {
+    ParallelBlocks blocks = new ParallelBlocks(from, to, blockLength, workerFactory);
+    for (int i = 1; i < Math.min(MAX_THREADS, (to - from) / blockLength); i++) {
       executor.execute(blocks::processBlocks);
     }
     blocks.processBlocks();
-    blocks.finishedBlocks.acquireUninterruptibly((to - 1) / BLOCK_ROWS - from / BLOCK_ROWS + 1);
+    blocks.finishedBlocks.acquireUninterruptibly((to - 1) / blockLength - from / blockLength + 1);
     switch (blocks.failure.get()) {
       case null -> {}
       case RuntimeException e -> throw e;
@@ -60,13 +68,13 @@ public final class ParallelBlocks {
   private void processBlocks() {
     Worker worker = null;
     while (true) {
-      long start = (long) nextBlock.getAndIncrement() * BLOCK_ROWS;
+      long start = (long) nextBlock.getAndIncrement() * blockLength;
       if (start >= to) {
         return;
       }
       try {
         worker = worker == null ? workerFactory.get() : worker;
-        worker.processBlock((int) Math.max(from, start), (int) Math.min(to, start + BLOCK_ROWS));
+        worker.processBlock((int) Math.max(from, start), (int) Math.min(to, start + blockLength));
       } catch (RuntimeException | Error e) {
         failure.compareAndSet(null, e);
       } finally {

@@ -2,10 +2,12 @@ package hometree.tree.copies;
 
 import static hometree.store.index.RecordTable.NONE;
 
+import hometree.model.Id;
 import hometree.model.RecordType;
 import hometree.store.index.RecordTable;
 import hometree.store.index.ReplicaSnapshot;
 import hometree.tree.copies.GroupingContext.Holder;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -13,61 +15,97 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Splits chains of fingerprints into the groups of one snapshot. Not thread-safe. */
+/**
+ * Splits chains of fingerprints into the groups of one snapshot. Not thread-safe. Each column is
+ * read once for many chains, so that the cache misses of scattered rows overlap.
+ */
 final class ChainGrouper {
-  private static final int CACHED_CONTAINERS = 256;
-
   private final FingerprintChains chains;
+  private final GroupingContext context;
   private final GroupWriter writer;
   private final ReplicaSnapshot snapshot;
   private final RecordTable table;
-  private final List<GroupMember> members = new ArrayList<>();
 
-  // A direct-mapped cache: consecutive chains mostly have their files in the same directories.
-  private final int[] cachedContainers = new int[CACHED_CONTAINERS];
-  private final @Nullable Holder[] cachedHolders = new Holder[CACHED_CONTAINERS];
-
-  ChainGrouper(FingerprintChains chains, GroupWriter writer) {
+  ChainGrouper(FingerprintChains chains, GroupingContext context, GroupWriter writer) {
     this.chains = chains;
+    this.context = context;
     this.writer = writer;
-    this.snapshot = writer.context.snapshot;
+    this.snapshot = context.snapshot;
     this.table = snapshot.getTable();
-    Arrays.fill(cachedContainers, NONE);
   }
 
-  /** Writes the groups of the chain from {@code head}, single files included. */
-  void regroupChain(int head) {
-    members.clear();
-    for (int node = head; node != NONE; node = chains.getPreviousNode(node)) {
-      int propertyRow = chains.getRow(node);
-      if (snapshot.isLive(propertyRow)) {
-        addMember(snapshot.findRow(table.getParentRecord(propertyRow)));
+  /** Writes the groups of the chains from {@code heads}, single files included. */
+  void regroupChains(int[] heads) {
+    IntArrayList propertyRows = new IntArrayList();
+    int[] ends = new int[heads.length];
+    for (int chain = 0; chain < heads.length; chain++) {
+      for (int node = heads[chain]; node != NONE; node = chains.getPreviousNode(node)) {
+        int row = chains.getRow(node);
+        if (snapshot.isLive(row) && snapshot.findRow(table.getParentRecord(row)) != NONE) {
+          propertyRows.add(row);
+        }
+      }
+      ends[chain] = propertyRows.size();
+    }
+    @Nullable GroupMember[] files = readMembers(propertyRows.toIntArray());
+    List<GroupMember> members = new ArrayList<>();
+    int index = 0;
+    for (int end : ends) {
+      members.clear();
+      for (; index < end; index++) {
+        GroupMember member = files[index];
+        if (member != null) {
+          members.add(member);
+        }
+      }
+      members.sort(ChainGrouper::comparePreference);
+      splitMembers(members, ChainGrouper::compareSamples, this::splitByDigest);
+    }
+  }
+
+  /** Returns the file that each of {@code propertyRows} describes, or null if none is shown. */
+  private @Nullable GroupMember[] readMembers(int[] propertyRows) {
+    int count = propertyRows.length;
+    int[] rows = new int[count];
+    Arrays.setAll(rows, i -> snapshot.findRow(table.getParentRecord(propertyRows[i])));
+    Id[] versions = table.readContentVersions(rows, table.readRevisionIds(rows));
+    Id[] describedVersions =
+        table.readContentVersions(propertyRows, table.readRevisionIds(propertyRows));
+    byte[][] values = table.readData(propertyRows);
+    Id[] ids = table.readRecordIds(rows);
+    @Nullable Holder[] holders = context.findHolders(rows);
+    long[] sizes = new long[count];
+    table.readSizes(rows, count, sizes);
+    long[] modifiedMillis = new long[count];
+    table.readModifiedMillis(rows, count, modifiedMillis);
+    int[] nameLengths = new int[count];
+    Arrays.setAll(nameLengths, i -> table.getDataLength(rows[i]));
+    @Nullable GroupMember[] members = new GroupMember[count];
+    for (int i = 0; i < count; i++) {
+      int row = rows[i];
+      Holder holder = holders[i];
+      Fingerprint fingerprint =
+          versions[i].equals(describedVersions[i])
+                  && snapshot.isLive(row)
+                  && table.getType(row) == RecordType.FILE
+              ? Fingerprint.decodeCurrent(snapshot, row, values[i])
+              : null;
+      if (fingerprint != null && holder != null) {
+        members[i] =
+            new GroupMember(
+                row,
+                sizes[i],
+                modifiedMillis[i],
+                nameLengths[i],
+                ids[i],
+                fingerprint,
+                holder,
+                context.rankAnnotations(row));
+      } else {
+        writer.removeRow(row);
       }
     }
-    members.sort(this::comparePreference);
-    splitMembers(members, ChainGrouper::compareSamples, this::splitByDigest);
-  }
-
-  private void addMember(int row) {
-    if (row == NONE || !snapshot.isLive(row) || table.getType(row) != RecordType.FILE) {
-      return;
-    }
-    Fingerprint fingerprint = Fingerprint.findCurrent(snapshot, row);
-    Holder holder = findHolder(table.getParentRecord(row));
-    if (fingerprint != null && holder != null) {
-      members.add(
-          new GroupMember(
-              row, table.getSize(row), fingerprint, holder, writer.context.rankAnnotations(row)));
-    }
-  }
-
-  private @Nullable Holder findHolder(int container) {
-    int slot = container % CACHED_CONTAINERS;
-    if (cachedContainers[slot] != container) {
-      cachedContainers[slot] = container;
-      cachedHolders[slot] = writer.context.findHolder(container);
-    }
-    return cachedHolders[slot];
+    return members;
   }
 
   /** Once two digests disagree, the samples prove nothing, so files without a digest are single. */
@@ -121,25 +159,20 @@ final class ChainGrouper {
    * Prefers the file that people have worked with, and then the probable original: copying can only
    * add to an mtime, and mostly to a name.
    */
-  private int comparePreference(GroupMember left, GroupMember right) {
+  private static int comparePreference(GroupMember left, GroupMember right) {
     int order = Boolean.compare(right.holder().isActive(), left.holder().isActive());
     if (order == 0) {
       order = Integer.compare(right.annotationRank(), left.annotationRank());
     }
     if (order == 0) {
-      order = Long.compare(getModifiedStep(left.row()), getModifiedStep(right.row()));
+      order =
+          Long.compare(
+              CopyCandidates.roundModifiedTime(left.modifiedMillis()),
+              CopyCandidates.roundModifiedTime(right.modifiedMillis()));
     }
     if (order == 0) {
-      order = Integer.compare(table.getDataLength(left.row()), table.getDataLength(right.row()));
+      order = Integer.compare(left.nameLength(), right.nameLength());
     }
-    return order != 0
-        ? order
-        : table
-            .getRecordId(table.getRecord(left.row()))
-            .compareTo(table.getRecordId(table.getRecord(right.row())));
-  }
-
-  private long getModifiedStep(int row) {
-    return CopyCandidates.roundModifiedTime(table.getModifiedMillis(row));
+    return order != 0 ? order : left.id().compareTo(right.id());
   }
 }

@@ -3,14 +3,13 @@ package hometree.tree.copies;
 import static hometree.store.index.RecordTable.NONE;
 
 import hometree.store.index.ReplicaSnapshot;
+import hometree.tree.column.ParallelBlocks;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.lang.ref.WeakReference;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
-import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.BitSetUtil;
 import org.roaringbitmap.RoaringBitmap;
-import org.roaringbitmap.RoaringBitmapWriter;
 
 /**
  * The groups of compared copies in one snapshot. Immutable. A row is that of a live file.
@@ -20,7 +19,6 @@ import org.roaringbitmap.RoaringBitmapWriter;
  * copy</i> unless its device is retired or another member stands for its storage.
  */
 public final class CopyGroups {
-  private record Difference(WeakReference<RowMap> version, RoaringBitmap rows) {}
 
   final GroupingContext context;
 
@@ -30,10 +28,10 @@ public final class CopyGroups {
   /** For each member: see {@link GroupLinks}. */
   private final RowMap links;
 
-  /** The cached listings are updated together, so they ask for the same difference. */
-  private volatile @Nullable Difference lastDifference;
+  private final Executor executor;
 
-  CopyGroups(GroupingContext context, RowMap links, RowMap storageRows) {
+  CopyGroups(GroupingContext context, RowMap links, RowMap storageRows, Executor executor) {
+    this.executor = executor;
     this.context = context;
     this.links = links;
     this.storageRows = storageRows;
@@ -53,20 +51,12 @@ public final class CopyGroups {
    * include a member of each group that differs.
    */
   public RoaringBitmap findChangedRows(RowMap version) {
-    Difference known = lastDifference;
-    if (known != null && version.equals(known.version().get())) {
-      return known.rows();
-    }
-    RoaringBitmapWriter<RoaringBitmap> writer = RoaringBitmapWriter.writer().get();
-    links.forEachDifference(version, writer::add);
-    RoaringBitmap rows = writer.get();
-    lastDifference = new Difference(new WeakReference<>(version), rows);
-    return rows;
+    return links.findDifferences(version);
   }
 
   /** Returns true only if there is no group. */
   public boolean isEmpty() {
-    return links.equals(RowMap.EMPTY);
+    return links.isEmpty();
   }
 
   /** Visits {@link #getMembers} of each of {@code rows}, which may be any rows, once per group. */
@@ -87,21 +77,31 @@ public final class CopyGroups {
   public RoaringBitmap selectPreferredRows(RoaringBitmap rows) {
     long[] words = BitSetUtil.toLongArray(rows);
     long[] selected = words.clone();
-    links.forEachRowIn(
-        words,
-        (row, ownLink) -> {
-          // The walk ends at the nearest preferred row, so a group costs time linear in its size.
-          for (long link = ownLink; !GroupLinks.isFirst(link); ) {
-            int previous = GroupLinks.getPreviousRow(link);
-            if (previous / Long.SIZE < words.length
-                && (words[previous / Long.SIZE] >>> previous & 1) != 0) {
-              selected[row / Long.SIZE] &= ~(1L << row);
-              return;
+    ParallelBlocks.Worker worker =
+        (from, to) -> {
+          for (int firstRow = from; firstRow < to; firstRow += Long.SIZE) {
+            for (long rest = words[firstRow / Long.SIZE]; rest != 0; rest &= rest - 1) {
+              if (hasPreferredMember(firstRow + Long.numberOfTrailingZeros(rest), words)) {
+                selected[firstRow / Long.SIZE] &= ~Long.lowestOneBit(rest);
+              }
             }
-            link = links.getValue(previous);
           }
-        });
+        };
+    ParallelBlocks.processRange(executor, 0, words.length * Long.SIZE, () -> worker);
     return BitSetUtil.bitmapOf(selected);
+  }
+
+  /** The walk ends at the nearest member in {@code words}, so a whole group takes linear time. */
+  private boolean hasPreferredMember(int row, long[] words) {
+    for (long link = links.getValue(row); link != 0 && !GroupLinks.isFirst(link); ) {
+      int previous = GroupLinks.getPreviousRow(link);
+      if (previous / Long.SIZE < words.length
+          && (words[previous / Long.SIZE] >>> previous & 1) != 0) {
+        return true;
+      }
+      link = links.getValue(previous);
+    }
+    return false;
   }
 
   public boolean isGrouped(int row) {
@@ -114,8 +114,7 @@ public final class CopyGroups {
 
   /** Returns whether the device that holds {@code row} is not retired. */
   public boolean isOnActiveDevice(int row) {
-    GroupingContext.Holder holder =
-        context.findHolder(getSnapshot().getTable().getParentRecord(row));
+    GroupingContext.Holder holder = context.findHolders(row)[0];
     return holder != null && holder.isActive();
   }
 
@@ -185,10 +184,10 @@ public final class CopyGroups {
   }
 
   private void forEachFlaggedRow(long flag, IntConsumer action) {
-    links.forEachRow((row, link) -> {
-      if ((link & flag) != 0) {
+    for (int row = 0; !links.isEmpty() && row < getSnapshot().getRowCount(); row++) {
+      if ((links.getValue(row) & flag) != 0) {
         action.accept(row);
       }
-    });
+    }
   }
 }

@@ -10,10 +10,11 @@ import hometree.tree.column.ParallelBlocks;
 import hometree.tree.identity.AnnotationIndex;
 import hometree.tree.identity.Component;
 import hometree.tree.order.SharedBitmaps;
+import java.util.Arrays;
 import java.util.concurrent.Executor;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.IntConsumer;
-import java.util.function.IntUnaryOperator;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -22,11 +23,15 @@ import org.roaringbitmap.RoaringBitmap;
  * derived, by regrouping only the fingerprints that the rows between the two affect. Thread-safe.
  */
 public final class CopyIndex {
+  /** A chain costs dozens of cache misses, so even one batch of changes is worth sharing. */
+  private static final int CHAINS_PER_BLOCK = 256;
+
   private final RecordTable table;
   private final Executor executor;
   private final FingerprintChains chains;
   private final ReentrantLock lock = new ReentrantLock();
   private volatile @Nullable CopyGroups newest;
+  private boolean isNewestExtensible;
 
   /** Creates an empty index. {@code executor} helps with large updates and may be direct. */
   public CopyIndex(RecordTable table, Executor executor) {
@@ -45,41 +50,46 @@ public final class CopyIndex {
     lock.lock();
     try {
       int rowCount = context.snapshot.getRowCount();
-      CopyGroups known = newest;
+      CopyGroups known = isNewestExtensible ? newest : null;
       if (known != null && known.getSnapshot().getRowCount() == rowCount) {
         return known;
       }
       chains.extendTo(rowCount);
-      CopyGroups groups = computeGroups(known, context);
-      if (known == null || known.getSnapshot().getRowCount() < rowCount) {
-        newest = groups;
-      }
+      boolean isNewest = known == null || known.getSnapshot().getRowCount() < rowCount;
+      // A failure leaves a part of its changes in the logs of the newest groups.
+      isNewestExtensible = false;
+      CopyGroups groups = computeGroups(known, context, isNewest);
+      newest = isNewest ? groups : known;
+      isNewestExtensible = true;
       return groups;
     } finally {
       lock.unlock();
     }
   }
 
-  private CopyGroups computeGroups(@Nullable CopyGroups known, GroupingContext context) {
-    CopyGroups empty = new CopyGroups(context, RowMap.EMPTY, RowMap.EMPTY);
-    if (chains.getNodeCount() == 0) {
-      return empty;
-    }
-    if (known == null || !known.context.agreesWith(context)) {
-      GroupWriter writer = new GroupWriter(known == null ? empty : known, context, true);
-      regroupChains(writer, chains.getNodeCount(), node -> chains.isHead(node) ? node : NONE);
-      return writer.buildGroups();
-    }
-    GroupWriter writer = new GroupWriter(known, context, false);
-    int[] heads = removeChangedFiles(writer, known.context).toArray();
-    regroupChains(writer, heads.length, index -> heads[index]);
-    return writer.buildGroups();
+  private CopyGroups computeGroups(
+      @Nullable CopyGroups known, GroupingContext context, boolean isNewest) {
+    RowMap.Editor links =
+        (known == null ? new RowMap(table) : known.getVersion()).createEditor(isNewest);
+    RowMap.Editor storageRows =
+        (known == null ? new RowMap(table) : known.storageRows).createEditor(isNewest);
+    Supplier<GroupWriter> createWriter = () -> new GroupWriter(table, links, storageRows);
+    int[] heads =
+        known == null || chains.isEmpty()
+            ? new int[0]
+            : removeChangedFiles(createWriter.get(), context, known.context);
+    regroupChains(
+        known != null && known.context.agreesWith(context) ? heads : chains.listHeads(),
+        context,
+        createWriter);
+    return new CopyGroups(context, links.buildMap(), storageRows.buildMap(), executor);
   }
 
   /** Ungroups the files that differ in {@code other}, and returns their chains' heads. */
-  private RoaringBitmap removeChangedFiles(GroupWriter writer, GroupingContext other) {
+  private int[] removeChangedFiles(
+      GroupWriter writer, GroupingContext context, GroupingContext other) {
     int otherRowCount = other.snapshot.getRowCount();
-    ReplicaSnapshot snapshot = writer.context.snapshot;
+    ReplicaSnapshot snapshot = context.snapshot;
     RoaringBitmap heads = new RoaringBitmap();
     RoaringBitmap editedRecords = new RoaringBitmap();
     int end = Math.max(otherRowCount, snapshot.getRowCount());
@@ -91,7 +101,10 @@ public final class CopyIndex {
         if (field.equals(Fields.FINGERPRINT)) {
           addHead(heads, row);
           addHead(heads, previous);
-          writer.removeRow(snapshot.findRow(table.getParentRecord(row)));
+          int fileRow = snapshot.findRow(table.getParentRecord(row));
+          if (fileRow != NONE && Fingerprint.findCurrent(snapshot, fileRow) == null) {
+            writer.removeRow(fileRow);
+          }
         } else if (field.equals(Fields.SHA256) || AnnotationIndex.isIndexedField(field)) {
           AnnotationIndex.addSubjects(table, row, field, editedRecords);
         }
@@ -107,9 +120,10 @@ public final class CopyIndex {
         row -> addHead(heads, snapshot.findPropertyRow(table.getRecord(row), Fields.FINGERPRINT));
     Component.forEachComponent(
         snapshot, editedRecords, component -> component.streamMemberRows().forEach(addFile));
-    SharedBitmaps.subtract(other.renamedRows, writer.context.renamedRows).stream().forEach(addFile);
-    SharedBitmaps.subtract(writer.context.renamedRows, other.renamedRows).stream().forEach(addFile);
-    return heads;
+    SharedBitmaps.subtract(other.renamedRows, context.renamedRows).stream().forEach(addFile);
+    SharedBitmaps.subtract(context.renamedRows, other.renamedRows).stream().forEach(addFile);
+    writer.flushGroups();
+    return heads.toArray();
   }
 
   private void addHead(RoaringBitmap heads, int fingerprintRow) {
@@ -119,18 +133,19 @@ public final class CopyIndex {
     }
   }
 
-  /** Regroups the chain at {@code getHead} of each index below {@code count}, unless it is NONE. */
-  private void regroupChains(GroupWriter writer, int count, IntUnaryOperator getHead) {
+  private void regroupChains(
+      int[] heads, GroupingContext context, Supplier<GroupWriter> createWriter) {
     ParallelBlocks.processRange(
         executor,
         0,
-        count,
+        heads.length,
+        CHAINS_PER_BLOCK,
         () -> {
-          ChainGrouper grouper = new ChainGrouper(chains, writer);
+          GroupWriter writer = createWriter.get();
+          ChainGrouper grouper = new ChainGrouper(chains, context, writer);
           return (from, to) -> {
-            for (int index = from; index < to; index++) {
-              grouper.regroupChain(getHead.applyAsInt(index));
-            }
+            grouper.regroupChains(Arrays.copyOfRange(heads, from, to));
+            writer.flushGroups();
           };
         });
   }

@@ -53,7 +53,11 @@ public record Fingerprint(long sampleHash, int inodeHash, boolean isOnNetworkMou
 
   /** Returns the fingerprint of the content version that {@code fileRow} lists, or null. */
   public static @Nullable Fingerprint findCurrent(ReplicaSnapshot snapshot, int fileRow) {
-    byte[] data = readProperty(snapshot, fileRow, Fields.FINGERPRINT);
+    return decodeCurrent(snapshot, fileRow, readProperty(snapshot, fileRow, Fields.FINGERPRINT));
+  }
+
+  /** As {@link #findCurrent}, given the {@code data} that describes the listed content version. */
+  static @Nullable Fingerprint decodeCurrent(ReplicaSnapshot snapshot, int fileRow, byte[] data) {
     if (data.length < Long.BYTES) {
       return null;
     }

@@ -7,6 +7,7 @@ import hometree.model.RecordType;
 import hometree.store.index.LongColumn;
 import hometree.store.index.RecordTable;
 import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.BitSet;
 
 /**
@@ -16,6 +17,7 @@ import java.util.BitSet;
  */
 final class FingerprintChains {
   private static final int MIN_SLOT_COUNT = 256;
+  private static final float MAX_LOAD_FACTOR = 0.75f;
 
   private final RecordTable table;
 
@@ -40,21 +42,31 @@ final class FingerprintChains {
 
   /** Indexes the rows below {@code newRowCount}. */
   void extendTo(int newRowCount) {
-    for (; rowCount < newRowCount; rowCount++) {
-      if (table.getType(rowCount) == RecordType.PROPERTY
-          && hasKey(rowCount)
-          && table.getField(table.getRecord(rowCount)).equals(Fields.FINGERPRINT)) {
-        addNode(rowCount);
+    IntArrayList rows = new IntArrayList();
+    for (int row = rowCount; row < newRowCount; row++) {
+      if (table.getType(row) == RecordType.PROPERTY
+          && hasKey(row)
+          && table.getField(table.getRecord(row)).equals(Fields.FINGERPRINT)) {
+        rows.add(row);
       }
     }
+    // Most fingerprints occur at least twice.
+    reserveSlots(keyCount + rows.size() / 2);
+    // The keys are read first, so that the cache misses of consecutive insertions overlap.
+    int[] keys = rows.intStream().map(this::readKey).toArray();
+    for (int index = 0; index < keys.length; index++) {
+      addNode(rows.getInt(index), keys[index]);
+      rowCount = rows.getInt(index) + 1;
+    }
+    rowCount = Math.max(rowCount, newRowCount);
   }
 
-  int getNodeCount() {
-    return nodeCount;
+  boolean isEmpty() {
+    return nodeCount == 0;
   }
 
-  boolean isHead(int node) {
-    return heads.get(node);
+  int[] listHeads() {
+    return heads.stream().toArray();
   }
 
   /** Returns the head of the chain of the fingerprint {@code row}; NONE for NONE or a deletion. */
@@ -79,11 +91,8 @@ final class FingerprintChains {
     return (int) Fingerprint.decodeSampleHash(table.readData(row));
   }
 
-  private void addNode(int row) {
-    if (keyCount >= slotCount / 4 * 3) {
-      growSlots();
-    }
-    int key = readKey(row);
+  private void addNode(int row, int key) {
+    reserveSlots(keyCount + 1);
     int slot = findSlot(key);
     int previous = (int) slots.get(slot) - 1;
     nodes.set(nodeCount, packHalves(row, previous));
@@ -105,10 +114,14 @@ final class FingerprintChains {
     }
   }
 
-  private void growSlots() {
+  private void reserveSlots(int expectedKeyCount) {
+    if (expectedKeyCount <= slotCount * MAX_LOAD_FACTOR) {
+      return;
+    }
     LongColumn oldSlots = slots;
     int oldCount = slotCount;
-    int newCount = Math.max(MIN_SLOT_COUNT, 2 * oldCount);
+    int newCount =
+        Math.max(MIN_SLOT_COUNT, HashCommon.arraySize(expectedKeyCount, MAX_LOAD_FACTOR));
     LongColumn newSlots = table.createLongColumn();
     newSlots.set(newCount - 1, 0);
     slots = newSlots;

@@ -9,23 +9,19 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** Builds the groups of one snapshot. Threads may write distinct groups concurrently. */
+/** Encodes groups of one snapshot into the maps of {@link CopyGroups}. Not thread-safe. */
 final class GroupWriter {
   /** What a network file system passes on of a file, whatever it does to inode numbers. */
   private record ExportedFile(String foldedName, long modifiedStep) {}
 
-  final GroupingContext context;
   private final RecordTable table;
-  private final RowMap.Editor links;
-  private final RowMap.Editor storageRows;
+  private final RowMap.Editor.Buffer links;
+  private final RowMap.Editor.Buffer storageRows;
 
-  /** Starts from the groups of {@code base}, or with {@code startsEmpty} from none. */
-  GroupWriter(CopyGroups base, GroupingContext context, boolean startsEmpty) {
-    this.context = context;
-    this.table = context.snapshot.getTable();
-    int rowCount = Math.max(base.getSnapshot().getRowCount(), context.snapshot.getRowCount());
-    links = new RowMap.Editor(base.getVersion(), rowCount, startsEmpty);
-    storageRows = new RowMap.Editor(base.storageRows, rowCount, startsEmpty);
+  GroupWriter(RecordTable table, RowMap.Editor links, RowMap.Editor storageRows) {
+    this.table = table;
+    this.links = links.createBuffer();
+    this.storageRows = storageRows.createBuffer();
   }
 
   /** Takes {@code row}, which may be NONE, out of its group. That group must be written again. */
@@ -58,8 +54,7 @@ final class GroupWriter {
       isWorthHashing |=
           storageIndexes[index] != storageIndexes[0]
               || !holder.equals(members.getFirst().holder())
-              || table.getModifiedMillis(members.get(index).row())
-                  != table.getModifiedMillis(members.getFirst().row());
+              || members.get(index).modifiedMillis() != members.getFirst().modifiedMillis();
       if (storageIndexes[index] == index && holder.isActive()) {
         copyCount++;
         if (!devices.contains(holder.device())) {
@@ -83,8 +78,9 @@ final class GroupWriter {
     }
   }
 
-  CopyGroups buildGroups() {
-    return new CopyGroups(context, links.buildMap(), storageRows.buildMap());
+  void flushGroups() {
+    links.flushValues();
+    storageRows.flushValues();
   }
 
   /**
@@ -119,7 +115,7 @@ final class GroupWriter {
       ExportedFile key =
           new ExportedFile(
               Names.foldText(Names.decodeName(table.readData(member.row()))),
-              CopyCandidates.roundModifiedTime(table.getModifiedMillis(member.row())));
+              CopyCandidates.roundModifiedTime(member.modifiedMillis()));
       Integer exporter = indexesByKey.putIfAbsent(key, storageIndex);
       if (exporter != null && storageIndex == index && fingerprint.isOnNetworkMount()) {
         storageIndex = exporter;

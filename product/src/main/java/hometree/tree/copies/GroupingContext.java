@@ -6,10 +6,14 @@ import hometree.store.index.Household;
 import hometree.store.index.ReplicaSnapshot;
 import hometree.tree.identity.AnnotationIndex;
 import hometree.tree.identity.Component;
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.IntUnaryOperator;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
@@ -25,7 +29,7 @@ public final class GroupingContext {
   record Holder(Object device, boolean isActive) {}
 
   final ReplicaSnapshot snapshot;
-  private final IntUnaryOperator findVolume;
+  private final UnaryOperator<int[]> findVolumes;
   private final int epoch;
   private final AnnotationIndex annotations;
   final RoaringBitmap renamedRows;
@@ -34,18 +38,18 @@ public final class GroupingContext {
   /**
    * Creates the context.
    *
-   * @param findVolume maps a container's record to that of its volume, or of the household if none
+   * @param findVolumes replaces the records of containers with those of their volumes
    * @param epoch differs between two snapshots if a directory has changed its volume
    * @param renamedRows the rows that are listed under a display name
    */
   public GroupingContext(
       ReplicaSnapshot snapshot,
-      IntUnaryOperator findVolume,
+      UnaryOperator<int[]> findVolumes,
       int epoch,
       AnnotationIndex annotations,
       RoaringBitmap renamedRows) {
     this.snapshot = snapshot;
-    this.findVolume = findVolume;
+    this.findVolumes = findVolumes;
     this.epoch = epoch;
     this.annotations = annotations;
     this.renamedRows = renamedRows;
@@ -62,9 +66,17 @@ public final class GroupingContext {
     }
   }
 
-  /** Returns the holder of the record {@code container}, or null if no shown volume has it. */
-  @Nullable Holder findHolder(int container) {
-    return holdersByVolume.get(findVolume.applyAsInt(container));
+  /** Returns the holder of each of {@code fileRows}, or null if no shown volume has it. */
+  @Nullable Holder[] findHolders(int... fileRows) {
+    int[] parents = new int[fileRows.length];
+    Arrays.setAll(parents, index -> snapshot.getTable().getParentRecord(fileRows[index]));
+    int[] distinct = new IntOpenHashSet(parents).toIntArray();
+    Int2IntMap volumes = new Int2IntOpenHashMap(distinct, findVolumes.apply(distinct.clone()));
+    @Nullable Holder[] holders = new Holder[fileRows.length];
+    for (int index = 0; index < holders.length; index++) {
+      holders[index] = holdersByVolume.get(volumes.get(parents[index]));
+    }
+    return holders;
   }
 
   boolean isAnnotated(int row) {

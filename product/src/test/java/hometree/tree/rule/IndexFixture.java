@@ -29,6 +29,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.time.LocalDate;
 import java.time.ZoneId;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -116,7 +117,12 @@ final class IndexFixture {
       @Override
       public CopyGroups getCopyGroups() {
         return copyIndex.deriveGroups(
-            new GroupingContext(snapshot, this::findVolume, 0, annotations, new RoaringBitmap()));
+            new GroupingContext(
+                snapshot,
+                containers -> Arrays.stream(containers).map(this::findVolume).toArray(),
+                0,
+                annotations,
+                new RoaringBitmap()));
       }
 
       @Override

@@ -1,0 +1,51 @@
+package hometree.tree.copies;
+
+import static hometree.store.index.RecordTable.NONE;
+
+import hometree.store.index.LinkArray;
+import hometree.store.index.LongColumn;
+import hometree.store.index.RecordTable;
+
+/**
+ * An append-only, off-heap log of assignments of values to rows. Each prefix is one version of a
+ * map, so keeping a version costs no memory. One thread at a time appends; any thread reads.
+ */
+final class RowLog {
+  private final LinkArray newestEntries;
+
+  /** Per entry: the row and the previous entry of that row, and then the value. */
+  private final LongColumn entries;
+
+  private int entryCount;
+
+  RowLog(RecordTable table) {
+    newestEntries = table.createLinkArray();
+    entries = table.createLongColumn();
+  }
+
+  /** Must be called by the appending thread. */
+  int getEntryCount() {
+    return entryCount;
+  }
+
+  void appendEntry(int row, long value) {
+    entries.set(
+        2 * entryCount,
+        (long) row << Integer.SIZE | Integer.toUnsignedLong(newestEntries.get(row)));
+    entries.set(2 * entryCount + 1, value);
+    newestEntries.set(row, entryCount++);
+  }
+
+  int getRow(int entry) {
+    return (int) (entries.get(2 * entry) >>> Integer.SIZE);
+  }
+
+  /** Returns the last value that the first {@code prefixLength} entries give {@code row}, or 0. */
+  long getValue(int row, int prefixLength) {
+    int entry = newestEntries.get(row);
+    while (entry >= prefixLength) {
+      entry = (int) entries.get(2 * entry);
+    }
+    return entry == NONE ? 0 : entries.get(2 * entry + 1);
+  }
+}
