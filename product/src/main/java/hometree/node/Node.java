@@ -11,7 +11,7 @@ import hometree.replication.Replica;
 import hometree.replication.SyncEngine;
 import hometree.replication.SyncStatus;
 import hometree.runtime.ResourceBudget;
-import hometree.scan.ScanEnvironment;
+import hometree.scan.SystemEnvironment;
 import hometree.scan.VolumeManager;
 import hometree.scan.compare.CopyComparer;
 import hometree.store.KeyValueStore;
@@ -124,7 +124,7 @@ public final class Node implements AutoCloseable {
         registerForClose(
             VolumeManager.open(
                 replica,
-                ScanEnvironment.SYSTEM,
+                new SystemEnvironment(),
                 directory.getPath(),
                 engine::isRecovering,
                 drives,

@@ -7,7 +7,6 @@ import java.util.concurrent.Executor;
 
 /** The clocks and threads of scanning, which the simulator replaces. Thread-safe. */
 public interface ScanEnvironment {
-  ScanEnvironment SYSTEM = new SystemEnvironment();
 
   /** One thread that runs tasks in order of their due time, then of their submission. */
   interface Scheduler extends Executor, AutoCloseable {

@@ -12,7 +12,7 @@ import hometree.node.SessionGate;
 import hometree.platform.Platform;
 import hometree.replication.Replica;
 import hometree.scan.DriveBundles;
-import hometree.scan.ScanEnvironment;
+import hometree.scan.SystemEnvironment;
 import hometree.scan.VolumeManager;
 import hometree.store.KeyValueStore;
 import hometree.store.RocksKeyValueStore;
@@ -86,7 +86,7 @@ class ReleasedStateTest {
         VolumeManager volumes =
             VolumeManager.open(
                 Replica.openStandalone(store, device),
-                ScanEnvironment.SYSTEM,
+                new SystemEnvironment(),
                 root.resolve("desktop"),
                 () -> false,
                 DriveBundles.NONE,

@@ -74,7 +74,7 @@ final class ScanBenchmark {
   private static VolumeManager openVolumes(Replica replica, Path home, String implementation) {
     return new AttachedVolumes(
         replica,
-        ScanEnvironment.SYSTEM,
+        new SystemEnvironment(),
         home,
         () -> false,
         DriveBundles.NONE,

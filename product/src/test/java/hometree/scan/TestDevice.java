@@ -70,7 +70,7 @@ final class TestDevice implements AutoCloseable {
     volumes =
         new AttachedVolumes(
             replica,
-            ScanEnvironment.SYSTEM,
+            new SystemEnvironment(),
             stateDirectory,
             () -> isRecovering,
             DriveBundles.NONE,

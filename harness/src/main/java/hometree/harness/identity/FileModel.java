@@ -109,6 +109,7 @@ final class FileModel {
   void markContentsChanged(LogicalEntry directory) {
     for (LogicalEntry ancestor = directory; ancestor != null; ancestor = ancestor.parent) {
       ancestor.evidence.remove(Evidence.METADATA);
+      discountInodeNumber(ancestor);
     }
   }
 
@@ -130,8 +131,19 @@ final class FileModel {
 
   private void retainEvidence(LogicalEntry entry, Set<Evidence> preserved) {
     entry.evidence.retainAll(preserved);
+    discountInodeNumber(entry);
     entry.hasUnreliableTimes |= jumpedClocks.get(entry.getRoot().device);
     families.markChanged(entry);
+  }
+
+  /** Without a birth time, an inode number identifies only an entry whose content is unchanged. */
+  private static void discountInodeNumber(LogicalEntry entry) {
+    if (!entry.getRoot().hasBirthTimes) {
+      entry.evidence.remove(Evidence.DIRECTORY_ENTRY);
+      if (!entry.evidence.contains(entry.isDirectory() ? Evidence.METADATA : Evidence.DIGEST)) {
+        entry.evidence.remove(Evidence.INODE);
+      }
+    }
   }
 
   private void resetEvidence(LogicalEntry entry) {

@@ -50,6 +50,9 @@ final class LogicalEntry {
   /** For a root, the device that has the disk. */
   int device;
 
+  /** For a root, whether a reused inode number can be told from its previous use. */
+  boolean hasBirthTimes;
+
   LogicalEntry(String name, @Nullable Storage storage) {
     this.name = name;
     this.storage = storage;

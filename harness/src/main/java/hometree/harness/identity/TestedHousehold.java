@@ -14,8 +14,11 @@ public interface TestedHousehold {
   /** Runs {@code steps}, which call {@link #getDisks}, in order and concurrently with the scans. */
   void runSteps(List<Runnable> steps);
 
-  /** Creates the empty root directory of {@code volume} on {@code device}. */
-  void createDisk(int device, String volume);
+  /**
+   * Creates the empty root directory of {@code volume} on {@code device}, and returns whether its
+   * file system records birth times.
+   */
+  boolean createDisk(int device, String volume);
 
   void addVolume(String volume);
 

@@ -75,7 +75,7 @@ final class VolumeActions {
     LogicalEntry root =
         model.addRoot(
             operations.generateName("volume"), random.nextInt(household.getDeviceCount()));
-    household.createDisk(root.device, root.name);
+    root.hasBirthTimes = household.createDisk(root.device, root.name);
     return root;
   }
 

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 final class SimulatedFileSystem {
   final int device;
   final boolean isWatchable;
+  final boolean hasBirthTimes;
   final List<SimulatedWatcher> watchers = new ArrayList<>();
   byte @Nullable [] marker;
 
@@ -26,6 +27,7 @@ final class SimulatedFileSystem {
     this.world = world;
     this.device = device;
     isWatchable = world.random.nextInt(6) > 0;
+    hasBirthTimes = world.random.nextInt(6) > 0;
     root = allocateInode(true);
   }
 
@@ -87,6 +89,7 @@ final class SimulatedFileSystem {
     return new SimulatedInode(
         freeNumbers.isEmpty() ? nextNumber++ : freeNumbers.removeFirst(),
         getNowNanos(),
+        hasBirthTimes,
         isDirectory);
   }
 

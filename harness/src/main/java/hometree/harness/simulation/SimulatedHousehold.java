@@ -103,10 +103,16 @@ final class SimulatedHousehold implements TestedHousehold {
   }
 
   @Override
-  public void createDisk(int device, String volume) {
+  public boolean createDisk(int device, String volume) {
     disks.createFileSystem(device, volume);
+    SimulatedFileSystem fileSystem = disks.getFileSystem(volume);
     logAction(
-        volume + (disks.getFileSystem(volume).isWatchable ? " has" : " lacks") + " notifications");
+        "%s %s notifications and %s birth times"
+            .formatted(
+                volume,
+                fileSystem.isWatchable ? "has" : "lacks",
+                fileSystem.hasBirthTimes ? "has" : "lacks"));
+    return fileSystem.hasBirthTimes;
   }
 
   @Override

@@ -17,11 +17,11 @@ final class SimulatedInode {
   long changedNanos;
   int linkCount;
 
-  SimulatedInode(long number, long birthNanos, boolean isDirectory) {
+  SimulatedInode(long number, long nowNanos, boolean hasBirthTime, boolean isDirectory) {
     this.number = number;
-    this.birthNanos = birthNanos;
+    this.birthNanos = hasBirthTime ? nowNanos : 0;
     this.isDirectory = isDirectory;
-    markModified(birthNanos);
+    markModified(nowNanos);
   }
 
   void markModified(long nowNanos) {

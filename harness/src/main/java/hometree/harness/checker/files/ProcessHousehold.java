@@ -120,9 +120,10 @@ public final class ProcessHousehold implements TestedHousehold {
   }
 
   @Override
-  public void createDisk(int device, String volume) {
+  public boolean createDisk(int device, String volume) {
     disks.createDirectory(volume);
     volumeDevices.put(volume, device);
+    return true;
   }
 
   @Override
@@ -182,8 +183,8 @@ public final class ProcessHousehold implements TestedHousehold {
   @Override
   public void injectFault(FaultListener faultListener) {
     int device = random.nextInt(devices.size());
-    DeviceFaults.Kind kind =
-        DeviceFaults.Kind.values()[random.nextInt(DeviceFaults.Kind.values().length)];
+    List<DeviceFaults.Kind> kinds = List.of(DeviceFaults.Kind.values());
+    DeviceFaults.Kind kind = kinds.get(random.nextInt(kinds.size()));
     // Each damage is followed by a long wait for the repair.
     if (kind == DeviceFaults.Kind.DAMAGE_INDEX
         && (device < devices.size() - 1 || indexDamageCount++ > 0)) {
