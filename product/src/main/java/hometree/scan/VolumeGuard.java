@@ -230,7 +230,7 @@ final class VolumeGuard {
 
   private boolean isRecognisedWithoutMarker(
       ReplicaSnapshot snapshot, ScanPosition latest, FileStatus root) {
-    boolean isSameRoot = latest.rootIdentity() == root.identity() && root.hasChangeTime();
+    boolean isSameRoot = latest.rootIdentity() == root.identity() && root.hasUniqueIdentity();
     if (latest.generation() > 0 ? !isSameRoot : isSameRoot) {
       return isSameRoot;
     }

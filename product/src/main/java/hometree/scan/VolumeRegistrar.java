@@ -126,7 +126,7 @@ final class VolumeRegistrar {
   }
 
   private boolean isSameRoot(ScanPosition position) {
-    return root.hasChangeTime() && position.rootIdentity() == root.identity();
+    return root.hasUniqueIdentity() && position.rootIdentity() == root.identity();
   }
 
   /** A read-only disk is recognised by its name and by the entries in its root. */
