@@ -11,7 +11,7 @@ Looking for the same kind found more places whose size another member decides.
 | A commit | It was limited in changes | It also ends at a decoded size |
 | Requests, unsent responses, pushes | They were limited in number, or per link | Limited in bytes over all peers (`MemoryLimits`) |
 | A bundle export | Only imports had a limit | Both are refused above the share for jobs |
-| A `tag:` rule | It cached its result for every tag. `SmallHeapIT` found this after the others were fixed | 256 entries |
+| A `tag:` rule | It cached its result for every tag. `ReplicationMemoryIT` found this after the others were fixed | 256 entries |
 | Parsed rules | 10,000 folders of 256 terms | 500,000 characters in all. A phone survived 2,795 such folders, the most that was tried |
 
 A limit on distinct tags was rejected: members that are apart cannot enforce it, and stores that exceed it exist.

@@ -62,7 +62,7 @@ class IndexDamageTest {
       ByteBuffer page = pages.get(random.nextInt(pages.size())).getBuffer();
       int offset = random.nextInt(256);
       page.put(offset, (byte) (page.get(offset) ^ 1 << random.nextInt(Byte.SIZE)));
-      long checkpointId = round + 1;
+      long checkpointId = round + 1L;
       BackgroundJobs.startJob(
           device.replica,
           "writing a checkpoint",

@@ -23,7 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A member writes more than another's heap holds. */
-class SmallHeapIT {
+class ReplicationMemoryIT {
   private static final int FILE_COUNT = 500;
 
   private final Random random = new Random(1);
