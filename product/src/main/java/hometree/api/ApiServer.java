@@ -11,6 +11,7 @@ import hometree.api.archive.ArchiveEndpoints;
 import hometree.api.endpoint.BundleEndpoints;
 import hometree.api.endpoint.CacheEndpoints;
 import hometree.api.endpoint.ChangeSignal;
+import hometree.api.endpoint.ClutterEndpoints;
 import hometree.api.endpoint.ConflictEndpoints;
 import hometree.api.endpoint.DeviceEndpoints;
 import hometree.api.endpoint.EditEndpoints;
@@ -81,6 +82,7 @@ public final class ApiServer implements AutoCloseable {
                 new ArchiveEndpoints(node),
                 new EditEndpoints(node),
                 new FolderEndpoints(node),
+                new ClutterEndpoints(node),
                 new ConflictEndpoints(node),
                 new IdentityEndpoints(node),
                 new ReportEndpoints(node),

@@ -16,12 +16,19 @@ final class EntryPrinter {
   private final boolean longFormat;
   private final Table table = new Table().alignRight(0).withMinimumWidths(8, 16, 10, 7);
   private boolean hasEntries;
+  private long clutterCount;
   private boolean hasReportedReferenceDate;
 
   EntryPrinter(CommandContext context, boolean longFormat) {
     this.terminal = context.getTerminal();
     this.json = context.isJson();
     this.longFormat = longFormat;
+  }
+
+  void printPage(JsonNode page) {
+    reportReferenceDate(page);
+    clutterCount += page.path("clutter_count").asLong();
+    printEntries(page.path("entries"));
   }
 
   /** Prints each entry under its {@code path} if it has one, and otherwise under its name. */
@@ -47,7 +54,7 @@ final class EntryPrinter {
   }
 
   /** Explains old entries in {@code page} if its rule is relative to a date before yesterday. */
-  void reportReferenceDate(JsonNode page) {
+  private void reportReferenceDate(JsonNode page) {
     String date = page.path("reference_date").textValue();
     if (date != null
         && !hasReportedReferenceDate
@@ -61,7 +68,13 @@ final class EntryPrinter {
 
   void finishListing(long totalCount) {
     if (json) {
-      terminal.printLine((hasEntries ? "" : JSON_PREFIX) + "],\"total_count\":" + totalCount + "}");
+      String clutter = clutterCount == 0 ? "" : ",\"clutter_count\":" + clutterCount;
+      terminal.printLine(
+          (hasEntries ? "" : JSON_PREFIX) + "],\"total_count\":" + totalCount + clutter + "}");
+    } else if (clutterCount > 0) {
+      terminal.printNotice(
+          "Left out %s of programs, such as dependencies and caches: add clutter:include to the rule to list them"
+              .formatted(Formats.formatCount(clutterCount, "file")));
     }
   }
 

@@ -48,8 +48,7 @@ final class FindCommand implements Runnable {
             options.getLimit(),
             page -> {
               totalCount.set(page.path("total_count").asLong());
-              printer.reportReferenceDate(page);
-              printer.printEntries(page.path("entries"));
+              printer.printPage(page);
             });
     printer.finishListing(totalCount.get());
     if (totalCount.get() == 0) {

@@ -66,8 +66,7 @@ final class ListCommand implements Runnable {
               if (recursive) {
                 addPaths(page.path("entries"), directoryPath, subdirectories);
               }
-              printer.reportReferenceDate(page);
-              printer.printEntries(page.path("entries"));
+              printer.printPage(page);
             });
     long totalCount = ownCount.get();
     for (String subdirectory : subdirectories) {

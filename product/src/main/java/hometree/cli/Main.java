@@ -40,6 +40,7 @@ public final class Main {
           UnpinCommand.class,
           CacheCommand.class,
           FolderCommand.class,
+          ClutterCommand.class,
           TagCommand.class,
           SetCommand.class,
           ConflictsCommand.class,

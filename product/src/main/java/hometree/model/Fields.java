@@ -77,6 +77,9 @@ public final class Fields {
   /** On the household: an IANA time zone ID. */
   public static final String TIME_ZONE = "time_zone";
 
+  /** On the household, followed by a pattern: {@code true} adds it, {@code false} removes it. */
+  public static final String CLUTTER_PREFIX = "clutter:";
+
   private Fields() {}
 
   /** Returns whether {@code field} is a property of disk entries that only people write. */

@@ -3,12 +3,17 @@ package hometree.tree;
 import static hometree.store.index.RecordTable.NONE;
 
 import hometree.model.HometreeException;
+import hometree.model.RecordType;
 import hometree.tree.copies.CopyGroups;
 import hometree.tree.identity.AnnotationIndex;
 import hometree.tree.rule.DirectoryResolver;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Answers a rule's questions about positions, and records the paths that it resolved. */
@@ -43,6 +48,33 @@ final class ContainerResolver implements DirectoryResolver {
     int container = lookUpContainer(path);
     resolvedPaths.put(path, container);
     return container;
+  }
+
+  @Override
+  public void forEachChild(int container, IntConsumer action) {
+    state.snapshot.forEachChild(container, action);
+    if (state.layout.hasInvalidParents()) {
+      state.layout.getAdoptedRows(container).forEach((int row) -> action.accept(row));
+    }
+  }
+
+  @Override
+  public boolean addDescendants(IntArrayList pending, IntArrayList rows, int limit) {
+    IntSet visited = new IntOpenHashSet();
+    IntConsumer visitChild =
+        row -> {
+          rows.add(row);
+          if (state.table.getType(row) == RecordType.DIRECTORY) {
+            pending.add(state.table.getRecord(row));
+          }
+        };
+    while (!pending.isEmpty() && rows.size() <= limit) {
+      int directory = pending.popInt();
+      if (visited.add(directory)) {
+        forEachChild(directory, visitChild);
+      }
+    }
+    return rows.size() <= limit;
   }
 
   @Override

@@ -10,9 +10,10 @@ import org.roaringbitmap.RoaringBitmap;
 /**
  * The entries of one rule: of each group of copies, the most preferred file that matches.
  *
- * @param rows a subset of the rows of {@code matches}
+ * @param rows a subset of the rows of {@code visible}
  */
-record DistinctMatches(RuleMatches matches, RoaringBitmap rows) implements CacheSlot.Membership {
+record DistinctMatches(RuleMatches matches, VisibleMatches visible, RoaringBitmap rows)
+    implements CacheSlot.Membership {
   /** Following the group of one changed row costs about as much as a pass over this many rows. */
   private static final int SCANNED_ROWS_PER_CHANGE = 128;
 
@@ -21,17 +22,19 @@ record DistinctMatches(RuleMatches matches, RoaringBitmap rows) implements Cache
   /** Returns the entries in {@code state}; {@code known} is those of any snapshot, or null. */
   static DistinctMatches compute(TreeState state, Rule rule, @Nullable DistinctMatches known) {
     RuleMatches matches = RuleMatches.compute(state, rule, known == null ? null : known.matches);
+    VisibleMatches visible =
+        VisibleMatches.compute(state, rule, matches.rows(), known == null ? null : known.visible);
     CopyGroups groups = state.getCopyGroups();
     if (rule.showsCopies() || groups.isEmpty()) {
-      return new DistinctMatches(matches, matches.rows());
+      return new DistinctMatches(matches, visible, visible.rows());
     }
-    RoaringBitmap changed = known == null ? matches.rows() : known.findChangedRows(matches, groups);
+    RoaringBitmap changed = known == null ? visible.rows() : known.findChangedRows(visible, groups);
     if (changed.cardinalityExceeds(
         Math.max(MIN_CHANGE_LIMIT, state.getRowCount() / SCANNED_ROWS_PER_CHANGE))) {
-      return new DistinctMatches(matches, groups.selectPreferredRows(matches.rows()));
+      return new DistinctMatches(matches, visible, groups.selectPreferredRows(visible.rows()));
     }
     RoaringBitmap base = known == null ? Bitmaps.EMPTY : known.rows;
-    return new DistinctMatches(matches, updateRows(base, changed, matches.rows(), groups));
+    return new DistinctMatches(matches, visible, updateRows(base, changed, visible.rows(), groups));
   }
 
   @Override
@@ -42,14 +45,16 @@ record DistinctMatches(RuleMatches matches, RoaringBitmap rows) implements Cache
   @Override
   @SuppressWarnings("ReferenceEquality") // A shared bitmap takes its memory once.
   public long getSizeInBytes() {
-    return matches.getSizeInBytes() + (rows == matches.rows() ? 0 : rows.getLongSizeInBytes());
+    return matches.getSizeInBytes()
+        + (visible.rows() == matches.rows() ? 0 : visible.rows().getLongSizeInBytes())
+        + (rows == visible.rows() ? 0 : rows.getLongSizeInBytes());
   }
 
   /** Returns the rows whose match has changed, and a member of each group that has changed. */
-  private RoaringBitmap findChangedRows(RuleMatches current, CopyGroups groups) {
+  private RoaringBitmap findChangedRows(VisibleMatches current, CopyGroups groups) {
     return RoaringBitmap.or(
-        SharedBitmaps.subtract(current.rows(), matches.rows()),
-        SharedBitmaps.subtract(matches.rows(), current.rows()),
+        SharedBitmaps.subtract(current.rows(), visible.rows()),
+        SharedBitmaps.subtract(visible.rows(), current.rows()),
         groups.findChangedRows(matches.copyVersion()));
   }
 

@@ -4,6 +4,7 @@ import static hometree.store.index.RecordTable.NONE;
 
 import hometree.tree.PageSource.Slice;
 import hometree.tree.column.Names;
+import hometree.tree.column.NaturalKey;
 import hometree.tree.copies.CopyGroups;
 import hometree.tree.order.RowOrder;
 import hometree.tree.order.SortedRows;
@@ -46,7 +47,7 @@ final class EntrySource implements PageSource<Entry> {
         };
     List<Location> sorted =
         contents.subfolders().stream()
-            .map(child -> Map.entry(Names.foldToBytes(child.name()), child))
+            .map(child -> Map.entry(NaturalKey.encodeName(child.name()), child))
             .sorted(Map.Entry.comparingByKey((Comparator<byte[]>) Arrays::compareUnsigned))
             .map(Map.Entry::getValue)
             .toList();

@@ -63,7 +63,7 @@ record FolderRecord(
               ruleEdit == null ? initial.rule() : ruleEdit.body().decodeText(),
               groupingEdit == null ? initial.groupBy() : decodeGrouping(groupingEdit.body()));
       deletedEdits = body.deleted() ? readDeletedEdits(snapshot, id) : VersionVector.EMPTY;
-      rule = folder.rule().isBlank() ? null : Rule.parse(folder.rule());
+      rule = folder.rule().isBlank() ? null : Rule.parseStored(folder.rule());
       levels = GroupLevel.parseLevels(folder.groupBy());
     } catch (HometreeException e) {
       // A newer version may have written it; the rest of the tree must stay usable.

@@ -40,6 +40,7 @@ final class Inspector {
         || field.equals(Fields.RULE)
         || field.equals(Fields.GROUP_BY)
         || field.equals(Fields.TIME_ZONE)
+        || field.startsWith(Fields.CLUTTER_PREFIX)
         || field.startsWith(Fields.MEMBER_PREFIX);
   }
 

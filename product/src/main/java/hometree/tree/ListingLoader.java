@@ -8,6 +8,7 @@ import hometree.tree.CacheSlot.Membership;
 import hometree.tree.CacheSlot.PlainMembership;
 import hometree.tree.identity.Component;
 import hometree.tree.order.SharedBitmaps;
+import hometree.tree.rule.Rule;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -50,15 +51,22 @@ final class ListingLoader {
     return definition.rule() == null ? null : new ListingKey.Matches(definition.rule());
   }
 
+  /** Returns how many matches of {@code rule} are left out as clutter. */
+  int countClutter(Rule rule) {
+    return loadMatches(new ListingKey.Matches(rule)).visible().getClutterCount();
+  }
+
+  private DistinctMatches loadMatches(ListingKey.Matches key) {
+    return (DistinctMatches)
+        loadMembership(
+            key, known -> DistinctMatches.compute(state, key.rule(), (DistinctMatches) known));
+  }
+
   private RoaringBitmap loadRows(ListingKey key) {
     return switch (key) {
       case ListingKey.Directory directory ->
           state.layout.adjustChildren(directory.container(), loadChildren(directory));
-      case ListingKey.Matches matches ->
-          loadMembership(
-                  key,
-                  known -> DistinctMatches.compute(state, matches.rule(), (DistinctMatches) known))
-              .rows();
+      case ListingKey.Matches matches -> loadMatches(matches).rows();
       case ListingKey.LinkedFolder folder ->
           loadMembership(
                   key,

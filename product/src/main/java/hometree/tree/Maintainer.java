@@ -114,6 +114,7 @@ final class Maintainer {
     state.getColumns();
     if (!isBurst) {
       state.getCopyGroups();
+      state.getClutter();
     }
     if (isStale || isRequested) {
       List<CacheSlot> slots = selectSlots(state, isStale && !isBurst);

@@ -9,6 +9,8 @@ import hometree.model.Id;
 import hometree.model.RecordKey;
 import hometree.replication.Replica;
 import hometree.replication.Transaction;
+import hometree.tree.clutter.ClutterPattern;
+import hometree.tree.clutter.ClutterSettings;
 import hometree.tree.identity.Component;
 import hometree.tree.identity.Detachment;
 import hometree.tree.identity.Side;
@@ -88,6 +90,13 @@ final class ReplicaEditor implements TreeEditor {
   public void removeLinks(String folderPath, List<Id> ids) {
     List<Id> entries = resolveEntries(ids, true);
     changeFolders(writer -> writer.removeLinks(folderPath, entries));
+  }
+
+  @Override
+  public void setClutterPattern(ClutterPattern pattern, boolean isEnabled) {
+    TreeState state = getState.get();
+    write(transaction ->
+        ClutterSettings.writePattern(transaction, state.snapshot, pattern, isEnabled));
   }
 
   @Override

@@ -13,11 +13,8 @@ import hometree.tree.rule.Dependency;
 import hometree.tree.rule.Rule;
 import hometree.tree.rule.RuleEvaluator;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Arrays;
 import java.util.Map;
-import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.BitSetUtil;
@@ -148,7 +145,10 @@ record RuleMatches(
     }
     groups.forEachGroupOf(
         changedRows, members -> candidates.addElements(candidates.size(), members));
-    return addDescendants(state, movedDirectories, candidates) ? candidates : null;
+    return new ContainerResolver(state)
+            .addDescendants(movedDirectories, candidates, getTestLimit(state))
+        ? candidates
+        : null;
   }
 
   private static boolean isDirectoryMove(RecordTable table, int row) {
@@ -156,27 +156,5 @@ record RuleMatches(
     return previous != NONE
         && (table.getParentRecord(row) != table.getParentRecord(previous)
             || !Arrays.equals(table.readData(row), table.readData(previous)));
-  }
-
-  /** Adds the rows below {@code pending} to {@code candidates}; false if there are too many. */
-  private static boolean addDescendants(
-      TreeState state, IntArrayList pending, IntArrayList candidates) {
-    int limit = getTestLimit(state);
-    IntSet visited = new IntOpenHashSet();
-    IntConsumer visitChild =
-        row -> {
-          candidates.add(row);
-          if (state.table.getType(row) == RecordType.DIRECTORY) {
-            pending.add(state.table.getRecord(row));
-          }
-        };
-    while (!pending.isEmpty() && candidates.size() <= limit) {
-      int directory = pending.popInt();
-      if (visited.add(directory)) {
-        state.snapshot.forEachChild(directory, visitChild);
-        state.layout.getAdoptedRows(directory).stream().forEach(visitChild);
-      }
-    }
-    return candidates.size() <= limit;
   }
 }

@@ -4,6 +4,7 @@ import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
 import hometree.model.Id;
 import hometree.store.index.ReplicaSnapshot;
+import hometree.tree.clutter.Clutter;
 import hometree.tree.column.RowColumns;
 import hometree.tree.copies.CopyGroups;
 import hometree.tree.rule.Dependency;
@@ -47,6 +48,11 @@ final class SnapshotView implements TreeView {
   @Override
   public CopyGroups getCopyGroups() {
     return state.getCopyGroups();
+  }
+
+  @Override
+  public Clutter getClutter() {
+    return state.getClutter();
   }
 
   @Override
@@ -114,14 +120,17 @@ final class SnapshotView implements TreeView {
   }
 
   @Override
-  public boolean hasRelativeRule(String path) {
-    Rule rule =
-        switch (navigator.resolvePath(path)) {
-          case Location.OfFolder folder -> folder.node().getDefinition().rule();
-          case Location.OfGroup group -> group.folder().getDefinition().rule();
-          default -> null;
-        };
-    return rule != null && rule.dependsOn(Dependency.REFERENCE_DATE);
+  public RuleSummary summarizeFolder(String path) {
+    return switch (navigator.resolvePath(path)) {
+      case Location.OfFolder folder -> summarizeRule(folder.node().getDefinition().rule(), true);
+      case Location.OfGroup group -> summarizeRule(group.folder().getDefinition().rule(), false);
+      default -> RuleSummary.EMPTY;
+    };
+  }
+
+  @Override
+  public RuleSummary summarizeSearch(String rule) {
+    return summarizeRule(Rule.parseSearch(rule), true);
   }
 
   @Override
@@ -221,9 +230,17 @@ final class SnapshotView implements TreeView {
     return contents;
   }
 
+  private RuleSummary summarizeRule(@Nullable Rule rule, boolean countsClutter) {
+    return rule == null
+        ? RuleSummary.EMPTY
+        : new RuleSummary(
+            rule.dependsOn(Dependency.REFERENCE_DATE),
+            countsClutter ? new ListingLoader(state, false).countClutter(rule) : 0);
+  }
+
   private Contents getMatches(String rule) {
     return new Contents(
         List.of(),
-        new ListingLoader(state, true).loadListing(new ListingKey.Matches(Rule.parse(rule))));
+        new ListingLoader(state, true).loadListing(new ListingKey.Matches(Rule.parseSearch(rule))));
   }
 }

@@ -5,7 +5,7 @@ import hometree.model.HometreeException;
 
 /** What a listing is sorted by. Ties are broken by ID. */
 public enum SortKey {
-  /** The code points of the name, ignoring case, Unicode form and any ID suffix. */
+  /** The natural order of the name without any ID suffix. */
   NAME,
   MODIFIED,
   TAKEN,

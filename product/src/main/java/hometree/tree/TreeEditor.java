@@ -1,6 +1,7 @@
 package hometree.tree;
 
 import hometree.model.Id;
+import hometree.tree.clutter.ClutterPattern;
 import hometree.tree.identity.Detachment;
 import hometree.tree.identity.Side;
 import java.util.List;
@@ -43,6 +44,9 @@ public interface TreeEditor {
 
   /** Brings back a deleted folder with its rule, links and subfolders. */
   void restoreFolder(Id id);
+
+  /** Adds {@code pattern} to the household's if {@code isEnabled}, or else removes it. */
+  void setClutterPattern(ClutterPattern pattern, boolean isEnabled);
 
   /** Shows the disk entries {@code ids} in the folder at {@code folderPath}. */
   void addLinks(String folderPath, List<Id> ids);

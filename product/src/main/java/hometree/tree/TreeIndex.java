@@ -96,6 +96,7 @@ final class TreeIndex {
     TreeState state = createState(compacted);
     state.getColumns();
     state.getCopyGroups();
+    state.getClutter();
     TreeState current = newestState;
     if (current != null && mapping.appliesTo(current.table)) {
       long deadline = clock.millis() + MAX_PREWARM_MILLIS;

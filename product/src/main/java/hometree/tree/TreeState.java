@@ -7,6 +7,8 @@ import hometree.model.RecordType;
 import hometree.store.index.Household;
 import hometree.store.index.RecordTable;
 import hometree.store.index.ReplicaSnapshot;
+import hometree.tree.clutter.Clutter;
+import hometree.tree.clutter.ClutterIndex;
 import hometree.tree.column.RowColumns;
 import hometree.tree.copies.CopyGroups;
 import hometree.tree.copies.CopyIndex;
@@ -42,6 +44,8 @@ final class TreeState {
 
   final CopyIndex copyIndex;
   private volatile @Nullable CopyGroups copyGroups;
+  private final ClutterIndex clutterIndex;
+  private volatile @Nullable Clutter clutter;
   private final boolean hasDeletedVolume;
   private final long hiddenFileCount;
 
@@ -58,6 +62,7 @@ final class TreeState {
     this.cache = cache;
     copyIndex = old == null ? new CopyIndex(table, columns.getExecutor()) : old.copyIndex;
 
+    clutterIndex = old == null ? new ClutterIndex() : old.clutterIndex;
     Changes changes = new Changes(old, snapshot);
     layout = DiskLayout.derive(old == null ? null : old.layout, snapshot, changes);
     namespace =
@@ -117,6 +122,19 @@ final class TreeState {
       copyGroups = groups;
     }
     return groups;
+  }
+
+  /** Returns the classification of the entries, which is also derived on first use. */
+  Clutter getClutter() {
+    Clutter result = clutter;
+    if (result == null) {
+      result =
+          clutterIndex.deriveClutter(
+              new ClutterIndex.Context(
+                  snapshot, getColumns(), new ContainerResolver(this), placementEpoch));
+      clutter = result;
+    }
+    return result;
   }
 
   /** Derives the state of a later snapshot of the same table. */

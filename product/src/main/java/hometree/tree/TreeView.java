@@ -2,6 +2,7 @@ package hometree.tree;
 
 import hometree.model.Id;
 import hometree.store.index.ReplicaSnapshot;
+import hometree.tree.clutter.Clutter;
 import hometree.tree.column.RowColumns;
 import hometree.tree.copies.CopyGroups;
 import hometree.tree.rule.DirectoryResolver;
@@ -25,6 +26,8 @@ public interface TreeView {
   DirectoryResolver getDirectoryResolver();
 
   CopyGroups getCopyGroups();
+
+  Clutter getClutter();
 
   RowAccess getRowAccess();
 
@@ -55,14 +58,13 @@ public interface TreeView {
   /** Returns a page of the directory at {@code path}. Virtual subfolders precede other entries. */
   Page<Entry> list(String path, PageRequest request);
 
-  /** Returns a page of the files that match {@code rule}, each with its path. */
+  /** Returns a page of the entries that match {@code rule}, each with its path. */
   Page<Entry> search(String rule, PageRequest request);
 
-  /**
-   * Returns whether {@code path} is a folder, or a group in one, whose rule counts from the
-   * reference date.
-   */
-  boolean hasRelativeRule(String path);
+  /** Describes the rule of the folder or group at {@code path}. Only a folder counts clutter. */
+  RuleSummary summarizeFolder(String path);
+
+  RuleSummary summarizeSearch(String rule);
 
   /** Returns the entries of the directory at {@code path} by name, from {@code offset}, lazily. */
   Iterator<Entry> iterate(String path, int offset);

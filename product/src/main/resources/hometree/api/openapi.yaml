@@ -265,6 +265,33 @@ paths:
       responses:
         "200": { $ref: "#/components/responses/Cache" }
         default: { $ref: "#/components/responses/Problem" }
+  /v1/clutter:
+    get:
+      summary: The household's patterns of clutter, which rules leave out
+      responses:
+        "200":
+          description: The patterns in effect
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  patterns: { type: array, items: { type: object, properties: { pattern: { type: string }, default: { type: boolean } } } }
+        default: { $ref: "#/components/responses/Problem" }
+    put:
+      summary: Add a pattern of clutter
+      parameters:
+        - { name: pattern, in: query, required: true, description: "Such as `*.bak`, `renders/ beside:*.blend`, or the exception `!Website/dist/`", schema: { type: string } }
+      responses:
+        "200": { $ref: "#/components/responses/Empty" }
+        default: { $ref: "#/components/responses/Problem" }
+    delete:
+      summary: Remove a pattern of clutter, which may be a default one
+      parameters:
+        - { name: pattern, in: query, required: true, schema: { type: string } }
+      responses:
+        "200": { $ref: "#/components/responses/Empty" }
+        default: { $ref: "#/components/responses/Problem" }
   /v1/edits:
     post:
       summary: Edit attributes and tags; 200 once all edits are durable
@@ -919,6 +946,7 @@ components:
         total_count: { type: integer }
         next_cursor: { type: [string, "null"] }
         offset: { type: integer, description: The index of the first of `entries` }
+        clutter_count: { type: integer, description: "Without `cursor`, for a folder or search: how many matches are left out as clutter, if any. `clutter:include` in the rule lists them" }
         reference_date: { type: string, format: date, description: "Without `cursor`, if the rule is relative (`past-14d`): the date from which it counts" }
     FieldRevision:
       type: object

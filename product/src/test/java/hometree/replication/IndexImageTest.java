@@ -20,6 +20,7 @@ import hometree.store.index.OffHeapPageAllocator;
 import hometree.store.index.RecordTable;
 import hometree.store.index.ReplicaSnapshot;
 import hometree.tree.column.Names;
+import hometree.tree.column.ReferenceOrder;
 import hometree.tree.column.RowColumns;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -121,7 +122,7 @@ class IndexImageTest {
       RecordType type = table.getType(row);
       String name = type.isDiskEntry() ? Names.decodeName(table.readData(row)) : "";
       assertThat(columns.getNameHash(row)).isEqualTo(Names.computeHash(name));
-      assertThat(columns.getSortPrefix(row)).isEqualTo(Names.computeSortPrefix(name));
+      assertThat(columns.getSortPrefix(row)).isEqualTo(ReferenceOrder.computeSortPrefix(name));
       assertThat((columns.getFileWord(row / 64) >>> row & 1) == 1)
           .isEqualTo(type == RecordType.FILE);
     }

@@ -8,6 +8,7 @@ import hometree.model.Body;
 import hometree.model.Id;
 import hometree.model.RecordType;
 import hometree.store.index.RecordTable;
+import hometree.tree.column.ReferenceOrder;
 import hometree.tree.column.RowColumns;
 import hometree.tree.order.Overlay;
 import hometree.tree.order.ParallelSorter;
@@ -19,7 +20,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.ForkJoinPool;
@@ -42,7 +42,7 @@ class OverlayTest {
           row -> row > 150_000);
 
   private final Random random = new Random(1);
-  private final String[] foldedNames = new String[ROW_COUNT];
+  private final byte[][] paddedNames = new byte[ROW_COUNT][];
   private final RecordTable table = createTable();
   private final RowColumns columns = new RowColumns(table, ForkJoinPool.commonPool());
 
@@ -52,7 +52,8 @@ class OverlayTest {
 
   @Test
   void anyBaseYieldsTheOrderOfAPlainSort() {
-    checkOrder(RowOrder.NAME, Comparator.comparing(row -> foldedNames[row]));
+    checkOrder(
+        RowOrder.NAME, Comparator.comparing(row -> paddedNames[row], Arrays::compareUnsigned));
     checkOrder(RowOrder.MODIFIED, Comparator.comparingLong(table::getModifiedMillis));
     checkOrder(RowOrder.SIZE, Comparator.comparingLong(table::getSize));
   }
@@ -150,7 +151,7 @@ class OverlayTest {
       String name =
           List.of("", "IMG_2019", "img_2019_screenshot").get(random.nextInt(3))
               + random.nextInt(random.nextBoolean() ? 30 : 90_000);
-      foldedNames[row] = name.toLowerCase(Locale.ROOT);
+      paddedNames[row] = ReferenceOrder.padNumbers(name);
       long size = random.nextBoolean() ? random.nextInt(3) : random.nextLong();
       log.create(
           random.nextInt(3),

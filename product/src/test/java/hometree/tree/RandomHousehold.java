@@ -46,6 +46,10 @@ final class RandomHousehold {
           "\u65e5".repeat(90) + ".pdf",
           "c.~weird",
           "Lost and found");
+  private static final List<String> CLUTTER_DIRECTORY_NAMES =
+      List.of("node_modules", "build", "Build");
+  private static final List<String> CLUTTER_FILE_NAMES =
+      List.of("package.json", "package.json", "CACHEDIR.TAG", "._b.jpg");
   private static final List<String> FOLDER_NAMES =
       List.of("Photos", "photos", "Trip", "2019", "Devices", "b.jpg");
   private static final List<String> DEVICE_NAMES = List.of("nas", "nas", "NAS", "laptop", "media");
@@ -66,6 +70,7 @@ final class RandomHousehold {
   private final List<Id> volumes = new ArrayList<>();
   private final List<Id> directories = new ArrayList<>();
   private final List<Id> files = new ArrayList<>();
+  private final List<Id> markers = new ArrayList<>();
   private final List<Id> folders = new ArrayList<>();
   private final List<List<Id>> edges = new ArrayList<>();
 
@@ -94,12 +99,31 @@ final class RandomHousehold {
   }
 
   void applyRandomChange() {
-    switch (random.nextInt(16)) {
+    switch (random.nextInt(19)) {
       case 0 -> copyFile();
       case 1, 2 -> putFingerprint(pickFrequentFile());
       case 3 -> moveFile(pickFrequentFile());
       case 4 -> addLivePhotoVideo(getWinner(pick(files)).body());
+      case 5, 6, 7 -> applyClutterChange();
       default -> applyTreeChange();
+    }
+  }
+
+  private void applyClutterChange() {
+    Body marker = relocateFile(createFile(), pickContainer(), pick(CLUTTER_FILE_NAMES), Id.NONE);
+    Body directory =
+        Body.of(
+            RecordType.DIRECTORY, pickContainer(), pick(CLUTTER_DIRECTORY_NAMES).getBytes(UTF_8));
+    switch (markers.isEmpty() ? 0 : random.nextInt(8)) {
+      case 0, 1 -> markers.add(log.create(pickDevice(), marker));
+      case 2, 3 -> putEntity(pick(markers), marker);
+      case 4 -> deleteEntity(pick(markers));
+      case 5, 6 -> putEntity(pick(directories), directory);
+      default ->
+          log.put(
+              pickDevice(),
+              RecordKey.ofHousehold(Fields.CLUTTER_PREFIX + pick(ReferenceClutter.EDITED_PATTERNS)),
+              Body.ofText(Boolean.toString(random.nextInt(3) > 0)));
     }
   }
 

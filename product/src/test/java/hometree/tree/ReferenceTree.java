@@ -12,12 +12,12 @@ import hometree.store.BodyCodec;
 import hometree.store.index.Household;
 import hometree.tree.column.Kind;
 import hometree.tree.column.Names;
+import hometree.tree.column.ReferenceOrder;
 import hometree.tree.column.TestKinds;
 import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -48,10 +48,26 @@ final class ReferenceTree {
           "copies:>1",
           "show:copies",
           "path:alpha",
+          "alpha",
+          "red",
+          "cafe",
+          "clutter:only",
+          "clutter:exclude",
           "taken:2019",
           "modified:past-14d",
           "under:/Devices/nas/media/alpha",
           "size:>=0");
+
+  private static final Set<String> WORDS = Set.of("alpha", "red", "cafe");
+  private static final Set<String> RULES_WITHOUT_CLUTTER =
+      Set.of(
+          "alpha",
+          "red",
+          "cafe",
+          "kind:photo",
+          "taken:2019",
+          "modified:past-14d",
+          "clutter:exclude");
 
   /** A disk entry in one listing; {@code nameId} is the entity whose records hold its name. */
   record Item(Id id, Id nameId, String baseName, String name) {}
@@ -68,6 +84,8 @@ final class ReferenceTree {
   private final Map<Id, List<Id>> neighbors = new HashMap<>();
   private final Set<Id> annotatedIds = new HashSet<>();
   private final Household household;
+  private final ReferenceClutter clutter;
+  private final Set<Map.Entry<Id, String>> childNames = new HashSet<>();
   private final Map<Id, String> diskPaths = new HashMap<>();
   private final Map<Id, String> deviceNames = new HashMap<>();
   private final Map<Id, List<Id>> diskChildren;
@@ -80,6 +98,10 @@ final class ReferenceTree {
     winners.forEach((key, winner) -> {
       if (key.isEntity()) {
         entities.put(key.subject(), winner.body());
+        if (!winner.body().deleted() && winner.body().type() == RecordType.FILE) {
+          childNames.add(
+              Map.entry(winner.body().parent(), Names.foldText(getDiskName(key.subject()))));
+        }
       } else if (Fields.isAnnotation(key.field())) {
         annotatedIds.add(key.subject());
         annotationFields.add(key.field());
@@ -91,6 +113,9 @@ final class ReferenceTree {
             .add(winner.body().parent());
       }
     });
+    clutter =
+        new ReferenceClutter(
+            this.winners, (parent, name) -> childNames.contains(Map.entry(parent, name)));
     diskChildren = findChildren(RecordType::isDiskEntry, RecordType.DIRECTORY);
     folderChildren = findChildren(type -> type == RecordType.FOLDER, RecordType.FOLDER);
     addDevices();
@@ -110,7 +135,7 @@ final class ReferenceTree {
 
   /** Returns the names of one directory in the order of a listing. */
   List<String> listNames(Directory directory, SortKey sort, boolean descending) {
-    Comparator<String> byName = Comparator.comparing(Names::foldToBytes, Arrays::compareUnsigned);
+    Comparator<String> byName = ReferenceOrder.NAMES;
     Comparator<Item> order =
         switch (sort) {
           case NAME -> Comparator.comparing(Item::baseName, byName).thenComparing(Item::nameId);
@@ -127,6 +152,14 @@ final class ReferenceTree {
   }
 
   List<Id> findMatches(String rule) {
+    return findMatches(rule, false);
+  }
+
+  List<Id> findSearchResults(String rule) {
+    return findMatches(rule, WORDS.contains(rule) || rule.equals("tag:red"));
+  }
+
+  private List<Id> findMatches(String rule, boolean listsDirectories) {
     String under =
         rule.startsWith("under:") ? findDirectoryPath("devices", "nas", "media", "alpha") : null;
     Predicate<Id> predicate =
@@ -144,17 +177,63 @@ final class ReferenceTree {
                   copies.getGroup(id).stream()
                       .allMatch(copy -> findProperty(copy, "tag:red") == null);
           case "copies:>1" -> id -> copies.countDevices(id) > 1;
-          case "size:>=0", "show:copies" -> _ -> true;
+          case "alpha", "red", "cafe" -> id -> hasWord(id, rule);
+          case "clutter:only" -> this::isClutter;
+          case "clutter:exclude", "size:>=0", "show:copies" -> _ -> true;
           default ->
               id -> under != null && canonicalPaths.getOrDefault(id, "").startsWith(under + "/");
         };
     List<Id> matches =
         canonicalPaths.keySet().stream()
-            .filter(
-                id -> getBody(id).type() == RecordType.FILE && !isHidden(id) && predicate.test(id))
+            .filter(id ->
+                getBody(id).type() == RecordType.FILE
+                    || (listsDirectories
+                        && getBody(id).type() == RecordType.DIRECTORY
+                        && !getBody(id).deleted()))
+            .filter(id ->
+                predicate.test(id) && listAncestors(id).stream().noneMatch(this::hasHiddenFlag))
+            .filter(id -> !RULES_WITHOUT_CLUTTER.contains(rule) || !isClutter(id))
             .filter(id -> copies.getGroup(id).stream().noneMatch(this::hasHiddenFlag))
             .toList();
     return rule.equals("show:copies") ? matches : copies.selectPreferredFiles(matches);
+  }
+
+  private boolean hasWord(Id id, String word) {
+    return Stream.of(getDiskName(id), findProperty(id, Fields.DISPLAY_NAME))
+            .anyMatch(name -> name != null && Names.foldText(name).replace('é', 'e').contains(word))
+        || findProperty(id, Fields.TAG_PREFIX + word) != null
+        || listAncestors(id).stream()
+            .anyMatch(ancestor ->
+                List.of(Names.foldText(getDiskName(ancestor)).replace('é', 'e').split("[ ._]"))
+                    .contains(word));
+  }
+
+  private boolean isClutter(Id id) {
+    List<ReferenceClutter.Node> chain = new ArrayList<>();
+    if (getBody(id).type() == RecordType.FILE) {
+      chain.add(createNode(id, getBody(id).parent()));
+    }
+    listAncestors(id)
+        .forEach(each -> chain.add(createNode(each, getShownParent(each, RecordType.DIRECTORY))));
+    return clutter.isClutter(chain);
+  }
+
+  private ReferenceClutter.Node createNode(Id id, Id parent) {
+    return new ReferenceClutter.Node(
+        id,
+        parent,
+        Names.foldText(getDiskName(id)),
+        Names.foldText(diskPaths.getOrDefault(id, "")),
+        getBody(id).type() == RecordType.DIRECTORY);
+  }
+
+  /** For rules, an entry is in the directory that its record names, also at the cut of a cycle. */
+  private List<Id> listAncestors(Id id) {
+    return Stream.iterate(
+            getBody(id).parent(),
+            next -> !next.isNone() && getBody(next).type() == RecordType.DIRECTORY,
+            next -> getShownParent(next, RecordType.DIRECTORY))
+        .toList();
   }
 
   private int rankAnnotations(Id id) {

@@ -98,7 +98,7 @@ class ReportTest extends TreeFixture {
     assertCopiesOfNasPhoto(3, false);
     putDigest(photoOnDrive, 2);
     assertCopiesOfNasPhoto(2, true);
-    assertThat(searchPaths("copies:1 size:100")).containsExactly("/Devices/drive/a.jpg");
+    assertThat(searchAbsolutePaths("copies:1 size:100")).containsExactly("/Devices/drive/a.jpg");
     Id version = put(RecordKey.ofEntity(photoOnDrive), createFileBody(drive, "a.jpg", 100));
     assertCopiesOfNasPhoto(2, true);
     put(new RecordKey(photoOnDrive, Fields.FINGERPRINT), SAMPLES.encodeBody(version));
@@ -118,7 +118,7 @@ class ReportTest extends TreeFixture {
     for (Id parent : List.of(volume, old, old, home)) {
       putFingerprint(create(createFileBody(parent, "c.mov", 1000)), SAMPLES.withStorage(7, false));
     }
-    assertThat(searchPaths("copies:>1 size:1000")).isEmpty();
+    assertThat(searchAbsolutePaths("copies:>1 size:1000")).isEmpty();
     assertThat(Duplicates.findGroups(tree.getView(), null, 10).redundantBytes()).isEqualTo(230);
     DiskUsage media = DiskUsage.measurePath(tree.getView(), MEDIA, 1);
     assertThat(media.total()).isEqualTo(new Total(1167, 6));
@@ -149,12 +149,12 @@ class ReportTest extends TreeFixture {
 
   @Test
   void countsDevicesAndFollowsRetirement() {
-    assertThat(searchPaths("copies:1 size:>0 show:copies"))
+    assertThat(searchAbsolutePaths("copies:1 size:>0 show:copies"))
         .containsExactlyInAnyOrder(MEDIA + "/old/a.jpg", MEDIA + "/b.pdf", MEDIA + "/old/b.pdf");
-    assertThat(searchPaths("copies:1 size:0")).hasSize(2);
-    assertThat(searchPaths("copies:>=3 show:copies")).hasSize(3);
+    assertThat(searchAbsolutePaths("copies:1 size:0")).hasSize(2);
+    assertThat(searchAbsolutePaths("copies:>=3 show:copies")).hasSize(3);
     put(new RecordKey(drive, Fields.RETIRED), Body.ofText(""));
-    assertThat(searchPaths("copies:>=3")).isEmpty();
+    assertThat(searchAbsolutePaths("copies:>=3")).isEmpty();
     assertCopiesOfNasPhoto(2, false);
   }
 
@@ -171,7 +171,7 @@ class ReportTest extends TreeFixture {
     assertThat(copies.isConfirmed()).isEqualTo(isConfirmed);
   }
 
-  private List<String> searchPaths(String rule) {
+  private List<String> searchAbsolutePaths(String rule) {
     return tree
         .getView()
         .search(rule, PageRequest.ofFirst(SortKey.NAME, false, 100))

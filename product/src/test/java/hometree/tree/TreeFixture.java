@@ -67,6 +67,31 @@ abstract class TreeFixture {
     return create(createBody(RecordType.FILE, parent, name));
   }
 
+  /** Creates the file {@code path} below {@link #MEDIA}, and its missing ancestors. */
+  final Id createPath(String path) {
+    Id parent = volume;
+    int start = 0;
+    for (int slash; (slash = path.indexOf('/', start)) >= 0; start = slash + 1) {
+      Entry directory = tree.getView().find(MEDIA + "/" + path.substring(0, slash));
+      parent =
+          directory != null
+              ? directory.recordId()
+              : create(createBody(RecordType.DIRECTORY, parent, path.substring(start, slash)));
+    }
+    return createFile(parent, path.substring(start));
+  }
+
+  /** Returns the paths below {@link #MEDIA} of the results of a search, sorted by name. */
+  final List<String> searchPaths(String rule) {
+    return tree
+        .getView()
+        .search(rule, PageRequest.ofFirst(SortKey.NAME, false, PageRequest.MAX_LIMIT))
+        .entries()
+        .stream()
+        .map(entry -> Objects.requireNonNull(entry.path()).substring(MEDIA.length() + 1))
+        .toList();
+  }
+
   /** Creates a file of 100 bytes with the fingerprint and digest of {@code content}. */
   final Id createComparedFile(Id parent, String name, String content) {
     Id file = create(createFileBody(parent, name, 100));

@@ -92,13 +92,15 @@ class TreePropertyTest {
             request -> view.search(rule, request), PageRequest.ofFirst(SortKey.NAME, false, 300));
     assertThat(results.stream().map(Entry::recordId).sorted().toList())
         .as(rule)
-        .isEqualTo(expected.findMatches(rule).stream().sorted().toList());
+        .isEqualTo(expected.findSearchResults(rule).stream().sorted().toList());
     assertThat(results)
         .allMatch(
             entry -> Objects.equals(entry.path(), expected.canonicalPaths.get(entry.recordId())))
         .allMatch(entry ->
-            entry.copyCount()
-                == Math.max(1, expected.copies.listCountedCopies(entry.recordId()).size()));
+            entry.isDirectory()
+                ? entry.copyCount() == 0
+                : entry.copyCount()
+                    == Math.max(1, expected.copies.listCountedCopies(entry.recordId()).size()));
   }
 
   private static void assertDirectoryMatches(

@@ -16,7 +16,7 @@ import java.util.stream.IntStream;
 import javax.imageio.ImageIO;
 
 /** Small landscape pictures, drawn once, that make generated photos viewable. */
-final class SamplePictures {
+public final class SamplePictures {
   private static final int PICTURE_COUNT = 48;
   private static final int WIDTH = 224;
   private static final int HEIGHT = 168;
@@ -28,7 +28,7 @@ final class SamplePictures {
   private SamplePictures() {}
 
   /** Returns a JPEG with the capture date of {@code photo}; its bytes differ between versions. */
-  static byte[] createJpeg(GeneratedFile photo) {
+  public static byte[] createJpeg(GeneratedFile photo) {
     byte[] header = FileContent.createExifHeader(photo.takenSeconds());
     byte[] picture = PICTURES.get(Math.floorMod(photo.contentKey(), PICTURE_COUNT));
     int trailerLength = Long.BYTES + (int) (photo.size() % 500);

@@ -135,7 +135,9 @@ public final class ArchiveEndpoints implements Endpoints {
       PageRequest request = PageRequest.ofFirst(SortKey.NAME, false, PageRequest.DEFAULT_LIMIT);
       do {
         Page<Entry> page = view.search(rule, request);
-        page.entries().forEach(entry -> addAtCanonicalPath(plan, entry));
+        page.entries().stream()
+            .filter(entry -> !entry.isDirectory())
+            .forEach(entry -> addAtCanonicalPath(plan, entry));
         request = request.withCursor(page.nextCursor());
       } while (request.cursor() != null);
     } else {

@@ -17,11 +17,10 @@ import hometree.tree.Entry;
 import hometree.tree.EntryDetails;
 import hometree.tree.Page;
 import hometree.tree.PageRequest;
+import hometree.tree.RuleSummary;
 import hometree.tree.SortKey;
 import hometree.tree.TreeView;
 import hometree.tree.column.TakenSources;
-import hometree.tree.rule.Dependency;
-import hometree.tree.rule.Rule;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -94,7 +93,7 @@ public final class TreeEndpoints implements Endpoints {
         exchange,
         view,
         view.list(path, request),
-        request.cursor() == null && view.hasRelativeRule(path));
+        request.cursor() == null ? view.summarizeFolder(path) : RuleSummary.EMPTY);
   }
 
   private void sendMatches(Exchange exchange) throws IOException {
@@ -106,11 +105,10 @@ public final class TreeEndpoints implements Endpoints {
         exchange,
         view,
         view.search(rule, request),
-        request.cursor() == null && Rule.parse(rule).dependsOn(Dependency.REFERENCE_DATE));
+        request.cursor() == null ? view.summarizeSearch(rule) : RuleSummary.EMPTY);
   }
 
-  private void sendPage(
-      Exchange exchange, TreeView view, Page<Entry> page, boolean showsReferenceDate)
+  private void sendPage(Exchange exchange, TreeView view, Page<Entry> page, RuleSummary summary)
       throws IOException {
     Json.ItemWriter<Entry> writer =
         exchange.getQuery().getBoolean("annotations")
@@ -120,7 +118,10 @@ public final class TreeEndpoints implements Endpoints {
         json -> {
           EntryWriter.writePage(json, page, writer);
           json.writeNumberField("offset", page.offset());
-          if (showsReferenceDate) {
+          if (summary.clutterCount() > 0) {
+            json.writeNumberField("clutter_count", summary.clutterCount());
+          }
+          if (summary.isRelative()) {
             Json.writeText(
                 json, "reference_date", view.getSnapshot().getHousehold().referenceDate());
           }

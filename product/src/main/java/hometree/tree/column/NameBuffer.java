@@ -1,9 +1,13 @@
 package hometree.tree.column;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import hometree.store.index.RecordTable;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** Reads folded names, without allocation when they are ASCII. Not thread-safe. */
 public final class NameBuffer {
@@ -12,16 +16,20 @@ public final class NameBuffer {
   private static final long EACH_BYTE = 0x0101_0101_0101_0101L;
   private static final long HIGH_BITS = EACH_BYTE << 7;
 
+  private static final byte[] NO_BYTES = {};
+
   private final RecordTable table;
   private byte[] bytes = new byte[256 + Long.BYTES];
 
   private boolean neededUnicodeFolding;
+  private @Nullable String unicodeText;
+  private byte[] replacedForm = NO_BYTES;
 
   public NameBuffer(RecordTable table) {
     this.table = table;
   }
 
-  /** Returns the buffer that the last {@link #loadFolded} filled. */
+  /** Returns the buffer that holds the loaded name, followed by at least 8 spare bytes. */
   public byte[] getBytes() {
     return bytes;
   }
@@ -30,6 +38,7 @@ public final class NameBuffer {
   public int loadFolded(int row) {
     int length = table.getDataLength(row);
     neededUnicodeFolding = false;
+    unicodeText = null;
     ensureCapacity(length);
     table.copyData(row, bytes);
     LONGS.set(bytes, length, 0L);
@@ -49,16 +58,55 @@ public final class NameBuffer {
     return neededUnicodeFolding;
   }
 
+  /** Loads the {@link SearchFolding search form} of the data of {@code row}; returns its length. */
+  public int loadSearchForm(int row) {
+    return convertToSearchForm(loadFolded(row));
+  }
+
+  /** Replaces the result of {@link #loadFolded} with its search form; returns the new length. */
+  int convertToSearchForm(int length) {
+    replacedForm = NO_BYTES;
+    if (unicodeText == null && !containsApostrophe(length)) {
+      return length;
+    }
+    String folded = unicodeText != null ? unicodeText : new String(bytes, 0, length, UTF_8);
+    String simplified = SearchFolding.simplifyText(folded);
+    if (simplified.equals(folded)) {
+      return length;
+    }
+    replacedForm = Arrays.copyOf(bytes, length);
+    return storeBytes(simplified.getBytes(UTF_8));
+  }
+
+  /** Returns the folded form of the loaded search form, or no bytes if the two are equal. */
+  byte[] getReplacedForm() {
+    return replacedForm;
+  }
+
+  /** The buffer must hold ASCII that is padded with zeros. */
+  private boolean containsApostrophe(int length) {
+    long borrows = 0;
+    for (int offset = 0; offset < length; offset += Long.BYTES) {
+      borrows |= ((long) LONGS.get(bytes, offset) ^ ('\'' * EACH_BYTE)) - EACH_BYTE;
+    }
+    return (borrows & HIGH_BITS) != 0;
+  }
+
   private int foldUnicode(int length) {
-    byte[] folded = Names.foldToBytes(Names.decodeName(bytes, length));
+    unicodeText = Names.foldText(Names.decodeName(bytes, length));
+    byte[] folded = unicodeText.getBytes(UTF_8);
     neededUnicodeFolding = folded.length != length;
     for (int i = 0; i < length && !neededUnicodeFolding; i++) {
       neededUnicodeFolding =
           folded[i] != (bytes[i] >= 'A' && bytes[i] <= 'Z' ? bytes[i] | 0x20 : bytes[i]);
     }
-    ensureCapacity(folded.length);
-    System.arraycopy(folded, 0, bytes, 0, folded.length);
-    return folded.length;
+    return storeBytes(folded);
+  }
+
+  private int storeBytes(byte[] text) {
+    ensureCapacity(text.length);
+    System.arraycopy(text, 0, bytes, 0, text.length);
+    return text.length;
   }
 
   private void ensureCapacity(int length) {

@@ -11,8 +11,7 @@ import java.util.Locale;
 /**
  * Decodes, folds and splits names. No result depends on the default locale or charset.
  *
- * <p>Two names <i>clash</i> when their folded forms are equal. Names sort by the unsigned UTF-8
- * bytes of their folded forms.
+ * <p>Two names <i>clash</i> when their folded forms are equal. Names sort by {@link NaturalKey}.
  */
 public final class Names {
   /** A longer suffix after the last dot is part of the name, not an extension. */
@@ -58,7 +57,7 @@ public final class Names {
     return text.toLowerCase(Locale.ROOT);
   }
 
-  /** Returns the UTF-8 bytes of {@link #foldText}: the key for clashes and for sorting. */
+  /** Returns the UTF-8 bytes of {@link #foldText}: the key for clashes. */
   public static byte[] foldToBytes(String text) {
     return foldText(text).getBytes(UTF_8);
   }
@@ -67,12 +66,6 @@ public final class Names {
   public static int computeHash(String name) {
     byte[] folded = foldToBytes(name);
     return computeHash(folded, 0, folded.length);
-  }
-
-  /** Returns the value of {@link RowColumns#getSortPrefix} for a row named {@code name}. */
-  public static long computeSortPrefix(String name) {
-    byte[] folded = foldToBytes(name);
-    return computeSortPrefix(folded, folded.length);
   }
 
   /**
@@ -105,13 +98,5 @@ public final class Names {
       hash = (hash + folded[i]) * 0x9E37_79B9_7F4A_7C15L;
     }
     return (hash ^ hash >>> 29) * 0xBF58_476D_1CE4_E5B9L;
-  }
-
-  static long computeSortPrefix(byte[] folded, int length) {
-    long prefix = 0;
-    for (int i = 0; i < Long.BYTES; i++) {
-      prefix = prefix << 8 | (i < length ? folded[i] & 0xff : 0);
-    }
-    return prefix;
   }
 }

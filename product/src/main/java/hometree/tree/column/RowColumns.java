@@ -10,7 +10,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.locks.ReentrantLock;
 
 /**
- * Data derived from the on-disk names of one table's rows: 14 bytes and three bits per row,
+ * Data derived from the on-disk names of one table's rows: 14 bytes and five bits per row,
  * off-heap. Thread-safe. A row may be read once {@link #extendTo} has covered it. Rows that are not
  * files, directories, symbolic links or display names have the values of the empty name.
  */
@@ -27,6 +27,8 @@ public final class RowColumns {
   private final LongColumn fileWords;
   private final LongColumn propertyWords;
   private final LongColumn unicodeFoldingWords;
+  private final LongColumn searchFoldingWords;
+  private final LongColumn directoryWords;
   private final ReentrantLock extensionLock = new ReentrantLock();
 
   /**
@@ -42,6 +44,8 @@ public final class RowColumns {
     fileWords = columns.openLongColumn(1);
     propertyWords = columns.openLongColumn(1);
     unicodeFoldingWords = columns.openLongColumn(1);
+    searchFoldingWords = columns.openLongColumn(1);
+    directoryWords = columns.openLongColumn(1);
   }
 
   public RecordTable getTable() {
@@ -78,7 +82,7 @@ public final class RowColumns {
   }
 
   /**
-   * Returns the first 8 bytes of the folded name. Where two prefixes differ, {@link
+   * Returns the first 8 bytes of the name's {@link NaturalKey}. Where two prefixes differ, {@link
    * Long#compareUnsigned} gives the order of the names.
    */
   public long getSortPrefix(int row) {
@@ -109,16 +113,27 @@ public final class RowColumns {
     return unicodeFoldingWords.get(wordIndex);
   }
 
+  /** As {@link #getUnicodeFoldingWord}, for {@link SearchFolding}. */
+  public long getSearchFoldingWord(int wordIndex) {
+    return searchFoldingWords.get(wordIndex);
+  }
+
+  /** As {@link #getFileWord}, for directories. */
+  public long getDirectoryWord(int wordIndex) {
+    return directoryWords.get(wordIndex);
+  }
+
   private ParallelBlocks.Worker createWorker() {
+    NaturalKey key = new NaturalKey();
     NameBuffer buffer = new NameBuffer(table);
     return (from, to) -> {
       for (int row = from; row < to; row++) {
-        deriveRow(row, buffer);
+        deriveRow(row, buffer, key);
       }
     };
   }
 
-  private void deriveRow(int row, NameBuffer buffer) {
+  private void deriveRow(int row, NameBuffer buffer, NaturalKey key) {
     RecordType type = table.getType(row);
     boolean isName =
         type.isDiskEntry()
@@ -127,14 +142,23 @@ public final class RowColumns {
     int length = isName ? buffer.loadFolded(row) : 0;
     byte[] name = buffer.getBytes();
     nameHashes.set(row, Names.computeHash(name, 0, length));
-    sortPrefixes.set(row, Names.computeSortPrefix(name, length));
     // These writes keep the bits of earlier rows, which other threads may be reading.
     int earlierCode = row % 2 == 0 ? 0 : extensionCodes.get(row >>> 1);
     extensionCodes.set(
-        row >>> 1, earlierCode | ExtensionCodes.encodeName(name, length) << getCodeShift(row));
+        row >>> 1,
+        earlierCode | ExtensionCodes.encodeRow(table, row, name, length) << getCodeShift(row));
     appendBit(fileWords, row, type == RecordType.FILE);
     appendBit(unicodeFoldingWords, row, isName && buffer.neededUnicodeFolding());
     appendBit(propertyWords, row, type == RecordType.PROPERTY);
+    appendBit(directoryWords, row, type == RecordType.DIRECTORY);
+    if (isName) {
+      key.loadName(buffer, buffer.convertToSearchForm(length), Long.BYTES);
+    }
+    sortPrefixes.set(row, isName ? key.getWord(0) : 0);
+    appendBit(
+        searchFoldingWords,
+        row,
+        isName && (buffer.neededUnicodeFolding() || buffer.getReplacedForm().length > 0));
   }
 
   private static void appendBit(LongColumn words, int row, boolean value) {

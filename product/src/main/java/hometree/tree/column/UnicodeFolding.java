@@ -50,7 +50,7 @@ final class UnicodeFolding {
   }
 
   /** Hiragana, katakana, unified ideographs and Hangul syllables fold to themselves. */
-  private static boolean isIdeographOrSyllable(char character) {
+  static boolean isIdeographOrSyllable(int character) {
     return (character >= 0x3041 && character <= 0x3096)
         || (character >= 0x30A1 && character <= 0x30FC)
         || (character >= 0x4E00 && character <= 0x9FFF)

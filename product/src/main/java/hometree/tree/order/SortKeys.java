@@ -3,11 +3,9 @@ package hometree.tree.order;
 import hometree.store.index.RecordTable;
 import hometree.tree.column.LocalTimes;
 import hometree.tree.column.NameBuffer;
+import hometree.tree.column.NaturalKey;
 import hometree.tree.column.RowColumns;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
 import java.time.ZoneId;
 import java.util.concurrent.Executor;
 
@@ -23,8 +21,6 @@ public final class SortKeys {
   private static final int STREAM = -2;
   private static final int SEQUENCE = -3;
   private static final int ROW = -4;
-  private static final VarHandle BIG_ENDIAN_LONGS =
-      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
   private final RowColumns columns;
   private final RecordTable table;
@@ -32,12 +28,12 @@ public final class SortKeys {
   private final ZoneId zone;
   private final LocalTimes localTimes;
   private final NameBuffer names;
+  private final NaturalKey nameKey = new NaturalKey();
 
   /** All ones for descending order, which inverts every word. */
   private final long inversion;
 
   private int loadedRow = RecordTable.NONE;
-  private int loadedLength;
 
   public SortKeys(RowColumns columns, RowOrder order, ZoneId zone, boolean descending) {
     this.columns = columns;
@@ -132,15 +128,10 @@ public final class SortKeys {
 
   private long getNameWord(int row, int offset) {
     if (row != loadedRow) {
-      loadedLength = names.loadFolded(row);
+      nameKey.loadName(names, names.loadSearchForm(row), Integer.MAX_VALUE);
       loadedRow = row;
     }
-    int remaining = loadedLength - offset;
-    if (remaining <= 0) {
-      return 0;
-    }
-    long word = (long) BIG_ENDIAN_LONGS.get(names.getBytes(), offset);
-    return remaining >= Long.BYTES ? word : word & ~(-1L >>> (remaining * Byte.SIZE));
+    return nameKey.getWord(offset);
   }
 
   /** One row whose words are read once, for comparison with many others. */

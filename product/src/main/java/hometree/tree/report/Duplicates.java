@@ -2,7 +2,9 @@ package hometree.tree.report;
 
 import hometree.store.index.RecordTable;
 import hometree.tree.TreeView;
+import hometree.tree.clutter.Clutter;
 import hometree.tree.copies.CopyGroups;
+import hometree.tree.rule.DirectoryResolver;
 import hometree.tree.rule.Rule;
 import hometree.tree.rule.RuleEvaluator;
 import java.util.Arrays;
@@ -11,6 +13,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.BitSetUtil;
+import org.roaringbitmap.RoaringBitmap;
 
 /**
  * The contents that have two or more copies.
@@ -24,12 +28,7 @@ public record Duplicates(long groupCount, long redundantBytes, List<Copies> grou
   /** Finds the groups in which some file matches {@code rule}, or all of them if it is null. */
   public static Duplicates findGroups(TreeView view, @Nullable Rule rule, int limit) {
     RecordTable table = view.getSnapshot().getTable();
-    BitSet matches =
-        rule == null
-            ? null
-            : new RuleEvaluator(
-                    rule, view.getSnapshot(), view.getColumns(), view.getDirectoryResolver())
-                .findMatchingRows();
+    RoaringBitmap matches = rule == null ? null : findMatches(view, rule);
     TopValues<RankedGroup> largest =
         new TopValues<>(
             limit,
@@ -40,12 +39,21 @@ public record Duplicates(long groupCount, long redundantBytes, List<Copies> grou
     groups.forEachGroup(row -> {
       long bytes = table.getSize(row) * (groups.getCopyCount(row) - 1);
       if (bytes > 0
-          && (matches == null || Arrays.stream(groups.getMembers(row)).anyMatch(matches::get))) {
+          && (matches == null
+              || Arrays.stream(groups.getMembers(row)).anyMatch(matches::contains))) {
         totals.accept(bytes);
         largest.addValue(new RankedGroup(row, bytes));
       }
     });
     int[] rows = largest.toSortedList().stream().mapToInt(RankedGroup::firstRow).toArray();
     return new Duplicates(totals.getCount(), totals.getSum(), Copies.describeGroups(view, rows));
+  }
+
+  private static RoaringBitmap findMatches(TreeView view, Rule rule) {
+    DirectoryResolver resolver = view.getDirectoryResolver();
+    BitSet rows =
+        new RuleEvaluator(rule, view.getSnapshot(), view.getColumns(), resolver).findMatchingRows();
+    Clutter clutter = view.getClutter();
+    return clutter.getMode(rule, resolver).selectRows(BitSetUtil.bitmapOf(rows), clutter.getRows());
   }
 }

@@ -3,6 +3,7 @@ package hometree.tree.rule;
 import static java.util.stream.Collectors.joining;
 
 import hometree.tree.rule.Expression.And;
+import hometree.tree.rule.Expression.Calendar;
 import hometree.tree.rule.Expression.Literal;
 import hometree.tree.rule.Expression.Not;
 import hometree.tree.rule.Expression.Or;
@@ -12,6 +13,7 @@ import hometree.tree.rule.Expression.Range;
 import hometree.tree.rule.Expression.Term;
 import java.time.Period;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
@@ -97,6 +99,10 @@ final class CanonicalForm {
       case Pattern pattern -> quoteIfNeeded(pattern.glob());
       case Range range -> formatRange(range, Scale.of(range.key()));
       case Past past -> "past-" + formatPeriod(past.period());
+      case Calendar period when period.unit() == CalendarUnit.DAY ->
+          period.isPrevious() ? "yesterday" : "today";
+      case Calendar period ->
+          (period.isPrevious() ? "last-" : "this-") + period.unit().name().toLowerCase(Locale.ROOT);
     };
   }
 

@@ -39,7 +39,9 @@ final class ColumnFilters {
     boolean hasSharedCode = false;
     for (String extension : extensions) {
       int code = ExtensionCodes.encodeExtension(extension);
-      (ExtensionCodes.isExact(code) ? exactCodes : sharedCodes)[code] = 1;
+      byte[] codes = ExtensionCodes.isExact(code) ? exactCodes : sharedCodes;
+      codes[code] = 1;
+      codes[ExtensionCodes.getAlternativeCode(code)] = 1;
       hasSharedCode |= !ExtensionCodes.isExact(code);
     }
     RowFilter exactFilter = createCodeFilter(columns, exactCodes);
@@ -97,7 +99,7 @@ final class ColumnFilters {
   }
 
   static RowFilter createNameFilter(RowColumns columns, Glob glob) {
-    long[] initialState = glob.createInitialState();
+    long[] initialState = glob.getInitialState();
     return new NameFilter(columns, glob, glob.getLongestLiteral(), _ -> initialState);
   }
 

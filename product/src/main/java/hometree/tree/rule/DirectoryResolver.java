@@ -3,6 +3,8 @@ package hometree.tree.rule;
 import hometree.store.index.RecordTable;
 import hometree.tree.copies.CopyGroups;
 import hometree.tree.identity.AnnotationIndex;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +38,17 @@ public interface DirectoryResolver {
    * {@code RecordTable.NONE} if there is none.
    */
   int findContainer(String path);
+
+  /**
+   * Visits the live rows that name {@code container} as their parent, and its revived directories.
+   */
+  void forEachChild(int container, IntConsumer action);
+
+  /**
+   * Adds the rows below the containers {@code pending}, which it consumes, to {@code rows}. Stops
+   * and returns false once that has more than {@code limit} elements.
+   */
+  boolean addDescendants(IntArrayList pending, IntArrayList rows, int limit);
 
   /** Returns the copies among the files that the tree shows. */
   CopyGroups getCopyGroups();

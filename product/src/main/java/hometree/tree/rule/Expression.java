@@ -29,6 +29,39 @@ sealed interface Expression {
   /** Any time from the start of the day {@code period} before the reference date. */
   record Past(Key key, Period period) implements Term {}
 
+  /** The period before that of the reference date, or any time from the start of the latter. */
+  record Calendar(Key key, CalendarUnit unit, boolean isPrevious) implements Term {}
+
+  /** Returns whether a term outside every negation passes {@code predicate}. */
+  default boolean containsPositiveTerm(Predicate<Term> predicate) {
+    return switch (this) {
+      case And and ->
+          and.operands().stream().anyMatch(each -> each.containsPositiveTerm(predicate));
+      case Or or -> or.operands().stream().anyMatch(each -> each.containsPositiveTerm(predicate));
+      case Not _ -> false;
+      case Term term -> predicate.test(term);
+    };
+  }
+
+  /** Returns whether every match satisfies a term that passes {@code predicate}. */
+  default boolean requiresTerm(Predicate<Term> predicate) {
+    return switch (this) {
+      case And and -> and.operands().stream().anyMatch(each -> each.requiresTerm(predicate));
+      case Or or -> or.operands().stream().allMatch(each -> each.requiresTerm(predicate));
+      case Not _ -> false;
+      case Term term -> predicate.test(term);
+    };
+  }
+
+  default boolean containsNegation() {
+    return switch (this) {
+      case And and -> and.operands().stream().anyMatch(Expression::containsNegation);
+      case Or or -> or.operands().stream().anyMatch(Expression::containsNegation);
+      case Not _ -> true;
+      case Term _ -> false;
+    };
+  }
+
   default boolean containsTerm(Predicate<Term> predicate) {
     return switch (this) {
       case And and -> and.operands().stream().anyMatch(each -> each.containsTerm(predicate));

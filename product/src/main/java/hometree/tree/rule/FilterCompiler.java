@@ -9,6 +9,7 @@ import hometree.tree.column.RowColumns;
 import hometree.tree.copies.CopyGroups;
 import hometree.tree.identity.AnnotationIndex;
 import hometree.tree.rule.Expression.And;
+import hometree.tree.rule.Expression.Calendar;
 import hometree.tree.rule.Expression.Literal;
 import hometree.tree.rule.Expression.Not;
 import hometree.tree.rule.Expression.Or;
@@ -16,8 +17,11 @@ import hometree.tree.rule.Expression.Past;
 import hometree.tree.rule.Expression.Pattern;
 import hometree.tree.rule.Expression.Range;
 import hometree.tree.rule.Expression.Term;
+import hometree.tree.rule.Glob.Matching;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +35,9 @@ import org.roaringbitmap.RoaringBitmap;
  * applies to all copies, or a copy would be listed in place of the file that it excludes.
  */
 final class FilterCompiler {
+  /** Each prepared word takes two bits per row, so further words climb from each file instead. */
+  private static final int MAX_PREPARED_WORDS = 6;
+
   private final Expression expression;
   private final ReplicaSnapshot snapshot;
   private final RecordTable table;
@@ -39,8 +46,10 @@ final class FilterCompiler {
   private final LocationFilters locations;
   private final LocalTimes times;
   private final boolean isFullScan;
+  private final boolean isExact;
   private final IdentityHashMap<RoaringBitmap, RowFilter> recordFilters = new IdentityHashMap<>();
   private final IdentityHashMap<RoaringBitmap, RowFilter> groupFilters = new IdentityHashMap<>();
+  private final Map<Pattern, RowFilter> ancestorFilters = new HashMap<>();
   private final Map<String, Integer> containersByPath = new ConcurrentHashMap<>();
 
   /** {@code isFullScan} enables preparations that pay off only over many rows. */
@@ -58,6 +67,7 @@ final class FilterCompiler {
     this.locations =
         new LocationFilters(snapshot, resolver, isFullScan ? snapshot.getRecordCount() : 0);
     this.isFullScan = isFullScan;
+    this.isExact = rule.matchesExactly();
     this.times = new LocalTimes(snapshot.getHousehold().timeZone());
   }
 
@@ -80,11 +90,20 @@ final class FilterCompiler {
       case Literal literal -> compileLiteral(literal, isExcluding);
       case Pattern pattern -> compilePattern(pattern, isExcluding);
       case Range range -> compileRange(range, isExcluding);
+      case Calendar period -> compileRange(resolvePeriod(period), isExcluding);
       case Past past -> {
         long firstDay = snapshot.getHousehold().referenceDate().minus(past.period()).toEpochDay();
         yield compileRange(new Range(past.key(), firstDay, Scale.EPOCH_DAYS.max), isExcluding);
       }
     };
+  }
+
+  private Range resolvePeriod(Calendar period) {
+    LocalDate start = period.unit().getFirstDay(snapshot.getHousehold().referenceDate());
+    LocalDate previousStart = period.unit().getFirstDay(start.minusDays(1));
+    return period.isPrevious()
+        ? new Range(period.key(), previousStart.toEpochDay(), start.toEpochDay() - 1)
+        : new Range(period.key(), start.toEpochDay(), Scale.EPOCH_DAYS.max);
   }
 
   private RowFilter compileAlternatives(List<Expression> operands, boolean isExcluding) {
@@ -112,7 +131,7 @@ final class FilterCompiler {
 
   private RowFilter compileLiteral(Literal term, boolean isExcluding) {
     return switch (term.key()) {
-      case SHOW -> (_, candidates) -> candidates;
+      case SHOW, MATCH, CLUTTER -> (_, candidates) -> candidates;
       case HIDDEN ->
           Boolean.parseBoolean(term.value())
               ? createHiddenFilter(isExcluding)
@@ -125,22 +144,47 @@ final class FilterCompiler {
   }
 
   private RowFilter compilePattern(Pattern term, boolean isExcluding) {
-    Glob glob = new Glob(term.glob());
+    Matching inexact = term.key() == Key.TEXT ? Matching.WORDS : Matching.FOLDED;
+    Glob glob = new Glob(term.glob(), isExact ? Matching.EXACT : inexact);
     return switch (term.key()) {
       case PATH -> locations.createPathFilter(term, columns, glob);
       case DEVICE -> locations.createDeviceFilter(term, glob);
       case VOLUME -> locations.createVolumeFilter(term, glob, Volume::name);
-      case TAG ->
-          restrictToAnnotated(
-              Fields.TAG_PREFIX,
-              isExcluding,
-              PropertyFilter.createTagFilter(snapshot, resolver.getAnnotationIndex(), glob));
+      case TAG -> createTagFilter(glob, isExcluding);
       case NOTE -> createTextFilter(Fields.NOTE, glob, isExcluding);
-      default ->
-          RowFilter.ofAny(
-              ColumnFilters.createNameFilter(columns, glob),
-              createTextFilter(Fields.DISPLAY_NAME, glob, false));
+      case TEXT ->
+          isExact
+              ? createNameFilter(glob)
+              : RowFilter.ofAny(
+                  createNameFilter(glob),
+                  createAncestorFilter(term),
+                  createTagFilter(glob, isExcluding),
+                  createTextFilter(Fields.NOTE, glob, isExcluding));
+      default -> createNameFilter(glob);
     };
+  }
+
+  private synchronized RowFilter createAncestorFilter(Pattern term) {
+    boolean isPrepared =
+        isFullScan
+            && (ancestorFilters.size() < MAX_PREPARED_WORDS || ancestorFilters.containsKey(term));
+    return isPrepared
+        ? ancestorFilters.computeIfAbsent(
+            term, _ -> AncestorFilter.prepareFullScan(term, snapshot, columns, resolver))
+        : locations.createAncestorFilter(term, AncestorFilter.createNameTest(term, table));
+  }
+
+  private RowFilter createNameFilter(Glob glob) {
+    return RowFilter.ofAny(
+        ColumnFilters.createNameFilter(columns, glob),
+        createTextFilter(Fields.DISPLAY_NAME, glob, false));
+  }
+
+  private RowFilter createTagFilter(Glob glob, boolean isExcluding) {
+    return restrictToAnnotated(
+        Fields.TAG_PREFIX,
+        isExcluding,
+        PropertyFilter.createTagFilter(snapshot, resolver.getAnnotationIndex(), glob));
   }
 
   private RowFilter compileRange(Range range, boolean isExcluding) {

@@ -2,10 +2,15 @@ package hometree.tree.rule;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import hometree.tree.column.NameBuffer;
 import hometree.tree.column.Names;
+import hometree.tree.column.RowColumns;
+import hometree.tree.column.SearchFolding;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * A pattern in which {@code *} matches any text, {@code ?} one code point, and a backslash makes
@@ -16,9 +21,26 @@ import java.util.List;
  * reused for each file in it. Bit {@code i} of a state says that the first {@code i} elements of
  * the pattern have matched.
  */
-final class Glob {
+public final class Glob {
+  /** Which differences between a pattern and a text are ignored besides case and Unicode form. */
+  enum Matching {
+    EXACT,
+    /** Those that {@link SearchFolding} removes. */
+    FOLDED,
+    /** Also those between word separators: any run of them matches any other. */
+    WORDS
+  }
+
+  /** A dot in a pattern is literal, because it mostly starts an extension. */
+  private static final String PATTERN_SEPARATORS = " \t\r\n-_,;:()[]{}\"!|";
+
+  private static final String TEXT_SEPARATORS = PATTERN_SEPARATORS + ".+";
+  private static final Pattern SEPARATOR_RUN =
+      Pattern.compile("[" + Pattern.quote(PATTERN_SEPARATORS) + "]+");
   private static final int BYTE_VALUES = 256;
 
+  private final Matching matching;
+  private final long[] initialState;
   private final int wordCount;
 
   /** Per state word and byte value: the bits that the byte sets when the bit below is set. */
@@ -32,8 +54,17 @@ final class Glob {
   /** The literal texts between the wildcards, empty ones included. */
   private final List<String> literals = new ArrayList<>();
 
-  Glob(String pattern) {
-    byte[] bytes = pattern.getBytes(UTF_8);
+  /** Compiles {@code pattern}, a result of {@link Names#foldText}, for exact matching. */
+  public Glob(String pattern) {
+    this(pattern, Matching.EXACT);
+  }
+
+  Glob(String pattern, Matching matching) {
+    this.matching = matching;
+    String folded = matching == Matching.EXACT ? pattern : SearchFolding.foldText(pattern);
+    byte[] bytes =
+        (matching == Matching.WORDS ? SEPARATOR_RUN.matcher(folded).replaceAll(" ") : folded)
+            .getBytes(UTF_8);
     wordCount = bytes.length / Long.SIZE + 1;
     advanceMasks = new long[wordCount * BYTE_VALUES];
     stayMasks = new long[wordCount * BYTE_VALUES];
@@ -57,11 +88,16 @@ final class Glob {
           int upperCase = literal >= 'a' && literal <= 'z' ? literal - ('a' - 'A') : literal;
           setBit(advanceMasks, ++bit, literal, literal);
           setBit(advanceMasks, bit, upperCase, upperCase);
+          if (literal == ' ' && matching == Matching.WORDS) {
+            acceptSeparators(bit);
+          }
         }
       }
     }
     literals.add(unescapeText(new String(bytes, literalStart, bytes.length - literalStart, UTF_8)));
     finalBit = bit;
+    initialState = new long[wordCount];
+    initialState[0] = 1;
   }
 
   /** Returns the pattern that matches exactly {@code text}. */
@@ -82,6 +118,8 @@ final class Glob {
   /** Returns bytes that every matching text contains. */
   byte[] getLongestLiteral() {
     return literals.stream()
+        .flatMap(
+            text -> matching == Matching.WORDS ? Stream.of(text.split(" ", -1)) : Stream.of(text))
         .max(Comparator.comparingInt(String::length))
         .orElseThrow()
         .getBytes(UTF_8);
@@ -93,11 +131,28 @@ final class Glob {
     return literal.substring(literal.lastIndexOf('/') + 1).getBytes(UTF_8);
   }
 
-  /** Returns the state before any text. */
-  long[] createInitialState() {
-    long[] state = new long[wordCount];
-    state[0] = 1;
-    return state;
+  /** Returns the state before any text; it must not be modified. */
+  long[] getInitialState() {
+    return initialState;
+  }
+
+  /** Returns {@code text} in the form that this pattern reads. */
+  byte[] foldToBytes(String text) {
+    return matching == Matching.EXACT
+        ? Names.foldToBytes(text)
+        : SearchFolding.foldText(text).getBytes(UTF_8);
+  }
+
+  /** Loads the data of {@code row} in the form that this pattern reads, and returns its length. */
+  int loadText(NameBuffer buffer, int row) {
+    return matching == Matching.EXACT ? buffer.loadFolded(row) : buffer.loadSearchForm(row);
+  }
+
+  /** Returns which of 64 rows have a name that needs {@link #loadText} to be matched. */
+  long getFoldingWord(RowColumns columns, int wordIndex) {
+    return matching == Matching.EXACT
+        ? columns.getUnicodeFoldingWord(wordIndex)
+        : columns.getSearchFoldingWord(wordIndex);
   }
 
   /** Returns the state after a range of {@code text}; {@code state} is kept. */
@@ -132,9 +187,23 @@ final class Glob {
     return (state[finalBit / Long.SIZE] >>> finalBit & 1) != 0;
   }
 
-  boolean matchesText(String text) {
-    byte[] folded = Names.foldToBytes(text);
-    return matchesSuffix(createInitialState(), folded, 0, folded.length);
+  public boolean matchesText(String text) {
+    byte[] folded = foldToBytes(text);
+    return matchesBytes(folded, folded.length);
+  }
+
+  /** Returns whether the first {@code length} bytes of the folded {@code text} match. */
+  public boolean matchesBytes(byte[] text, int length) {
+    return matchesSuffix(initialState, text, 0, length);
+  }
+
+  private void acceptSeparators(int bit) {
+    TEXT_SEPARATORS
+        .chars()
+        .forEach(separator -> {
+          setBit(advanceMasks, bit, separator, separator);
+          setBit(stayMasks, bit, separator, separator);
+        });
   }
 
   private static void setBit(long[] masks, int bit, int firstByte, int lastByte) {

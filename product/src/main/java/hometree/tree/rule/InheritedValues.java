@@ -12,15 +12,15 @@ import org.jspecify.annotations.Nullable;
  * A value per container that is computed from the value of its parent, with a bounded cache. Not
  * thread-safe.
  */
-final class InheritedValues<T> {
+public final class InheritedValues<T> {
   /** Computes the value of a directory. */
   @FunctionalInterface
-  interface Step<T> {
+  public interface Step<T> {
     T computeValue(T parentValue, int directoryRecord);
   }
 
   /** A direct-mapped cache of immutable values that threads can share. */
-  static final class Cache<T> {
+  public static final class Cache<T> {
     private record Slot<T>(int record, T value) {}
 
     private static final int RECORDS_PER_SLOT = 4;
@@ -34,7 +34,7 @@ final class InheritedValues<T> {
     private final int mask;
 
     /** Creates a cache for the containers among {@code recordCount} records. */
-    Cache(int recordCount) {
+    public Cache(int recordCount) {
       mask =
           Integer.highestOneBit(Math.clamp(recordCount / RECORDS_PER_SLOT, MIN_SLOTS, MAX_SLOTS))
               - 1;
@@ -58,7 +58,7 @@ final class InheritedValues<T> {
   private final IntArrayList pendingDirectories = new IntArrayList();
 
   /** {@code rootFunction} gives the value of a container without a parent, normally a volume. */
-  InheritedValues(
+  public InheritedValues(
       Cache<T> cache, DirectoryResolver resolver, IntFunction<T> rootFunction, Step<T> step) {
     this.cache = cache;
     this.resolver = resolver;
@@ -66,7 +66,7 @@ final class InheritedValues<T> {
     this.step = step;
   }
 
-  T getValue(int containerRecord) {
+  public T getValue(int containerRecord) {
     T value = cache.get(containerRecord);
     return value != null ? value : computeValue(containerRecord);
   }

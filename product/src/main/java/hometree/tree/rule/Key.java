@@ -6,6 +6,8 @@ import java.util.Set;
 /** What a term tests, in ascending order of the cost per row. */
 enum Key {
   SHOW,
+  MATCH,
+  CLUTTER,
   KIND,
   EXT,
   SIZE,
@@ -20,6 +22,7 @@ enum Key {
   HIDDEN(Dependency.PROPERTIES),
   NOTE(Dependency.PROPERTIES, Dependency.COPIES),
   NAME(Dependency.PROPERTIES),
+  TEXT(Dependency.PROPERTIES, Dependency.PATHS),
   PATH(Dependency.PATHS);
 
   @SuppressWarnings("ImmutableEnumChecker") // Set.of is immutable.
@@ -31,6 +34,11 @@ enum Key {
 
   boolean dependsOn(Dependency dependency) {
     return dependencies.contains(dependency);
+  }
+
+  /** Returns whether a term of this key tests nothing and configures the whole rule. */
+  boolean isModifier() {
+    return this == SHOW || this == MATCH || this == CLUTTER;
   }
 
   String getText() {

@@ -80,6 +80,12 @@ final class LocationFilters {
         directory -> directory == container);
   }
 
+  /** Matches the entries below a directory whose row passes {@code rowTest}. */
+  RowFilter createAncestorFilter(Term term, IntPredicate rowTest) {
+    return createContainerFilter(
+        term, _ -> false, directory -> rowTest.test(snapshot.findRow(directory)));
+  }
+
   /** Matches the volume's path followed by the on-disk names down to the file's. */
   RowFilter createPathFilter(Term term, RowColumns columns, Glob glob) {
     NameBuffer buffer = new NameBuffer(table);
@@ -88,12 +94,12 @@ final class LocationFilters {
             getCache(stateCaches, term),
             resolver,
             root -> {
-              byte[] path = Names.foldToBytes(getRootPath(root));
-              return glob.advanceState(glob.createInitialState(), path, 0, path.length);
+              byte[] path = glob.foldToBytes(getRootPath(root));
+              return glob.advanceState(glob.getInitialState(), path, 0, path.length);
             },
             (state, directory) -> {
               int row = snapshot.findRow(directory);
-              int length = row == NONE ? 0 : buffer.loadFolded(row);
+              int length = row == NONE ? 0 : glob.loadText(buffer, row);
               return glob.advanceState(
                   glob.advanceState(state, buffer.getBytes(), 0, length), SEPARATOR, 0, 1);
             });

@@ -48,14 +48,14 @@ final class NameFilter implements RowFilter {
     NameBuffer buffer = new NameBuffer(table);
     this.foldingFilter =
         RowFilter.ofPredicate(row -> {
-          int length = buffer.loadFolded(row);
+          int length = glob.loadText(buffer, row);
           return glob.matchesSuffix(stateFunction.apply(row), buffer.getBytes(), 0, length);
         });
   }
 
   @Override
   public long filterWord(int firstRow, long candidates) {
-    long plainRows = candidates & ~columns.getUnicodeFoldingWord(firstRow / Long.SIZE);
+    long plainRows = candidates & ~glob.getFoldingWord(columns, firstRow / Long.SIZE);
     if (Long.bitCount(plainRows) < MIN_BULK_ROWS) {
       return foldingFilter.filterWord(firstRow, candidates);
     }

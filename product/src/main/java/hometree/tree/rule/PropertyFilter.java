@@ -68,14 +68,14 @@ final class PropertyFilter implements RowFilter, IntConsumer {
   static RowFilter createTextFilter(
       ReplicaSnapshot snapshot, AnnotationIndex annotations, String field, Glob glob) {
     NameBuffer buffer = new NameBuffer(snapshot.getTable());
-    long[] initialState = glob.createInitialState();
+
     return new PropertyFilter(
         snapshot,
         annotations,
         field::equals,
         row -> {
-          int length = buffer.loadFolded(row);
-          return glob.matchesSuffix(initialState, buffer.getBytes(), 0, length);
+          int length = glob.loadText(buffer, row);
+          return glob.matchesBytes(buffer.getBytes(), length);
         });
   }
 

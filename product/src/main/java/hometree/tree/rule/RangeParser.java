@@ -4,6 +4,7 @@ import static hometree.tree.rule.RuleScanner.SPACE;
 import static hometree.tree.rule.RuleScanner.TOKEN_END;
 import static hometree.tree.rule.RuleScanner.compilePattern;
 
+import hometree.tree.rule.Expression.Calendar;
 import hometree.tree.rule.Expression.Past;
 import hometree.tree.rule.Expression.Range;
 import hometree.tree.rule.Expression.Term;
@@ -15,27 +16,44 @@ import java.time.Period;
 import java.util.Locale;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Parses one value of a key that takes a number, a date, a comparison or a range. */
 final class RangeParser {
   private static final String DOTS = "(?:\\.{2,3}|…)";
   private static final String VALUE_END =
-      "(?:" + TOKEN_END + "|(?=" + DOTS + "|[" + RuleScanner.DOUBLE_QUOTES + "]))";
+      "(?:" + TOKEN_END + "|(?=" + DOTS + "|[–—-]\\d|[" + RuleScanner.DOUBLE_QUOTES + "]))";
   private static final Pattern QUOTE = compilePattern("[" + RuleScanner.DOUBLE_QUOTES + "]");
   private static final Pattern OPERATOR = compilePattern("(>=|<=|[<>=≥≤]|\\.\\.|…)" + SPACE + "*");
   private static final Pattern RANGE_DOTS = compilePattern(SPACE + "*" + DOTS);
+  private static final Pattern RANGE_WORD =
+      compilePattern(
+          "(?:%1$s+(?:to|until|till|through)%1$s+|%1$s*[–—]%1$s*|%1$s+-%1$s+|-)(?=\\d)"
+              .formatted(SPACE));
+  private static final Pattern OPEN_END =
+      compilePattern("%1$s+(?:to|until|till)%1$s+(?:today|now)".formatted(SPACE) + VALUE_END);
+  private static final Pattern STARS = compilePattern(SPACE + "+stars?" + VALUE_END);
+  private static final Pattern SHARED_UNIT =
+      compilePattern(
+          "(?!0[^.\\d])[\\d.]+" + RANGE_WORD + "[\\d.]+" + SPACE + "*[kmgtp]i?b?" + VALUE_END);
   private static final Pattern UPPER_BOUND = compilePattern(SPACE + "*(?=\\d)");
   private static final Pattern COUNT = compilePattern("\\d{1,9}" + VALUE_END);
   static final Pattern SIZE =
       compilePattern(
           "(\\d{1,19}(?:\\.\\d{1,9})?)(?:" + SPACE + "*(?:([kmgtp])(i?)b?|bytes?|b))?" + VALUE_END);
   private static final Pattern DATE =
-      compilePattern("(\\d{4})(?:[-/](\\d{1,2})(?:[-/](\\d{1,2}))?)?" + VALUE_END);
+      compilePattern(
+          "(\\d{4})(?:[-/.](\\d{1,2})(?:[-/.](\\d{1,2}))?)?(?!-\\d{1,3}(?!\\d))" + VALUE_END);
   private static final Pattern PAST =
       compilePattern(
           "(?:past|last)(?:-|%1$s)*+(\\d{1,4})(?:-|%1$s)*+(d|days?|w|weeks?|m|mo|months?|y|years?)"
                   .formatted(SPACE)
               + VALUE_END);
+  private static final Pattern PAST_UNIT =
+      compilePattern("past(?:-|" + SPACE + ")*+()(day|week|month|year)" + VALUE_END);
+  private static final Pattern NAMED_DAY = compilePattern("(?:today|(yesterday))" + VALUE_END);
+  private static final Pattern NAMED_PERIOD =
+      compilePattern("(?:this|(last))(?:[-_]|" + SPACE + ")*+(week|month|year)" + VALUE_END);
   private static final int MAX_PAST_COUNT = 9999;
 
   private final RuleScanner scanner;
@@ -59,19 +77,43 @@ final class RangeParser {
 
   private Term parseTerm() {
     int start = scanner.getPosition();
-    MatchResult past = scale == Scale.EPOCH_DAYS ? scanner.accept(PAST) : null;
-    if (past != null) {
-      return createPast(past);
+    Term relative = scale == Scale.EPOCH_DAYS ? parseRelativeDate() : null;
+    if (relative != null) {
+      return relative;
+    }
+    if (scale == Scale.BYTES && scanner.infersIntent() && scanner.isAt(SHARED_UNIT)) {
+      throw scanner.createError(start, "a unit after both bounds, as in 1MB..5MB");
     }
     Range range = parseRange();
+    if (scale == Scale.STARS) {
+      scanner.acceptInformal(STARS);
+    }
     if (range.min() > range.max()) {
       throw scanner.createError(start, "a range that is not empty, with the lower bound first");
     }
     return range;
   }
 
+  private @Nullable Term parseRelativeDate() {
+    MatchResult past = scanner.accept(scanner.isAt(PAST) ? PAST : PAST_UNIT);
+    if (past != null) {
+      return createPast(past);
+    }
+    MatchResult day = scanner.accept(NAMED_DAY);
+    if (day != null) {
+      return new Calendar(key, CalendarUnit.DAY, day.group(1) != null);
+    }
+    MatchResult period = scanner.accept(NAMED_PERIOD);
+    return period == null
+        ? null
+        : new Calendar(
+            key,
+            CalendarUnit.valueOf(period.group(2).toUpperCase(Locale.ROOT)),
+            period.group(1) != null);
+  }
+
   private Past createPast(MatchResult match) {
-    int count = Integer.parseInt(match.group(1));
+    int count = match.group(1).isEmpty() ? 1 : Integer.parseInt(match.group(1));
     Period period =
         switch (Character.toLowerCase(match.group(2).charAt(0))) {
           case 'd' -> Period.ofDays(count);
@@ -97,7 +139,10 @@ final class RangeParser {
         default -> new Range(key, scale.min, value.max());
       };
     }
-    if (scanner.accept(RANGE_DOTS) == null) {
+    if (scale == Scale.EPOCH_DAYS && scanner.acceptInformal(OPEN_END)) {
+      return new Range(key, value.min(), scale.max);
+    }
+    if (scanner.accept(RANGE_DOTS) == null && !scanner.acceptInformal(RANGE_WORD)) {
       return value;
     }
     long max = scanner.accept(UPPER_BOUND) == null ? scale.max : parseSingleValue().max();

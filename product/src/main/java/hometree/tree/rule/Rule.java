@@ -3,6 +3,7 @@ package hometree.tree.rule;
 import hometree.model.ErrorCode;
 import hometree.model.Fields;
 import hometree.model.HometreeException;
+import java.util.Set;
 import java.util.function.Predicate;
 
 /**
@@ -19,10 +20,18 @@ public final class Rule {
   /** The limit of nested parentheses. */
   public static final int MAX_DEPTH = 32;
 
+  /** The keys with which a search asks for directories too. */
+  private static final Set<Key> DIRECTORY_KEYS = Set.of(Key.TEXT, Key.NAME, Key.TAG, Key.NOTE);
+
+  private static final Set<Key> FILE_KEYS =
+      Set.of(Key.KIND, Key.EXT, Key.SIZE, Key.MODIFIED, Key.TAKEN, Key.COPIES);
+
   private final Expression expression;
+  private final boolean listsDirectories;
   private final String canonicalText;
 
-  private Rule(Expression expression) {
+  private Rule(Expression expression, boolean listsDirectories) {
+    this.listsDirectories = listsDirectories;
     this.expression = expression;
     this.canonicalText = requireLength(CanonicalForm.formatExpression(expression));
   }
@@ -31,10 +40,35 @@ public final class Rule {
    * Parses {@code text}.
    *
    * @throws HometreeException with {@link ErrorCode#INVALID_RULE}, the column and what was expected
-   *     if {@code text} is blank, malformed or over a limit
+   *     if {@code text} is blank, malformed, over a limit, or cannot mean what was intended
    */
   public static Rule parse(String text) {
-    return new Rule(RuleParser.parseRule(requireLength(text)));
+    return new Rule(RuleParser.parseTypedRule(requireLength(text)), false);
+  }
+
+  /**
+   * As {@link #parse}, but a rule that tests text and nothing that only files have matches
+   * directories too.
+   */
+  public static Rule parseSearch(String text) {
+    Rule rule = parse(text);
+    boolean listsDirectories =
+        !rule.matchesExactly()
+            && rule.expression.containsPositiveTerm(term -> DIRECTORY_KEYS.contains(term.key()))
+            && !rule.expression.containsTerm(term -> FILE_KEYS.contains(term.key()));
+    return listsDirectories ? new Rule(rule.expression, true) : rule;
+  }
+
+  /**
+   * As {@link #parse}, for a folder's rule: text that it refuses is taken literally, as version
+   * 0.1.0 did when it stored it.
+   */
+  public static Rule parseStored(String text) {
+    try {
+      return parse(text);
+    } catch (HometreeException _) {
+      return new Rule(RuleParser.parseLiteralRule(requireLength(text)), false);
+    }
   }
 
   /**
@@ -44,17 +78,22 @@ public final class Rule {
   public boolean dependsOn(Dependency dependency) {
     return switch (dependency) {
       case PROPERTIES -> true;
-      case REFERENCE_DATE -> expression.containsTerm(term -> term instanceof Expression.Past);
+      case REFERENCE_DATE ->
+          expression.containsTerm(
+              term -> term instanceof Expression.Past || term instanceof Expression.Calendar);
+      case COPIES ->
+          (hasKey(Key.TEXT) && expression.containsNegation())
+              || expression.containsTerm(term -> term.key().dependsOn(dependency));
       default -> expression.containsTerm(term -> term.key().dependsOn(dependency));
     };
   }
 
   /** Returns a test for the property fields whose change can alter whether a file matches. */
   public Predicate<String> createFieldTest() {
-    boolean readsTags = hasKey(Key.TAG);
+    boolean readsTags = hasKey(Key.TAG) || hasKey(Key.TEXT);
     boolean readsRating = hasKey(Key.RATING);
-    boolean readsNote = hasKey(Key.NOTE);
-    boolean readsDisplayName = hasKey(Key.NAME);
+    boolean readsNote = hasKey(Key.NOTE) || hasKey(Key.TEXT);
+    boolean readsDisplayName = hasKey(Key.NAME) || hasKey(Key.TEXT);
     return field ->
         field.equals(Fields.HIDDEN)
             || field.startsWith(Fields.EDGE_PREFIX)
@@ -69,6 +108,14 @@ public final class Rule {
     return expression.containsTerm(new Expression.Literal(Key.SHOW, "copies")::equals);
   }
 
+  boolean matchesExactly() {
+    return hasKey(Key.MATCH);
+  }
+
+  boolean listsDirectories() {
+    return listsDirectories;
+  }
+
   private boolean hasKey(Key key) {
     return expression.containsTerm(term -> term.key() == key);
   }
@@ -79,7 +126,9 @@ public final class Rule {
 
   @Override
   public boolean equals(Object other) {
-    return other instanceof Rule rule && canonicalText.equals(rule.canonicalText);
+    return other instanceof Rule rule
+        && canonicalText.equals(rule.canonicalText)
+        && listsDirectories == rule.listsDirectories;
   }
 
   @Override
@@ -87,7 +136,7 @@ public final class Rule {
     return canonicalText.hashCode();
   }
 
-  /** Returns the canonical text, which parses to an equal rule. */
+  /** Returns the canonical text, from which the same method parses an equal rule. */
   @Override
   public String toString() {
     return canonicalText;
@@ -95,7 +144,8 @@ public final class Rule {
 
   private static String requireLength(String text) {
     if (text.length() > MAX_LENGTH) {
-      throw new RuleScanner(text).createError(MAX_LENGTH, "at most " + MAX_LENGTH + " characters");
+      throw new RuleScanner(text, false)
+          .createError(MAX_LENGTH, "at most " + MAX_LENGTH + " characters");
     }
     return text;
   }

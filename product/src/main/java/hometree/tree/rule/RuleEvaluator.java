@@ -10,9 +10,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Finds the rows of one snapshot that match one rule. Not thread-safe.
  *
- * <p>Only live regular files on volumes that the tree shows can match. Files whose {@code hidden}
- * attribute is true, or that of a directory above them, match only rules that have a {@code
- * hidden:} term.
+ * <p>Only live regular files on volumes that the tree shows can match, and directories for some
+ * {@link Rule#parseSearch searches}. Files whose {@code hidden} attribute is true, or that of a
+ * directory above them, match only rules that have a {@code hidden:} term.
  */
 public final class RuleEvaluator {
   private final Rule rule;
@@ -78,7 +78,8 @@ public final class RuleEvaluator {
   }
 
   private long filterWord(RowFilter filter, int wordIndex, long mask) {
-    long liveFiles = snapshot.getLiveWord(wordIndex) & columns.getFileWord(wordIndex);
-    return filter.filterWord(wordIndex * Long.SIZE, liveFiles & mask);
+    long directories = rule.listsDirectories() ? columns.getDirectoryWord(wordIndex) : 0;
+    long entries = snapshot.getLiveWord(wordIndex) & (columns.getFileWord(wordIndex) | directories);
+    return filter.filterWord(wordIndex * Long.SIZE, entries & mask);
   }
 }

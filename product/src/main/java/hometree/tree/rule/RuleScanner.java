@@ -13,7 +13,7 @@ final class RuleScanner {
   static final String SPACE = "[\\s\\p{Z}\\uFEFF\\u200B]";
 
   /** Matches, without consuming, at the end of a token. */
-  static final String TOKEN_END = "(?=" + SPACE + "|[(),]|\\z)";
+  static final String TOKEN_END = "(?=" + SPACE + "|[(),;|]|\\z)";
 
   static final String DOUBLE_QUOTES = "\"“”„«»";
 
@@ -22,17 +22,28 @@ final class RuleScanner {
   private static final Pattern SPACES = compilePattern(SPACE + "*");
   private static final Pattern WORD = compilePattern("[^" + SPACE + "()" + DOUBLE_QUOTES + "]+");
   private static final Pattern VALUE = compilePattern("[^" + SPACE + "()," + DOUBLE_QUOTES + "]+");
+  private static final Pattern IDENTIFIER =
+      compilePattern("[^" + SPACE + "(),;|/" + DOUBLE_QUOTES + "]+");
   private static final Pattern EXCERPT = compilePattern("[^" + SPACE + "\\p{C}]{1,24}");
 
   private final String text;
+  private final boolean infersIntent;
   private int position;
 
-  RuleScanner(String text) {
+  RuleScanner(String text, boolean infersIntent) {
+    this.infersIntent = infersIntent;
     this.text = text;
   }
 
   static Pattern compilePattern(String regex) {
     return Pattern.compile(regex, Pattern.CASE_INSENSITIVE);
+  }
+
+  /**
+   * Returns whether informal spellings are operators and evident mistakes errors, or both are text.
+   */
+  boolean infersIntent() {
+    return infersIntent;
   }
 
   int getPosition() {
@@ -52,7 +63,24 @@ final class RuleScanner {
   }
 
   boolean isAt(Pattern pattern) {
-    return createMatcher(pattern, position).lookingAt();
+    return isAt(pattern, position);
+  }
+
+  boolean isAt(Pattern pattern, int index) {
+    return createMatcher(pattern, index).lookingAt();
+  }
+
+  /** Returns the index after {@code pattern} if it matches here, or else -1. Consumes nothing. */
+  int findEnd(Pattern pattern) {
+    Matcher matcher = createMatcher(pattern, position);
+    return matcher.lookingAt() ? matcher.end() : -1;
+  }
+
+  /**
+   * Consumes {@code pattern} if it matches here and {@link #infersIntent}; returns whether it did.
+   */
+  boolean acceptInformal(Pattern pattern) {
+    return infersIntent && accept(pattern) != null;
   }
 
   /** Consumes {@code pattern} if it matches here; otherwise returns null and consumes nothing. */
@@ -76,12 +104,13 @@ final class RuleScanner {
   /**
    * Reads quoted or unquoted text and returns it in the syntax of {@link Glob}.
    *
-   * @param isListItem whether a comma ends unquoted text
+   * @param key the key whose value this is, which decides what ends unquoted text; null for a word
    */
-  String readGlob(boolean isListItem, String expectation) {
+  String readGlob(@Nullable Key key, String expectation) {
     String closingQuotes = findClosingQuotes();
     if (closingQuotes.isEmpty()) {
-      return expect(isListItem ? VALUE : WORD, expectation).group().replace("\\", "\\\\");
+      Pattern value = infersIntent && (key == Key.EXT || key == Key.KIND) ? IDENTIFIER : VALUE;
+      return expect(key == null ? WORD : value, expectation).group().replace("\\", "\\\\");
     }
     int start = position++;
     StringBuilder glob = new StringBuilder();
@@ -131,6 +160,6 @@ final class RuleScanner {
   }
 
   private Matcher createMatcher(Pattern pattern, int index) {
-    return pattern.matcher(text).region(index, text.length());
+    return pattern.matcher(text).region(index, text.length()).useTransparentBounds(true);
   }
 }

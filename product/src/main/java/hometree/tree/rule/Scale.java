@@ -10,7 +10,7 @@ enum Scale {
   EPOCH_DAYS(
       LocalDate.of(0, 1, 1).toEpochDay(),
       LocalDate.of(9999, 12, 31).toEpochDay(),
-      "a date such as 2019, >=2019-06, 2018-06-30..2020 or past-14d");
+      "a date such as 2019, >=2019-06, 2018-06-30..2020, today or past-14d");
 
   final long min;
   final long max;

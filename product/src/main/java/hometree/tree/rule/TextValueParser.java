@@ -24,19 +24,25 @@ final class TextValueParser {
           case KIND -> "one of the kinds " + KINDS;
           case HIDDEN -> "true or false";
           case SHOW -> "copies";
+          case MATCH -> "exact";
+          case CLUTTER -> "include, exclude or only";
           case UNDER -> "a path that starts with /Devices";
           default -> "a value for " + key.getText();
         };
-    String glob = scanner.readGlob(true, expectation);
+    String glob = scanner.readGlob(key, expectation);
     String text = Names.foldText(Glob.unescapeText(glob));
     Term term =
         switch (key) {
           case KIND -> createKind(text);
           case HIDDEN -> createHidden(text);
-          case SHOW -> text.equals("copies") ? new Literal(Key.SHOW, text) : null;
+          case SHOW, MATCH -> text.equals(expectation) ? new Literal(key, text) : null;
+          case CLUTTER ->
+              Arrays.stream(ClutterMode.values()).anyMatch(mode -> mode.getText().equals(text))
+                  ? new Literal(key, text)
+                  : null;
           case UNDER -> createUnder(text);
           case EXT -> createExtension(Glob.normalizePattern(glob));
-          case PATH, NOTE -> createSubstring(key, glob);
+          case PATH, NOTE, TEXT -> createSubstring(key, glob);
           default -> new Pattern(key, Glob.normalizePattern(glob));
         };
     if (term == null) {

@@ -33,6 +33,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -123,6 +124,16 @@ final class IndexFixture {
                 0,
                 annotations,
                 new RoaringBitmap()));
+      }
+
+      @Override
+      public void forEachChild(int container, IntConsumer action) {
+        snapshot.forEachChild(container, action);
+      }
+
+      @Override
+      public boolean addDescendants(IntArrayList pending, IntArrayList rows, int limit) {
+        throw new UnsupportedOperationException("only incremental updates visit descendants");
       }
 
       @Override

@@ -40,6 +40,7 @@ public final class RuleBenchmark {
           "holiday OR invoice OR readme",
           "path:src/holiday",
           "img",
+          "4711",
           "copies:1");
 
   private RuleBenchmark() {}

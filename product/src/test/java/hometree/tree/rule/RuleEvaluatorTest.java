@@ -13,7 +13,9 @@ import hometree.store.index.PageAllocator;
 import hometree.store.index.ReplicaSnapshot;
 import hometree.tree.column.Kind;
 import hometree.tree.column.Names;
+import hometree.tree.column.ReferenceOrder;
 import hometree.tree.column.RowColumns;
+import hometree.tree.column.SearchFolding;
 import hometree.tree.column.TestKinds;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -96,8 +98,8 @@ class RuleEvaluatorTest {
         expected.set(snapshot.findRow(RecordKey.ofEntity(file.id())));
       }
     }
-    Rule rule = Rule.parse(query.text());
-    assertThat(Rule.parse(rule.toString()).getExpression()).isEqualTo(rule.getExpression());
+    Rule rule = Rule.parseStored(query.text());
+    assertThat(Rule.parseStored(rule.toString()).getExpression()).isEqualTo(rule.getExpression());
     RuleEvaluator evaluator =
         new RuleEvaluator(rule, snapshot, columns, fixture.createResolver(snapshot));
     assertThat(evaluator.findMatchingRows()).as("%s", query.text()).isEqualTo(expected);
@@ -112,7 +114,7 @@ class RuleEvaluatorTest {
   private static void checkColumns(File file, ReplicaSnapshot snapshot, RowColumns columns) {
     int row = snapshot.findRow(RecordKey.ofEntity(file.id()));
     assertThat(columns.getNameHash(row)).isEqualTo(Names.computeHash(file.name()));
-    assertThat(columns.getSortPrefix(row)).isEqualTo(Names.computeSortPrefix(file.name()));
+    assertThat(columns.getSortPrefix(row)).isEqualTo(ReferenceOrder.computeSortPrefix(file.name()));
   }
 
   private void addDirectories() {
@@ -199,7 +201,10 @@ class RuleEvaluatorTest {
     int number = random.nextInt(6);
     LocalDate day = LocalDate.of(2019, 12, 29).plusDays(number);
     return switch (random.nextInt(15)) {
-      case 0 -> new Query('"' + word + '"', file -> hasName(file, hasWord));
+      case 0 ->
+          new Query(
+              '"' + word + '"',
+              file -> hasText(file, hasWord) || isInDirectoryWithWord(file, word));
       case 1 -> new Query("name:\"" + glob + '"', file -> hasName(file, matchesGlob));
       case 2 ->
           new Query(
@@ -259,14 +264,29 @@ class RuleEvaluatorTest {
 
   private static Predicate<String> compileGlob(String glob) {
     String regex =
-        Pattern.quote(Names.foldText(glob)).replace("*", "\\E.*\\Q").replace("?", "\\E.\\Q");
+        Pattern.quote(SearchFolding.foldText(glob))
+            .replace("*", "\\E.*\\Q")
+            .replace("?", "\\E.\\Q");
     Predicate<String> predicate = Pattern.compile(regex).asMatchPredicate();
-    return text -> predicate.test(Names.foldText(text));
+    return text -> predicate.test(SearchFolding.foldText(text));
   }
 
   private static boolean hasName(File file, Predicate<String> predicate) {
     return predicate.test(file.name())
         || predicate.test(file.properties().getOrDefault(Fields.DISPLAY_NAME, file.name()));
+  }
+
+  /** A directory's name is a word and a number, which only punctuation separates. */
+  private static boolean isInDirectoryWithWord(File file, String word) {
+    return word.matches(".*[_\\[]") && file.directory().path().contains("/" + word);
+  }
+
+  private static boolean hasText(File file, Predicate<String> predicate) {
+    return hasName(file, predicate)
+        || predicate.test(file.properties().getOrDefault(Fields.NOTE, ""))
+        || file.properties().keySet().stream()
+            .filter(field -> field.startsWith(Fields.TAG_PREFIX))
+            .anyMatch(field -> predicate.test(field.substring(Fields.TAG_PREFIX.length())));
   }
 
   private static boolean isHidden(File file) {

@@ -15,6 +15,7 @@ class RuleTest {
   private static final List<String> FRAGMENTS =
       List.of(
           ("kind:|ext:|name:|path:|under:/Devices/|device:|tag:|note:|rating:|hidden:|size:|taken:"
+                  + "|!|;|&| to |today|.jpg|#|=|clutter:only"
                   + "|modified:|photo|true|2019|-06|0000|9999|past-|14|d|y|..|>|<=|0|5|.|MB| | | | OR "
                   + "| and |NOT |-|(|)|\"|“|”|'|\\|*|?|,|:|/|a|B|ß|İ|e\u0301|\u0301|😀|\uD83D|\r\n|\uFEFF|\0")
               .split("\\|"));
@@ -30,7 +31,7 @@ class RuleTest {
           size > 1.5KiB                          | size:>=1537
           size:1 kb .. 2 kb                      | size:1000..2000
           size:"<1 MB"                           | size:<=999999
-          size:10 budget                         | name:*budget* size:10
+          size:10 budget                         | size:10 text:*budget*
           ext:.JPG , *.png                       | ext:jpg,png
           ext:tar.gz                             | name:*.tar.gz
           under:“/Devices/NAS/Home videos/”      | under:"/devices/nas/home videos"
@@ -40,13 +41,31 @@ class RuleTest {
           taken:2018-06..2020                    | taken:2018-06-01..2020-12-31
           taken:>2019                            | taken:>=2020-01-01
           taken:..2020/2                         | taken:<=2020-02-29
+          taken:2018 to 2020                     | taken:2018-01-01..2020-12-31
+          taken:2018-2020                        | taken:2018-01-01..2020-12-31
+          taken:2018-06 – 2020                   | taken:2018-06-01..2020-12-31
+          rating:3-4 size:1MB to 2MB             | rating:3..4 size:1000000..2000000
+          taken:2018 to today rating:5 stars     | rating:5 taken:>=2018-01-01
+          tag:Italy 2019 size > 1                | size:>=2 (tag:"italy 2019" OR tag:italy text:*2019*)
+          -tag:a b                               | -tag:a text:*b*
+          modified:Today                         | modified:today
+          modified:last month                    | modified:last-month
+          ext:pdf;docx                           | ext:docx,pdf
+          `ext:pdf|docx; odt/txt`                | ext:docx,odt,pdf,txt
+          kind:photo, rating:5; ext:jpg & a      | ext:jpg kind:photo rating:5 text:*a*
+          !tax !(a OR b)                         | -text:*a*,*b* -text:*tax*
+          kind != photo                          | -kind:photo
+          kind==photo tag：a                     | kind:photo tag:a
+          artist - title                         | text:*artist* text:*title*
+          +tax, invoice                          | text:*invoice* text:*tax*
+          `#tax`                                 | tag:tax OR text:"*#tax*"
           rating:4..                             | rating:>=4
-          b AND ((a)) b                          | name:*a* name:*b*
-          a b OR c                               | name:*a* name:*b* OR name:*c*
-          a (c OR size:1)                        | name:*a* (name:*c* OR size:1)
-          NOT -a –path:node_modules              | -path:*node_modules* name:*a*
-          mom's '90s                             | name:"*'90s*" name:"*mom's*"
-          "what\\?" 12:30                        | name:"*12:30*" name:"*what\\?*"
+          b AND ((a)) b                          | text:*a* text:*b*
+          a b OR c                               | text:*a* text:*b* OR text:*c*
+          a (c OR size:1)                        | (size:1 OR text:*c*) text:*a*
+          NOT -a –path:node_modules              | -path:*node_modules* text:*a*
+          mom's '90s                             | text:"*'90s*" text:"*mom's*"
+          "what\\?" 12:30                        | text:"*12:30*" text:"*what\\?*"
           """)
   void parsesTypedFormsToTheCanonicalForm(String typed, String canonical) {
     assertThat(Rule.parse(typed)).hasToString(canonical).isEqualTo(Rule.parse(canonical));
@@ -74,7 +93,9 @@ class RuleTest {
           name:"abc             | 10 | column 6
           name:IMG(1).jpg       | 9  | in quotes
           tag: kind:photo       | 6  | a value for tag
-          artist - title        | 9  | literal dash
+          kind:audio - title    | 13 | literal dash
+          taken:2019-06-300     | 7  | a date such as
+          -clutter:include      | 1  | whole rule
           size:10XB             | 6  | a size
           size:1,5MB            | 7  | without commas
           size:99999999PB       | 6  | a size
@@ -92,6 +113,34 @@ class RuleTest {
             HometreeException.class, e -> assertThat(e.getCode()).isEqualTo(ErrorCode.INVALID_RULE))
         .hasMessageContaining("at column " + column + ":")
         .hasMessageContaining(expectation);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "kind:photo kind:video, no file matches both",
+    "taken:2018 taken:2019, no file matches both",
+    "device:a device:b, no file matches both",
+    "ext:pdf docx, commas between",
+    "kind:photo or video, commas between",
+    "taken:2018 and 2019, commas between",
+    "taken:2019 June, 2019-06",
+    "taken:2020 to 2018, lower bound first",
+    "tag:a;b, commas between",
+    "ext:-pdf, write -ext:",
+    "kind:photo not tax, directly before",
+    "kind:photo before 2020, taken:<2020",
+    "kind:video >1GB, a key before",
+    "match=1, one of the keys",
+    "ext:pdf;, a value",
+    "size:1 to 5 MB, both bounds",
+    "*.pdf;*.docx, ext:pdf",
+    "ext:pdf+docx, commas between",
+    "a|b, OR between",
+    "tax and not draft, directly before"
+  })
+  void refusesEvidentMistakeUnlessStored(String text, String expectation) {
+    assertThatThrownBy(() -> Rule.parse(text)).hasMessageContaining(expectation);
+    assertThat(Rule.parseStored(text).getExpression()).isEqualTo(RuleParser.parseLiteralRule(text));
   }
 
   @Test
@@ -133,7 +182,7 @@ class RuleTest {
         continue;
       }
       acceptedCount++;
-      assertThat(Rule.parse(rule.toString()).getExpression())
+      assertThat(Rule.parseStored(rule.toString()).getExpression())
           .as("%s", text)
           .isEqualTo(rule.getExpression());
     }

@@ -5,6 +5,7 @@ import hometree.harness.Json;
 import hometree.harness.Stopwatch;
 import hometree.harness.process.CommandResult;
 import hometree.harness.process.DeviceProcess;
+import hometree.harness.process.MountProcess;
 import hometree.harness.web.Browser;
 import hometree.harness.web.ChromiumBrowser;
 import hometree.harness.workload.StandardFolders;

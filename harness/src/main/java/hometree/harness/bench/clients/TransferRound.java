@@ -2,6 +2,7 @@ package hometree.harness.bench.clients;
 
 import hometree.harness.bench.household.BenchHousehold;
 import hometree.harness.process.DeviceProcess;
+import hometree.harness.process.MountProcess;
 import java.io.IOException;
 import java.nio.file.Path;
 

@@ -108,15 +108,24 @@ final class NewRuleScenario {
               "ext:pdf,docx size:<" + size,
               (file, name) ->
                   (name.endsWith(".pdf") || name.endsWith(".docx")) && file.size() < size);
-      case 2 -> new CheckedRule(digits, (_, name) -> name.contains(digits));
+      // The size term leaves out directories, which the ground truth lacks.
+      case 2 ->
+          new CheckedRule(digits + " size:>=0", (file, name) -> hasNumber(file, name, digits));
       case 3 ->
           new CheckedRule(
               "(name:*" + word + "* OR kind:video) -" + digits,
-              (_, name) ->
+              (file, name) ->
                   (name.contains(word) || name.endsWith(".mp4") || name.endsWith(".mov"))
-                      && !name.contains(digits));
+                      && !hasNumber(file, name, digits));
       default -> createCaptureDateRule(LocalDate.of(2010, 1, 1).plusMonths(random.nextInt(150)));
     };
+  }
+
+  /** Returns whether {@code digits} is part of {@code name}, or a word of a directory's name. */
+  private static boolean hasNumber(ListedFile file, String name, String digits) {
+    return name.contains(digits)
+        || (file.path().contains(digits)
+            && file.path().matches(".*[/ _.(-]" + digits + "([ _.)-].*)?/.*"));
   }
 
   /** The photos on the NAS are never edited, so their capture date is their mtime in UTC. */

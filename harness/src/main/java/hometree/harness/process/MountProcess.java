@@ -1,9 +1,7 @@
-package hometree.harness.bench.clients;
+package hometree.harness.process;
 
 import hometree.harness.Concurrency;
 import hometree.harness.HarnessException;
-import hometree.harness.process.ChildProcesses;
-import hometree.harness.process.DeviceProcess;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -11,14 +9,14 @@ import java.time.Duration;
 import java.util.List;
 
 /** A running {@code hometree mount}. */
-final class MountProcess implements AutoCloseable {
+public final class MountProcess implements AutoCloseable {
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
   private final Path mountPoint;
   private final Process process;
 
   /** Returns as soon as {@code mountPoint} shows the tree. */
-  MountProcess(DeviceProcess device, Path mountPoint) {
+  public MountProcess(DeviceProcess device, Path mountPoint) {
     this.mountPoint = mountPoint;
     process =
         ChildProcesses.startProcess(
@@ -30,7 +28,7 @@ final class MountProcess implements AutoCloseable {
         "the mount at " + mountPoint, TIMEOUT, () -> Files.exists(mountPoint.resolve("Devices")));
   }
 
-  String getLocalPath(String treePath) {
+  public String getLocalPath(String treePath) {
     return mountPoint + treePath;
   }
 

@@ -1,0 +1,99 @@
+package hometree.tree.clutter;
+
+import hometree.tree.column.ExtensionCodes;
+import hometree.tree.column.NameBuffer;
+import hometree.tree.column.Names;
+import hometree.tree.column.NaturalKey;
+import hometree.tree.column.RowColumns;
+import hometree.tree.rule.Glob;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntConsumer;
+
+/**
+ * Finds which of many globs match the name of a row. Each glob is indexed by a derived column (the
+ * name's hash, its first character or its extension), so most names are never read. Immutable.
+ */
+final class NameMatcher {
+  private static final int HASH_MASK = (1 << 12) - 1;
+  private static final int BYTE_VALUES = 256;
+  private static final int[] NO_INDEXES = {};
+
+  private final Glob[] globs;
+  private final int[][] indexesByHash = createTable(HASH_MASK + 1);
+  private final int[][] indexesByFirstByte = createTable(BYTE_VALUES);
+  private final int[][] indexesByExtension = createTable(ExtensionCodes.CODE_COUNT);
+
+  /** Each of {@code patterns} is folded and has no backslash. */
+  NameMatcher(List<String> patterns) {
+    globs = patterns.stream().map(Glob::new).toArray(Glob[]::new);
+    for (int index = 0; index < globs.length; index++) {
+      indexPattern(patterns.get(index), index);
+    }
+  }
+
+  /** Returns false only if no glob matches {@code row}, without reading its name. */
+  boolean mayMatch(RowColumns columns, int row) {
+    return (indexesByHash[columns.getNameHash(row) & HASH_MASK].length
+            | indexesByFirstByte[getFirstByte(columns, row)].length
+            | indexesByExtension[columns.getExtensionCode(row)].length)
+        != 0;
+  }
+
+  /** Visits the index of each glob that matches {@code row}. */
+  void forEachMatch(RowColumns columns, int row, NameBuffer buffer, IntConsumer action) {
+    if (!mayMatch(columns, row)) {
+      return;
+    }
+    int length = buffer.loadFolded(row);
+    byte[] name = buffer.getBytes();
+    testGlobs(indexesByHash[columns.getNameHash(row) & HASH_MASK], name, length, action);
+    testGlobs(indexesByFirstByte[getFirstByte(columns, row)], name, length, action);
+    testGlobs(indexesByExtension[columns.getExtensionCode(row)], name, length, action);
+  }
+
+  private void testGlobs(int[] indexes, byte[] name, int length, IntConsumer action) {
+    for (int index : indexes) {
+      if (globs[index].matchesBytes(name, length)) {
+        action.accept(index);
+      }
+    }
+  }
+
+  private void indexPattern(String pattern, int index) {
+    String[] literals = pattern.split("[*?]", -1);
+    String suffix = literals[literals.length - 1];
+    if (literals.length == 1) {
+      addIndex(indexesByHash, Names.computeHash(pattern) & HASH_MASK, index);
+    } else if (literals[0].matches("[ -~&&[^0-9']].*")) {
+      addIndex(indexesByFirstByte, NaturalKey.encodeName(literals[0])[0], index);
+    } else if (suffix.contains(".")) {
+      int code = ExtensionCodes.encodeExtension(Names.getExtension("a" + suffix));
+      addIndex(indexesByExtension, code, index);
+      if (ExtensionCodes.getAlternativeCode(code) != code) {
+        addIndex(indexesByExtension, ExtensionCodes.getAlternativeCode(code), index);
+      }
+      // A leading dot starts no extension.
+      addIndex(indexesByFirstByte, '.', index);
+    } else {
+      for (int value = 0; value < BYTE_VALUES; value++) {
+        addIndex(indexesByFirstByte, value, index);
+      }
+    }
+  }
+
+  private static int getFirstByte(RowColumns columns, int row) {
+    return (int) (columns.getSortPrefix(row) >>> (Long.SIZE - Byte.SIZE));
+  }
+
+  private static void addIndex(int[][] table, int key, int index) {
+    table[key] = Arrays.copyOf(table[key], table[key].length + 1);
+    table[key][table[key].length - 1] = index;
+  }
+
+  private static int[][] createTable(int size) {
+    int[][] table = new int[size][];
+    Arrays.fill(table, NO_INDEXES);
+    return table;
+  }
+}

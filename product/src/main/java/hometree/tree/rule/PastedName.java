@@ -1,0 +1,48 @@
+package hometree.tree.rule;
+
+import static hometree.tree.rule.RuleScanner.compilePattern;
+
+import java.util.List;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Recognizes a rule that is one file name or path, in which operators are ordinary text. */
+final class PastedName {
+  /** One line that ends with an extension, and starts with neither a negation nor a quote. */
+  private static final Pattern FILE_NAME =
+      compilePattern("[^-*\"\\p{Cntrl}][^*\\p{Cntrl}]{0,400}\\.\\d?[a-z][a-z0-9]{0,6}");
+
+  /** As in "Note: call back.txt", which is no term. */
+  private static final Pattern HEADING = Pattern.compile("\\p{Lu}\\p{Ll}+: ");
+
+  private static final Pattern UNKNOWN_KEY = Pattern.compile("(?<!\\S)[a-z]{2,}:\\S");
+
+  /** A path on a local disk, and the suffix that makes a clashing name unique. */
+  private static final Pattern DECORATION =
+      compilePattern("^(?:~?/(?!devices/).*/|[a-z]:(?=\\\\).*\\\\)|~[0-9a-z]{7,}(?=\\.\\w+$)");
+
+  private PastedName() {}
+
+  /**
+   * Returns the search for the name in {@code text}, or null if it is none or has a {@code term}.
+   */
+  static @Nullable Expression createExpression(String text, Pattern term) {
+    String name = text.strip();
+    if (!FILE_NAME.matcher(name).matches()
+        || UNKNOWN_KEY.matcher(name).find()
+        || term.matcher(HEADING.matcher(name).replaceAll(" ")).find()) {
+      return null;
+    }
+    return CanonicalForm.createOr(
+        List.of(createTerm(name), createTerm(DECORATION.matcher(name).replaceAll(""))));
+  }
+
+  /** Returns whether {@code text} has parts that the name on disk may lack. */
+  static boolean isDecorated(String text) {
+    return DECORATION.matcher(text.strip()).find();
+  }
+
+  private static Expression createTerm(String name) {
+    return TextValueParser.createSubstring(Key.TEXT, Glob.escapeText(name));
+  }
+}
