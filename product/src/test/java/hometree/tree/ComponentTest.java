@@ -99,6 +99,21 @@ class ComponentTest extends TreeFixture {
   }
 
   @Test
+  void pagingKeepsAMemberWhoseNameEqualsTheDisplayName() {
+    editor.createFolder("/Photos", "kind:photo", List.of());
+    setField(original, "display_name", "original.jpg");
+    setField(moved, "note", "primary");
+    connectEntries(original, moved);
+    PageRequest request = PageRequest.ofFirst(SortKey.NAME, false, 1);
+
+    Page<Entry> first = tree.getView().list("/Photos", request);
+    Page<Entry> second = tree.getView().list("/Photos", request.withCursor(first.nextCursor()));
+
+    assertThat(first.entries()).extracting(Entry::recordId).containsExactly(original);
+    assertThat(second.entries()).extracting(Entry::recordId).containsExactly(moved);
+  }
+
+  @Test
   void aHiddenDirectoryHidesItsSubtreeAlsoAfterAMove() {
     Id directory = create(createBody(RecordType.DIRECTORY, volume, "private"));
     Id copy = create(createBody(RecordType.DIRECTORY, volume, "copy"));

@@ -138,7 +138,10 @@ final class ReferenceTree {
     Comparator<String> byName = ReferenceOrder.NAMES;
     Comparator<Item> order =
         switch (sort) {
-          case NAME -> Comparator.comparing(Item::baseName, byName).thenComparing(Item::nameId);
+          case NAME ->
+              Comparator.comparing(Item::baseName, byName)
+                  .thenComparing(Item::nameId)
+                  .thenComparing(item -> !item.id().equals(item.nameId()));
           case MODIFIED -> Comparator.comparingLong(item -> getBody(item.id()).modifiedMillis());
           case TAKEN -> Comparator.comparing(item -> getTaken(item.id()));
           case SIZE -> Comparator.comparingLong(item -> getBody(item.id()).size());
@@ -240,7 +243,12 @@ final class ReferenceTree {
     if (findProperty(id, Fields.DISPLAY_NAME) != null && takesDisplayName(id)) {
       return 2;
     }
-    return annotationFields.stream().anyMatch(field -> findProperty(id, field) != null) ? 1 : 0;
+    // A value that has lost to a removal on another member is an open conflict, and counts.
+    boolean hasValue =
+        listMembers(id).stream()
+            .flatMap(member -> annotationFields.stream().map(field -> new RecordKey(member, field)))
+            .anyMatch(this::isLive);
+    return hasValue ? 1 : 0;
   }
 
   private boolean hasHiddenFlag(Id id) {

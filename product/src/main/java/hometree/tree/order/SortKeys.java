@@ -1,5 +1,6 @@
 package hometree.tree.order;
 
+import hometree.model.RecordType;
 import hometree.store.index.RecordTable;
 import hometree.tree.column.LocalTimes;
 import hometree.tree.column.NameBuffer;
@@ -120,7 +121,10 @@ public final class SortKeys {
   private long getLaterWord(int row, int level) {
     return switch (level) {
       case STREAM -> table.getRecordId(table.getRecord(row)).stream() ^ Long.MIN_VALUE;
-      case SEQUENCE -> table.getRecordId(table.getRecord(row)).sequence();
+      // An entry can be listed beside its own display name row, which stands for another member.
+      case SEQUENCE ->
+          table.getRecordId(table.getRecord(row)).sequence() * 2
+              + (table.getType(row) == RecordType.PROPERTY ? 1 : 0);
       case ROW -> row;
       default -> getNameWord(row, level * Long.BYTES) ^ Long.MIN_VALUE;
     };
