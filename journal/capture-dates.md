@@ -23,8 +23,8 @@ That search was tested on generated Apple and `udta` dates, not on files of real
 ## Agreement with ExifTool 12.57
 
 - 29 generated files (`CaptureDateReaderTest`): all agree.
-- 284 files of the two projects' test data, 155 of them dated: 261 agree. Of the other 23, 12 are formats that are not read (CRW 6, X3F 2,
-  MRW, JPEG XL, DV, a 1998 Casio segment), 6 have an IPTC or XMP day without a time, 1 differs in seconds that ExifTool drops, and 4 are
+- 284 files of the two projects' test data, 155 of them dated: 261 agree. Of the other 23, 13 are formats that are not read (CRW 7, X3F 2,
+  MRW, JPEG XL, DV, a 1998 Casio segment), 5 have an IPTC or XMP day without a time, 1 differs in seconds that ExifTool drops, and 4 are
   not found (a JPEG without an image, EXIF as PNG text, a split XMP packet, a nonstandard date format).
 
 A wrong turn in the test: ffmpeg's `h264_metadata` filter puts user data after the slice, where ExifTool does not look. The sample
