@@ -22,6 +22,9 @@ final class PinCommand implements Runnable {
       description = "Wait for the downloads; exit with status 3 if something cannot be fetched.")
   boolean waitEnabled;
 
+  @Option(names = "--thumbnails", description = "Keep only the thumbnails of photos and videos.")
+  boolean thumbnailsOnly;
+
   private final CommandContext context;
 
   PinCommand(CommandContext context) {
@@ -33,7 +36,9 @@ final class PinCommand implements Runnable {
     ApiRequest request =
         path == null
             ? ApiRequest.get("/v1/pins")
-            : new ApiRequest("PUT", "/v1/pins").withPath(path);
+            : new ApiRequest("PUT", "/v1/pins")
+                .withPath(path)
+                .withParameter("thumbnails", thumbnailsOnly);
     JsonNode response = context.getClient().sendRequest(request);
     JsonNode report = waitEnabled ? waitForDownloads(response) : response;
     context.printResult(report, () -> printReport(context.getTerminal(), report));
@@ -53,7 +58,7 @@ final class PinCommand implements Runnable {
     Table table = new Table("PIN", "STATE", "FILES", "SIZE", "MISSING").alignRight(2, 3, 4);
     for (JsonNode pin : report.path("pins")) {
       table.addRow(
-          pin.path("path").asText(),
+          pin.path("path").asText() + (pin.path("thumbnails").asBoolean() ? " (thumbnails)" : ""),
           pin.path("ready").asBoolean() ? "ready" : pin.path("problem").asText("incomplete"),
           Formats.formatCount(pin.path("file_count").asLong()),
           Formats.formatSize(pin.path("total_bytes").asLong()),

@@ -7,6 +7,8 @@ import hometree.media.thumbnail.ProgramRunner;
 import hometree.media.thumbnail.ThumbnailRenderer;
 import hometree.media.thumbnail.ThumbnailSize;
 import hometree.model.DeviceId;
+import hometree.model.ErrorCode;
+import hometree.model.HometreeException;
 import hometree.model.Id;
 import hometree.replication.Replica;
 import hometree.scan.LocalFiles;
@@ -38,6 +40,7 @@ public final class ContentService implements AutoCloseable {
   private final FileOpener opener;
   private final Derivations derivations;
   private final ThumbnailRenderer renderer;
+  private final ThumbnailCache thumbnails;
   private final ContentServer server;
   private final PinCopier pinCopier;
   private volatile ContentSettings settings;
@@ -56,7 +59,7 @@ public final class ContentService implements AutoCloseable {
     // The directory names carry the version of the cache format.
     cache = new ContentCache(cacheDirectory.resolve("files-1"), settings.cacheBytes());
     renderer = new ThumbnailRenderer(programRunner, cacheDirectory.resolve("rendering"));
-    ThumbnailCache thumbnails = new ThumbnailCache(cacheDirectory, renderer);
+    thumbnails = new ThumbnailCache(cacheDirectory, renderer);
     ContentThrottle throttle = new ContentThrottle(peers, System::nanoTime);
     pool = new ConnectionPool(peers, throttle);
     reachability = new Reachability(replica, localFiles, peers, pool);
@@ -178,6 +181,23 @@ public final class ContentService implements AutoCloseable {
       Path mount = localFiles.findMountDirectory(file);
       return mount != null && resultsByMount.computeIfAbsent(mount, cache::isOnSameDisk);
     };
+  }
+
+  public ContentCache getThumbnailCache() {
+    return thumbnails.getCache(ThumbnailSize.THUMBNAIL);
+  }
+
+  /** As {@link #copyPinned}, for the thumbnail of {@code key} or the fact that it has none. */
+  public void copyPinnedThumbnail(ContentKey key) {
+    try {
+      DerivedData thumbnail = getThumbnail(key.file(), "its thumbnail", ThumbnailSize.THUMBNAIL);
+      thumbnails.pinThumbnail(key.file(), thumbnail);
+    } catch (HometreeException e) {
+      if (e.getCode() != ErrorCode.UNSUPPORTED_MEDIA) {
+        throw e;
+      }
+      thumbnails.pinAbsence(key);
+    }
   }
 
   /** Returns the connected devices and online volumes, to detect when a retry may succeed. */

@@ -45,11 +45,17 @@ final class PinCopier {
         lease.commitPin();
       }
     } catch (IOException e) {
-      throw new HometreeException(
-          ErrorCode.STORAGE_FAILURE,
-          "it cannot be stored (" + e.getMessage() + "); free space on the state directory's disk",
-          e);
+      throw createStorageFailure(e);
     }
+  }
+
+  static HometreeException createStorageFailure(IOException cause) {
+    return new HometreeException(
+        ErrorCode.STORAGE_FAILURE,
+        "it cannot be stored ("
+            + cause.getMessage()
+            + "); free space on the state directory's disk",
+        cause);
   }
 
   private static boolean copyChunks(

@@ -7,6 +7,7 @@ import hometree.content.cache.ContentKey;
 import hometree.media.MediaSource;
 import hometree.media.thumbnail.ThumbnailRenderer;
 import hometree.media.thumbnail.ThumbnailSize;
+import hometree.model.Id;
 import hometree.store.DirectoryTrees;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -20,6 +21,9 @@ import org.slf4j.LoggerFactory;
 /** Thumbnails by content version, in one cache per size so that no download displaces them. */
 final class ThumbnailCache {
   private static final long CAPACITY_BYTES = 1L << 30;
+
+  /** The length of an entry that records a pinned file without a thumbnail. */
+  private static final int ABSENCE_BYTES = 1;
 
   private final Map<ThumbnailSize, ContentCache> caches;
   private final ThumbnailRenderer renderer;
@@ -42,9 +46,9 @@ final class ThumbnailCache {
 
   /** Returns the cached thumbnail of {@code source}, or caches the one from {@code loader}. */
   byte[] getThumbnail(ContentKey source, ThumbnailSize size, Supplier<byte[]> loader) {
-    ContentCache cache = Objects.requireNonNull(caches.get(size));
+    ContentCache cache = getCache(size);
     byte[] cached = findThumbnail(cache, source);
-    if (cached != null) {
+    if (cached != null && cached.length > ABSENCE_BYTES) {
       return cached;
     }
     byte[] jpeg = loader.get();
@@ -56,6 +60,30 @@ final class ThumbnailCache {
       }
     }
     return jpeg;
+  }
+
+  ContentCache getCache(ThumbnailSize size) {
+    return Objects.requireNonNull(caches.get(size));
+  }
+
+  /** Stores the {@code thumbnail} of {@code file} durably, exempt from eviction. */
+  void pinThumbnail(Id file, DerivedData thumbnail) {
+    ContentKey key = new ContentKey(file, thumbnail.contentVersion(), thumbnail.bytes().length);
+    try (CacheLease lease = getCache(ThumbnailSize.THUMBNAIL).acquireLease(key)) {
+      if (lease == null) {
+        throw new IOException("the cache file cannot be opened");
+      }
+      lease.startPin();
+      lease.write(ChunkRun.of(key.version(), 0, thumbnail.bytes()));
+      lease.commitPin();
+    } catch (IOException e) {
+      throw PinCopier.createStorageFailure(e);
+    }
+  }
+
+  /** Records that {@code source} has no thumbnail to keep. A request for it still tries again. */
+  void pinAbsence(ContentKey source) {
+    pinThumbnail(source.file(), new DerivedData(source.version(), new byte[ABSENCE_BYTES]));
   }
 
   /** Returns a new thumbnail of {@code file}, and closes it. */

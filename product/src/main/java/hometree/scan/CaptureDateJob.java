@@ -14,6 +14,7 @@ import hometree.scan.disk.VolumeFileSystem.OpenDirectory;
 import hometree.scan.disk.VolumeFileSystem.OpenFile;
 import hometree.scan.disk.VolumePath;
 import hometree.store.index.ReplicaSnapshot;
+import hometree.tree.column.Kind;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -76,14 +77,13 @@ final class CaptureDateJob {
       ReplicaSnapshot snapshot, Id directory, List<Revision> revisions) {
     Set<String> sidecarNames = new HashSet<>();
     revisions.forEach(revision -> sidecarNames.add(revision.body().decodeText()));
-    sidecarNames.removeIf(CaptureDates::isMediaName);
+    sidecarNames.removeIf(Kind::isMediaName);
     if (sidecarNames.isEmpty()) {
       return;
     }
     for (int row : Records.listChildRows(snapshot, directory)) {
       String name = new FileName(snapshot.getTable().readData(row)).toString();
-      if (CaptureDates.isMediaName(name)
-          && !Collections.disjoint(sidecarNames, Sidecars.listNames(name))) {
+      if (Kind.isMediaName(name) && !Collections.disjoint(sidecarNames, Sidecars.listNames(name))) {
         describedFiles.add(Records.getId(snapshot.getTable(), row));
       }
     }
@@ -115,7 +115,7 @@ final class CaptureDateJob {
     if (status == null) {
       return null;
     }
-    if (status.placeholder() || !CaptureDates.isMediaName(name.toString())) {
+    if (status.placeholder() || !Kind.isMediaName(name.toString())) {
       return new Reading(status, null);
     }
     try (OpenFile file = directory.openFile(name)) {

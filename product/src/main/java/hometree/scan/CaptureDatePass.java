@@ -3,6 +3,7 @@ package hometree.scan;
 import static hometree.scan.Baseline.NEEDS_CAPTURE_DATE;
 
 import hometree.media.date.CaptureDate;
+import hometree.media.date.Sidecars;
 import hometree.model.Body;
 import hometree.model.Id;
 import hometree.model.RecordType;
@@ -11,6 +12,7 @@ import hometree.scan.CaptureDateJob.Reading;
 import hometree.scan.CaptureDateJob.Result;
 import hometree.store.index.RecordTable;
 import hometree.store.index.ReplicaSnapshot;
+import hometree.tree.column.Kind;
 import hometree.tree.column.TakenSources;
 import java.time.ZoneOffset;
 import java.util.ArrayDeque;
@@ -45,6 +47,11 @@ final class CaptureDatePass implements AutoCloseable {
     this.scannerThread = scannerThread;
     version = new CaptureDateVersion(context);
     workers = context.environment().createWorkerPool("scan-dates-", new LinkedBlockingQueue<>());
+  }
+
+  /** Returns whether the file {@code name} can hold its own capture date or another file's. */
+  static boolean mayHoldDate(String name) {
+    return Kind.isMediaName(name) || Sidecars.isSidecarName(name);
   }
 
   boolean isIdle() {

@@ -7,6 +7,7 @@ import hometree.store.KeySpace;
 import hometree.store.KeyValueStore.Mutation;
 import hometree.store.index.RecordTable;
 import hometree.store.index.ReplicaSnapshot;
+import hometree.tree.column.Kind;
 import java.nio.charset.StandardCharsets;
 import java.time.ZoneId;
 import java.util.ArrayDeque;
@@ -59,7 +60,7 @@ final class CaptureDateVersion {
         if (table.getType(row) == RecordType.DIRECTORY) {
           directories.push(Records.getId(table, row));
         } else if (table.getType(row) == RecordType.FILE
-            && CaptureDates.isMediaName(new FileName(table.readData(row)).toString())) {
+            && Kind.isMediaName(new FileName(table.readData(row)).toString())) {
           action.accept(Records.getId(table, row));
         }
       }

@@ -232,7 +232,7 @@ final class EntryRecorder {
         status.type() == RecordType.FILE
             && status.size() > 0
             && !status.placeholder()
-            && CaptureDates.mayHoldDate(entry.name().toString());
+            && CaptureDatePass.mayHoldDate(entry.name().toString());
     return mayHaveDate ? NEEDS_CAPTURE_DATE : 0;
   }
 

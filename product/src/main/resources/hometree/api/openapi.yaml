@@ -236,6 +236,7 @@ paths:
       x-owner-only: true
       description: 413 `limit_exceeded` names the size needed if it does not fit the pin budget or the disk.
       parameters:
+        - { name: thumbnails, in: query, description: Keep only the thumbnails of photos and videos, schema: { type: boolean, default: false } }
         - $ref: "#/components/parameters/requiredPath"
       responses:
         "200": { $ref: "#/components/responses/Pins" }
@@ -866,6 +867,7 @@ components:
                   type: object
                   properties:
                     path: { type: string }
+                    thumbnails: { type: boolean }
                     ready: { type: boolean }
                     file_count: { type: integer }
                     total_bytes: { type: integer }

@@ -1,6 +1,7 @@
 package hometree.content;
 
 import static hometree.content.ContentHousehold.createBytes;
+import static hometree.transport.Waiting.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hometree.media.thumbnail.ThumbnailSize;
@@ -58,6 +59,28 @@ class DerivedDataTest extends ContentTestBase {
     BufferedImage thumbnail = loadThumbnail(file);
     assertThat(new int[] {thumbnail.getWidth(), thumbnail.getHeight()}).containsExactly(160, 320);
     assertThat(laptop.getAvailability(file)).isEqualTo(Availability.OFFLINE);
+  }
+
+  @Test
+  void pinnedThumbnailsOpenOfflineWithoutOriginals() throws IOException {
+    Id photo = publishFile("a.png", encodeImage("png", BufferedImage.TYPE_INT_RGB, 640, 480));
+    publishFile("damaged.jpg", createBytes(1, 100));
+    publishFile("notes.txt", createBytes(2, 100));
+    laptop.pins.addPin("/Devices", true);
+    waitUntil("the thumbnails have arrived", () -> laptop.pins.createReport().ready());
+    nas.setConnected(false);
+    laptop.restart();
+    laptop.content.getThumbnailCache().setCapacityBytes(0);
+
+    assertThat(laptop.pins.createReport().ready()).isTrue();
+    assertThat(laptop.pins.createReport().pins().getFirst().fileCount()).isEqualTo(2);
+    assertThat(loadThumbnail(photo).getWidth()).isEqualTo(320);
+    assertThat(laptop.getAvailability(photo)).isEqualTo(Availability.OFFLINE);
+
+    laptop.pins.removePin("/Devices");
+    waitUntil(
+        "the thumbnails are released",
+        () -> laptop.content.getThumbnailCache().listUnevictable().isEmpty());
   }
 
   @Test

@@ -35,7 +35,7 @@ class PinTest extends ContentTestBase {
     Id first = publishFile("a.pdf", OLD_BYTES);
     Id unmatched = publishFile("b.txt", OLD_BYTES);
     laptop.tree.getEditor().putFolder("/Trip", "ext:pdf", List.of());
-    laptop.pins.addPin("/Trip");
+    laptop.pins.addPin("/Trip", false);
     waitUntilReady(laptop);
     Id second = publishFile("c.pdf", NEW_BYTES);
     Id empty = publishFile("d.pdf", new byte[0]);
@@ -67,7 +67,7 @@ class PinTest extends ContentTestBase {
             nas.setConnected(false);
           }
         };
-    laptop.pins.addPin("/Devices/nas");
+    laptop.pins.addPin("/Devices/nas", false);
     waitUntil("the download fails", () -> laptop.pins.createReport().queuedFileCount() == 0);
     MissingFiles missing = laptop.pins.createReport().pins().getFirst().missing().getFirst();
     assertThat(missing.device()).isEqualTo("nas");
@@ -86,7 +86,7 @@ class PinTest extends ContentTestBase {
   @Test
   void previousBytesStayReadableByRevisionUntilTheNewOnesArrive() {
     Id file = publishFile("a", OLD_BYTES);
-    laptop.pins.addPin("/Devices/nas/disk/a");
+    laptop.pins.addPin("/Devices/nas/disk/a", false);
     waitUntilReady(laptop);
     nas.setConnected(false);
     for (int save = 0; save <= RecordState.MAX_DISK_ENTRY_HISTORY; save++) {
@@ -110,12 +110,12 @@ class PinTest extends ContentTestBase {
     laptop.content.setSettings(new ContentSettings(0, OLD_BYTES.length - 1));
     Id first = publishFile("a", OLD_BYTES);
     assertFailure(
-        () -> laptop.pins.addPin("/Devices/nas"), ErrorCode.LIMIT_EXCEEDED, "2000000 bytes");
+        () -> laptop.pins.addPin("/Devices/nas", false), ErrorCode.LIMIT_EXCEEDED, "2000000 bytes");
     assertThat(laptop.pins.getPinCount()).isZero();
 
     laptop.content.setSettings(new ContentSettings(0, OLD_BYTES.length));
-    laptop.pins.addPin("/Devices/nas");
-    laptop.pins.addPin("/devices/NAS/");
+    laptop.pins.addPin("/Devices/nas", false);
+    laptop.pins.addPin("/devices/NAS/", false);
     waitUntilReady(laptop);
     publishFile("0", NEW_BYTES);
     waitUntil("the file is skipped", () -> laptop.pins.createReport().queuedFileCount() == 0);
@@ -129,7 +129,7 @@ class PinTest extends ContentTestBase {
     Id file = publishFile("a", OLD_BYTES);
     phone.readFile(file);
     damageCacheFile(phone);
-    phone.pins.addPin("/Devices/nas");
+    phone.pins.addPin("/Devices/nas", false);
     waitUntilReady(phone);
     phone.setConnected(false);
     assertThat(phone.readFile(file)).isEqualTo(OLD_BYTES);
@@ -139,11 +139,11 @@ class PinTest extends ContentTestBase {
   void attachedDriveIsCopiedButAFixedDiskIsNot() {
     Id portable = phone.volume.createFile("a", OLD_BYTES);
     publishFile("b", OLD_BYTES);
-    nas.pins.addPin("/Devices/nas");
+    nas.pins.addPin("/Devices/nas", false);
     assertThat(nas.pins.createReport().ready()).isTrue();
     assertThat(nas.pins.createReport().totalBytes()).isZero();
 
-    phone.pins.addPin("/Devices/travel");
+    phone.pins.addPin("/Devices/travel", false);
     waitUntilReady(phone);
     phone.volume.attached = false;
     assertThat(phone.readFile(portable)).isEqualTo(OLD_BYTES);
@@ -154,7 +154,7 @@ class PinTest extends ContentTestBase {
     Id file = publishFile("a", OLD_BYTES);
     nas.volume.mountDirectory = Path.of("/proc");
 
-    nas.pins.addPin("/Devices/nas");
+    nas.pins.addPin("/Devices/nas", false);
     waitUntilReady(nas);
     nas.volume.attached = false;
 
@@ -167,7 +167,7 @@ class PinTest extends ContentTestBase {
     Id file = publishFile("a.pdf", OLD_BYTES);
     laptop.tree.getEditor().putFolder("/Trip", "ext:pdf", List.of("year", "month"));
     String month = "/1970/" + laptop.tree.getView().iterate("/Trip/1970", 0).next().name();
-    laptop.pins.addPin("/Trip" + month);
+    laptop.pins.addPin("/Trip" + month, false);
 
     laptop.tree.getEditor().moveFolder("/Trip", "/Journey");
     laptop.restart();
@@ -183,7 +183,7 @@ class PinTest extends ContentTestBase {
   @Test
   void pinWhoseCacheFileWasDeletedIsNotReadyUntilItIsFetchedAgain() throws IOException {
     publishFile("a", OLD_BYTES);
-    laptop.pins.addPin("/Devices/nas");
+    laptop.pins.addPin("/Devices/nas", false);
     waitUntilReady(laptop);
     laptop.setConnected(false);
 
@@ -200,7 +200,7 @@ class PinTest extends ContentTestBase {
   void fileThatChangedUnnoticedStaysQueuedUntilItsRevisionIsListed() {
     Id file = publishFile("a", OLD_BYTES);
     nas.volume.overwriteFile(file, NEW_BYTES);
-    laptop.pins.addPin("/Devices/nas");
+    laptop.pins.addPin("/Devices/nas", false);
     waitUntil(
         "the owner has opened the new revision twice",
         () -> {
@@ -218,7 +218,7 @@ class PinTest extends ContentTestBase {
   void reportWithAnEmptyQueueIsReadyUnlessAFileHasFailed() {
     for (int index = 0; index < 20; index++) {
       publishFile("file" + index, createBytes(index, 10));
-      laptop.pins.addPin("/Devices/nas/disk/file" + index);
+      laptop.pins.addPin("/Devices/nas/disk/file" + index, false);
       PinReport report;
       do {
         report = laptop.pins.createReport();
@@ -235,11 +235,11 @@ class PinTest extends ContentTestBase {
       nas.volume.createFile("file" + index, createBytes(index, 10));
     }
     household.replicateAll();
-    phone.pins.addPin("/Devices/nas");
+    phone.pins.addPin("/Devices/nas", false);
     waitUntilReady(phone);
     nas.setConnected(false);
     phone.setConnected(false);
-    laptop.pins.addPin("/Devices/nas");
+    laptop.pins.addPin("/Devices/nas", false);
     waitUntil("all downloads fail", () -> laptop.pins.createReport().queuedFileCount() == 0);
     assertThat(laptop.pins.createReport().missingBytes()).isEqualTo(2000);
     phone.setConnected(true);

@@ -27,14 +27,15 @@ public final class PinEndpoints implements Endpoints {
     // A pin stores nothing on a paired phone, so its state would mislead there.
     return Stream.of(
             Route.of("GET", "/v1/pins", this::sendReport),
-            Route.of("PUT", "/v1/pins", this::addPin).withParameters("path"),
+            Route.of("PUT", "/v1/pins", this::addPin).withParameters("path", "thumbnails"),
             Route.of("DELETE", "/v1/pins", this::removePin).withParameters("path"))
         .map(route -> route.withRequiredRole(Route.Role.OWNER))
         .toList();
   }
 
   private void addPin(Exchange exchange) throws IOException {
-    pins.addPin(exchange.getQuery().requireString("path"));
+    pins.addPin(
+        exchange.getQuery().requireString("path"), exchange.getQuery().getBoolean("thumbnails"));
     sendReport(exchange);
   }
 
@@ -56,6 +57,7 @@ public final class PinEndpoints implements Endpoints {
 
   private static void writePin(JsonGenerator json, PinStatus pin) throws IOException {
     json.writeStringField("path", pin.path());
+    json.writeBooleanField("thumbnails", pin.thumbnailsOnly());
     json.writeBooleanField("ready", pin.ready());
     json.writeNumberField("file_count", pin.fileCount());
     json.writeNumberField("total_bytes", pin.totalBytes());

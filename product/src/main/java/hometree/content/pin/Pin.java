@@ -18,8 +18,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param entryId the {@link Entry#id} that the pin follows through renames, or empty if unknown
  * @param path the path when it was pinned
+ * @param thumbnailsOnly whether the thumbnails of photos and videos are kept instead of the files
  */
-record Pin(String entryId, String path) {
+record Pin(String entryId, String path, boolean thumbnailsOnly) {
   private static final byte[] KEY = KeySpace.CONTENT.startKey().writeByte('e').toByteArray();
 
   /** Version 0.1.0 stored record IDs, which devices and groups lack. */
@@ -30,7 +31,8 @@ record Pin(String entryId, String path) {
     byte[] value = store.get(KEY);
     if (value != null) {
       return new ByteReader(value)
-          .readList(reader -> new Pin(reader.readString(), reader.readString()));
+          .readList(
+              reader -> new Pin(reader.readString(), reader.readString(), reader.readByte() != 0));
     }
     byte[] recordPins = store.get(RECORD_PINS_KEY);
     if (recordPins == null) {
@@ -50,7 +52,12 @@ record Pin(String entryId, String path) {
     ByteWriter value =
         new ByteWriter()
             .writeList(
-                pins, (writer, pin) -> writer.writeString(pin.entryId).writeString(pin.path));
+                pins,
+                (writer, pin) ->
+                    writer
+                        .writeString(pin.entryId)
+                        .writeString(pin.path)
+                        .writeByte(pin.thumbnailsOnly ? 1 : 0));
     store.putDurably(KEY, value.toByteArray());
   }
 
@@ -58,10 +65,10 @@ record Pin(String entryId, String path) {
     Id target = reader.readId();
     String path = reader.readString();
     if (!target.isNone()) {
-      return new Pin(target.toString(), path);
+      return new Pin(target.toString(), path, false);
     }
     Entry entry = view.find(path);
-    return new Pin(entry == null ? "" : entry.id(), path);
+    return new Pin(entry == null ? "" : entry.id(), path, false);
   }
 
   /** Returns the pinned entry, or whatever has replaced it at its path, or null. */

@@ -2,7 +2,7 @@ package hometree.content.pin;
 
 import hometree.content.ContentService;
 import hometree.content.cache.ContentCache;
-import hometree.content.cache.ContentKey;
+import hometree.content.pin.PinPlan.Item;
 import hometree.content.pin.PinPlan.PlannedFile;
 import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
@@ -42,16 +42,15 @@ final class PinFetcher {
   }
 
   private final ContentService content;
-  private final ContentCache cache;
-  private final Map<ContentKey, String> errors = new ConcurrentHashMap<>();
+
+  private final Map<Item, String> errors = new ConcurrentHashMap<>();
 
   PinFetcher(ContentService content) {
     this.content = content;
-    this.cache = content.getCache();
   }
 
   /** Returns a live view of why files have failed. They are skipped until {@link #clearErrors}. */
-  Map<ContentKey, String> getErrors() {
+  Map<Item, String> getErrors() {
     return errors;
   }
 
@@ -82,26 +81,32 @@ final class PinFetcher {
   }
 
   private void releaseUnneeded(PinPlan plan) {
-    cache.listUnevictable().stream().filter(key -> !plan.isNeeded(key)).forEach(cache::unpin);
+    for (PinStore store : PinStore.listAll(content)) {
+      ContentCache cache = store.getCache();
+      cache.listUnevictable().stream()
+          .filter(key -> !plan.isNeeded(store, key))
+          .forEach(cache::unpin);
+    }
   }
 
   private Queue<PlannedFile> selectMissing(PinPlan plan) {
     long remainingBytes = content.getSettings().pinBudgetBytes();
     for (PlannedFile file : plan.getFiles()) {
-      remainingBytes -= cache.isPinned(file.key()) ? file.key().size() : 0;
+      remainingBytes -= file.isPinned() ? file.getTotalBytes() : 0;
     }
     Queue<PlannedFile> queue = new ConcurrentLinkedQueue<>();
     for (PlannedFile file : plan.getFiles()) {
-      ContentKey key = file.key();
-      if (cache.isPinned(key)) {
+      if (file.isPinned()) {
         continue;
       }
-      if (key.size() > remainingBytes) {
-        errors.put(key, "it exceeds the pin budget; raise the budget or unpin something");
+      if (file.getTotalBytes() > remainingBytes) {
+        errors.put(
+            file.getVersionItem(),
+            "it exceeds the pin budget; raise the budget or unpin something");
         continue;
       }
-      remainingBytes -= key.size();
-      if (!errors.containsKey(key)) {
+      remainingBytes -= file.getTotalBytes();
+      if (!errors.containsKey(file.getVersionItem())) {
         queue.add(file);
       }
     }
@@ -115,17 +120,17 @@ final class PinFetcher {
         file = queue.poll()) {
       Outage outage = outages.get(file.device());
       if (outage != null && outage.shouldSkipFile()) {
-        errors.put(file.key(), outage.message());
+        errors.put(file.getVersionItem(), outage.message());
         continue;
       }
       try {
-        content.copyPinned(file.key(), isCancelled);
+        file.item().store().copyPinned(file.key(), isCancelled);
         outages.remove(file.device());
       } catch (HometreeException e) {
         LOG.debug("cannot fetch pinned {}: {}", file.path(), e.getMessage());
         // A changed file stays queued: its new revision is about to be listed.
         if (e.getCode() != ErrorCode.REVISION_CHANGED) {
-          errors.put(file.key(), e.getMessage().intern());
+          errors.put(file.getVersionItem(), e.getMessage().intern());
         }
         if (e.getCode() == ErrorCode.OWNER_UNREACHABLE && !file.isOwnerReachable()) {
           outages.merge(file.device(), new Outage(1, e.getMessage()), Outage::add);

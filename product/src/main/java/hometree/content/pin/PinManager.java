@@ -29,7 +29,7 @@ public final class PinManager implements AutoCloseable {
     this.views = views;
     this.content = content;
     PinFetcher fetcher = new PinFetcher(content);
-    reporter = new PinReporter(content.getCache(), fetcher.getErrors());
+    reporter = new PinReporter(fetcher.getErrors());
     worker =
         new PinWorker(replica.getJobMonitor(), views, content, fetcher, Pin.loadAll(store, views));
   }
@@ -45,9 +45,11 @@ public final class PinManager implements AutoCloseable {
   /**
    * Durably pins the entry at {@code path} and everything under it. Idempotent.
    *
+   * @param thumbnailsOnly whether to keep thumbnails instead of files; replaces the choice of an
+   *     existing pin
    * @throws HometreeException with {@code LIMIT_EXCEEDED} and the size needed, if it cannot fit
    */
-  public synchronized void addPin(String path) {
+  public synchronized void addPin(String path, boolean thumbnailsOnly) {
     TreeView view = views.get();
     Entry entry = view.resolve(path);
     if (entry.type() == EntryType.SYMLINK) {
@@ -55,10 +57,12 @@ public final class PinManager implements AutoCloseable {
           ErrorCode.NOT_A_FILE, "cannot pin " + path + ": symbolic links are never followed");
     }
     List<Pin> pins = new ArrayList<>(worker.getPins());
-    if (pins.stream().anyMatch(pin -> isPinOf(pin, entry, view))) {
+    if (pins.stream()
+        .anyMatch(pin -> pin.thumbnailsOnly() == thumbnailsOnly && isPinOf(pin, entry, view))) {
       return;
     }
-    pins.add(new Pin(entry.id(), path));
+    pins.removeIf(pin -> isPinOf(pin, entry, view));
+    pins.add(new Pin(entry.id(), path, thumbnailsOnly));
     String excess = describeExcess(new PinPlan(view, content, pins));
     if (excess != null) {
       throw new HometreeException(ErrorCode.LIMIT_EXCEEDED, "cannot pin " + path + ": " + excess);
@@ -86,7 +90,7 @@ public final class PinManager implements AutoCloseable {
 
   /** Compares the current tree with the cache, in time proportional to the pinned files. */
   public PinReport createReport() {
-    content.getCache().detectLostPins();
+    PinStore.listAll(content).forEach(pinStore -> pinStore.getCache().detectLostPins());
     PinReport report = reporter.createReport(new PinPlan(views.get(), content, worker.getPins()));
     if (report.queuedFileCount() > 0) {
       worker.requestPass(); // A damaged chunk or a lost disk changes no record.

@@ -9,6 +9,7 @@ import hometree.model.Volume;
 import hometree.tree.Entry;
 import hometree.tree.EntryType;
 import hometree.tree.TreeView;
+import hometree.tree.column.Kind;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -25,7 +26,27 @@ final class PinPlan {
   static final int MAX_FILE_COUNT = ContentCache.MAX_ENTRY_COUNT;
 
   /** A file that needs a copy; {@code device} is the name of its device or drive. */
-  record PlannedFile(ContentKey key, String path, String device, boolean isOwnerReachable) {}
+  record PlannedFile(
+      Item item, ContentKey key, String path, String device, boolean isOwnerReachable) {
+    boolean isPinned() {
+      return item.store().getCache().isPinned(item.store().getStoredKey(key));
+    }
+
+    long getTotalBytes() {
+      return item.store().getStoredKey(key).size();
+    }
+
+    long getMissingBytes() {
+      return Math.max(0, getTotalBytes() - item.store().getCache().getStoredBytes(key));
+    }
+
+    Item getVersionItem() {
+      return new Item(item.store(), key.version());
+    }
+  }
+
+  /** A file, or a content version, in one {@code store}. */
+  record Item(PinStore store, Id id) {}
 
   /**
    * The files of one pin.
@@ -33,13 +54,18 @@ final class PinPlan {
    * @param exists whether its target is in the tree
    * @param files without those on the disk of the state directory, which need no copy
    */
-  record PlannedPin(String path, boolean exists, long localFileCount, List<PlannedFile> files) {}
+  record PlannedPin(
+      String path,
+      boolean thumbnailsOnly,
+      boolean exists,
+      long localFileCount,
+      List<PlannedFile> files) {}
 
   private final TreeView view;
   private final ContentService content;
   private final Predicate<Id> isOnSystemDisk;
   private final List<PlannedPin> pins = new ArrayList<>();
-  private final Map<Id, PlannedFile> filesById = new LinkedHashMap<>();
+  private final Map<Item, PlannedFile> filesById = new LinkedHashMap<>();
   private boolean truncated;
 
   PinPlan(TreeView view, ContentService content, List<Pin> pinList) {
@@ -50,8 +76,8 @@ final class PinPlan {
       Entry entry = pin.findEntry(view);
       pins.add(
           entry == null
-              ? new PlannedPin(pin.path(), false, 0, List.of())
-              : planPin(entry, pin.getCurrentPath(entry)));
+              ? new PlannedPin(pin.path(), pin.thumbnailsOnly(), false, 0, List.of())
+              : planPin(entry, pin.getCurrentPath(entry), pin.thumbnailsOnly()));
     }
   }
 
@@ -73,22 +99,27 @@ final class PinPlan {
    * Returns whether the cached {@code key} must stay: it is a planned version, or the previous
    * bytes of a planned file whose current version has not arrived.
    */
-  boolean isNeeded(ContentKey key) {
-    PlannedFile file = filesById.get(key.file());
+  boolean isNeeded(PinStore store, ContentKey key) {
+    PlannedFile file = filesById.get(new Item(store, key.file()));
     if (file == null) {
       return truncated;
     }
-    ContentCache cache = content.getCache();
-    return file.key().equals(key) || (cache.isPinned(key) && !cache.isPinned(file.key()));
+    return store.getStoredKey(file.key()).equals(key)
+        || (store.getCache().isPinned(key) && !file.isPinned());
   }
 
-  private PlannedPin planPin(Entry root, String rootPath) {
+  private PlannedPin planPin(Entry root, String rootPath, boolean thumbnailsOnly) {
+    PinStore store =
+        thumbnailsOnly ? new PinStore.Thumbnails(content) : new PinStore.Originals(content);
+    Predicate<Entry> isCovered =
+        entry ->
+            entry.type() == EntryType.FILE && (!thumbnailsOnly || Kind.isMediaName(entry.name()));
     Map<Id, PlannedFile> files = new LinkedHashMap<>();
     long localFileCount = 0;
     Deque<String> directories = new ArrayDeque<>();
     if (root.isDirectory()) {
       directories.add(rootPath);
-    } else if (root.type() == EntryType.FILE && !addFile(root, rootPath, files)) {
+    } else if (isCovered.test(root) && !addFile(store, root, rootPath, files)) {
       localFileCount++;
     }
     while (!directories.isEmpty() && !truncated) {
@@ -99,17 +130,17 @@ final class PinPlan {
         Entry entry = entries.next();
         if (entry.isDirectory()) {
           directories.addLast(prefix + entry.name());
-        } else if (entry.type() == EntryType.FILE
-            && !addFile(entry, prefix + entry.name(), files)) {
+        } else if (isCovered.test(entry) && !addFile(store, entry, prefix + entry.name(), files)) {
           localFileCount++;
         }
       }
     }
-    return new PlannedPin(rootPath, true, localFileCount, List.copyOf(files.values()));
+    return new PlannedPin(
+        rootPath, thumbnailsOnly, true, localFileCount, List.copyOf(files.values()));
   }
 
   /** Returns false if {@code entry} needs no copy. */
-  private boolean addFile(Entry entry, String path, Map<Id, PlannedFile> files) {
+  private boolean addFile(PinStore store, Entry entry, String path, Map<Id, PlannedFile> files) {
     Availability availability = content.getAvailability(entry);
     Volume volume = view.getSnapshot().getHousehold().volumes().get(entry.volume());
     if (volume != null
@@ -118,7 +149,8 @@ final class PinPlan {
         && isOnSystemDisk.test(entry.recordId())) {
       return false;
     }
-    if (filesById.size() == MAX_FILE_COUNT && !filesById.containsKey(entry.recordId())) {
+    Item item = new Item(store, entry.recordId());
+    if (filesById.size() == MAX_FILE_COUNT && !filesById.containsKey(item)) {
       truncated = true;
       return true;
     }
@@ -126,8 +158,10 @@ final class PinPlan {
     files.put(
         key.file(),
         filesById.computeIfAbsent(
-            key.file(),
-            _ -> new PlannedFile(key, path, entry.device(), availability != Availability.OFFLINE)));
+            item,
+            _ ->
+                new PlannedFile(
+                    item, key, path, entry.device(), availability != Availability.OFFLINE)));
     return true;
   }
 }

@@ -23,6 +23,7 @@ public record PinReport(
    */
   public record PinStatus(
       String path,
+      boolean thumbnailsOnly,
       boolean ready,
       long fileCount,
       long totalBytes,

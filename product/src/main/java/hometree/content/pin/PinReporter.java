@@ -1,7 +1,6 @@
 package hometree.content.pin;
 
-import hometree.content.cache.ContentCache;
-import hometree.content.cache.ContentKey;
+import hometree.content.pin.PinPlan.Item;
 import hometree.content.pin.PinPlan.PlannedFile;
 import hometree.content.pin.PinPlan.PlannedPin;
 import hometree.content.pin.PinReport.MissingFiles;
@@ -14,11 +13,9 @@ import java.util.TreeMap;
 
 /** Compares a plan with the cache. */
 final class PinReporter {
-  private final ContentCache cache;
-  private final Map<ContentKey, String> errors;
+  private final Map<Item, String> errors;
 
-  PinReporter(ContentCache cache, Map<ContentKey, String> errors) {
-    this.cache = cache;
+  PinReporter(Map<Item, String> errors) {
     this.errors = errors;
   }
 
@@ -27,8 +24,7 @@ final class PinReporter {
     // report would have a missing file and an empty queue, which means that the file has failed.
     long queuedFileCount =
         plan.getFiles().stream()
-            .map(PlannedFile::key)
-            .filter(key -> !errors.containsKey(key) && !cache.isPinned(key))
+            .filter(file -> !errors.containsKey(file.getVersionItem()) && !file.isPinned())
             .count();
     List<PinStatus> pins =
         plan.getPins().stream().map(pin -> describePin(pin, plan.isTruncated())).toList();
@@ -43,7 +39,7 @@ final class PinReporter {
   private PinStatus describePin(PlannedPin pin, boolean truncated) {
     Map<String, List<PlannedFile>> missingByDevice = new TreeMap<>();
     for (PlannedFile file : pin.files()) {
-      if (!cache.isPinned(file.key())) {
+      if (!file.isPinned()) {
         missingByDevice.computeIfAbsent(file.device(), _ -> new ArrayList<>()).add(file);
       }
     }
@@ -55,6 +51,7 @@ final class PinReporter {
     }
     return new PinStatus(
         pin.path(),
+        pin.thumbnailsOnly(),
         problem == null && missingByDevice.isEmpty(),
         pin.localFileCount() + pin.files().size(),
         sumSizes(pin.files()),
@@ -66,7 +63,7 @@ final class PinReporter {
   private MissingFiles describeMissing(List<PlannedFile> files) {
     PlannedFile example =
         files.stream()
-            .filter(file -> errors.containsKey(file.key()))
+            .filter(file -> errors.containsKey(file.getVersionItem()))
             .findFirst()
             .orElse(files.getFirst());
     return new MissingFiles(
@@ -74,16 +71,14 @@ final class PinReporter {
         files.size(),
         sumMissingBytes(files),
         example.path(),
-        errors.get(example.key()));
+        errors.get(example.getVersionItem()));
   }
 
   private static long sumSizes(Collection<PlannedFile> files) {
-    return files.stream().mapToLong(file -> file.key().size()).sum();
+    return files.stream().mapToLong(PlannedFile::getTotalBytes).sum();
   }
 
-  private long sumMissingBytes(Collection<PlannedFile> files) {
-    return files.stream()
-        .mapToLong(file -> file.key().size() - cache.getStoredBytes(file.key()))
-        .sum();
+  private static long sumMissingBytes(Collection<PlannedFile> files) {
+    return files.stream().mapToLong(PlannedFile::getMissingBytes).sum();
   }
 }

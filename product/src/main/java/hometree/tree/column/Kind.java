@@ -2,6 +2,7 @@ package hometree.tree.column;
 
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 
 /** The category of a file, decided by its extension alone. */
 public enum Kind {
@@ -20,10 +21,18 @@ public enum Kind {
           + " zsh bat ps1 hs ml clj ex exs erl dart zig asm ipynb proto cmake"),
   OTHER("");
 
+  private static final Set<String> MEDIA_EXTENSIONS =
+      Set.of((PHOTO.extensions + " " + VIDEO.extensions).split(" "));
+
   private final String extensions;
 
   Kind(String extensions) {
     this.extensions = extensions;
+  }
+
+  /** Returns whether {@code name} has the extension of a photo or video. */
+  public static boolean isMediaName(String name) {
+    return MEDIA_EXTENSIONS.contains(Names.getExtension(name));
   }
 
   /** Returns the name that rules use, such as {@code photo}. */
