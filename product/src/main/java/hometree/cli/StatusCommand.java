@@ -31,7 +31,8 @@ final class StatusCommand implements Runnable {
         "State:",
         status.path("state").asText()
             + (status.path("paused").asBoolean() ? ", sync paused" : "")
-            + (status.path("scanning").asBoolean() ? ", scanning" : ""));
+            + (status.path("scanning").asBoolean() ? ", scanning" : "")
+            + (status.path("comparing").asBoolean() ? ", comparing copies" : ""));
     summary.addRow("Files:", Formats.formatCount(status.path("file_count").asLong()));
     summary.addRow("Tree digest:", status.path("tree_digest").asText());
     summary.printRows(terminal);

@@ -5,10 +5,12 @@ import static hometree.store.index.RecordTable.NONE;
 import hometree.content.cache.ChunkRun;
 import hometree.content.cache.ContentCache;
 import hometree.content.cache.ContentKey;
+import hometree.model.DeviceId;
 import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
 import hometree.model.Id;
 import hometree.model.RecordKey;
+import hometree.model.Revision;
 import hometree.store.index.RecordTable;
 import hometree.store.index.ReplicaSnapshot;
 import hometree.tree.Entry;
@@ -16,6 +18,7 @@ import hometree.tree.Tree;
 import hometree.tree.TreeView;
 import hometree.tree.copies.CopyGroups;
 import hometree.tree.copies.Fingerprint;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -68,10 +71,21 @@ final class CopyFallback {
             .orElse(Availability.OFFLINE);
   }
 
-  /** Opens {@code file} with {@code opener}, or else a copy under the revision of {@code file}. */
-  OpenedFile openFile(ListedFile file, Function<ListedFile, OpenedFile> opener) {
+  /**
+   * Opens {@code file} with {@code opener}, or else a copy under the revision of {@code file}.
+   *
+   * @param hasher returns the SHA-256 of a file on an attached volume
+   */
+  OpenedFile openFile(
+      ListedFile file,
+      Function<ListedFile, OpenedFile> opener,
+      Function<ContentKey, byte[]> hasher) {
     return readFile(
-        file, source -> source.equals(file) ? opener.apply(file) : openCopy(file, source, opener));
+        file,
+        source ->
+            source.equals(file)
+                ? opener.apply(file)
+                : adoptCopy(file, source, opener.apply(source), hasher));
   }
 
   /**
@@ -133,16 +147,48 @@ final class CopyFallback {
         || pool.isResponsive(copy.file().volume().host());
   }
 
-  private static OpenedFile openCopy(
-      ListedFile file, ListedFile copy, Function<ListedFile, OpenedFile> opener) {
-    OpenedFile opened = opener.apply(copy);
-    if (!ContentKey.of(opened.revision()).equals(copy.getKey())) {
+  /** Returns {@code opened} under the revision of {@code file}; closes it if its bytes differ. */
+  private OpenedFile adoptCopy(
+      ListedFile file, ListedFile copy, OpenedFile opened, Function<ContentKey, byte[]> hasher) {
+    try {
+      if (!ContentKey.of(opened.revision()).equals(copy.getKey())
+          && !hasSameContent(file, copy, opened.revision(), hasher)) {
+        throw new HometreeException(
+            ErrorCode.REVISION_CHANGED, "the copy has changed since it was compared");
+      }
+    } catch (RuntimeException e) {
       opened.reader().close();
-      throw new HometreeException(
-          ErrorCode.REVISION_CHANGED, "the copy has changed since it was compared");
+      throw e;
     }
     return new OpenedFile(
         file.revision(), new CopyReader(opened.reader(), file.getKey().version()));
+  }
+
+  /**
+   * Compares the {@code current} revision of {@code copy} with {@code file}. The first read after a
+   * rename, or after a drive has changed its host, gives unchanged bytes a new content version.
+   */
+  private boolean hasSameContent(
+      ListedFile file, ListedFile copy, Revision current, Function<ContentKey, byte[]> hasher) {
+    ReplicaSnapshot snapshot = tree.getView().getSnapshot();
+    int row = findFingerprintedRow(snapshot, file.getKey().file(), file.getKey().version());
+    Fingerprint expected = row == NONE ? null : Fingerprint.findCurrent(snapshot, row);
+    ContentKey key = ContentKey.of(current);
+    if (expected == null
+        || key.size() != file.getKey().size()
+        || current.body().modifiedMillis() != copy.revision().body().modifiedMillis()) {
+      return false;
+    }
+    DeviceId host = copy.volume().host();
+    try {
+      return expected.matchesDigest(
+          reachability.getVolumeAvailability(copy.volumeId(), host) == Availability.LOCAL
+              ? hasher.apply(key)
+              : pool.fetchResult(host, PeerRequest.ofDigest(key)));
+    } catch (IOException e) {
+      LOG.debug("cannot get the digest of {}: {}", key, e.toString());
+      return false;
+    }
   }
 
   /** Returns those of up to {@code limit} copies that are not offline, the nearest first. */

@@ -56,7 +56,8 @@ final class FileOpener {
 
   /** Opens the newest reachable revision of {@code file}. Errors do not name a path. */
   OpenedFile openNewest(ListedFile file, long firstPosition, Deadline deadline) {
-    return copies.openFile(file, source -> openSource(source, firstPosition, deadline));
+    return copies.openFile(
+        file, source -> openSource(source, firstPosition, deadline), provider::computeDigest);
   }
 
   private OpenedFile openSource(ListedFile file, long firstPosition, Deadline deadline) {

@@ -1,5 +1,6 @@
 package hometree.node;
 
+import hometree.model.Id;
 import hometree.platform.Platform;
 import hometree.replication.Replica;
 import hometree.runtime.JobMonitor;
@@ -17,12 +18,17 @@ import org.slf4j.LoggerFactory;
 final class ComparerThread implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ComparerThread.class);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
+
+  /** A commit ends this wait; a drive that returns and a retry that is due do not. */
+  private static final Duration IDLE_POLL_INTERVAL = Duration.ofSeconds(5);
+
   private static final Duration FAILURE_DELAY = Duration.ofSeconds(30);
   private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(3);
 
   private final CopyComparer comparer;
   private final Thread thread;
   private volatile boolean isClosed;
+  private volatile boolean isWaitingForWork;
 
   /** The result of the last step; false if it failed. */
   private boolean hasWork;
@@ -50,10 +56,17 @@ final class ComparerThread implements AutoCloseable {
             .daemon()
             .priority(Thread.MIN_PRIORITY)
             .start(() -> runSteps(replica.getJobMonitor(), startDelay));
+    replica.addListener(_ -> signalWork());
   }
 
-  CopyComparer getComparer() {
-    return comparer;
+  /** See {@link CopyComparer#requestDigest}. */
+  void requestDigest(Id file) {
+    comparer.requestDigest(file);
+    signalWork();
+  }
+
+  boolean isIdle() {
+    return comparer.isIdle();
   }
 
   @Override
@@ -77,7 +90,22 @@ final class ComparerThread implements AutoCloseable {
           monitor.runJob("comparing copies", this::runStep) ? POLL_INTERVAL : FAILURE_DELAY;
       if (!isClosed && !hasWork) {
         LockSupport.parkNanos(delay.toNanos());
+        waitForWork();
       }
+    }
+  }
+
+  private void waitForWork() {
+    isWaitingForWork = true;
+    if (!isClosed && comparer.isIdle()) {
+      LockSupport.parkNanos(IDLE_POLL_INTERVAL.toNanos());
+    }
+    isWaitingForWork = false;
+  }
+
+  private void signalWork() {
+    if (isWaitingForWork) {
+      LockSupport.unpark(thread);
     }
   }
 

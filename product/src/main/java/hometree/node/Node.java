@@ -13,7 +13,6 @@ import hometree.replication.SyncStatus;
 import hometree.runtime.ResourceBudget;
 import hometree.scan.SystemEnvironment;
 import hometree.scan.VolumeManager;
-import hometree.scan.compare.CopyComparer;
 import hometree.store.KeyValueStore;
 import hometree.store.index.FileImageStore;
 import hometree.store.index.OffHeapPageAllocator;
@@ -62,7 +61,7 @@ public final class Node implements AutoCloseable {
   private final BundleService bundles;
   private final PortableDrives drives;
   private final VolumeManager volumes;
-  private final CopyComparer comparer;
+  private final ComparerThread comparer;
   private final ContentService content;
   private final PinManager pins;
 
@@ -132,13 +131,12 @@ public final class Node implements AutoCloseable {
                 firstPageTime));
     comparer =
         registerForClose(
-                new ComparerThread(
-                    replica,
-                    tree,
-                    volumes.getLocalFiles(),
-                    () -> engine.isRecovering() || volumes.isScanning(),
-                    firstPageTime))
-            .getComparer();
+            new ComparerThread(
+                replica,
+                tree,
+                volumes.getLocalFiles(),
+                () -> engine.isRecovering() || volumes.isScanning(),
+                firstPageTime));
     volumes.setDigestRequester(comparer::requestDigest);
     Path cacheDirectory = directory.getPath().resolve("cache");
     content =

@@ -58,6 +58,17 @@ class CopyFallbackTest extends CopyTestBase {
   }
 
   @Test
+  void readsAnUnchangedCopyThatGetsANewContentVersion() {
+    Id photo = nas.volume.createFile("a.jpg", createBytes(2, 1000));
+    Id photoCopy = laptop.volume.createFile("a.jpg", createBytes(2, 1000));
+    runRound();
+    laptop.volume.overwriteFile(copy, bytes);
+    laptop.volume.overwriteFile(photoCopy, createBytes(2, 1000));
+    assertThat(phone.readFile(original)).isEqualTo(bytes);
+    assertThat(laptop.readFile(photo)).isEqualTo(createBytes(2, 1000));
+  }
+
+  @Test
   void pinsAFileFromItsCopy() {
     runRound();
     phone.content.copyPinned(new ContentKey(original, original, LARGE_BYTES), () -> false);

@@ -106,6 +106,9 @@ class MountsTest extends ScanTestBase {
     writeFile(".hometreeignore", "!My Cloud\n!household");
     laptop.rescan();
     assertThat(laptop.listEntries()).containsKey("My Cloud/remote").doesNotContainKey("household");
+    LocalFiles.StorageProbe probe = laptop.volumes.getLocalFiles().createStorageProbe();
+    assertThat(probe.readStorage(laptop.getId("My Cloud/remote")).isOnNetworkMount()).isTrue();
+    assertThat(probe.readStorage(laptop.getId("local")).isOnNetworkMount()).isFalse();
   }
 
   void unresponsiveMountDoesNotBlockTheScan() throws Exception {

@@ -100,6 +100,11 @@ public record Fingerprint(long sampleHash, int inodeHash, boolean isOnNetworkMou
         && Arrays.equals(digest, other.digest);
   }
 
+  /** Returns whether the recorded digest is that of a file whose SHA-256 is {@code sha256}. */
+  public boolean matchesDigest(byte[] sha256) {
+    return isConfirmedBy(digest.length == DIGEST_BYTES ? withDigest(sha256) : ofWholeFile(sha256));
+  }
+
   public Body encodeBody(Id contentVersion) {
     byte[] data =
         ByteBuffer.allocate(Long.BYTES + digest.length)
