@@ -41,6 +41,7 @@ interface Responses {
     unavailable: { device: string; file_count: number }[];
   };
   cache: CacheSettings;
+  clutter: { patterns: { pattern: string; default: boolean }[] };
   component: Component;
   conflicts: Page<Conflict>;
   devices: { devices: Device[] };
@@ -66,6 +67,7 @@ interface Page<Item> {
 
 interface EntryPage extends Page<Entry> {
   offset: number;
+  clutter_count?: number;
   reference_date?: string;
 }
 
@@ -167,6 +169,7 @@ interface PinReport {
 }
 
 interface Pin {
+  thumbnails: boolean;
   path: string;
   ready: boolean;
   file_count: number;

@@ -1,5 +1,6 @@
 package hometree.harness.web;
 
+import java.nio.file.StandardOpenOption;
 import static java.nio.charset.StandardCharsets.UTF_16;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -206,6 +207,39 @@ class BrowsingIT extends WebPageFixture {
     browser.pressKeys(Keys.ENTER);
     browser.waitForExpression(
         "document.querySelector('img.viewer')?.naturalWidth === " + SampleMedia.PHOTO_WIDTH);
+  }
+
+  @Test
+  void keepsOnlyThumbnailsOffline() throws IOException {
+    SampleMedia.writePhoto(getDirectory("small").resolve("a.jpg"));
+    Files.writeString(getDirectory("small").resolve("a.jpg"), "no other copy", StandardOpenOption.APPEND);
+    String volume = addNasVolume("small", Map.of());
+    browser.openPath(volume);
+    browser.clickElement(".details button", "Keep thumbnails only");
+    browser.openPage("pins");
+    browser.waitForText(".page", "Thumbnails are ready", "Thumbnails of 1 file");
+    nas.getClient().pauseSync();
+    browser.signIn(laptop);
+    browser.openPath(volume);
+    browser.typeKeys("#entries", Keys.HOME, Keys.ENTER);
+    browser.waitForText(".preview-failure:has(img)", "This file needs nas");
+    browser.saveScreenshot("desktop-thumbnail-only");
+  }
+
+  @Test
+  void countsShowsAndReclassifiesClutter() throws IOException {
+    addNasVolume("work", Map.of("plan.txt", "1", "drafts/old.txt", "22", "node_modules/a/license.txt", "333"));
+    laptop.getClient().putFolder("/Work", "kind:document volume:work");
+    browser.openPath("/Work");
+    browser.waitForText(".listing-notes", "1 file is left out");
+    browser.clickElement(".listing-notes button", "Change");
+    browser.typeKeys("#clutter-pattern", "drafts/", Keys.ENTER);
+    browser.waitForText(".clutter-patterns", "drafts/");
+    browser.waitForExactTexts(".entry-name", "plan.txt");
+    browser.saveScreenshot("desktop-clutter");
+    browser.clickElement("dialog button", "Done");
+    browser.clickElement(".listing-notes button", "Show");
+    browser.waitForExactTexts(".entry-name", "license.txt", "old.txt");
   }
 
   @Test

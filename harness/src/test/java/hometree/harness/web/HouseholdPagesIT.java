@@ -285,7 +285,7 @@ class HouseholdPagesIT extends WebPageFixture {
   @Test
   void showsAReferenceDateThatIsOld() {
     browser.openPage("files?rule=modified:past-14d");
-    browser.waitForText("#entry-count", "file");
+    browser.waitForText("#entry-count", "result");
     assertThat(browser.getTexts(".listing-notes p")).isEmpty();
     browser.evaluateScript(
         "const now = Date.now(); return Boolean(window.Date.now = () => now + 21 * 86400000)");

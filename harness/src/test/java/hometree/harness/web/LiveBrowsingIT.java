@@ -14,7 +14,7 @@ import org.openqa.selenium.Keys;
 /** Keeps the user's view while files arrive, devices leave and return, and the history is used. */
 class LiveBrowsingIT extends WebPageFixture {
   private static final String FIND_ENTRY_TOP =
-      "Math.round([...document.querySelectorAll('.entry-name')].find(e => e.textContent === '%s')?.closest('.entry').getBoundingClientRect().top)";
+      "return Math.round([...document.querySelectorAll('.entry-name')].find(e => e.textContent === arguments[0])?.closest('.entry').getBoundingClientRect().top)";
   private static final String LIST_VISIBLE_NAMES =
       "return [...document.querySelectorAll('.entry')].filter(e => e.getBoundingClientRect().bottom > entries.getBoundingClientRect().top && e.getBoundingClientRect().top < entries.getBoundingClientRect().bottom).map(e => e.querySelector('.entry-name').textContent)";
 
@@ -60,7 +60,7 @@ class LiveBrowsingIT extends WebPageFixture {
     writePhotos("history", "trip", 400);
     addNasVolume("history", Map.of("z/last.txt", ""));
     browser.openPage("files?rule=name:trip*");
-    browser.waitForExactTexts("#entry-count", "400 files");
+    browser.waitForExactTexts("#entry-count", "400 results");
     String name = scrollTo(17_000).get(5);
     selectEntry(name);
     long top = getEntryTop(name);
@@ -81,7 +81,7 @@ class LiveBrowsingIT extends WebPageFixture {
     writePhotos("history", "trip0-", 200);
     browser.waitForExactTexts("#entry-count", "601 items");
     browser.getDriver().navigate().back();
-    browser.waitForExactTexts("#entry-count", "600 files");
+    browser.waitForExactTexts("#entry-count", "600 results");
     waitForSelection(name, top);
   }
 
@@ -205,7 +205,7 @@ class LiveBrowsingIT extends WebPageFixture {
   }
 
   private long getEntryTop(String name) {
-    return (Long) browser.evaluateScript("return " + FIND_ENTRY_TOP.formatted(name));
+    return (Long) browser.evaluateScript(FIND_ENTRY_TOP, name);
   }
 
   private void waitForSelection(String name, long top) {

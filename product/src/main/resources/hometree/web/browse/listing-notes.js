@@ -3,9 +3,10 @@ import { getJson } from "../core/api.js";
 import { formatCount, formatDate } from "../core/format.js";
 import { subscribe } from "../core/live.js";
 import { DEVICES_PATH, isWithin } from "../core/paths.js";
-import { buildLink } from "../core/router.js";
+import { buildLink, buildSearchLink } from "../core/router.js";
 import { coalesceCalls } from "../core/tasks.js";
-import { createHint } from "../ui/controls.js";
+import { openClutterEditor } from "../folders/clutter-editor.js";
+import { createButton, createHint } from "../ui/controls.js";
 import { createBox, createElement, createUserText, updateChildren } from "../ui/dom.js";
 
 /** A smaller lag can be a difference between time zones. */
@@ -23,6 +24,7 @@ export function createListingNotes(signal) {
     updateChildren(
       element,
       shownPage.reference_date && createReferenceDateNote(shownPage.reference_date),
+      shownPage.clutter_count ? createClutterNote(shownSource, shownPage.clutter_count) : null,
       missing && shownSource.path && createMissingNote(shownSource.path, missing),
     );
   }
@@ -81,5 +83,21 @@ function createMissingNote(folder, { entries, total_count: totalCount }) {
       totalCount > entries.length ? "… " : ". ",
       createElement("a", { href: buildLink("missing", { folder }) }, "Review"),
     )
+  );
+}
+
+/**
+ * @param {Source} source
+ * @param {number} fileCount
+ */
+function createClutterNote(source, fileCount) {
+  async function showClutter() {
+    const rule = source.rule ?? (await getJson("stat", source)).rule;
+    location.assign(buildSearchLink(`(${rule}) clutter:only`));
+  }
+  return createHint(
+    `${formatCount(fileCount, "file is", "files are")} left out as clutter, such as caches and build output. `,
+    createButton("Show", showClutter, { variant: "quiet" }),
+    createButton("Change", openClutterEditor, { variant: "quiet" }),
   );
 }

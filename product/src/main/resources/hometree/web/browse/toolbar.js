@@ -59,7 +59,7 @@ export function createToolbar({
       createElement(
         "span",
         { id: "entry-count", class: "hint", role: "status" },
-        totalCount !== null && formatCount(totalCount, path ? "item" : "file"),
+        totalCount !== null && formatCount(totalCount, path ? "item" : "result"),
       ),
     ),
     createBox(

@@ -20,11 +20,6 @@ import { hasAttributes } from "./fields.js";
 export function createEntryActions(details, pins) {
   const { path, type } = details;
   const { icon, detail } = describeAvailability(details);
-  const isPinned = pins?.pins.some((pin) => pin.path === path);
-  const togglePin = async () => {
-    await sendJson(isPinned ? "DELETE" : "PUT", "pins", { path });
-    showToast(isPinned ? "Unpinned" : "Pinned. “Offline” shows when it is ready.");
-  };
   return [
     details.device &&
       createElement(
@@ -46,9 +41,7 @@ export function createEntryActions(details, pins) {
         createButton("Download", () => downloadFile(details), { icon: "download" }),
       type === "directory" &&
         createButton("Download", () => downloadArchive({ path }), { icon: "download" }),
-      pins &&
-        type !== "symlink" &&
-        createButton(isPinned ? "Unpin" : "Keep offline", togglePin, { icon: "pin" }),
+      pins && type !== "symlink" && createPinButtons(details, pins),
       hasAttributes(details) &&
         createButton("Add to folder", () => openLinkDialog([details]), { icon: "newFolder" }),
       type === "directory" &&
@@ -68,5 +61,28 @@ export function createEntryActions(details, pins) {
         createButton("Delete", () => confirmDeleteFolder(path), { icon: "trash" }),
       ],
     ),
+  ];
+}
+
+/**
+ * @param {Details} details
+ * @param {PinReport} report
+ */
+function createPinButtons({ path, type }, { pins }) {
+  const pin = pins.find((pin) => pin.path === path);
+  const addPin = async (/** @type {boolean} */ thumbnails) => {
+    await sendJson("PUT", "pins", { path, thumbnails });
+    showToast("Pinned. “Offline” shows when it is ready.");
+  };
+  const removePin = async () => {
+    await sendJson("DELETE", "pins", { path });
+    showToast("Unpinned");
+  };
+  return [
+    (!pin || pin.thumbnails) && createButton("Keep offline", () => addPin(false), { icon: "pin" }),
+    !pin &&
+      type === "directory" &&
+      createButton("Keep thumbnails only", () => addPin(true), { icon: "photo" }),
+    pin && createButton(pin.thumbnails ? "Unpin thumbnails" : "Unpin", removePin, { icon: "pin" }),
   ];
 }

@@ -44,7 +44,8 @@ function createFileChooser(name) {
     const text = input.value.trim();
     try {
       const query = { rule: quoteRuleValue(text), limit: MAX_CANDIDATE_FILES };
-      const entries = text ? (await getJson("search", query)).entries : [];
+      const page = text ? await getJson("search", query) : null;
+      const entries = page?.entries.filter(({ type }) => type === "file") ?? [];
       results.replaceChildren(
         ...entries.map(createCandidate),
         entries.length > 0 ? "" : createHint("No files match."),

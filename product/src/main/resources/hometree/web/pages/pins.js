@@ -105,6 +105,20 @@ function describeReadiness({
       "Nothing is pinned yet",
       "Open a folder's or file's details and choose “Keep offline”.",
     ];
+  if (ready && pins.every((pin) => pin.thumbnails))
+    return [
+      "good",
+      "photo",
+      "Thumbnails are ready",
+      "The files themselves still need their devices.",
+    ];
+  if (ready && pins.some((pin) => pin.thumbnails))
+    return [
+      "good",
+      "check",
+      "Ready for your trip",
+      "Pinned files are on this device, except where only thumbnails are pinned.",
+    ];
   if (ready)
     return ["good", "check", "Ready for your trip", "Every pinned file is on this device."];
   if (queuedCount > 0)
@@ -141,6 +155,7 @@ function createPinRow(pin) {
         ),
         getParentPath(pin.path) !== "/" && createUserText(getParentPath(pin.path), "hint truncate"),
         createHint(
+          pin.thumbnails && "Thumbnails of ",
           formatCount(pin.file_count, "file"),
           pin.total_bytes > 0 && ` · ${formatBytes(pin.total_bytes)}`,
         ),

@@ -2,6 +2,7 @@ import { sendJson } from "../core/api.js";
 import { formatAge, formatCount, formatError, formatInteger } from "../core/format.js";
 import { DEVICES_PATH, joinPath } from "../core/paths.js";
 import { buildPathLink } from "../core/router.js";
+import { openClutterEditor } from "../folders/clutter-editor.js";
 import {
   createBadge,
   createButton,
@@ -26,6 +27,7 @@ export function createVolumesSection({ volumes, removed_volumes: removedVolumes 
   return [
     createSectionHeader(
       "Volumes",
+      createButton("Clutter patterns", openClutterEditor),
       isOwner && createButton("Add a volume", openAddVolumeDialog, { icon: "plus" }),
     ),
     createBox(
