@@ -123,9 +123,19 @@ final class EntrySource implements PageSource<Entry> {
     Location location = Identities.findLocation(state, id);
     if (location instanceof Location.OfRow entry) {
       Listing listing = contents.listing();
-      return listing != null && orderedListing != null && listing.rows.contains(entry.row())
-          ? OptionalInt.of(subfolders.size() + orderedListing.getIndex(entry.row()))
-          : OptionalInt.empty();
+      if (listing == null || orderedListing == null) {
+        return OptionalInt.empty();
+      }
+      // A rule may list a copy instead of the entry.
+      boolean needsCopies =
+          !listing.rows.contains(entry.row()) && !(listing.key instanceof ListingKey.Directory);
+      int[] rows =
+          needsCopies ? state.getCopyGroups().getMembers(entry.row()) : new int[] {entry.row()};
+      return Arrays.stream(rows)
+          .filter(listing.rows::contains)
+          .map(orderedListing::getIndex)
+          .map(index -> subfolders.size() + index)
+          .findFirst();
     }
     EntryFactory factory = new EntryFactory(state);
     return IntStream.range(0, subfolders.size())

@@ -106,7 +106,13 @@ final class SnapshotView implements TreeView {
   @Override
   public @Nullable EntryDetails findDetails(Entry entry) {
     Location location = Identities.findLocation(state, entry.recordId());
-    return location == null ? null : CopyDetails.createDetails(state, location, entry, "");
+    if (location == null) {
+      return null;
+    }
+    // The entries of a directory stand for no copies, so its listing need not wait for the groups.
+    return entry.copyCount() == 0
+        ? new Inspector(state).createDetails(location, entry, "")
+        : CopyDetails.createDetails(state, location, entry, "");
   }
 
   @Override

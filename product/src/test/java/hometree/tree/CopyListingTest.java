@@ -34,6 +34,16 @@ class CopyListingTest extends TreeFixture {
   }
 
   @Test
+  void anAnchorFollowsTheListedCopy() {
+    createComparedFile(volume, "IMG_0.JPG", "dog");
+    List<PageRequest.Anchor> anchors = List.of(new PageRequest.Anchor(backup.toString(), 0));
+    PageRequest request = new PageRequest(SortKey.NAME, false, true, 0, anchors, 1, null);
+    assertThat(tree.getView().list("/Photos", request).entries())
+        .extracting(Entry::recordId)
+        .containsExactly(original);
+  }
+
+  @Test
   void refusesShowInsideAnotherOperator() {
     for (String rule : List.of("-show:copies", "a OR show:copies", "a -(b show:copies)")) {
       assertRefused(ErrorCode.INVALID_RULE, "whole rule", () -> search(rule));

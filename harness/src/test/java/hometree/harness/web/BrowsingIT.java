@@ -1,6 +1,5 @@
 package hometree.harness.web;
 
-import java.nio.file.StandardOpenOption;
 import static java.nio.charset.StandardCharsets.UTF_16;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,6 +9,7 @@ import hometree.harness.client.PageQuery;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -212,7 +212,8 @@ class BrowsingIT extends WebPageFixture {
   @Test
   void keepsOnlyThumbnailsOffline() throws IOException {
     SampleMedia.writePhoto(getDirectory("small").resolve("a.jpg"));
-    Files.writeString(getDirectory("small").resolve("a.jpg"), "no other copy", StandardOpenOption.APPEND);
+    Files.writeString(
+        getDirectory("small").resolve("a.jpg"), "no other copy", StandardOpenOption.APPEND);
     String volume = addNasVolume("small", Map.of());
     browser.openPath(volume);
     browser.clickElement(".details button", "Keep thumbnails only");
@@ -228,7 +229,9 @@ class BrowsingIT extends WebPageFixture {
 
   @Test
   void countsShowsAndReclassifiesClutter() throws IOException {
-    addNasVolume("work", Map.of("plan.txt", "1", "drafts/old.txt", "22", "node_modules/a/license.txt", "333"));
+    addNasVolume(
+        "work",
+        Map.of("plan.txt", "1", "drafts/old.txt", "22", "node_modules/a/license.txt", "333"));
     laptop.getClient().putFolder("/Work", "kind:document volume:work");
     browser.openPath("/Work");
     browser.waitForText(".listing-notes", "1 file is left out");
