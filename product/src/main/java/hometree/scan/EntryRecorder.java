@@ -5,7 +5,9 @@ import static hometree.scan.Baseline.NEEDS_CAPTURE_DATE;
 import static hometree.scan.Baseline.UNVERIFIED;
 
 import hometree.model.Body;
+import hometree.model.Fields;
 import hometree.model.Id;
+import hometree.model.RecordKey;
 import hometree.model.RecordType;
 import hometree.model.Revision;
 import hometree.scan.EditBatch.Content;
@@ -14,6 +16,7 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Brings one record and its baseline up to date with the entry that it has been matched to. */
@@ -166,7 +169,7 @@ final class EntryRecorder {
     Id id = winner.key().subject();
     FileStatus status = entry.status();
     Body body = winner.body();
-    if (hasNewBytes(entry, winner, baseline)) {
+    if (hasNewBytes(entry, winner, baseline) || isComparedFileReplaced(entry, id, baseline)) {
       if (body.modifiedMillis() != status.modifiedMillis()) {
         context.recheckHardLinks(id);
       }
@@ -185,6 +188,15 @@ final class EntryRecorder {
           new Content(body.modifiedMillis(), body.takenSeconds(), winner.contentVersion());
       context.batch().updateEntry(id, entry, content, observed);
     }
+  }
+
+  /** A tag editor may keep the size and mtime, so the new inode must be compared again. */
+  private boolean isComparedFileReplaced(DiskEntry entry, Id id, @Nullable Baseline baseline) {
+    return baseline != null
+        && baseline.identity() != entry.status().identity()
+        && !entry.directory().isCopy
+        && Stream.of(Fields.FINGERPRINT, Fields.SHA256)
+            .anyMatch(field -> context.getSnapshot().findWinner(new RecordKey(id, field)) != null);
   }
 
   private static boolean hasNewBytes(

@@ -12,6 +12,7 @@ import hometree.replication.Transaction;
 import hometree.scan.identity.InodeRecords;
 import hometree.store.index.RecordTable;
 import hometree.store.index.ReplicaSnapshot;
+import hometree.tree.identity.Component;
 import hometree.tree.identity.Edges;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -45,12 +46,19 @@ final class ForkRepair {
         (id, identity) -> {
           if (context.baselines().find(id) == null
               && context.baselines().findByIdentity(identity).isEmpty()
-              && context.findPath(id) != null) {
+              && context.findPath(id) != null
+              && !hasSuccessor(context.getSnapshot(), id)) {
             context.batch().putBaseline(id, new Baseline(identity, 0, 0, Baseline.UNVERIFIED));
             context.batch().commitIfDue();
           }
         });
     context.batch().commit();
+  }
+
+  /** The inode of such an entry is that of its successor, which must keep its own ID. */
+  private static boolean hasSuccessor(ReplicaSnapshot snapshot, Id id) {
+    return Records.isDeleted(snapshot, id)
+        && !Component.of(snapshot, id).listLiveMembers().isEmpty();
   }
 
   /** Deletes each dropped record, and gives its children and its ID to the kept one. */

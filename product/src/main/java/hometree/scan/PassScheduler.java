@@ -210,7 +210,12 @@ final class PassScheduler implements Pass.PendingChanges {
 
   @Override
   public boolean mayLackNotifications() {
-    return !context.report().isFullyWatched() || isCrawling() || dirtyPaths.needsFullPass();
+    return !context.report().isFullyWatched()
+        || isCrawling()
+        || dirtyPaths.needsFullPass()
+        || passes.stream()
+            .anyMatch(
+                pass -> pass.isExaminingChangeBefore(context.environment().getMonotonicNanos()));
   }
 
   @Override

@@ -14,6 +14,7 @@ final class Families {
   private final Map<LogicalEntry, LogicalEntry> parents = new HashMap<>();
   private final Set<LogicalEntry> changedRepresentatives = new HashSet<>();
   private final List<LogicalEntry> detachedEntries = new ArrayList<>();
+  private final List<LogicalEntry> linkedFiles = new ArrayList<>();
   private final Set<LogicalEntry> newlyLinkedFiles = new HashSet<>();
   private final Map<Integer, List<Pair>> pathPairsByDevice = new HashMap<>();
   private final List<Pair> contentPairs = new ArrayList<>();
@@ -41,8 +42,14 @@ final class Families {
         .add(new Pair(first, second));
   }
 
-  /** Notes that {@code device} may see every path that has ever changed hands as saved. */
+  /**
+   * Notes that {@code device} may see every path that has ever changed hands as saved, and every
+   * link as new.
+   */
   void reopenSharedPaths(int device) {
+    linkedFiles.stream()
+        .filter(file -> file.getRoot().device == device)
+        .forEach(newlyLinkedFiles::add);
     pathPairs.addAll(pathPairsByDevice.getOrDefault(device, List.of()));
     pathPairsByDevice.getOrDefault(device, List.of()).forEach(this::mergePair);
   }
@@ -50,6 +57,7 @@ final class Families {
   /** Notes a new hard link, which looks like a rename if {@code file} leaves its name unseen. */
   void addHardLink(LogicalEntry file, LogicalEntry link) {
     newlyLinkedFiles.add(file);
+    linkedFiles.add(file);
     addSharedContent(file, link);
   }
 

@@ -3,13 +3,24 @@ package hometree.harness.checker;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hometree.harness.checker.check.Report;
+import hometree.harness.checker.files.ProcessHousehold;
 import hometree.harness.checker.load.Plan;
+import hometree.harness.identity.Promise;
+import java.io.IOException;
 import java.nio.file.Path;
+import java.util.EnumSet;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 class CheckerIT {
+  @Test
+  void annotationsFollowFilesOfRealProcesses(
+      @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws IOException {
+    assertThat(ProcessHousehold.runScenario(2, 1, EnumSet.allOf(Promise.class), directory))
+        .containsKeys("acknowledged annotations", "checked annotation states", "copies checked");
+  }
+
   @Test
   void promisesHoldUnderLoadAndFaults(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) {
     Report report = LocalRun.checkPlan(new Plan(1, 3, 20, 0, Plan.DEFAULT_NOTE_BYTES), directory);

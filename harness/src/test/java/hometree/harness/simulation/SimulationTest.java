@@ -2,7 +2,10 @@ package hometree.harness.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hometree.harness.identity.Promise;
+import java.util.EnumSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.logging.Level;
 import java.util.logging.Logger;
@@ -10,34 +13,64 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class SimulationTest {
-  private static final Logger REPLICATION_LOG = Logger.getLogger("hometree.replication");
+  private static final Logger PRODUCT_LOG = Logger.getLogger("hometree");
+
+  private static final Set<Promise> PROMISES = EnumSet.allOf(Promise.class);
 
   @BeforeAll
   static void silenceExpectedErrors() {
-    REPLICATION_LOG.setLevel(Level.OFF);
+    PRODUCT_LOG.setLevel(Level.OFF);
   }
 
   @AfterAll
   static void restoreLogging() {
-    REPLICATION_LOG.setLevel(null);
+    PRODUCT_LOG.setLevel(null);
   }
 
-  @Test
-  void promisesHoldOnTheFixedSeeds() {
+  private static Map<String, Long> runSeeds(Scenario scenario, int seedCount) {
     Map<String, Long> totals = new ConcurrentHashMap<>();
-    LongStream.range(0, 100)
+    LongStream.range(0, seedCount)
         .parallel()
         .forEach(seed -> {
           try {
-            Simulation.run(seed).forEach((name, count) -> totals.merge(name, count, Long::sum));
+            scenario
+                .runSeed(seed, PROMISES)
+                .forEach((name, count) -> totals.merge(name, count, Long::sum));
           } catch (AssertionError | RuntimeException e) {
             throw new AssertionError("replay with: ./hometree simulate " + seed + " 1", e);
           }
         });
-    assertThat(totals)
+    return totals;
+  }
+
+  @Test
+  void annotationsFollowFilesOnTheFixedSeeds() {
+    assertThat(runSeeds(Scenario.FILES, 60))
+        .extractingByKeys(
+            "action: move between devices",
+            "action: save with backup~",
+            "action: restore from the trash",
+            "action: branch restores",
+            "action: reinstall",
+            "action: attach",
+            "annotations followed without the inode",
+            "missing entries",
+            "copies checked",
+            "complete reads",
+            "refused reads",
+            "steps between a scanner's system calls")
+        .allSatisfy(count -> assertThat(count).isPositive());
+  }
+
+  @Test
+  void promisesHoldOnTheFixedSeeds() {
+    assertThat(runSeeds(Scenario.RECORDS, 100))
         .containsKeys(
+            "damaged indexes repaired",
             "whole transfers into a new index",
             "partial transfers",
             "transfers resumed on another checkpoint",
@@ -49,10 +82,11 @@ class SimulationTest {
             "fault: full_disk");
   }
 
-  @Test
-  void aSeedReplaysExactly() {
+  @ParameterizedTest
+  @EnumSource
+  void aSeedReplaysExactly(Scenario scenario) {
     for (long seed = 1000; seed < 1005; seed++) {
-      assertThat(Simulation.run(seed)).isEqualTo(Simulation.run(seed));
+      assertThat(scenario.runSeed(seed, PROMISES)).isEqualTo(scenario.runSeed(seed, PROMISES));
     }
   }
 }
