@@ -16,6 +16,14 @@ public final class DerivedColumns {
   private int openedCount;
   private volatile int rowCount;
 
+  /**
+   * {@link #hashPartialBytes} when {@link #rowCount} was set. No page checksum covers those bits
+   * yet.
+   */
+  private long partialByteHash;
+
+  private boolean hasDamagedPartialByte;
+
   DerivedColumns(PageAllocator allocator) {
     this.allocator = allocator;
   }
@@ -39,11 +47,29 @@ public final class DerivedColumns {
    * Declares that the values of the first {@code rowCount} rows are final. The count must not
    * decrease.
    */
-  public void setRowCount(int rowCount) {
+  public synchronized void setRowCount(int rowCount) {
+    hasDamagedPartialByte = hasDamagedPartialByte();
     for (Entry entry : copyEntries()) {
       entry.column.pageList.extendChecksums((long) rowCount * entry.bitsPerRow / Byte.SIZE);
     }
     this.rowCount = rowCount;
+    partialByteHash = hashPartialBytes();
+  }
+
+  /** Returns whether a bit changed while its byte still waited for further rows. */
+  synchronized boolean hasDamagedPartialByte() {
+    return hasDamagedPartialByte || hashPartialBytes() != partialByteHash;
+  }
+
+  private long hashPartialBytes() {
+    long hash = 0;
+    for (Entry entry : entries) {
+      long bitCount = (long) rowCount * entry.bitsPerRow;
+      int mask = (1 << (bitCount % Byte.SIZE)) - 1;
+      hash =
+          hash * 257 + (mask == 0 ? 0 : entry.column.pageList.getByte(bitCount / Byte.SIZE) & mask);
+    }
+    return hash;
   }
 
   Stream<Page> streamPages() {

@@ -57,7 +57,16 @@ public final class IndexCompaction {
     source.verifyPages(checkCancelled);
   }
 
-  void copyRowsBefore(int endRow, Runnable checkCancelled) {
+  /** Copies the few rows added since {@link #verifySource}, each checked against its own hash. */
+  void copyLastRows(int endRow) {
+    int firstRow = mapping.countRetainedBefore(nextSourceRow);
+    copyRowsBefore(endRow, () -> {});
+    for (int row = firstRow; row < mapping.countRetainedBefore(endRow); row++) {
+      target.readWinner(row);
+    }
+  }
+
+  private void copyRowsBefore(int endRow, Runnable checkCancelled) {
     while (nextSourceRow < endRow) {
       checkCancelled.run();
       int count = 0;

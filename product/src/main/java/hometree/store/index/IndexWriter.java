@@ -151,7 +151,7 @@ public final class IndexWriter {
     if (!mapping.appliesTo(table)) {
       return false;
     }
-    compaction.copyRowsBefore(rowCount, () -> {});
+    compaction.copyLastRows(rowCount);
     table = compaction.target;
     rowCount = mapping.countRetainedBefore(rowCount);
     liveRows = liveRows.mapRows(mapping);

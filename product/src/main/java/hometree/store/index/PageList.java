@@ -39,6 +39,10 @@ final class PageList {
     }
   }
 
+  byte getByte(long position) {
+    return getPage((int) (position / pageBytes)).getBuffer().get((int) (position % pageBytes));
+  }
+
   synchronized Stream<Page> streamPages() {
     return List.copyOf(pages).stream();
   }

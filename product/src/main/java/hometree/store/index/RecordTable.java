@@ -143,6 +143,9 @@ public final class RecordTable {
    * @throws DamagedIndexException if one differs
    */
   public void verifyPages(Runnable checkCancelled) {
+    if (derivedColumns.hasDamagedPartialByte()) {
+      throw reportDamage("the last byte of a derived column has changed");
+    }
     Stream.of(
             catalog.streamPages(),
             listPackedColumns().stream().flatMap(column -> column.pageList.streamPages()),

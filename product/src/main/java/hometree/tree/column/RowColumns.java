@@ -143,7 +143,7 @@ public final class RowColumns {
     byte[] name = buffer.getBytes();
     nameHashes.set(row, Names.computeHash(name, 0, length));
     // These writes keep the bits of earlier rows, which other threads may be reading.
-    int earlierCode = row % 2 == 0 ? 0 : extensionCodes.get(row >>> 1);
+    int earlierCode = row % 2 == 0 ? 0 : (char) extensionCodes.get(row >>> 1);
     extensionCodes.set(
         row >>> 1,
         earlierCode | ExtensionCodes.encodeRow(table, row, name, length) << getCodeShift(row));
@@ -164,8 +164,8 @@ public final class RowColumns {
   private static void appendBit(LongColumn words, int row, boolean value) {
     if (row % Long.SIZE == 0) {
       words.set(row >>> 6, value ? 1 : 0);
-    } else if (value) {
-      words.set(row >>> 6, words.get(row >>> 6) | 1L << row);
+    } else {
+      words.set(row >>> 6, (words.get(row >>> 6) & ((1L << row) - 1)) | (value ? 1L << row : 0));
     }
   }
 
