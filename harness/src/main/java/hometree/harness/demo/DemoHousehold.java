@@ -52,7 +52,7 @@ final class DemoHousehold {
           .addVolume(volumes.get(index).getDirectory(), plans.get(index).volumeName());
     }
     StandardFolders.createFolders(getNas().getClient());
-    LocalHousehold.waitUntilConverged(getDevices(), SETUP_TIMEOUT);
+    LocalHousehold.waitUntilReplicated(getDevices(), SETUP_TIMEOUT);
     processes.waitUntilConnected();
   }
 

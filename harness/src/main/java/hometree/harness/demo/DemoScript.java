@@ -112,7 +112,7 @@ final class DemoScript {
   private static double measureReconnection(DemoHousehold household) {
     Stopwatch stopwatch = new Stopwatch();
     household.getLaptop().getClient().resumeSync();
-    LocalHousehold.waitUntilConverged(household.getDevices(), LocalHousehold.CONVERGENCE_TIMEOUT);
+    LocalHousehold.waitUntilReplicated(household.getDevices(), LocalHousehold.CONVERGENCE_TIMEOUT);
     return stopwatch.getSeconds();
   }
 

@@ -11,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /** A household of device processes on this machine. Closing it kills them and keeps their files. */
@@ -121,6 +122,19 @@ public final class LocalHousehold implements AutoCloseable {
    * product's own claim, so a test should then compare full listings.
    */
   public static void waitUntilConverged(List<DeviceProcess> group, Duration timeout) {
+    waitForEqualDigests(group, timeout, status -> !status.comparing());
+  }
+
+  /**
+   * As {@link #waitUntilConverged(List, Duration)}, but owners may still be hashing files in the
+   * background. On synthetic volumes, tagged files alone take minutes to hash.
+   */
+  public static void waitUntilReplicated(List<DeviceProcess> group, Duration timeout) {
+    waitForEqualDigests(group, timeout, _ -> true);
+  }
+
+  private static void waitForEqualDigests(
+      List<DeviceProcess> group, Duration timeout, Predicate<DeviceStatus> condition) {
     Map<String, DeviceStatus> statuses = new LinkedHashMap<>();
     Concurrency.waitUntil(
         () -> "convergence: " + describeStatuses(statuses),
@@ -134,7 +148,7 @@ public final class LocalHousehold implements AutoCloseable {
               .allMatch(status ->
                   status.isReady()
                       && !status.scanning()
-                      && !status.comparing()
+                      && condition.test(status)
                       && status.treeDigest().equals(digest));
         });
   }

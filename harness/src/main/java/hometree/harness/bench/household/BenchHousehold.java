@@ -99,14 +99,14 @@ public final class BenchHousehold implements AutoCloseable {
   /** Waits until all devices are connected, idle and equal, with the expected number of files. */
   public void waitUntilIdle() {
     long expectedCount = countExpectedFiles();
-    LocalHousehold.waitUntilConverged(processes.getDevices(), TIMEOUT);
+    LocalHousehold.waitUntilReplicated(processes.getDevices(), TIMEOUT);
     processes.waitUntilConnected();
     Concurrency.waitUntil(
         () -> expectedCount + " files, but the NAS reports " + getNas().getClient().getStatus(),
         LocalHousehold.CONVERGENCE_TIMEOUT,
         Duration.ofMillis(50),
         () -> getNas().getClient().getStatus().fileCount() == expectedCount);
-    LocalHousehold.waitUntilConverged(processes.getDevices(), TIMEOUT);
+    LocalHousehold.waitUntilReplicated(processes.getDevices(), TIMEOUT);
   }
 
   public LocalHousehold getProcesses() {
