@@ -10,6 +10,8 @@ import hometree.store.ByteReader;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CopyOnWriteArraySet;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 
@@ -71,6 +73,7 @@ public final class RecordTable {
   private final BlobColumn data;
   final BlobColumn details;
   private final DerivedColumns derivedColumns;
+  private final Set<DerivedColumns> verifiedDerivedColumns = new CopyOnWriteArraySet<>();
   private final AtomicBoolean areDerivedColumnsOpen = new AtomicBoolean();
 
   RecordTable(PageAllocator allocator, RecordCatalog catalog) {
@@ -94,6 +97,7 @@ public final class RecordTable {
     data = new BlobColumn(allocator);
     details = new BlobColumn(allocator);
     derivedColumns = new DerivedColumns(allocator);
+    verifiedDerivedColumns.add(derivedColumns);
   }
 
   /** Returns a new off-heap column that no image stores. */
@@ -113,7 +117,10 @@ public final class RecordTable {
 
   /** Returns the columns that images store to the first caller, and empty ones to any other. */
   public DerivedColumns openDerivedColumns() {
-    return areDerivedColumnsOpen.getAndSet(true) ? new DerivedColumns(allocator) : derivedColumns;
+    DerivedColumns opened =
+        areDerivedColumnsOpen.getAndSet(true) ? new DerivedColumns(allocator) : derivedColumns;
+    verifiedDerivedColumns.add(opened);
+    return opened;
   }
 
   /** Returns how many rows the stored derived columns hold. */
@@ -143,7 +150,7 @@ public final class RecordTable {
    * @throws DamagedIndexException if one differs
    */
   public void verifyPages(Runnable checkCancelled) {
-    if (derivedColumns.hasDamagedPartialByte()) {
+    if (verifiedDerivedColumns.stream().anyMatch(DerivedColumns::hasDamagedPartialByte)) {
       throw reportDamage("the last byte of a derived column has changed");
     }
     Stream.of(
@@ -151,7 +158,7 @@ public final class RecordTable {
             listPackedColumns().stream().flatMap(column -> column.pageList.streamPages()),
             data.streamPages(),
             details.streamPages(),
-            derivedColumns.streamPages())
+            verifiedDerivedColumns.stream().flatMap(DerivedColumns::streamPages))
         .flatMap(pages -> pages)
         .forEach(page -> {
           checkCancelled.run();
