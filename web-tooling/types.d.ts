@@ -192,6 +192,10 @@ interface Status {
   scanning: boolean;
   peers: Device[];
   device_name: string;
+  tree_digest: string;
+  read_only: boolean;
+  /** If true, the members that describe the household are absent. */
+  scoped: boolean;
   paused: boolean;
   retired: boolean;
   transfer?: { received_bytes: number; total_bytes: number };

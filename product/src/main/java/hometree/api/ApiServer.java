@@ -72,7 +72,7 @@ public final class ApiServer implements AutoCloseable {
     this.node = node;
     addressFile = new AddressFile(node);
     owner = new Credential(loadToken(node.getStateDirectory()), Route.Role.OWNER);
-    lan = new LanAccess(node.getStateDirectory(), this::startListener);
+    lan = new LanAccess(node.getStateDirectory(), node.getReplica(), this::startListener);
     listener = new HttpListener(address, null);
     url = "http://" + Address.of(address.getAddress(), listener.getPort());
     LoginCodes loginCodes = new LoginCodes(InstantSource.system());
@@ -96,7 +96,7 @@ public final class ApiServer implements AutoCloseable {
                 new EventEndpoints(node, changes),
                 new MetricsEndpoints(node, metrics),
                 new LoginEndpoints(loginCodes, owner, url),
-                new LanEndpoints(lan, loginCodes),
+                new LanEndpoints(node.getTree(), lan, loginCodes),
                 new WebDavEndpoints(node),
                 new ResourceEndpoints())
             .flatMap(endpoints -> endpoints.getRoutes().stream())

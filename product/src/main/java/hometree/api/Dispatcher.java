@@ -4,6 +4,7 @@ import hometree.api.access.RequestGuard;
 import hometree.api.endpoint.RequestMetrics;
 import hometree.api.endpoint.TreeEndpoints;
 import hometree.http.Exchange;
+import hometree.http.Grant;
 import hometree.http.Query;
 import hometree.http.Route;
 import hometree.http.RouteTable;
@@ -59,7 +60,7 @@ final class Dispatcher extends Handler.Abstract {
       String path = RequestGuard.getRoutePath(request);
       Route route = routes.resolveRoute(request.getMethod(), path);
       routePath = route.path();
-      guard.authorizeRoute(request, route);
+      Grant grant = guard.authorizeRoute(request, route);
       if (route.requiredRole() != Route.Role.ANONYMOUS) {
         session = () -> sessions.issueToken(requestToken);
         callback = discardBodyBefore(completion, request, MAX_AUTHORIZED_DISCARD_BYTES);
@@ -69,7 +70,7 @@ final class Dispatcher extends Handler.Abstract {
       if (route.checksSession()) {
         sessions.awaitReadable(requestToken, allowStale);
       }
-      try (Exchange exchange = new Exchange(request, response, path, query, session)) {
+      try (Exchange exchange = new Exchange(request, response, path, query, grant, session)) {
         if (route.parameters().contains("limit")) {
           exchange.reservePage(TreeEndpoints.parseLimit(query));
         }

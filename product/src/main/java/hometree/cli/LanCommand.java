@@ -1,6 +1,8 @@
 package hometree.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -23,9 +25,24 @@ final class LanCommand {
               names = "--listen",
               paramLabel = "HOST:PORT",
               description = "The address. Default: 0.0.0.0:7443.")
-          @Nullable String listen) {
-    printStatus(
-        new ApiRequest("PUT", "/v1/lan").withBody(Json.createObject().put("listen", listen)));
+          @Nullable String listen,
+      @Option(
+              names = "--name",
+              paramLabel = "HOST",
+              description =
+                  "A name of this device, such as nas.lan. Repeatable; replaces the previous names.")
+          @Nullable List<String> names,
+      @Option(
+              names = "--new-authority",
+              description =
+                  "Replace the household's certificate authority. Every phone must install the new one.")
+          boolean replacesAuthority) {
+    ObjectNode body =
+        Json.createObject().put("listen", listen).put("new_authority", replacesAuthority);
+    if (names != null) {
+      names.forEach(body.putArray("names")::add);
+    }
+    printStatus(new ApiRequest("PUT", "/v1/lan").withBody(body));
   }
 
   @Command(name = "disable", description = "Stop listening. Clients stay paired.")
@@ -45,9 +62,19 @@ final class LanCommand {
 
   @Command(name = "pair", description = "Show a QR code and a WebDAV password for one phone.")
   void pairClient(
-      @Parameters(paramLabel = "NAME", description = "A name for the phone.") String name) {
-    ApiRequest request =
-        ApiRequest.post("/v1/lan/clients").withBody(Json.createObject().put("name", name));
+      @Parameters(paramLabel = "NAME", description = "A name for the phone.") String name,
+      @Option(
+              names = "--folder",
+              paramLabel = "PATH",
+              description = "Limit the phone to this folder. Repeatable; / is the whole tree.")
+          @Nullable List<String> folderPaths,
+      @Option(names = "--read-only", negatable = true, description = "Refuse the phone's edits.")
+          @Nullable Boolean isReadOnly) {
+    ObjectNode body = Json.createObject().put("name", name).put("read_only", isReadOnly);
+    if (folderPaths != null) {
+      folderPaths.forEach(body.putArray("folders")::add);
+    }
+    ApiRequest request = ApiRequest.post("/v1/lan/clients").withBody(body);
     JsonNode pairing = context.getClient().sendRequest(request);
     context.printResult(pairing, () -> printPairing(pairing));
   }
@@ -56,11 +83,12 @@ final class LanCommand {
     Terminal terminal = context.getTerminal();
     printQrCode(terminal, pairing.path("qr_code"));
     terminal.printLine(
-        "Scan the code within %d minutes; it works once. The browser warns about the certificate:"
+        "Scan the code within %d minutes; it works once. The page offers a certificate:"
             .formatted(pairing.path("expires_in_seconds").asLong() / 60));
-    terminal.printLine("continue only if it shows this SHA-256 fingerprint.");
+    terminal.printLine("install it only if it has this SHA-256 fingerprint.");
     Table table = new Table();
     table.addRow("Fingerprint:", pairing.path("fingerprint").asText());
+    table.addRow("Access:", describeAccess(pairing));
     table.addRow("Web page:", pairing.path("url").asText());
     table.addRow("WebDAV:", pairing.path("webdav_url").asText());
     table.addRow("Password:", pairing.path("token").asText() + " (with any user name)");
@@ -83,9 +111,17 @@ final class LanCommand {
           "Client:",
           client.path("name").asText()
               + ", paired "
-              + Formats.formatTime(client.path("paired_at")));
+              + Formats.formatTime(client.path("paired_at"))
+              + ", "
+              + describeAccess(client));
     }
     context.printResult(status, () -> table.printRows(context.getTerminal()));
+  }
+
+  private static String describeAccess(JsonNode client) {
+    List<String> paths = client.path("folders").valueStream().map(JsonNode::asText).toList();
+    return (client.path("read_only").asBoolean() ? "reads " : "reads and edits ")
+        + (paths.isEmpty() ? "nothing: its folders were deleted" : String.join(", ", paths));
   }
 
   /** Draws two rows of modules per line. Light modules are the ink, as on a dark terminal. */

@@ -5,6 +5,8 @@ import hometree.model.HometreeException;
 import hometree.node.SessionGate;
 import hometree.runtime.BytePool.Reservation;
 import hometree.tree.PageRequest;
+import hometree.tree.Tree;
+import hometree.tree.TreeReader;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -45,6 +47,7 @@ public final class Exchange implements AutoCloseable {
   private final Response response;
   private final String path;
   private final Query query;
+  private final Grant grant;
   private final Supplier<String> sessionSupplier;
   private final List<Reservation> reservations = new ArrayList<>();
 
@@ -57,11 +60,13 @@ public final class Exchange implements AutoCloseable {
       Response response,
       String path,
       Query query,
+      Grant grant,
       Supplier<String> sessionSupplier) {
     this.request = request;
     this.response = response;
     this.path = path;
     this.query = query;
+    this.grant = grant;
     this.sessionSupplier = sessionSupplier;
   }
 
@@ -72,6 +77,15 @@ public final class Exchange implements AutoCloseable {
 
   public Query getQuery() {
     return query;
+  }
+
+  public Grant getGrant() {
+    return grant;
+  }
+
+  /** Returns the part of the newest snapshot of {@code tree} that the client may see. */
+  public TreeReader openTree(Tree tree) {
+    return grant.isScoped() ? tree.getScopedView(grant.folderIds()) : tree.getView();
   }
 
   public boolean isHead() {

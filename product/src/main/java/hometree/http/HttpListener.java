@@ -141,7 +141,7 @@ public final class HttpListener implements AutoCloseable {
     if (tls == null) {
       return new ConnectionFactory[] {http};
     }
-    // The device's addresses change while its certificate stays, so the names may not match.
+    // The request guard checks the host, and accepts public addresses, which no certificate names.
     configuration.addCustomizer(new SecureRequestCustomizer(false));
     SslContextFactory.Server tlsFactory = new SslContextFactory.Server();
     tlsFactory.setSslContext(tls);

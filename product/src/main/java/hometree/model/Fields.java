@@ -80,6 +80,9 @@ public final class Fields {
   /** On the household, followed by a pattern: {@code true} adds it, {@code false} removes it. */
   public static final String CLUTTER_PREFIX = "clutter:";
 
+  /** On the household, followed by a fingerprint: the certificate authority that phones trust. */
+  public static final String AUTHORITY_PREFIX = "authority:";
+
   private Fields() {}
 
   /** Returns whether {@code field} is a property of disk entries that only people write. */

@@ -5,6 +5,7 @@ import hometree.runtime.ResourceBudget;
 import hometree.store.index.ReplicaSnapshot;
 import hometree.tree.copies.CopyGroups;
 import java.time.InstantSource;
+import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
@@ -96,6 +97,11 @@ public final class Tree implements AutoCloseable {
   /** Returns the tree of a snapshot at least as new as the replica's at the time of the call. */
   public TreeView getView() {
     return index.getView();
+  }
+
+  /** As {@link #getView}, limited to the subtrees of the entries {@code folderIds}. */
+  public TreeReader getScopedView(List<String> folderIds) {
+    return index.getScopedView(folderIds);
   }
 
   /** Returns the copies in the newest snapshot for which they are known, or null. Never waits. */

@@ -6,6 +6,9 @@ import hometree.store.index.RowMapping;
 import hometree.tree.column.RowColumns;
 import hometree.tree.copies.CopyGroups;
 import java.time.InstantSource;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicReference;
@@ -36,6 +39,7 @@ final class TreeIndex {
   private final InstantSource clock;
   private final long cacheBytes;
   private final CursorStores cursors;
+  private final Map<List<String>, ScopeCache> scopeCaches = new ConcurrentHashMap<>();
   private final ReentrantLock derivationLock = new ReentrantLock();
   private final AtomicReference<@Nullable TreeState> preparedState = new AtomicReference<>();
   private volatile @Nullable TreeState newestState;
@@ -68,6 +72,14 @@ final class TreeIndex {
 
   TreeView getView() {
     return new SnapshotView(getState(), cursors, pagePermits);
+  }
+
+  TreeReader getScopedView(List<String> folderIds) {
+    TreeState state = getState();
+    return scopeCaches
+        .computeIfAbsent(
+            folderIds, _ -> new ScopeCache(folderIds, new CursorStore<>(clock, cacheBytes / 48)))
+        .restrictView(state, new SnapshotView(state, cursors, pagePermits));
   }
 
   /** Returns a state at least as new as the snapshot at the time of the call. */
@@ -112,6 +124,7 @@ final class TreeIndex {
   /** Releases the snapshots of idle cursors. */
   void expireCursors() {
     cursors.expireCursors();
+    scopeCaches.values().forEach(ScopeCache::releaseSnapshots);
   }
 
   private TreeState deriveState(@Nullable TreeState old, ReplicaSnapshot snapshot) {

@@ -13,7 +13,7 @@ import hometree.model.HometreeException;
 import hometree.node.Node;
 import hometree.tree.Entry;
 import hometree.tree.EntryType;
-import hometree.tree.TreeView;
+import hometree.tree.TreeReader;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.Iterator;
@@ -67,7 +67,7 @@ public final class WebDavEndpoints implements Endpoints {
   private void sendServerProperties(Exchange exchange) throws IOException {
     requireServerRoot(exchange);
     PropertyRequest request = readRequest(exchange);
-    Entry root = node.getTree().getView().resolve("/");
+    Entry root = exchange.openTree(node.getTree()).resolve("/");
     sendMultistatus(exchange, request, "", root, writer -> writer.writeResource(PREFIX, root));
   }
 
@@ -85,7 +85,7 @@ public final class WebDavEndpoints implements Endpoints {
 
   private void sendContent(Exchange exchange) throws IOException {
     String path = formatTreePath(decodeSegments(exchange));
-    Entry entry = resolveResource(node.getTree().getView(), path);
+    Entry entry = resolveResource(exchange.openTree(node.getTree()), path);
     if (entry.isDirectory()) {
       exchange.sendBytes(
           "text/plain; charset=utf-8", "Open this address in a WebDAV client.\n".getBytes(UTF_8));
@@ -98,7 +98,7 @@ public final class WebDavEndpoints implements Endpoints {
     PropertyRequest request = readRequest(exchange);
     List<String> segments = decodeSegments(exchange);
     String path = formatTreePath(segments);
-    TreeView view = node.getTree().getView();
+    TreeReader view = exchange.openTree(node.getTree());
     String href =
         segments.stream()
             .map(segment -> "/" + PercentEncoding.encodeSegment(segment))
@@ -149,7 +149,7 @@ public final class WebDavEndpoints implements Endpoints {
     }
   }
 
-  private static Entry resolveResource(TreeView view, String path) {
+  private static Entry resolveResource(TreeReader view, String path) {
     Entry entry = view.find(path);
     if (entry == null || entry.type() == EntryType.SYMLINK) {
       throw new HometreeException(ErrorCode.NOT_FOUND, "there is no file or directory " + path);

@@ -773,7 +773,15 @@ paths:
       summary: Enable the LAN listener; survives a restart
       x-owner-only: true
       x-always-answers: true
-      requestBody: { content: { application/json: { schema: { type: object, properties: { listen: { type: string, default: "0.0.0.0:7443" } } } } } }
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                listen: { type: string, default: "0.0.0.0:7443" }
+                names: { type: array, maxItems: 16, items: { type: string }, description: Host names of this device. Absent keeps the current ones }
+                new_authority: { type: boolean, description: Replace the household's certificate authority }
       responses:
         "200": { description: The listener's state, content: { application/json: { schema: { $ref: "#/components/schemas/Lan" } } } }
         default: { $ref: "#/components/responses/Problem" }
@@ -784,12 +792,30 @@ paths:
       responses:
         "200": { description: The listener's state, content: { application/json: { schema: { $ref: "#/components/schemas/Lan" } } } }
         default: { $ref: "#/components/responses/Problem" }
+  /v1/lan/authority.crt:
+    get:
+      summary: The certificate of the household's certificate authority
+      security: []
+      x-always-answers: true
+      responses:
+        "200": { description: DER, content: { application/x-x509-ca-cert: {} } }
+        default: { $ref: "#/components/responses/Problem" }
   /v1/lan/clients:
     post:
       summary: Pair a client, or get a new sign-in link for a paired one
       x-owner-only: true
       x-always-answers: true
-      requestBody: { required: true, content: { application/json: { schema: { type: object, required: [name], properties: { name: { type: string, maxLength: 64 } } } } } }
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [name]
+              properties:
+                name: { type: string, maxLength: 64 }
+                folders: { type: array, minItems: 1, maxItems: 64, items: { type: string }, description: "The paths that it may see. Absent keeps the current ones, at first `/`" }
+                read_only: { type: boolean, description: "Absent keeps the current value, at first false" }
       responses:
         "200":
           description: The client's credentials
@@ -799,6 +825,9 @@ paths:
                 type: object
                 properties:
                   name: { type: string }
+                  paired_at: { type: string, format: date-time }
+                  folders: { type: array, items: { type: string } }
+                  read_only: { type: boolean }
                   url: { type: string, description: A one-time sign-in link }
                   expires_in_seconds: { type: integer }
                   qr_code: { type: array, description: "`url` as rows of modules, 1 for dark, without the quiet zone", items: { type: string } }
@@ -1085,9 +1114,10 @@ components:
       properties:
         enabled: { type: boolean }
         urls: { type: array, items: { type: string } }
-        fingerprint: { type: [string, "null"], description: SHA-256 of the certificate }
+        fingerprint: { type: [string, "null"], description: SHA-256 of the authority's certificate }
+        names: { type: array, items: { type: string } }
         error: { type: [string, "null"], description: Why it is not listening }
-        clients: { type: array, items: { type: object, properties: { name: { type: string }, paired_at: { type: string, format: date-time } } } }
+        clients: { type: array, items: { type: object, properties: { name: { type: string }, paired_at: { type: string, format: date-time }, folders: { type: array, items: { type: string } }, read_only: { type: boolean } } } }
     Device:
       type: object
       required: [name, connected, bytes_sent, bytes_received]
@@ -1108,7 +1138,7 @@ components:
         clock_skew_millis: { type: integer }
     Status:
       type: object
-      required: [state, file_count, tree_digest, scanning, peers]
+      required: [state, tree_digest]
       properties:
         state: { enum: [ready, recovering] }
         file_count: { type: integer }
@@ -1123,6 +1153,8 @@ components:
         peers: { type: array, items: { $ref: "#/components/schemas/Device" } }
         device_id: { type: string }
         device_name: { type: string }
+        read_only: { type: boolean, description: Whether this client is paired for reading only }
+        scoped: { type: boolean, description: "Whether this client is limited to chosen folders. It then gets only `state`, `tree_digest`, `device_name` and these two" }
         addresses: { type: array, items: { type: string } }
         paused: { type: boolean }
         transfer:

@@ -1,5 +1,6 @@
 package hometree.api;
 
+import static hometree.transport.Waiting.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -13,16 +14,11 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.net.URI;
-import java.net.http.HttpClient;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.KeyStore;
 import java.security.MessageDigest;
 import java.util.HexFormat;
 import java.util.Map;
 import java.util.stream.Collectors;
-import javax.net.ssl.SSLContext;
-import javax.net.ssl.TrustManagerFactory;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -47,7 +43,7 @@ class LanTest {
         .assertProblem(400, "invalid_request");
     JsonNode status = owner.sendJson("PUT", "/v1/lan", "{'listen':'127.0.0.1:0'}").requireJson();
     pairing = owner.sendJson("POST", "/v1/lan/clients", "{'name':'phone'}").requireJson();
-    anonymous = new TestClient(createPinnedClient(), status.at("/urls/0").asText(), Map.of());
+    anonymous = new TestClient(device.createTlsClient(), status.at("/urls/0").asText(), Map.of());
     phone = anonymous.withToken(pairing.path("token").asText());
   }
 
@@ -102,7 +98,7 @@ class LanTest {
             .response()
             .sslSession()
             .orElseThrow()
-            .getPeerCertificates()[0]
+            .getPeerCertificates()[1]
             .getEncoded();
     assertThat(HexFormat.ofDelimiter(":").parseHex(pairing.path("fingerprint").asText()))
         .isEqualTo(MessageDigest.getInstance("SHA-256").digest(certificate));
@@ -140,15 +136,44 @@ class LanTest {
     assertThatThrownBy(() -> phone.get("/v1/list")).isInstanceOf(UncheckedIOException.class);
   }
 
-  private HttpClient createPinnedClient() throws Exception {
-    KeyStore store = KeyStore.getInstance("PKCS12");
-    try (InputStream input = Files.newInputStream(device.home().resolve("lan.p12"))) {
-      store.load(input, "hometree".toCharArray());
+  @Test
+  void householdSharesOneAuthorityUntilItIsReplaced(@TempDir Path directory) {
+    String publicName = "'listen':'127.0.0.1:0','names':['nas.vpn.example']";
+    try (TestDevice nas = device.enrolDevice(directory.resolve("nas"), "nas")) {
+      TestClient owner = nas.getClient();
+      JsonNode status =
+          owner
+              .sendJson("PUT", "/v1/lan", "{'listen':'127.0.0.1:0','names':['NAS.home.arpa']}")
+              .requireJson();
+      assertThat(status.path("fingerprint")).isEqualTo(pairing.path("fingerprint"));
+      assertThat(status.at("/urls/0").asText()).startsWith("https://nas.home.arpa:");
+      new TestClient(anonymous.http(), status.at("/urls/1").asText(), Map.of())
+          .get("/v1/list")
+          .assertProblem(401, "unauthorized");
+
+      owner
+          .sendJson("PUT", "/v1/lan", "{'names':['https://nas.lan']}")
+          .assertProblem(400, "invalid_request");
+      assertThat(
+              owner
+                  .sendJson("PUT", "/v1/lan", "{" + publicName + "}")
+                  .assertProblem(400, "invalid_request"))
+          .contains("--new-authority");
+      JsonNode fingerprint =
+          owner
+              .sendJson("PUT", "/v1/lan", "{'new_authority':true," + publicName + "}")
+              .requireJson()
+              .path("fingerprint");
+      assertThat(fingerprint).isNotEqualTo(pairing.path("fingerprint"));
+      waitUntil(
+          "the laptop uses the new authority",
+          () ->
+              device
+                  .getClient()
+                  .get("/v1/lan")
+                  .requireJson()
+                  .path("fingerprint")
+                  .equals(fingerprint));
     }
-    TrustManagerFactory trust = TrustManagerFactory.getInstance("PKIX");
-    trust.init(store);
-    SSLContext context = SSLContext.getInstance("TLS");
-    context.init(null, trust.getTrustManagers(), null);
-    return HttpClient.newBuilder().sslContext(context).build();
   }
 }

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import hometree.node.Node;
 import hometree.transport.TransportOptions;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -12,8 +13,13 @@ import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.cert.CertificateFactory;
 import java.time.Duration;
 import java.util.Map;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManagerFactory;
 
 /** A real node with its API server, in this process and on loopback. */
 public record TestDevice(Path home, Node node, ApiServer server, HttpClient http)
@@ -60,6 +66,22 @@ public record TestDevice(Path home, Node node, ApiServer server, HttpClient http
 
   public TestClient getClient() {
     return getAnonymousClient().withToken(server.getToken());
+  }
+
+  /** Returns a client that trusts only the household's certificate authority. */
+  public HttpClient createTlsClient() throws GeneralSecurityException, IOException {
+    byte[] encoded = getAnonymousClient().get("/v1/lan/authority.crt").response().body();
+    KeyStore store = KeyStore.getInstance("PKCS12");
+    store.load(null, null);
+    store.setCertificateEntry(
+        "authority",
+        CertificateFactory.getInstance("X.509")
+            .generateCertificate(new ByteArrayInputStream(encoded)));
+    TrustManagerFactory trust = TrustManagerFactory.getInstance("PKIX");
+    trust.init(store);
+    SSLContext context = SSLContext.getInstance("TLS");
+    context.init(null, trust.getTrustManagers(), null);
+    return HttpClient.newBuilder().sslContext(context).build();
   }
 
   /** Adds a volume and returns once it has been scanned. */

@@ -2,6 +2,7 @@ package hometree.api.access;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import hometree.http.Grant;
 import hometree.http.Route;
 import hometree.model.Sha256;
 import java.security.MessageDigest;
@@ -16,12 +17,17 @@ import java.util.Base64;
  * that had the path "/". The cookie is therefore scoped to an unguessable path, {@code /b/KEY/},
  * below which the browser uses the web page and the API. The path alone grants nothing.
  */
-public record Credential(String token, Route.Role role) {
+public record Credential(String token, Route.Role role, Grant grant) {
+  static final Credential ANONYMOUS = new Credential("", Route.Role.ANONYMOUS);
   static final String COOKIE_NAME = "hometree";
   static final String BROWSER_PATH_PREFIX = "/b/";
 
   private static final int SECRET_BYTES = 18;
   private static final SecureRandom RANDOM = new SecureRandom();
+
+  public Credential(String token, Route.Role role) {
+    this(token, role, Grant.UNLIMITED);
+  }
 
   /** Returns 144 random bits as text that is safe in URLs, headers and cookies. */
   public static String generateSecret() {

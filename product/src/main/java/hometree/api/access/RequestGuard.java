@@ -2,6 +2,7 @@ package hometree.api.access;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import hometree.http.Grant;
 import hometree.http.HeaderException;
 import hometree.http.Route;
 import hometree.model.ErrorCode;
@@ -42,7 +43,7 @@ public final class RequestGuard {
     if (authority == null || !hostPolicy.isAllowed(request.getHttpURI().getHost())) {
       throw new HometreeException(
           ErrorCode.FORBIDDEN,
-          "Host \"%s\" is refused; use %s".formatted(authority, hostPolicy.getDescription()));
+          "Host \"%s\" is refused; use %s".formatted(authority, hostPolicy.description()));
     }
     String scheme = request.getConnectionMetaData().isSecure() ? "https://" : "http://";
     for (String origin : request.getHeaders().getValuesList(HttpHeader.ORIGIN)) {
@@ -55,17 +56,18 @@ public final class RequestGuard {
   }
 
   /**
-   * Refuses a client that lacks the role that {@code route} requires.
+   * Returns the client's grant if that and its role permit {@code route}.
    *
    * @throws HometreeException with {@code UNAUTHORIZED} or {@code FORBIDDEN}
    */
-  public void authorizeRoute(Request request, Route route) {
+  public Grant authorizeRoute(Request request, Route route) {
     if (route.requiredRole() == Route.Role.ANONYMOUS) {
-      return;
+      return Grant.UNLIMITED;
     }
     // Browsers resend a Basic password by themselves, so it opens nothing but read-only WebDAV.
     boolean isWebDav = route.requiredRole() == Route.Role.READER;
-    Route.Role role = authenticateClient(request, isWebDav);
+    Credential credential = authenticateClient(request, isWebDav);
+    Route.Role role = credential.role();
     if (role == Route.Role.ANONYMOUS) {
       throw new HeaderException(
           ErrorCode.UNAUTHORIZED,
@@ -89,24 +91,26 @@ public final class RequestGuard {
               ? "the WebDAV password cannot use " + route.path() + "; send the token from api.json"
               : "a paired client cannot use " + route.path() + "; do this on the device itself");
     }
+    GrantPolicy.authorizeRoute(credential.grant(), route);
+    return credential.grant();
   }
 
-  private Route.Role authenticateClient(Request request, boolean allowsBasic) {
+  private Credential authenticateClient(Request request, boolean allowsBasic) {
     String authorization = request.getHeaders().get(HttpHeader.AUTHORIZATION);
     String token = authorization == null ? null : parseToken(authorization, allowsBasic);
     if (token != null) {
-      return findRole(credential -> Credential.isSameSecret(token, credential.token()));
+      return findCredential(credential -> Credential.isSameSecret(token, credential.token()));
     }
-    return findRole(credential -> hasCookie(request, credential));
+    return findCredential(credential -> hasCookie(request, credential));
   }
 
-  private Route.Role findRole(Predicate<Credential> isPresented) {
+  private Credential findCredential(Predicate<Credential> isPresented) {
     for (Credential credential : credentials.get()) {
       if (isPresented.test(credential)) {
-        return credential.role();
+        return credential;
       }
     }
-    return Route.Role.ANONYMOUS;
+    return Credential.ANONYMOUS;
   }
 
   private static boolean hasCookie(Request request, Credential credential) {

@@ -18,7 +18,7 @@ import hometree.tree.Page;
 import hometree.tree.PageRequest;
 import hometree.tree.SortKey;
 import hometree.tree.TreeEditor;
-import hometree.tree.TreeView;
+import hometree.tree.TreeReader;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.LinkedHashMap;
@@ -63,7 +63,7 @@ public final class ArchiveEndpoints implements Endpoints {
   }
 
   private void createSelection(Exchange exchange) throws IOException {
-    TreeView view = node.getTree().getView();
+    TreeReader view = exchange.openTree(node.getTree());
     List<String> ids =
         exchange.readJson("ids").requireStrings("ids", TreeEditor.MAX_EDITS).stream()
             .map(id -> view.resolveId(id).id())
@@ -80,7 +80,7 @@ public final class ArchiveEndpoints implements Endpoints {
   }
 
   private void sendSummary(Exchange exchange) throws IOException {
-    TreeView view = node.getTree().getView();
+    TreeReader view = exchange.openTree(node.getTree());
     try (ArchivePlan plan = new ArchivePlan(view, archivePool)) {
       addMembers(plan, view, exchange.getQuery());
       exchange.sendJson(json -> {
@@ -101,7 +101,7 @@ public final class ArchiveEndpoints implements Endpoints {
   private void sendArchive(Exchange exchange) throws IOException {
     Query query = exchange.getQuery();
     boolean skipsUnavailable = query.getBoolean("skip_unavailable");
-    TreeView view = node.getTree().getView();
+    TreeReader view = exchange.openTree(node.getTree());
     try (ArchivePlan plan = new ArchivePlan(view, archivePool)) {
       addMembers(plan, view, query);
       String name = view.resolve(query.getString("path", "/")).name();
@@ -118,7 +118,7 @@ public final class ArchiveEndpoints implements Endpoints {
     }
   }
 
-  private void addMembers(ArchivePlan plan, TreeView view, Query query) {
+  private void addMembers(ArchivePlan plan, TreeReader view, Query query) {
     String path = query.findString("path");
     String rule = query.findString("rule");
     if (Stream.of(path, rule, query.findString("selection")).filter(Objects::nonNull).count()

@@ -7,7 +7,7 @@ import hometree.runtime.HeapShare;
 import hometree.runtime.ResourceBudget;
 import hometree.tree.Entry;
 import hometree.tree.EntryType;
-import hometree.tree.TreeView;
+import hometree.tree.TreeReader;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -33,7 +33,7 @@ final class ArchivePlan implements AutoCloseable {
    */
   record Member(String name, String path, Entry entry) {}
 
-  private final TreeView view;
+  private final TreeReader view;
   private final BytePool archivePool;
   private final List<BytePool.Reservation> reservations = new ArrayList<>();
   private final List<Member> members = new ArrayList<>();
@@ -41,7 +41,7 @@ final class ArchivePlan implements AutoCloseable {
   private long chargedBytes;
   private long reservedBytes;
 
-  ArchivePlan(TreeView view, BytePool archivePool) {
+  ArchivePlan(TreeReader view, BytePool archivePool) {
     this.view = view;
     this.archivePool = archivePool;
   }

@@ -41,7 +41,8 @@ public final class CacheEndpoints implements Endpoints {
   }
 
   private void sendThumbnail(Exchange exchange) throws IOException {
-    Entry entry = TreeEndpoints.resolveEntry(node.getTree().getView(), exchange.getQuery());
+    Entry entry =
+        TreeEndpoints.resolveEntry(exchange.openTree(node.getTree()), exchange.getQuery());
     String path =
         Objects.requireNonNullElse(
             entry.path(), exchange.getQuery().getString("path", entry.name()));

@@ -8,6 +8,7 @@ import hometree.model.Id;
 import hometree.node.Node;
 import hometree.tree.Edit;
 import hometree.tree.TreeEditor;
+import hometree.tree.TreeReader;
 import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -33,6 +34,8 @@ public final class EditEndpoints implements Endpoints {
         exchange.readJson("edits").requireObjects("edits", TreeEditor.MAX_EDITS).stream()
             .map(EditEndpoints::parseEdit)
             .toList();
+    TreeReader view = exchange.openTree(node.getTree());
+    edits.forEach(edit -> view.authorizeEdit(edit.id()));
     node.getTree().getEditor().applyEdits(edits);
     exchange.sendJson(json -> json.writeNumberField("edit_count", edits.size()));
   }

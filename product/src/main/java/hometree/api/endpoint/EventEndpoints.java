@@ -71,7 +71,9 @@ public final class EventEndpoints implements Endpoints {
     String session = node.getSessionGate().issueToken(exchange.findHeader(SessionGate.HEADER));
     byte[] data =
         Json.encodeObject(json -> {
-          json.writeNumberField("file_count", view.getFileCount());
+          if (!exchange.getGrant().isScoped()) {
+            json.writeNumberField("file_count", view.getFileCount());
+          }
           json.writeStringField("tree_digest", view.getSnapshot().getDigest());
           json.writeStringField("session", session);
         });

@@ -14,6 +14,7 @@ import hometree.tree.FolderEdit;
 import hometree.tree.Page;
 import hometree.tree.Tree;
 import hometree.tree.TreeEditor;
+import hometree.tree.TreeReader;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
@@ -99,12 +100,16 @@ public final class FolderEndpoints implements Endpoints {
     exchange.sendSuccess();
   }
 
-  private static void editLinks(Exchange exchange, BiConsumer<String, List<Id>> operation)
+  private void editLinks(Exchange exchange, BiConsumer<String, List<Id>> operation)
       throws IOException {
     JsonObject body = exchange.readJson("folder", "ids");
     List<Id> ids =
         body.requireStrings("ids", TreeEditor.MAX_EDITS).stream().map(Id::parse).toList();
-    operation.accept(body.requireString("folder"), ids);
+    String folderPath = body.requireString("folder");
+    TreeReader view = exchange.openTree(tree);
+    view.authorizeLinks(folderPath);
+    ids.forEach(view::authorizeEdit);
+    operation.accept(folderPath, ids);
     exchange.sendSuccess();
   }
 

@@ -3,6 +3,7 @@ package hometree.api.endpoint;
 import com.fasterxml.jackson.core.JsonGenerator;
 import hometree.http.Endpoints;
 import hometree.http.Exchange;
+import hometree.http.Grant;
 import hometree.http.Json;
 import hometree.http.Route;
 import hometree.node.Node;
@@ -22,25 +23,35 @@ public final class StatusEndpoints implements Endpoints {
   @Override
   public List<Route> getRoutes() {
     return List.of(
-        Route.of("GET", "/v1/status", exchange -> exchange.sendJson(this::writeStatus))
-            .withoutSessionCheck(),
+        Route.of("GET", "/v1/status", this::sendStatus).withoutSessionCheck(),
         Route.of("POST", "/v1/verify", this::verifyStorage)
             .withRequiredRole(Route.Role.OWNER)
             .withoutSessionCheck());
   }
 
-  private void writeStatus(JsonGenerator json) throws IOException {
+  private void sendStatus(Exchange exchange) throws IOException {
     NodeStatus status = node.getStatus();
+    Grant grant = exchange.getGrant();
+    exchange.sendJson(json -> {
+      json.writeStringField("state", status.recovering() ? "recovering" : "ready");
+      json.writeStringField("tree_digest", status.treeDigest());
+      json.writeStringField("device_name", status.name());
+      json.writeBooleanField("read_only", grant.isReadOnly());
+      json.writeBooleanField("scoped", grant.isScoped());
+      if (!grant.isScoped()) {
+        writeHouseholdStatus(json, status);
+      }
+    });
+  }
+
+  private void writeHouseholdStatus(JsonGenerator json, NodeStatus status) throws IOException {
     SyncStatus sync = node.getSyncStatus();
-    json.writeStringField("state", status.recovering() ? "recovering" : "ready");
     json.writeNumberField("file_count", status.fileCount());
-    json.writeStringField("tree_digest", status.treeDigest());
     json.writeNumberField("pin_count", node.getPinManager().getPinCount());
     json.writeBooleanField("scanning", status.scanning());
     json.writeBooleanField("comparing", status.comparing());
     Json.writeObjects(json, "peers", status.peers(), DeviceEndpoints::writeDevice);
     json.writeStringField("device_id", status.id().toString());
-    json.writeStringField("device_name", status.name());
     Json.writeStrings(json, "addresses", status.addresses());
     json.writeBooleanField("paused", status.paused());
     json.writeBooleanField("retired", node.isRetired());

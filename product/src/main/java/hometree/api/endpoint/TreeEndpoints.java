@@ -19,7 +19,7 @@ import hometree.tree.Page;
 import hometree.tree.PageRequest;
 import hometree.tree.RuleSummary;
 import hometree.tree.SortKey;
-import hometree.tree.TreeView;
+import hometree.tree.TreeReader;
 import hometree.tree.column.TakenSources;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -79,14 +79,14 @@ public final class TreeEndpoints implements Endpoints {
   }
 
   /** Returns the entry that exactly one of the parameters {@code path} and {@code id} names. */
-  public static Entry resolveEntry(TreeView view, Query query) {
+  public static Entry resolveEntry(TreeReader view, Query query) {
     String id = findEntryId(query);
     return id == null ? view.resolve(query.requireString("path")) : view.resolveId(id);
   }
 
   private void sendListing(Exchange exchange) throws IOException {
     Query query = exchange.getQuery();
-    TreeView view = node.getTree().getView();
+    TreeReader view = exchange.openTree(node.getTree());
     String path = query.getString("path", "/");
     PageRequest request = parsePageRequest(query);
     sendPage(
@@ -98,7 +98,7 @@ public final class TreeEndpoints implements Endpoints {
 
   private void sendMatches(Exchange exchange) throws IOException {
     Query query = exchange.getQuery();
-    TreeView view = node.getTree().getView();
+    TreeReader view = exchange.openTree(node.getTree());
     String rule = query.getString("rule", "");
     PageRequest request = parsePageRequest(query);
     sendPage(
@@ -108,7 +108,7 @@ public final class TreeEndpoints implements Endpoints {
         request.cursor() == null ? view.summarizeSearch(rule) : RuleSummary.EMPTY);
   }
 
-  private void sendPage(Exchange exchange, TreeView view, Page<Entry> page, RuleSummary summary)
+  private void sendPage(Exchange exchange, TreeReader view, Page<Entry> page, RuleSummary summary)
       throws IOException {
     Json.ItemWriter<Entry> writer =
         exchange.getQuery().getBoolean("annotations")
@@ -141,7 +141,7 @@ public final class TreeEndpoints implements Endpoints {
   }
 
   private void sendDetails(Exchange exchange) throws IOException {
-    TreeView view = node.getTree().getView();
+    TreeReader view = exchange.openTree(node.getTree());
     String id = findEntryId(exchange.getQuery());
     EntryDetails details =
         id == null ? view.stat(exchange.getQuery().requireString("path")) : view.statById(id);
@@ -178,7 +178,7 @@ public final class TreeEndpoints implements Endpoints {
   private void sendContent(Exchange exchange) throws IOException {
     Query query = exchange.getQuery();
     String revision = query.findString("revision");
-    Entry entry = resolveEntry(node.getTree().getView(), query);
+    Entry entry = resolveEntry(exchange.openTree(node.getTree()), query);
     new ContentSender(node.getContentService())
         .sendFile(
             exchange,

@@ -4,22 +4,29 @@ import hometree.api.access.Credential;
 import hometree.api.access.HostPolicy;
 import hometree.api.access.RequestGuard;
 import hometree.api.lan.LanSettings.PairedClient;
+import hometree.http.Grant;
 import hometree.http.HttpListener;
 import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
 import hometree.node.StateDirectory;
+import hometree.replication.Replica;
 import hometree.transport.Address;
 import hometree.transport.LocalHosts;
-import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.security.GeneralSecurityException;
 import java.text.Normalizer;
 import java.time.Instant;
+import java.time.InstantSource;
 import java.time.temporal.ChronoUnit;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BiConsumer;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
+import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,12 +48,14 @@ public final class LanAccess implements AutoCloseable {
   record Status(
       LanSettings settings,
       List<String> urls,
-      @Nullable String fingerprint,
+      @Nullable CertificateAuthority authority,
       @Nullable String error) {}
 
-  private record Listening(HttpListener listener, InetAddress host, String fingerprint) {}
+  private record Listening(
+      HttpListener listener, InetAddress host, Supplier<CertificateAuthority> getAuthority) {}
 
   private final StateDirectory directory;
+  private final AuthorityStore authorities;
   private final BiConsumer<HttpListener, RequestGuard> listenerStarter;
   private volatile LanSettings settings = LanSettings.DISABLED;
   private @Nullable Listening listening;
@@ -54,8 +63,11 @@ public final class LanAccess implements AutoCloseable {
 
   /** {@code listenerStarter} makes a bound listener serve the API behind a guard. */
   public LanAccess(
-      StateDirectory directory, BiConsumer<HttpListener, RequestGuard> listenerStarter) {
+      StateDirectory directory,
+      Replica replica,
+      BiConsumer<HttpListener, RequestGuard> listenerStarter) {
     this.directory = directory;
+    this.authorities = new AuthorityStore(replica);
     this.listenerStarter = listenerStarter;
   }
 
@@ -65,7 +77,7 @@ public final class LanAccess implements AutoCloseable {
       settings = LanSettings.readFrom(directory);
       Address address = settings.address();
       if (address != null) {
-        openListener(address);
+        openListener(address, settings.names());
       }
     } catch (HometreeException e) {
       error = e.getMessage();
@@ -73,12 +85,31 @@ public final class LanAccess implements AutoCloseable {
     }
   }
 
-  /** Listens on {@code address}. If that fails, the previous address stays in effect. */
-  synchronized void enableListener(Address address) {
+  /**
+   * Listens on {@code address} under {@code names}. If that fails, the previous settings stay in
+   * effect.
+   *
+   * @param replacesAuthority whether to replace the household's certificate authority
+   */
+  synchronized void enableListener(Address address, List<String> names, boolean replacesAuthority) {
+    CertificateAuthority authority = authorities.findAuthority();
+    for (String name : names) {
+      if (authority != null && !replacesAuthority && !authority.permitsHost(name)) {
+        throw new HometreeException(
+            ErrorCode.INVALID_REQUEST,
+            "the household's certificate authority cannot certify \"%s\": use a name ending in .lan or .home.arpa, or add --new-authority and install the new certificate on every phone"
+                .formatted(name));
+      }
+    }
     close();
     try {
-      int port = openListener(address);
-      saveSettings(new LanSettings(new Address(address.host(), port), settings.clients()));
+      int port = openListener(address, names);
+      if (authority != null && replacesAuthority) {
+        // Other devices may use the other names of the old authority.
+        authorities.replaceAuthority(
+            Stream.concat(authority.listPermittedNames().stream(), names.stream()).toList());
+      }
+      saveSettings(new LanSettings(new Address(address.host(), port), names, settings.clients()));
     } catch (HometreeException e) {
       close();
       restoreListener();
@@ -89,7 +120,7 @@ public final class LanAccess implements AutoCloseable {
   /** Stops listening. Clients stay paired. */
   synchronized void disableListener() {
     close();
-    saveSettings(new LanSettings(null, settings.clients()));
+    saveSettings(new LanSettings(null, settings.names(), settings.clients()));
   }
 
   synchronized Status getStatus() {
@@ -97,15 +128,22 @@ public final class LanAccess implements AutoCloseable {
     if (current == null) {
       return new Status(settings, List.of(), null, error);
     }
+    CertificateAuthority authority = current.getAuthority().get();
     List<String> urls =
-        listHosts(current.host()).stream()
+        listHosts(settings.names(), current.host()).stream()
+            .sorted(Comparator.comparing(host -> !authority.permitsHost(host)))
             .map(host -> "https://" + new Address(host, current.listener().getPort()))
             .toList();
-    return new Status(settings, urls, current.fingerprint(), null);
+    return new Status(settings, urls, authority, null);
   }
 
-  /** Returns the client called {@code typedName}, which is created unless it is already paired. */
-  synchronized PairedClient pairClient(String typedName) {
+  /**
+   * Returns the client called {@code typedName}, which is created unless it is already paired. A
+   * change of its grant aborts the responses that it is receiving.
+   *
+   * @param updateGrant receives the current grant, which for a new client is unlimited
+   */
+  synchronized PairedClient pairClient(String typedName, UnaryOperator<Grant> updateGrant) {
     if (listening == null) {
       throw new HometreeException(
           ErrorCode.INVALID_REQUEST, "the LAN listener is off: run \"hometree lan enable\" first");
@@ -113,7 +151,19 @@ public final class LanAccess implements AutoCloseable {
     String name = normalizeName(typedName);
     PairedClient existing = findClient(name);
     if (existing != null) {
-      return existing;
+      Credential credential = existing.credential();
+      PairedClient updated =
+          new PairedClient(
+              existing.name(),
+              credential.token(),
+              updateGrant.apply(credential.grant()),
+              existing.pairedAt());
+      if (!updated.equals(existing)) {
+        saveClients(
+            settings.clients().stream().map(other -> other.equals(existing) ? updated : other));
+        listening.listener().closeConnections();
+      }
+      return updated;
     }
     if (settings.clients().size() >= LanSettings.MAX_CLIENTS) {
       throw new HometreeException(
@@ -121,7 +171,9 @@ public final class LanAccess implements AutoCloseable {
           LanSettings.MAX_CLIENTS + " clients are paired: revoke one first");
     }
     String now = Instant.now().truncatedTo(ChronoUnit.SECONDS).toString();
-    PairedClient client = new PairedClient(name, Credential.generateSecret(), now);
+    PairedClient client =
+        new PairedClient(
+            name, Credential.generateSecret(), updateGrant.apply(Grant.UNLIMITED), now);
     saveClients(Stream.concat(settings.clients().stream(), Stream.of(client)));
     return client;
   }
@@ -150,39 +202,44 @@ public final class LanAccess implements AutoCloseable {
   }
 
   /** Returns the port that was bound. */
-  private int openListener(Address address) {
+  private int openListener(Address address, List<String> names) {
     InetSocketAddress socketAddress = address.resolve();
     if (socketAddress.isUnresolved()) {
       throw new HometreeException(
           ErrorCode.INVALID_REQUEST,
           "cannot resolve \"" + address.host() + "\": use an IP address");
     }
-    LanCertificate certificate = loadCertificate(listHosts(socketAddress.getAddress()));
-    HttpListener listener = new HttpListener(socketAddress, certificate.context());
-    listening = new Listening(listener, socketAddress.getAddress(), certificate.fingerprint());
+    InetAddress host = socketAddress.getAddress();
+    CertificateAuthority initialAuthority =
+        Objects.requireNonNullElseGet(
+            authorities.findAuthority(), () -> authorities.replaceAuthority(names));
+    Supplier<CertificateAuthority> getAuthority =
+        () -> Objects.requireNonNullElse(authorities.findAuthority(), initialAuthority);
+    HttpListener listener =
+        new HttpListener(
+            socketAddress, createTlsContext(getAuthority, () -> listHosts(names, host)));
+    listening = new Listening(listener, host, getAuthority);
     listenerStarter.accept(
         listener,
         new RequestGuard(
-            HostPolicy.LOCAL_NETWORK,
+            HostPolicy.ofLocalNetwork(names),
             () -> settings.clients().stream().map(PairedClient::credential).toList()));
     return listener.getPort();
   }
 
-  private LanCertificate loadCertificate(List<String> hosts) {
+  private static SSLContext createTlsContext(
+      Supplier<CertificateAuthority> getAuthority, Supplier<List<String>> listHosts) {
     try {
-      return LanCertificate.loadOrIssue(directory, hosts);
-    } catch (GeneralSecurityException | IOException e) {
-      throw new HometreeException(
-          ErrorCode.DAMAGED_DATA,
-          "cannot load %s (%s): delete it to get a new certificate"
-              .formatted(directory.getPath().resolve(LanCertificate.FILE_NAME), e.getMessage()),
-          e);
+      return new ServerKeyManager(getAuthority, listHosts, InstantSource.system()).createContext();
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException("cannot initialize TLS", e);
     }
   }
 
-  private static List<String> listHosts(InetAddress boundHost) {
-    return LocalHosts.findHosts(boundHost).stream()
-        .map(host -> Address.of(host, 0).host())
+  private static List<String> listHosts(List<String> names, InetAddress boundHost) {
+    return Stream.concat(
+            names.stream(),
+            LocalHosts.findHosts(boundHost).stream().map(host -> Address.of(host, 0).host()))
         .toList();
   }
 
@@ -194,7 +251,7 @@ public final class LanAccess implements AutoCloseable {
   }
 
   private void saveClients(Stream<PairedClient> clients) {
-    saveSettings(new LanSettings(settings.address(), clients.toList()));
+    saveSettings(new LanSettings(settings.address(), settings.names(), clients.toList()));
   }
 
   private void saveSettings(LanSettings newSettings) {

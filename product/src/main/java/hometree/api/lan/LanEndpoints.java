@@ -1,51 +1,90 @@
 package hometree.api.lan;
 
+import com.fasterxml.jackson.core.JsonGenerator;
 import com.google.zxing.WriterException;
 import com.google.zxing.qrcode.decoder.ErrorCorrectionLevel;
 import com.google.zxing.qrcode.encoder.Encoder;
+import hometree.api.access.HostPolicy;
 import hometree.api.access.LoginCodes;
 import hometree.api.lan.LanSettings.PairedClient;
 import hometree.http.Endpoints;
 import hometree.http.Exchange;
+import hometree.http.Grant;
 import hometree.http.Json;
+import hometree.http.JsonObject;
 import hometree.http.Route;
+import hometree.model.ErrorCode;
+import hometree.model.HometreeException;
 import hometree.transport.Address;
+import hometree.tree.Entry;
+import hometree.tree.Tree;
+import hometree.tree.TreeView;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Switches the LAN listener on and off, and pairs and revokes its clients. */
 public final class LanEndpoints implements Endpoints {
   private static final Address DEFAULT_ADDRESS = new Address("0.0.0.0", 7443);
 
+  private final Tree tree;
   private final LanAccess lan;
   private final LoginCodes loginCodes;
 
-  public LanEndpoints(LanAccess lan, LoginCodes loginCodes) {
+  public LanEndpoints(Tree tree, LanAccess lan, LoginCodes loginCodes) {
+    this.tree = tree;
     this.lan = lan;
     this.loginCodes = loginCodes;
   }
 
   @Override
   public List<Route> getRoutes() {
-    return Stream.of(
-            Route.of("GET", "/v1/lan", this::sendStatus),
-            Route.of("PUT", "/v1/lan", this::enableListener),
-            Route.of("DELETE", "/v1/lan", this::disableListener),
-            Route.of("POST", "/v1/lan/clients", this::pairClient),
-            Route.of("DELETE", "/v1/lan/clients", this::revokeClient).withParameters("name"))
-        .map(route -> route.withRequiredRole(Route.Role.OWNER).withoutSessionCheck())
+    Stream<Route> ownerRoutes =
+        Stream.of(
+                Route.of("GET", "/v1/lan", this::sendStatus),
+                Route.of("PUT", "/v1/lan", this::enableListener),
+                Route.of("DELETE", "/v1/lan", this::disableListener),
+                Route.of("POST", "/v1/lan/clients", this::pairClient),
+                Route.of("DELETE", "/v1/lan/clients", this::revokeClient).withParameters("name"))
+            .map(route -> route.withRequiredRole(Route.Role.OWNER));
+    Route authorityRoute =
+        Route.of("GET", "/v1/lan/authority.crt", this::sendAuthority)
+            .withRequiredRole(Route.Role.ANONYMOUS);
+    return Stream.concat(ownerRoutes, Stream.of(authorityRoute))
+        .map(Route::withoutSessionCheck)
         .toList();
   }
 
+  private void sendAuthority(Exchange exchange) throws IOException {
+    CertificateAuthority authority = lan.getStatus().authority();
+    if (authority == null) {
+      throw new HometreeException(
+          ErrorCode.NOT_FOUND, "the LAN listener is off: run \"hometree lan enable\" first");
+    }
+    // A sandbox would block the download.
+    exchange.getResponseHeaders().remove("Content-Security-Policy");
+    exchange.sendBytes("application/x-x509-ca-cert", authority.encodeCertificate());
+  }
+
   private void enableListener(Exchange exchange) throws IOException {
-    String listen = exchange.readJson("listen").findString("listen");
+    JsonObject body = exchange.readJson("listen", "names", "new_authority");
+    String listen = body.findString("listen");
+    LanSettings settings = lan.getStatus().settings();
     lan.enableListener(
         listen == null
-            ? Objects.requireNonNullElse(lan.getStatus().settings().address(), DEFAULT_ADDRESS)
-            : Address.parse(listen));
+            ? Objects.requireNonNullElse(settings.address(), DEFAULT_ADDRESS)
+            : Address.parse(listen),
+        body.hasMember("names")
+            ? body.getStrings("names", LanSettings.MAX_NAMES).stream()
+                .filter(name -> !name.isBlank())
+                .map(HostPolicy::parseName)
+                .distinct()
+                .toList()
+            : settings.names(),
+        body.getBoolean("new_authority", false));
     sendStatus(exchange);
   }
 
@@ -60,18 +99,25 @@ public final class LanEndpoints implements Endpoints {
   }
 
   private void pairClient(Exchange exchange) throws IOException {
-    PairedClient client = lan.pairClient(exchange.readJson("name").requireString("name"));
+    JsonObject body = exchange.readJson("name", "folders", "read_only");
+    PairedClient client =
+        lan.pairClient(
+            body.requireString("name"),
+            grant ->
+                new Grant(
+                    body.hasMember("folders") ? resolveFolders(body) : grant.folderIds(),
+                    body.getBoolean("read_only", grant.isReadOnly())));
     LanAccess.Status status = lan.getStatus();
     String baseUrl = status.urls().getFirst();
     String url = LoginCodes.formatLoginUrl(baseUrl, loginCodes.createCode(client.credential()));
     exchange.sendJson(json -> {
-      json.writeStringField("name", client.name());
+      writeClient(json, client);
       json.writeStringField("url", url);
       json.writeNumberField("expires_in_seconds", LoginCodes.LIFETIME.toSeconds());
       Json.writeStrings(json, "qr_code", encodeQrCode(url));
       json.writeStringField("webdav_url", baseUrl + "/dav/");
       json.writeStringField("token", client.credential().token());
-      json.writeStringField("fingerprint", status.fingerprint());
+      writeFingerprint(json, status.authority());
     });
   }
 
@@ -79,18 +125,62 @@ public final class LanEndpoints implements Endpoints {
     LanAccess.Status status = lan.getStatus();
     exchange.sendJson(json -> {
       json.writeBooleanField("enabled", status.settings().address() != null);
+      Json.writeStrings(json, "names", status.settings().names());
       Json.writeStrings(json, "urls", status.urls());
-      json.writeStringField("fingerprint", status.fingerprint());
+      writeFingerprint(json, status.authority());
       json.writeStringField("error", status.error());
-      Json.writeObjects(
-          json,
-          "clients",
-          status.settings().clients(),
-          (item, client) -> {
-            item.writeStringField("name", client.name());
-            item.writeStringField("paired_at", client.pairedAt());
-          });
+      Json.writeObjects(json, "clients", status.settings().clients(), this::writeClient);
     });
+  }
+
+  /**
+   * Returns IDs, so that a grant follows its folder and never passes to a folder of the same name.
+   */
+  private List<String> resolveFolders(JsonObject body) {
+    List<String> paths = body.requireStrings("folders", LanSettings.MAX_FOLDERS);
+    if (paths.isEmpty() || paths.stream().anyMatch(String::isBlank)) {
+      throw new HometreeException(
+          ErrorCode.INVALID_REQUEST,
+          "\"folders\" or one of its paths is empty: give \"/\" for the whole tree");
+    }
+    TreeView view = tree.getView();
+    List<String> ids = new ArrayList<>();
+    for (String path : paths) {
+      Entry entry = view.resolve(path);
+      if (!entry.isDirectory()) {
+        throw new HometreeException(
+            ErrorCode.NOT_A_DIRECTORY, path + " is not a folder: link it into one, and give that");
+      }
+      ids.add(entry.id());
+    }
+    return ids.contains(view.resolve("/").id()) ? List.of() : ids.stream().distinct().toList();
+  }
+
+  private void writeClient(JsonGenerator json, PairedClient client) throws IOException {
+    Grant grant = client.credential().grant();
+    json.writeStringField("name", client.name());
+    json.writeStringField("paired_at", client.pairedAt());
+    Json.writeStrings(
+        json,
+        "folders",
+        grant.isScoped()
+            ? grant.folderIds().stream().flatMap(this::findPath).toList()
+            : List.of("/"));
+    json.writeBooleanField("read_only", grant.isReadOnly());
+  }
+
+  /** Returns no path if the folder has been deleted. */
+  private Stream<String> findPath(String folderId) {
+    try {
+      return Stream.ofNullable(tree.getView().resolveId(folderId).path());
+    } catch (HometreeException _) {
+      return Stream.empty();
+    }
+  }
+
+  private static void writeFingerprint(JsonGenerator json, @Nullable CertificateAuthority authority)
+      throws IOException {
+    json.writeStringField("fingerprint", authority == null ? null : authority.getFingerprint());
   }
 
   /** Returns the rows of modules, with "1" for a dark one, without the quiet zone. */

@@ -84,5 +84,5 @@ function updateEventSource() {
 
 function describeConnectivity() {
   const { status, errorCode } = liveState;
-  return JSON.stringify([errorCode, status?.state, status?.peers.map((peer) => peer.connected)]);
+  return JSON.stringify([errorCode, status?.state, status?.peers?.map((peer) => peer.connected)]);
 }

@@ -66,7 +66,8 @@ export function createSidebar() {
   subscribe("status", () => {
     const { status } = liveState;
     if (!status) return;
-    const fileCount = `${formatCount(status.file_count, "file")} in the household`;
+    const fileCount =
+      !status.scoped && `${formatCount(status.file_count, "file")} in the household`;
     updateChildren(
       footer,
       createUserText(status.device_name, "strong"),

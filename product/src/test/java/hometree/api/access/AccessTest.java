@@ -35,9 +35,17 @@ class AccessTest {
 
   @Test
   void localNetworkPolicyRefusesPublicNames() {
-    assertThat(List.of("192.0.2.7", "[2001:db8::1]", "nas", "NAS.local"))
-        .allMatch(HostPolicy.LOCAL_NETWORK::isAllowed);
-    assertThat(List.of("example.test", "nas.local.example.test", "192.0.2.7.example.test"))
-        .noneMatch(HostPolicy.LOCAL_NETWORK::isAllowed);
+    HostPolicy policy = HostPolicy.ofLocalNetwork(List.of(HostPolicy.parseName(" NAS.lan. ")));
+    assertThat(List.of("192.0.2.7", "[2001:db8::1]", "nas", "NAS.local", "Nas.Lan"))
+        .allMatch(policy::isAllowed);
+    assertThat(
+            List.of(
+                "other.lan",
+                "a.nas.lan",
+                "nas.lan.example.test",
+                "example.test",
+                "nas.local.example.test",
+                "192.0.2.7.example.test"))
+        .noneMatch(policy::isAllowed);
   }
 }

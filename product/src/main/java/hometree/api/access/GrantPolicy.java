@@ -1,0 +1,53 @@
+package hometree.api.access;
+
+import hometree.http.Grant;
+import hometree.http.Route;
+import hometree.model.ErrorCode;
+import hometree.model.HometreeException;
+import java.util.Set;
+
+/** Decides which routes a limited client may use. A route that is not listed here is refused. */
+final class GrantPolicy {
+  private static final Set<String> READ_METHODS = Set.of("GET", "OPTIONS", "PROPFIND");
+
+  /** It only shortens the URL of a download. */
+  private static final String SELECTION_ROUTE = "POST /v1/archive/selections";
+
+  /** The routes that reach entries only through {@link hometree.http.Exchange#openTree}. */
+  private static final Set<String> SCOPED_ROUTES =
+      Set.of(
+          "GET /v1/list",
+          "GET /v1/search",
+          "GET /v1/stat",
+          "GET /v1/content",
+          "GET /v1/thumbnail",
+          "GET /v1/archive",
+          "GET /v1/archive/summary",
+          SELECTION_ROUTE,
+          "GET /v1/status",
+          "GET /v1/events",
+          "POST /v1/edits",
+          "POST /v1/folders/link",
+          "POST /v1/folders/unlink",
+          "GET /dav/*",
+          "OPTIONS /dav/*",
+          "PROPFIND /dav/*",
+          "OPTIONS /*",
+          "PROPFIND /*");
+
+  private GrantPolicy() {}
+
+  static void authorizeRoute(Grant grant, Route route) {
+    String name = route.method() + " " + route.path();
+    if (grant.isReadOnly()
+        && !READ_METHODS.contains(route.method())
+        && !name.equals(SELECTION_ROUTE)) {
+      throw new HometreeException(
+          ErrorCode.FORBIDDEN, "this client is paired for reading only and cannot use " + name);
+    }
+    if (grant.isScoped() && !SCOPED_ROUTES.contains(name)) {
+      throw new HometreeException(
+          ErrorCode.FORBIDDEN, "this client is limited to chosen folders and cannot use " + name);
+    }
+  }
+}

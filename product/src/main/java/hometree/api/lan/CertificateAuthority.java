@@ -1,0 +1,212 @@
+package hometree.api.lan;
+
+import hometree.model.Sha256;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.math.BigInteger;
+import java.security.GeneralSecurityException;
+import java.security.KeyFactory;
+import java.security.KeyPair;
+import java.security.KeyPairGenerator;
+import java.security.PrivateKey;
+import java.security.PublicKey;
+import java.security.SecureRandom;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
+import java.security.spec.ECGenParameterSpec;
+import java.security.spec.PKCS8EncodedKeySpec;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Base64;
+import java.util.Date;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.stream.Stream;
+import javax.security.auth.x500.X500Principal;
+import org.bouncycastle.asn1.ASN1OctetString;
+import org.bouncycastle.asn1.x509.BasicConstraints;
+import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
+import org.bouncycastle.asn1.x509.Extension;
+import org.bouncycastle.asn1.x509.GeneralName;
+import org.bouncycastle.asn1.x509.GeneralNames;
+import org.bouncycastle.asn1.x509.GeneralSubtree;
+import org.bouncycastle.asn1.x509.KeyPurposeId;
+import org.bouncycastle.asn1.x509.KeyUsage;
+import org.bouncycastle.asn1.x509.NameConstraintValidatorException;
+import org.bouncycastle.asn1.x509.NameConstraints;
+import org.bouncycastle.asn1.x509.PKIXNameConstraintValidator;
+import org.bouncycastle.cert.X509v3CertificateBuilder;
+import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
+import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
+import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
+import org.bouncycastle.operator.OperatorCreationException;
+import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
+import org.bouncycastle.util.IPAddress;
+
+/**
+ * A certificate authority whose name constraints permit only private names and addresses, so that
+ * its key cannot impersonate a public site. It uses P-256, because browsers refuse Ed25519.
+ *
+ * @param text the certificate and the private key in Base64, separated by a space
+ */
+record CertificateAuthority(String text, X509Certificate certificate, PrivateKey key) {
+  private static final List<String> PRIVATE_HOSTS =
+      List.of(
+          "local",
+          "lan",
+          "home",
+          "home.arpa",
+          "internal",
+          "localhost",
+          "10.0.0.0/8",
+          "100.64.0.0/10",
+          "127.0.0.0/8",
+          "172.16.0.0/12",
+          "192.168.0.0/16",
+          "fc00::/7",
+          "::1/128");
+
+  private static final Duration AUTHORITY_VALIDITY = Duration.ofDays(30 * 365);
+
+  /** Apple's systems refuse a server certificate that is valid for more than 825 days. */
+  private static final Duration SERVER_VALIDITY = Duration.ofDays(365);
+
+  private static final Duration CLOCK_TOLERANCE = Duration.ofDays(2);
+
+  /** Creates an authority for the private hosts, and for {@code names} and their subdomains. */
+  static CertificateAuthority generate(List<String> names)
+      throws GeneralSecurityException, IOException {
+    KeyPair keys = generateKeyPair();
+    X500Principal subject =
+        new X500Principal("CN=hometree household %08x".formatted(new SecureRandom().nextInt()));
+    GeneralSubtree[] permitted =
+        Stream.concat(PRIVATE_HOSTS.stream(), names.stream())
+            .distinct()
+            .map(host -> new GeneralSubtree(encodeHost(host)))
+            .toArray(GeneralSubtree[]::new);
+    X509v3CertificateBuilder builder =
+        startCertificate(subject, subject, keys.getPublic(), AUTHORITY_VALIDITY)
+            .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
+            .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign))
+            .addExtension(Extension.nameConstraints, true, new NameConstraints(permitted, null));
+    Base64.Encoder encoder = Base64.getEncoder();
+    return parse(
+        encoder.encodeToString(signCertificate(builder, keys.getPrivate()).getEncoded())
+            + " "
+            + encoder.encodeToString(keys.getPrivate().getEncoded()));
+  }
+
+  static CertificateAuthority parse(String text) throws GeneralSecurityException {
+    return new CertificateAuthority(
+        text,
+        (X509Certificate)
+            CertificateFactory.getInstance("X.509")
+                .generateCertificate(new ByteArrayInputStream(decodePart(text, 0))),
+        KeyFactory.getInstance("EC").generatePrivate(new PKCS8EncodedKeySpec(decodePart(text, 1))));
+  }
+
+  static KeyPair generateKeyPair() throws GeneralSecurityException {
+    KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
+    generator.initialize(new ECGenParameterSpec("secp256r1"));
+    return generator.generateKeyPair();
+  }
+
+  /** Returns the certificate in DER. */
+  byte[] encodeCertificate() {
+    return decodePart(text, 0);
+  }
+
+  /** Returns the SHA-256 digest of the certificate, as browsers show it. */
+  String getFingerprint() {
+    return HexFormat.ofDelimiter(":")
+        .withUpperCase()
+        .formatHex(Sha256.computeDigest(encodeCertificate()));
+  }
+
+  /** Returns the DNS names that the name constraints permit. */
+  List<String> listPermittedNames() {
+    return Stream.of(getPermittedSubtrees())
+        .map(GeneralSubtree::getBase)
+        .filter(name -> name.getTagNo() == GeneralName.dNSName)
+        .map(name -> name.getName().toString())
+        .toList();
+  }
+
+  /** Returns whether the name constraints permit the name or IP address {@code host}. */
+  boolean permitsHost(String host) {
+    PKIXNameConstraintValidator validator = new PKIXNameConstraintValidator();
+    validator.intersectPermittedSubtree(getPermittedSubtrees());
+    try {
+      validator.checkPermitted(encodeHost(host));
+      return true;
+    } catch (NameConstraintValidatorException _) {
+      return false;
+    }
+  }
+
+  /** Certifies the permitted ones of {@code hosts}: any other would invalidate the certificate. */
+  X509Certificate issueCertificate(PublicKey serverKey, List<String> hosts)
+      throws GeneralSecurityException, IOException {
+    GeneralName[] names =
+        Stream.concat(hosts.stream().filter(this::permitsHost), Stream.of("localhost"))
+            .distinct()
+            .map(CertificateAuthority::encodeHost)
+            .toArray(GeneralName[]::new);
+    X500Principal subject = new X500Principal("O=hometree");
+    return signCertificate(
+        startCertificate(certificate.getSubjectX500Principal(), subject, serverKey, SERVER_VALIDITY)
+            .addExtension(Extension.subjectAlternativeName, false, new GeneralNames(names))
+            .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
+            .addExtension(
+                Extension.authorityKeyIdentifier,
+                false,
+                new JcaX509ExtensionUtils()
+                    .createAuthorityKeyIdentifier(certificate.getPublicKey())),
+        key);
+  }
+
+  @Override
+  public String toString() {
+    return "CertificateAuthority[" + getFingerprint() + "]";
+  }
+
+  private GeneralSubtree[] getPermittedSubtrees() {
+    byte[] extension = certificate.getExtensionValue(Extension.nameConstraints.getId());
+    return NameConstraints.getInstance(ASN1OctetString.getInstance(extension).getOctets())
+        .getPermittedSubtrees();
+  }
+
+  private static byte[] decodePart(String text, int index) {
+    return Base64.getDecoder().decode(text.split(" ", 2)[index]);
+  }
+
+  private static GeneralName encodeHost(String host) {
+    boolean isAddress = IPAddress.isValid(host) || IPAddress.isValidWithNetMask(host);
+    return new GeneralName(isAddress ? GeneralName.iPAddress : GeneralName.dNSName, host);
+  }
+
+  private static X509v3CertificateBuilder startCertificate(
+      X500Principal issuer, X500Principal subject, PublicKey key, Duration validity)
+      throws GeneralSecurityException, IOException {
+    Instant start = Instant.now().minus(CLOCK_TOLERANCE);
+    BigInteger serialNumber = new BigInteger(127, new SecureRandom()).add(BigInteger.ONE);
+    return new JcaX509v3CertificateBuilder(
+            issuer, serialNumber, Date.from(start), Date.from(start.plus(validity)), subject, key)
+        .addExtension(
+            Extension.subjectKeyIdentifier,
+            false,
+            new JcaX509ExtensionUtils().createSubjectKeyIdentifier(key))
+        .addExtension(
+            Extension.extendedKeyUsage, false, new ExtendedKeyUsage(KeyPurposeId.id_kp_serverAuth));
+  }
+
+  private static X509Certificate signCertificate(X509v3CertificateBuilder builder, PrivateKey key)
+      throws GeneralSecurityException {
+    try {
+      return new JcaX509CertificateConverter()
+          .getCertificate(builder.build(new JcaContentSignerBuilder("SHA256withECDSA").build(key)));
+    } catch (OperatorCreationException e) {
+      throw new GeneralSecurityException(e);
+    }
+  }
+}

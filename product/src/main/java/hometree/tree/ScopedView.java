@@ -1,0 +1,232 @@
+package hometree.tree;
+
+import hometree.model.ErrorCode;
+import hometree.model.Fields;
+import hometree.model.HometreeException;
+import hometree.model.Id;
+import hometree.store.index.ReplicaSnapshot;
+import hometree.tree.rule.Rule;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
+
+/**
+ * The part of a view that is in a {@link Scope}. The ancestors of the scope's folders list only the
+ * children that lead to them. Any other entry fails exactly as one that does not exist.
+ */
+final class ScopedView implements TreeReader {
+  private final Scope scope;
+  private final TreeState state;
+  private final TreeView view;
+  private final Navigator navigator;
+  private final CursorStore<Entry> cursors;
+
+  ScopedView(Scope scope, TreeView view, CursorStore<Entry> cursors) {
+    this.scope = scope;
+    this.state = scope.state;
+    this.view = view;
+    this.navigator = new Navigator(state, true);
+    this.cursors = cursors;
+  }
+
+  @Override
+  public ReplicaSnapshot getSnapshot() {
+    return state.snapshot;
+  }
+
+  @Override
+  public @Nullable Entry find(String path) {
+    return findLocation(path) == null ? null : view.find(path);
+  }
+
+  @Override
+  public Entry resolve(String path) {
+    return new EntryFactory(state).createEntry(resolvePath(path));
+  }
+
+  @Override
+  public Entry resolveId(String id) {
+    resolveLocation(id);
+    return view.resolveId(id);
+  }
+
+  @Override
+  public EntryDetails stat(String path) {
+    return restrictDetails(resolvePath(path), view.stat(path));
+  }
+
+  @Override
+  public EntryDetails statById(String id) {
+    return restrictDetails(resolveLocation(id), view.statById(id));
+  }
+
+  @Override
+  public @Nullable EntryDetails findDetails(Entry entry) {
+    Location location = Identities.findLocation(state, entry.recordId());
+    EntryDetails details = view.findDetails(entry);
+    return location == null || details == null ? null : restrictDetails(location, details);
+  }
+
+  @Override
+  public Page<Entry> list(String path, PageRequest request) {
+    return readPage(() -> getContents(path), request, false);
+  }
+
+  @Override
+  public Page<Entry> search(String rule, PageRequest request) {
+    return readPage(() -> getMatches(rule), request, true);
+  }
+
+  /** A summary counts files that are not listed, and so not in the scope. */
+  @Override
+  public RuleSummary summarizeFolder(String path) {
+    return RuleSummary.EMPTY;
+  }
+
+  @Override
+  public RuleSummary summarizeSearch(String rule) {
+    return RuleSummary.EMPTY;
+  }
+
+  @Override
+  public Iterator<Entry> iterate(String path, int offset) {
+    PageRequest request = PageRequest.ofFirst(SortKey.NAME, false, PageRequest.MAX_LIMIT);
+    return new EntrySource(state, getContents(path), request, false).iterate(offset);
+  }
+
+  @Override
+  public void authorizeEdit(Id id) {
+    requireInScope(resolveLocation(id.toString()));
+  }
+
+  @Override
+  public void authorizeLinks(String folderPath) {
+    requireInScope(resolvePath(folderPath));
+  }
+
+  private void requireInScope(Location location) {
+    if (!scope.containsLocation(location)) {
+      throw new HometreeException(
+          ErrorCode.FORBIDDEN,
+          CanonicalPaths.getPath(state, location) + " is outside this client's folders");
+    }
+  }
+
+  private @Nullable Location findLocation(String path) {
+    Location location = new Location.OfFolder(state.folders.root);
+    for (String segment : TreePaths.splitPath(path)) {
+      location = navigator.findChild(location, segment);
+      if (location == null || !scope.showsLocation(location)) {
+        return null;
+      }
+    }
+    return location;
+  }
+
+  private Location resolvePath(String path) {
+    Location location = findLocation(path);
+    if (location == null) {
+      throw new HometreeException(
+          ErrorCode.NOT_FOUND, "this client's folders have no entry " + path);
+    }
+    return location;
+  }
+
+  private Location resolveLocation(String id) {
+    Location location = Identities.findLocation(state, id.strip());
+    if (location == null || !scope.showsLocation(location)) {
+      throw Identities.createNotFoundError(id);
+    }
+    return location;
+  }
+
+  private Contents getContents(String path) {
+    Location location = resolvePath(path);
+    Contents contents =
+        scope.containsLocation(location)
+            ? navigator.findContents(location)
+            : listAncestor(location);
+    if (contents == null) {
+      throw new HometreeException(
+          ErrorCode.NOT_A_DIRECTORY, "cannot list " + path + ": it is not a directory");
+    }
+    return contents;
+  }
+
+  private Contents listAncestor(Location ancestor) {
+    return new Contents(
+        scope.listChildNames(CanonicalPaths.getPath(state, ancestor)).stream()
+            .map(name -> Objects.requireNonNull(navigator.findChild(ancestor, name)))
+            .toList(),
+        null);
+  }
+
+  private Contents getMatches(String rule) {
+    ListingKey key = new ListingKey.Matches(Rule.parseSearch(rule));
+    RoaringBitmap matches = new ListingLoader(state, true).loadListing(key).rows;
+    return new Contents(
+        List.of(), new Listing(state, key, RoaringBitmap.and(matches, scope.rows), false));
+  }
+
+  private Page<Entry> readPage(Supplier<Contents> contents, PageRequest request, boolean isSearch) {
+    return request.cursor() != null
+        ? cursors.readNextPage(request.cursor(), request.limit())
+        : cursors.readFirstPage(
+            state,
+            () -> new EntrySource(state, contents.get(), request, isSearch),
+            source -> source.resolveOffset(request),
+            request.limit());
+  }
+
+  private EntryDetails restrictDetails(Location location, EntryDetails details) {
+    if (!scope.containsLocation(location)) {
+      return new EntryDetails(
+          details.entry(),
+          details.path(),
+          Map.of(),
+          Map.of(),
+          List.of(),
+          List.of(),
+          null,
+          List.of(),
+          List.of(),
+          List.of());
+    }
+    List<EntryDetails> copies =
+        details.annotatedCopies().stream().filter(copy -> containsEntry(copy.entry())).toList();
+    // In a virtual folder, the details include the annotations of every copy.
+    EntryDetails visible =
+        copies.size() == details.annotatedCopies().size()
+            ? details
+            : new Inspector(state).createDetails(location, details.entry(), details.path());
+    return new EntryDetails(
+        visible.entry(),
+        visible.path(),
+        visible.attributes(),
+        visible.revisions(),
+        visible.tags(),
+        visible.links().stream().filter(scope::containsFolder).toList(),
+        visible.folder(),
+        restrictRevisions(visible.conflicts()),
+        restrictRevisions(visible.history()),
+        copies);
+  }
+
+  private boolean containsEntry(Entry entry) {
+    Location location = Identities.findLocation(state, entry.recordId());
+    return location != null && scope.containsLocation(location);
+  }
+
+  /** The value of a link is the path of its folder. */
+  private List<RevisionInfo> restrictRevisions(List<RevisionInfo> revisions) {
+    return revisions.stream()
+        .filter(revision ->
+            !revision.field().startsWith(Fields.LINK_PREFIX)
+                || (revision.value() != null && scope.containsFolder(revision.value())))
+        .toList();
+  }
+}
