@@ -22,6 +22,8 @@
     <errorprone.options>-Xplugin:ErrorProne -XepDisableWarningsInGeneratedCode</errorprone.options>
     <!-- Extra JVM options of the unit tests; scripts/test sets them on small machines. -->
     <hometree.unit.options/>
+    <!-- Most unit tests wait for timers or sockets, so two JVMs fit on 2 cores. -->
+    <hometree.unit.forks>2</hometree.unit.forks>
     <!-- A test named with -Dtest or -Dit.test exists in only one module. -->
     <surefire.failIfNoSpecifiedTests>false</surefire.failIfNoSpecifiedTests>
     <failsafe.failIfNoSpecifiedTests>false</failsafe.failIfNoSpecifiedTests>
@@ -67,8 +69,7 @@
         <version>3.6.1</version>
         <configuration>
           <argLine>--enable-native-access=ALL-UNNAMED ${hometree.unit.options}</argLine>
-          <!-- Most unit tests wait for timers or sockets, so two JVMs fit on 2 cores. -->
-          <forkCount>2</forkCount>
+          <forkCount>${hometree.unit.forks}</forkCount>
           <runOrder>alphabetical</runOrder>
           <environmentVariables><LC_ALL>C.UTF-8</LC_ALL></environmentVariables>
           <systemPropertyVariables><jqwik.database>${project.build.directory}/jqwik-database-${surefire.forkNumber}</jqwik.database></systemPropertyVariables>
