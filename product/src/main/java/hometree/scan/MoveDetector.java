@@ -1,5 +1,7 @@
 package hometree.scan;
 
+import hometree.scan.identity.EntryHistory;
+
 import hometree.model.Body;
 import hometree.model.Id;
 import hometree.model.RecordType;
@@ -63,7 +65,7 @@ final class MoveDetector {
       Id id = winner.key().subject();
       boolean isFree =
           winner.body().deleted()
-              ? !hasLiveRecord && Edges.findAliasTarget(context.getSnapshot(), id) == null
+              ? !hasLiveRecord && canRevive(id, entry)
               : hasLeftPath(winner, entry);
       if (isFree
           && (entry.status().hasUniqueIdentity()
@@ -109,6 +111,19 @@ final class MoveDetector {
         && context.baselines().findByIdentity(entry.status().identity()).stream()
             .map(context::openDirectory)
             .anyMatch(original -> original != null && !original.path.equals(entry.getPath()));
+  }
+
+  /** A save that a scan took for a deletion must not leave the ID with the backup. */
+  private boolean canRevive(Id id, DiskEntry entry) {
+    ReplicaSnapshot snapshot = context.getSnapshot();
+    Revision last = EntryHistory.findLastObservation(snapshot.getTable(), Records.findRow(snapshot, id));
+    FileName name = last == null ? entry.name() : new FileName(last.body().data());
+    boolean isBackup =
+        entry.status().type() == RecordType.FILE
+            && BackupNames.isBackupOf(entry.name().bytes(), name.bytes())
+            && name.isValid()
+            && context.tryReadStatus(entry.directory().path.resolve(name)) != null;
+    return !isBackup && Edges.findAliasTarget(snapshot, id) == null;
   }
 
   private boolean hasLeftPath(Revision winner, DiskEntry entry) {

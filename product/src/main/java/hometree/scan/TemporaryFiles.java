@@ -1,5 +1,7 @@
 package hometree.scan;
 
+import java.util.stream.Stream;
+
 import hometree.model.RecordType;
 import hometree.model.Revision;
 import hometree.scan.disk.FileName;
@@ -35,8 +37,7 @@ final class TemporaryFiles {
     EntryHistory history = EntryHistory.readFrom(table, row);
     return !file.body().deleted()
         && !(targetPath != null && context.dirtyPaths().isMoveSource(targetPath))
-        && !history.isRecordedNoLaterThan(
-            EntryHistory.readFrom(table, snapshot.findRow(target.key())))
+        && (hasTemporaryName(file) || !history.isRecordedNoLaterThan(EntryHistory.readFrom(table, snapshot.findRow(target.key()))))
         && history.hasAppearedSince(
             context.environment().getWallClockMillis() - EntryHistory.SAVE_WINDOW_MILLIS);
   }
@@ -46,6 +47,11 @@ final class TemporaryFiles {
     return BackupNames.listBackupNames(original.getName()).stream()
         .map(name -> context.tryReadStatus(original.getParent().resolve(name)))
         .anyMatch(status -> status != null && status.identity() == identity);
+  }
+
+  private static boolean hasTemporaryName(Revision file) {
+    String name = file.body().decodeText();
+    return Stream.of(".", "tmp", "temp").anyMatch(name::startsWith);
   }
 
   /** For {@code a.txt}: {@code a.txt.new}, {@code .a.txt.Xy12} or the backup {@code a.txt~}. */

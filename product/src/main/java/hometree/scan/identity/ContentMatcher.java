@@ -1,5 +1,8 @@
 package hometree.scan.identity;
 
+import java.util.EnumSet;
+import java.util.TreeMap;
+
 import static hometree.store.index.RecordTable.NONE;
 
 import hometree.model.Body;
@@ -32,7 +35,7 @@ final class ContentMatcher {
   private final MatchContext context;
   private final long size;
   private final Matches matches;
-  private final LongSet identities = new LongOpenHashSet();
+  private final Map<Long, List<Source>> sourcesByIdentity = new HashMap<>();
 
   /** By name, and by directory name and name. */
   private final Map<List<FileName>, List<Source>> sourcesByNames = new HashMap<>();
@@ -56,20 +59,20 @@ final class ContentMatcher {
   }
 
   void matchCandidate(Candidate candidate) {
-    if (identities.contains(context.disks().findIdentity(candidate.getId()))) {
-      return;
-    }
     String digest = context.findDigest(candidate.getId(), candidate.getWinner().contentVersion());
     if (digest == null && requestDigestIfDecisive(candidate)) {
       return;
     }
-    if (!matchByName(candidate, digest, Evidence.CONTENT_NAME_AND_DIRECTORY)
-        && !matchByName(candidate, digest, Evidence.CONTENT_AND_NAME)) {
-      for (Source source : sourcesByDigest.getOrDefault(digest, List.of())) {
-        if (!source.hasCoexistedWith(candidate)) {
-          matches.addMatch(source, candidate, Evidence.CONTENT);
+    List<Source> strongest =
+        sourcesByIdentity.getOrDefault(context.disks().findIdentity(candidate.getId()), List.of());
+    for (Evidence evidence : EnumSet.range(Evidence.CONTENT_NAME_AND_DIRECTORY, Evidence.CONTENT)) {
+      List<Source> sources = listMatchingSources(candidate, digest, evidence);
+      for (Source source : sources) {
+        if (strongest.isEmpty() || strongest.stream().anyMatch(source::mayHaveMovedTo)) {
+          matches.addMatch(source, candidate, evidence);
         }
       }
+      strongest = strongest.isEmpty() ? sources : strongest;
     }
   }
 
@@ -78,7 +81,7 @@ final class ContentMatcher {
     addBounded(sourcesByNames, List.of(path.getName()), source);
     addBounded(sourcesByNames, List.of(path.getParent().getName(), path.getName()), source);
     if (source.identity() != AttachedDisks.UNKNOWN_IDENTITY) {
-      identities.add(source.identity());
+      addBounded(sourcesByIdentity, source.identity(), source);
     }
     if (source.digest() != null) {
       addBounded(sourcesByDigest, source.digest(), source);
@@ -107,8 +110,11 @@ final class ContentMatcher {
   }
 
   /** Earlier revisions count too: the candidate may have changed before the annotation arrived. */
-  private boolean matchByName(Candidate candidate, @Nullable String digest, Evidence evidence) {
-    Set<Id> matchedSources = new HashSet<>();
+  private List<Source> listMatchingSources(Candidate candidate, @Nullable String digest, Evidence evidence) {
+    if (evidence == Evidence.CONTENT) {
+      return sourcesByDigest.getOrDefault(digest, List.of()).stream().filter(source -> !source.hasCoexistedWith(candidate)).toList();
+    }
+    Map<Id, Source> sources = new TreeMap<>();
     for (Revision revision : candidate.history().listLiveRevisions()) {
       Body body = revision.body();
       FileName name = new FileName(body.data());
@@ -117,12 +123,11 @@ final class ContentMatcher {
               ? List.of(name)
               : List.of(readDirectoryName(body.parent()), name);
       for (Source source : sourcesByNames.getOrDefault(key, List.of())) {
-        if (hasSameContent(source, candidate, body, digest) && matchedSources.add(source.id())) {
-          matches.addMatch(source, candidate, evidence);
+        if (hasSameContent(source, candidate, body, digest) ) { sources.put(source.id(), source);
         }
       }
     }
-    return !matchedSources.isEmpty();
+    return List.copyOf(sources.values());
   }
 
   private boolean hasSameContent(

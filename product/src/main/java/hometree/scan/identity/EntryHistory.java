@@ -34,6 +34,17 @@ public record EntryHistory(List<Revision> revisions) {
         Stream.concat(Stream.of(state.winner()), state.history().stream()).toList());
   }
 
+  /** Returns the newest revision up to {@code currentRow} that is not a deletion, or null. */
+  public static @Nullable Revision findLastObservation(RecordTable table, int currentRow) {
+    // A bare tombstone ends the history, but the rows before it remain until a compaction.
+    for (int row = currentRow; row != RecordTable.NONE; row = table.getPreviousRow(row)) {
+      if (!table.isDeleted(row)) {
+        return table.readWinner(row);
+      }
+    }
+    return readFrom(table, currentRow).listLiveRevisions().stream().findFirst().orElse(null);
+  }
+
   /** Returns the time of the first revision, or {@code Long.MIN_VALUE} if it is not retained. */
   public long getCreationMillis() {
     return isCreationRetained() ? revisions.getLast().timestamp() : Long.MIN_VALUE;
@@ -83,26 +94,34 @@ public record EntryHistory(List<Revision> revisions) {
     return revisions.stream().filter(revision -> !revision.body().deleted()).toList();
   }
 
-  boolean hasAppearedBetween(long startMillis, long endMillis) {
+  private boolean hasAppearedBetween(long startMillis, long endMillis) {
     return IntStream.range(0, revisions.size())
         .filter(this::isAppearance)
         .mapToLong(index -> revisions.get(index).timestamp())
         .anyMatch(timestamp -> timestamp >= startMillis && timestamp <= endMillis);
   }
 
-  /** Returns whether the entry had its present name and parent at or before {@code millis}. */
-  boolean hasArrivedBy(long millis) {
-    Body current = revisions.getFirst().body();
-    return listLiveRevisions().stream()
-        .anyMatch(revision ->
-            revision.timestamp() <= millis
-                && revision.body().parent().equals(current.parent())
-                && Arrays.equals(revision.body().data(), current.data()));
+  /**
+   * Returns whether the entry got its present name and parent by {@code endMillis}, with content
+   * that is no older than {@code startMillis}. If the scan that created it was late, its mtime tells.
+   */
+  boolean hasArrivedBetween(long startMillis, long endMillis) {
+    Body first = revisions.getLast().body();
+    if (isCreationRetained() && isAtCurrentPosition(first) && first.modifiedMillis() >= startMillis && first.modifiedMillis() <= endMillis) {
+      return true;
+    }
+    return hasAppearedBetween(startMillis, endMillis)
+        && listLiveRevisions().stream().anyMatch(revision -> revision.timestamp() <= endMillis && isAtCurrentPosition(revision.body()));
   }
 
   /** As {@link #hasAppearedSince}, but also true if the history is too short to tell. */
   boolean mayHaveAppearedSince(long startMillis) {
     return hasAppearedSince(startMillis) || revisions.getLast().timestamp() >= startMillis;
+  }
+
+  private boolean isAtCurrentPosition(Body body) {
+    Body current = revisions.getFirst().body();
+    return body.parent().equals(current.parent()) && Arrays.equals(body.data(), current.data());
   }
 
   private boolean isAppearance(int index) {

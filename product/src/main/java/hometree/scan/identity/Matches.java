@@ -51,7 +51,9 @@ final class Matches {
 
   void addMatch(Source source, Candidate candidate, Evidence evidence) {
     List<Match> matches = matchesBySource.computeIfAbsent(source.id(), _ -> new ArrayList<>());
-    matches.add(new Match(source, candidate, evidence));
+    if (matches.stream().noneMatch(match -> match.candidate().row() == candidate.row())) {
+matches.add(new Match(source, candidate, evidence));
+}
     matches.sort(MOST_LIKELY_FIRST);
     if (matches.size() > MAX_MATCHES_PER_SOURCE) {
       matches.removeLast();

@@ -48,7 +48,15 @@ final class PathMatcher {
       }
       row = snapshot.findRow(table.getParentRecord(row));
     }
-    return replacement == null || hasReappeared(source) ? null : replacement;
+    if (replacement == null) { return null; }
+    // The sample of an emptied directory may match where its files went, long before.
+    boolean isInReplacedTree = source.type() == RecordType.DIRECTORY && !hasSameParent(source, replacement);
+    return isInReplacedTree || !hasReappeared(source) ? replacement : null;
+  }
+
+  private static boolean hasSameParent(Source source, Candidate candidate) {
+    return source.history().listLiveRevisions().stream().limit(1)
+        .allMatch(revision -> revision.body().parent().equals(candidate.getWinner().body().parent()));
   }
 
   private @Nullable Candidate findReplacementAt(
@@ -59,18 +67,12 @@ final class PathMatcher {
       return null;
     }
     // The files of a directory that replaces another are written before it is renamed.
-    boolean isInSameDirectory =
-        source.history().listLiveRevisions().stream()
-            .limit(1)
-            .allMatch(
-                revision -> revision.body().parent().equals(candidate.getWinner().body().parent()));
+    
     long startMillis =
-        vacatedMillis - (isInSameDirectory ? SAVE_WINDOW_MILLIS : MOVE_WINDOW_MILLIS);
-    long endMillis = vacatedMillis + SAVE_WINDOW_MILLIS;
-    boolean isPrompt =
-        candidate.history().hasAppearedBetween(startMillis, endMillis)
-            && candidate.history().hasArrivedBy(endMillis);
-    return isPrompt
+        vacatedMillis - (hasSameParent(source, candidate) ? SAVE_WINDOW_MILLIS : MOVE_WINDOW_MILLIS);
+    boolean mayBeUnchanged = source.digest() == null && source.size() > 0 && source.size() == candidate.getWinner().body().size();
+    long endMillis = vacatedMillis + (mayBeUnchanged ? MOVE_WINDOW_MILLIS : SAVE_WINDOW_MILLIS);
+    return candidate.history().hasArrivedBetween(startMillis, endMillis)
             || (candidate.history().hasAppearedSince(startMillis) && hasSampledName(source, row))
         ? candidate
         : null;

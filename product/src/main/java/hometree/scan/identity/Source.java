@@ -52,7 +52,7 @@ record Source(
     }
     EntryHistory history = EntryHistory.readFrom(table, row);
     // An anchor that was written offline may be older than the owner's last observation.
-    Revision last = findLastObservation(table, row, history);
+    Revision last = EntryHistory.findLastObservation(table, row);
     if (last != null && new FileName(last.body().data()).isValid()) {
       path = path.getParent().resolve(new FileName(last.body().data()));
     }
@@ -90,6 +90,11 @@ record Source(
         || !candidate.history().hasAppearedSince(deletionMillis - EntryHistory.MOVE_WINDOW_MILLIS);
   }
 
+  /** Returns whether {@code other} came to another volume when this entry left, or later. */
+  boolean mayHaveMovedTo(Source other) {
+    return !other.volume.equals(volume) && !hasCoexistedWith(new Candidate(other.row, other.volume, other.history));
+  }
+
   /** Returns whether {@code candidate} was in the volume, as it is now, when this entry came. */
   boolean isPrecededBy(Candidate candidate) {
     return candidate.volume().equals(volume)
@@ -104,16 +109,7 @@ record Source(
     return history.revisions().getFirst().timestamp();
   }
 
-  /** A bare tombstone ends the history, but the rows before it remain until a compaction. */
-  private static @Nullable Revision findLastObservation(
-      RecordTable table, int currentRow, EntryHistory history) {
-    for (int row = currentRow; row != NONE; row = table.getPreviousRow(row)) {
-      if (!table.isDeleted(row)) {
-        return table.readWinner(row);
-      }
-    }
-    return history.listLiveRevisions().stream().findFirst().orElse(null);
-  }
+  
 
   private static @Nullable VolumePath parsePath(byte[] bytes) {
     VolumePath path = VolumePath.ROOT;
