@@ -1,5 +1,7 @@
 package hometree.scan;
 
+import hometree.scan.identity.EntryHistory;
+
 import hometree.model.Id;
 import hometree.model.RecordType;
 import hometree.model.Revision;
@@ -101,8 +103,9 @@ final class EntryMatcher {
    */
   private boolean reclaimFromBackup(
       DiskEntry entry, KnownEntries siblings, @Nullable Revision source) {
-    Revision backup =
-        entry.status().type() == RecordType.FILE ? siblings.findRenamedBackup(entry.name()) : null;
+    if (entry.status().type() != RecordType.FILE || !siblings.hasBackups()) { return false; }
+    long writeMillis = Math.min(entry.status().modifiedMillis(), context.environment().getWallClockMillis());
+    Revision backup = siblings.findRenamedBackup(entry.name(), writeMillis - EntryHistory.MOVE_WINDOW_MILLIS);
     if (backup == null
         || !backup.equals(context.getSnapshot().findWinner(backup.key()))
         || context.batch().isPending(backup.key().subject())

@@ -27,14 +27,16 @@ final class KnownEntries {
   /** Two records of one entry, which forked histories produce. The smaller ID is kept. */
   record Duplicate(Id kept, Id dropped) {}
 
-  private final RecordTable table;
+  private record Backup(int row, long renameMillis) {}
+
+private final RecordTable table;
   private final int[] rows;
   private final int[] hashes;
   private final BitSet unseenSlots = new BitSet();
   private final List<Duplicate> duplicates = new ArrayList<>();
   private final IntList backupRows = new IntArrayList();
   private byte[] nameBuffer = new byte[64];
-  private @Nullable Map<FileName, Revision> backupsByOriginalName;
+  private @Nullable Map<FileName, Backup> backupsByOriginalName;
 
   KnownEntries(ReplicaSnapshot snapshot, Id directory) {
     this(snapshot.getTable(), Records.listChildRows(snapshot, directory).toIntArray());
@@ -73,20 +75,23 @@ final class KnownEntries {
     unseenSlots.stream().forEach(slot -> action.accept(Records.getId(table, rows[slot])));
   }
 
-  /** Returns the file that was last renamed from {@code name} to a backup name, or null. */
-  @Nullable Revision findRenamedBackup(FileName name) {
+  boolean hasBackups() { return !backupRows.isEmpty(); }
+
+/** Returns the file that was renamed from {@code name} to a backup name since {@code startMillis}, or null. */
+  @Nullable Revision findRenamedBackup(FileName name, long startMillis) {
     if (backupsByOriginalName == null) {
       backupsByOriginalName = indexBackups();
     }
-    return backupsByOriginalName.isEmpty() ? null : backupsByOriginalName.get(name);
+    Backup backup = backupsByOriginalName.get(name);
+    return backup != null && backup.renameMillis() >= startMillis ? table.readWinner(backup.row()) : null;
   }
 
-  private Map<FileName, Revision> indexBackups() {
-    Map<FileName, Revision> backups = new HashMap<>();
+  private Map<FileName, Backup> indexBackups() {
+    Map<FileName, Backup> backups = new HashMap<>();
     backupRows.forEach(row -> {
       EntryHistory.BackupRename rename = EntryHistory.readFrom(table, row).findBackupRename();
       if (rename != null && table.getType(row) == RecordType.FILE) {
-        backups.put(rename.originalName(), table.readWinner(row));
+        backups.putIfAbsent(rename.originalName(), new Backup(row, rename.timestampMillis()));
       }
     });
     return backups;

@@ -1,5 +1,7 @@
 package hometree.scan.identity;
 
+import hometree.store.index.RecordTable;
+
 import hometree.model.Fields;
 import hometree.model.Id;
 import hometree.model.RecordKey;
@@ -63,6 +65,8 @@ final class MatchRound {
           component.streamMemberRows().sorted().forEach(this::examineMember);
           matches.drainEdges(edits);
         }
+        // Also without annotations: a device that has not seen their removal writes no sample.
+        component.streamMemberRows().sorted().forEach(this::updateSample);
       }
     }
     for (long size : affectedSizes.toLongArray()) {
@@ -143,15 +147,21 @@ final class MatchRound {
         && identity != InodeRecords.findIdentity(snapshot, id)) {
       edits.accept(transaction -> InodeRecords.writeIdentity(transaction, id, identity));
     }
-    if (entry.body().type() == RecordType.DIRECTORY) {
+    if (entry.body().type() == RecordType.FILE
+        && entry.body().size() > 0
+        && context.findDigest(id, entry.contentVersion()) == null) {
+      context.disks().requestDigest(id);
+    }
+  }
+
+  private void updateSample(int row) {
+    RecordTable table = snapshot.getTable();
+    if (table.getType(row) == RecordType.DIRECTORY && context.roles().isCandidate(snapshot, row)) {
+      Id id = table.getRecordId(table.getRecord(row));
       DirectorySample sample = DirectorySample.sampleDirectory(snapshot, id);
       if (sample.supersedes(snapshot.findState(new RecordKey(id, Fields.SAMPLE)))) {
         edits.accept(transaction -> sample.writeTo(transaction, id));
       }
-    } else if (entry.body().type() == RecordType.FILE
-        && entry.body().size() > 0
-        && context.findDigest(id, entry.contentVersion()) == null) {
-      context.disks().requestDigest(id);
     }
   }
 
