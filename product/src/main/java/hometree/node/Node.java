@@ -233,7 +233,7 @@ public final class Node implements AutoCloseable {
         recovering,
         transport.isPaused(),
         scanning,
-        !comparer.isIdle(),
+        volumes.isMatching() || !comparer.isIdle(),
         countFiles(snapshot),
         snapshot.getDigest(),
         local.addresses(),

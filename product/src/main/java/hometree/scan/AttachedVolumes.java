@@ -205,6 +205,9 @@ final class AttachedVolumes implements VolumeManager {
   }
 
   @Override
+public boolean isMatching() { return identities.isBehind(); }
+
+@Override
   public void setDigestRequester(Consumer<Id> requester) {
     identities.setDigestRequester(requester);
   }

@@ -44,7 +44,7 @@ final class EntryMatcher {
     if (winner == null || !winner.id().equals(revision) || context.batch().isPending(id)) {
       findings.addRecheck(entry);
     } else if ((baseline != null && baseline.identity() == status.identity())
-        || ((baseline == null || isCopyOf(winner, status)) && !isKnownInode(status))) {
+        || (baseline == null ? isCopyOf(winner, status) || !isKnownInode(status) : isCopyOf(winner, status) && !isKnownInode(status))) {
       recorder.recordEntry(entry, winner, recursive);
     } else {
       findings.replacements.add(new Findings.Replacement(entry, id, recursive));

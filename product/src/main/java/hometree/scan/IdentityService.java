@@ -43,6 +43,11 @@ final class IdentityService implements AutoCloseable {
     replica.addListener(listener);
   }
 
+  /** Returns whether a change has not been examined yet, so that records may follow from it. */
+  boolean isBehind() {
+    return !disks.getVolumes().isEmpty() && !isRecovering.getAsBoolean() && matcher.isBehind();
+  }
+
   AttachedDisks getDisks() {
     return disks;
   }

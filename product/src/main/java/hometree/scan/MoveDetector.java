@@ -56,16 +56,20 @@ final class MoveDetector {
       return null;
     }
     List<Revision> winners = listWinners(entry);
-    // Of several records with one identity, the likeliest has kept its name or its directory.
+    // Of several records with one identity, the likeliest is live and has kept its name or parent.
+    ReplicaSnapshot snapshot = context.getSnapshot();
     winners.sort(
-        Comparator.comparing((Revision winner) -> !hasName(winner, entry.name()))
-            .thenComparing(winner -> !winner.body().parent().equals(entry.directory().id)));
+        Comparator.comparing((Revision winner) -> winner.body().deleted())
+            .thenComparing(winner -> !hasName(winner, entry.name()))
+            .thenComparing(winner -> !winner.body().parent().equals(entry.directory().id))
+            .thenComparing(winner -> !Records.isComponentMember(snapshot, winner.key().subject()))
+            .thenComparing(Comparator.reverseOrder()));
     boolean hasLiveRecord = winners.stream().anyMatch(winner -> !winner.body().deleted());
     for (Revision winner : winners) {
       Id id = winner.key().subject();
       boolean isFree =
           winner.body().deleted()
-              ? !hasLiveRecord && canRevive(id, entry)
+              ? (!hasLiveRecord || Records.isComponentMember(snapshot, id)) && canRevive(id, entry)
               : hasLeftPath(winner, entry);
       if (isFree
           && (entry.status().hasUniqueIdentity()

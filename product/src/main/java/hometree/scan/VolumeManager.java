@@ -101,6 +101,9 @@ public interface VolumeManager extends AutoCloseable {
 
   LocalFiles getLocalFiles();
 
+  /** Returns whether a recent change may still lead to an edge, an anchor or a digest. */
+  boolean isMatching();
+
   /** Sets what queues the hashing of a local file, by which annotations follow its content. */
   void setDigestRequester(Consumer<Id> requester);
 

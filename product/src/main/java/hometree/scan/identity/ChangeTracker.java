@@ -1,5 +1,8 @@
 package hometree.scan.identity;
 
+import hometree.model.Fields;
+import java.util.Set;
+
 import static hometree.store.index.RecordTable.NONE;
 
 import hometree.model.RecordType;
@@ -16,7 +19,10 @@ import org.roaringbitmap.RoaringBitmap;
 
 /** Reads each row of one table once, and reports the members that the new rows concern. */
 final class ChangeTracker {
-  private final WeakReference<RecordTable> trackedTable;
+  /** On a live entry, these change no match. */
+private static final Set<String> FIELDS_WITHOUT_EFFECT = Set.of(Fields.ANCHOR, Fields.INODE, Fields.FINGERPRINT);
+
+private final WeakReference<RecordTable> trackedTable;
   private final VolumeRoles roles;
 
   /** The entries that have an annotation or an edge. */
@@ -110,19 +116,19 @@ final class ChangeTracker {
     return candidatesBySize.findValues(size);
   }
 
-  /** Returns the current row of the property's subject if that is a disk entry, else NONE. */
+  /** Returns the current row of the property's subject if it is an affected entry, else NONE. */
   private int addProperty(ReplicaSnapshot snapshot, int row) {
     RecordTable table = snapshot.getTable();
     int subjectRow = snapshot.findRow(table.getParentRecord(row));
     if (subjectRow == NONE || !table.getType(subjectRow).isDiskEntry()) {
       return NONE;
     }
-    if (Members.isMembershipField(table.getField(table.getRecord(row)))) {
+    String field = table.getField(table.getRecord(row));
+if (Members.isMembershipField(field)) {
       memberRecords.add(table.getRecord(subjectRow));
       hasDirectoryMember |= table.getType(subjectRow) == RecordType.DIRECTORY;
     }
-    return subjectRow;
-  }
+    return snapshot.isLive(subjectRow) && FIELDS_WITHOUT_EFFECT.contains(field) ? NONE : subjectRow; }
 
   private void collectSources(
       MatchContext context, int row, LongSet foundKeys, RoaringBitmap affected) {

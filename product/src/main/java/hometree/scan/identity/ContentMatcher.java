@@ -100,7 +100,7 @@ final class ContentMatcher {
             && (mayBeMoved
                 || sourcesByNames.getOrDefault(List.of(candidate.getName()), List.of()).stream()
                     .anyMatch(source ->
-                        source.digest() != null && source.hasModifiedMillis(body.modifiedMillis())))
+                        source.isDigestCurrent() && source.hasModifiedMillis(body.modifiedMillis())))
             && !context.disks().isPlaceholder(candidate.getId());
     if (isDecisive) {
       context.disks().requestDigest(candidate.getId());
@@ -139,7 +139,7 @@ final class ContentMatcher {
     if (source.digest() == null || digest == null || !isCurrentContent) {
       return body.size() == size && hasSameTime;
     }
-    return digest.equals(source.digest()) && (hasSameTime || !source.hasCoexistedWith(candidate));
+    return digest.equals(source.digest()) ? hasSameTime || !source.hasCoexistedWith(candidate) : !source.isDigestCurrent() && body.size() == size && hasSameTime;
   }
 
   private FileName readDirectoryName(Id directory) {

@@ -94,7 +94,7 @@ public record EntryHistory(List<Revision> revisions) {
     return revisions.stream().filter(revision -> !revision.body().deleted()).toList();
   }
 
-  private boolean hasAppearedBetween(long startMillis, long endMillis) {
+  boolean hasAppearedBetween(long startMillis, long endMillis) {
     return IntStream.range(0, revisions.size())
         .filter(this::isAppearance)
         .mapToLong(index -> revisions.get(index).timestamp())
@@ -110,8 +110,10 @@ public record EntryHistory(List<Revision> revisions) {
     if (isCreationRetained() && isAtCurrentPosition(first) && first.modifiedMillis() >= startMillis && first.modifiedMillis() <= endMillis) {
       return true;
     }
-    return hasAppearedBetween(startMillis, endMillis)
-        && listLiveRevisions().stream().anyMatch(revision -> revision.timestamp() <= endMillis && isAtCurrentPosition(revision.body()));
+    int arrivalIndex =
+        (int) revisions.stream().map(Revision::body).takeWhile(body -> !body.deleted() && isAtCurrentPosition(body)).count() - 1;
+    return revisions.get(arrivalIndex).timestamp() <= endMillis
+        && new EntryHistory(revisions.subList(arrivalIndex, revisions.size())).hasAppearedSince(startMillis);
   }
 
   /** As {@link #hasAppearedSince}, but also true if the history is too short to tell. */

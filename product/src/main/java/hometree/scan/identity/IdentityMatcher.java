@@ -40,10 +40,17 @@ public final class IdentityMatcher {
 
   private volatile @Nullable ChangeTracker tracker;
 
+/** The change count of the last round that is complete; -1 during a round. */
+private volatile long examinedChangeCount = -1;
+
   public IdentityMatcher(Replica replica, AttachedDisks disks, LongSupplier wallClockMillis) {
     this.replica = replica;
     this.disks = disks;
     this.wallClockMillis = wallClockMillis;
+  }
+
+  public boolean isBehind() {
+    return isFullRoundRequested.get() || examinedChangeCount != replica.getSnapshot().getChangeCount();
   }
 
   /** Makes the next round examine every component, for changes that no record shows. */
@@ -59,7 +66,7 @@ public final class IdentityMatcher {
    */
   public synchronized boolean processChanges(boolean isAfterRescan) {
     // Read before the snapshot, which then includes everything that a finished scan has found.
-    boolean isScanning = disks.isScanning();
+    boolean isScanning = disks.isScanning(); examinedChangeCount = -1;
     MatchContext context = createContext();
     ChangeTracker current = tracker;
     if (current == null || !current.appliesTo(context)) {
@@ -82,7 +89,7 @@ public final class IdentityMatcher {
                     && (isAfterRescan
                         || (!isScanning && getAgeMillis(source, context) >= PATH_DELAY_MILLIS)));
       }
-      isComplete = true;
+      isComplete = true; examinedChangeCount = context.snapshot().getChangeCount();
       return !pathSources.isEmpty();
     } finally {
       if (!isComplete) {
@@ -136,7 +143,7 @@ public final class IdentityMatcher {
         matches.addMatch(source, replacement, Matches.Evidence.PATH);
         matches.drainEdges(this::addEdit);
       } else if (replacement != null
-          || getAgeMillis(source, context) < EntryHistory.SAVE_WINDOW_MILLIS) {
+          || (getAgeMillis(source, context) < EntryHistory.SAVE_WINDOW_MILLIS && !pathMatcher.hasReappeared(source))) {
         // The rename of a directory can fill the path without a new row for the file.
         postponed.add(record);
       }

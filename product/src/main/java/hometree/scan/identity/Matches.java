@@ -1,5 +1,7 @@
 package hometree.scan.identity;
 
+import java.time.Duration;
+
 import hometree.model.Id;
 import hometree.model.RecordType;
 import hometree.replication.Transaction;
@@ -25,6 +27,9 @@ final class Matches {
    * no live member, which leaves the rest of {@link Component#MAX_MEMBERS} for moves.
    */
   private static final int LARGE_COMPONENT_MEMBERS = Component.MAX_MEMBERS / 4;
+
+  /** More than the difference between two devices that are set to the wrong time zones. */
+  private static final long LATER_SELECTION_MILLIS = Duration.ofDays(1).toMillis();
 
   /** What a source and a candidate share, strongest first. */
   enum Evidence {
@@ -90,7 +95,7 @@ matches.add(new Match(source, candidate, evidence));
             && match.source().type() == RecordType.DIRECTORY
             && !match.candidate().getName().equals(match.source().path().getName())
             && match.candidate().history().getCreationMillis()
-                > deletionMillis + EntryHistory.MOVE_WINDOW_MILLIS;
+                > deletionMillis + LATER_SELECTION_MILLIS;
     boolean isLastResort =
         isBackup || isLaterSelection || component.getMemberCount() >= LARGE_COMPONENT_MEMBERS;
     return component.isAnnotated()

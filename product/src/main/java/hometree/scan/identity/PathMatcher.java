@@ -89,7 +89,7 @@ final class PathMatcher {
                 .anyMatch(names -> children.findDescendant(row, names) != NONE));
   }
 
-  private boolean hasReappeared(Source source) {
+  boolean hasReappeared(Source source) {
     return Component.of(snapshot, source.id())
         .streamMemberRows()
         .anyMatch(row -> row != source.row() && isSuccessor(source, row));
@@ -109,6 +109,9 @@ final class PathMatcher {
     return !(hasSameInode && member.volume().equals(source.volume()))
         && !BackupNames.isBackupName(table.readData(row))
         && !source.isPrecededBy(member)
-        && member.history().mayHaveAppearedSince(startMillis);
+        && (snapshot.isLive(row)
+            ? member.history().mayHaveAppearedSince(startMillis)
+            // A later time is that of a predecessor on a device whose clock is ahead.
+            : member.history().hasAppearedBetween(startMillis, source.deletionMillis() + MOVE_WINDOW_MILLIS));
   }
 }

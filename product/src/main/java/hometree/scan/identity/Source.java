@@ -1,5 +1,8 @@
 package hometree.scan.identity;
 
+import java.util.List;
+import java.util.Objects;
+
 import static hometree.store.index.RecordTable.NONE;
 
 import hometree.model.Id;
@@ -20,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param row the entry's current row
  * @param identity its inode identity, or {@link AttachedDisks#UNKNOWN_IDENTITY}
  * @param digest its SHA-256 in hexadecimal, or null if none was recorded
+ * @param isDigestCurrent false if {@code digest} is that of an earlier content version with the same size, as after a rename; it then rules nothing out
  * @param deletionMillis never after this device's clock, with which candidates are stamped
  */
 record Source(
@@ -31,7 +35,7 @@ record Source(
     long size,
     long modifiedMillis,
     long identity,
-    @Nullable String digest,
+    @Nullable String digest, boolean isDigestCurrent,
     EntryHistory history,
     long deletionMillis) {
 
@@ -57,7 +61,8 @@ record Source(
       path = path.getParent().resolve(new FileName(last.body().data()));
     }
     long identity = context.disks().findIdentity(id);
-    return new Source(
+    String digest = context.findDigest(id, last == null ? anchor.getContentVersion() : last.contentVersion());
+return new Source(
         id,
         row,
         table.getType(row),
@@ -68,7 +73,7 @@ record Source(
         identity != AttachedDisks.UNKNOWN_IDENTITY
             ? identity
             : InodeRecords.findIdentity(snapshot, id),
-        context.findDigest(id, last == null ? anchor.getContentVersion() : last.contentVersion()),
+        digest != null ? digest : findEarlierDigest(context, history), digest != null,
         history,
         Math.min(deletionMillis, context.nowMillis()));
   }
@@ -110,6 +115,16 @@ record Source(
   }
 
   
+
+  private static @Nullable String findEarlierDigest(MatchContext context, EntryHistory history) {
+    List<Revision> revisions = history.listLiveRevisions();
+    return revisions.stream()
+        .filter(revision -> revision.body().size() == revisions.getFirst().body().size())
+        .map(revision -> context.findDigest(revision.key().subject(), revision.contentVersion()))
+        .filter(Objects::nonNull)
+        .findFirst()
+        .orElse(null);
+  }
 
   private static @Nullable VolumePath parsePath(byte[] bytes) {
     VolumePath path = VolumePath.ROOT;

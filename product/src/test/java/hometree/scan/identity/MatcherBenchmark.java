@@ -1,5 +1,11 @@
 package hometree.scan.identity;
 
+import hometree.replication.Environment;
+import hometree.store.index.OffHeapPageAllocator;
+import java.nio.file.Path;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+
 import hometree.model.Body;
 import hometree.model.DeviceId;
 import hometree.model.Fields;
@@ -18,17 +24,26 @@ import java.util.Set;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-/** Times rounds of the matcher. Arguments: the number of files, and of annotated ones. */
+/** Times rounds of the matcher. Arguments: file count, annotated count, spill directory. */
 final class MatcherBenchmark implements AttachedDisks {
   private static final int FILES_PER_DIRECTORY = 100;
 
-  private final Replica replica = Replica.openStandalone(new MemoryKeyValueStore(), new DeviceId(0, 1));
-  private final Id volume =
-      replica.write(transaction -> transaction.create(BodyCodec.encodeVolume(new Volume("disk", replica.getDeviceId(), false))));
+  private final Replica replica;
+  private final Id volume;
   private final Random random = new Random(1);
 
+  private MatcherBenchmark(Replica replica) {
+    this.replica = replica;
+    Body body = BodyCodec.encodeVolume(new Volume("disk", replica.getDeviceId(), false));
+    volume = replica.write(transaction -> transaction.create(body));
+  }
+
   public static void main(String[] arguments) {
-    new MatcherBenchmark().runRounds(Integer.parseInt(arguments[0]), Integer.parseInt(arguments[1]));
+    try (ExecutorService applyThread = Executors.newSingleThreadExecutor()) {
+      Environment environment = Environment.ofSystem(applyThread, Runnable::run, new OffHeapPageAllocator(Path.of(arguments[2])));
+      new MatcherBenchmark(Replica.open(new MemoryKeyValueStore(), new DeviceId(0, 1), environment))
+          .runRounds(Integer.parseInt(arguments[0]), Integer.parseInt(arguments[1]));
+    }
   }
 
   private void runRounds(int fileCount, int annotatedCount) {
