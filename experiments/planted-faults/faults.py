@@ -119,7 +119,7 @@ DISK_FAULTS = {
     "keep-forked-duplicates": create_test_fault(
         "scan/ForkRepair.java", "entries.getDuplicates().isEmpty()", "true", "MultipleHostsTest"),
     "never-inherit-tags": create_test_fault(
-        "scan/InheritanceService.java", "inheritor.processChanges();", "", "MultipleHostsTest"),
+        "scan/identity/MatchRound.java", "matcher.matchCandidate(candidate);", "", "MultipleHostsTest"),
     "take-new-inode-for-write": create_test_fault(
         "scan/EntryRecorder.java", "&& baseline.identity() == status.identity()", "", "FileIdTest"),
     "take-rounding-for-write": create_test_fault(
@@ -127,7 +127,7 @@ DISK_FAULTS = {
     "ignore-renames": create_test_fault(
         "scan/EntryMatcher.java", "if (candidates.isEmpty())", "if (true)", "FileIdTest"),
     "move-id-to-editor-backup": create_test_fault(
-        "scan/EntryMatcher.java", "isSibling && isEditorBackup(entry)", "false", "FileIdTest"),
+        "scan/MoveDetector.java", "return !isBackup && (", "return (", "FileIdTest"),
     "ignore-birth-time": create_test_fault(
         "platform/disk/InodeAttributes.java", "inode : 0, birthNanos);", "inode : 0, 1);", "FileIdTest"),
     "ignore-ctime": create_test_fault(

@@ -70,7 +70,8 @@ class MovedAnnotationsTest extends IdentityTestBase {
   @ValueSource(strings = {"~", ".bak", ".orig"})
   void slowSaveKeepsIdWithName(String suffix) throws Exception {
     Id id = getId(laptop, "a/trip/photo");
-    for (int save = 0; save < 3; save++) {
+    setRecordAge(Duration.ZERO);
+for (int save = 0; save < 3; save++) {
       runScript("mv a/trip/photo a/trip/photo" + suffix);
       laptop.rescan();
       laptop.close();
@@ -121,6 +122,7 @@ class MovedAnnotationsTest extends IdentityTestBase {
     List<String> paths = List.of("trip/photo", "trip/twin", "trip/day/photo");
     paths.forEach(path -> addTag(laptop, "a/" + path, path));
     scanAndHash(laptop);
+setRecordAge(Duration.ZERO);
     runScript("cp -a a/trip b; rm -r a/trip");
     scanAndHash(laptop);
 

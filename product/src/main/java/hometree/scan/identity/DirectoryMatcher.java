@@ -75,14 +75,13 @@ final class DirectoryMatcher {
     if (presentCount * 2 <= files.size() || source.hasCoexistedWith(candidate)) {
       return hasSameName && hasSameTimes;
     }
-    // One subdirectory may have been moved on its own, and a few names and sizes can coincide.
-    boolean isDistinctive =
-        files.size() == 1
-            ? hasSameTimes && files.getFirst().names().size() == 1
-            : hasSameTimes || presentCount == files.size();
-    return hasSameName
-        || (isDistinctive
-            && presentCount * 2
-                > DirectorySample.sampleDirectory(snapshot, candidate.getId()).files().size());
+    if (hasSameName) { return true; }
+    int candidateCount = DirectorySample.sampleDirectory(snapshot, candidate.getId()).files().size();
+    if (!hasSameTimes) {
+      // A few names and sizes can coincide.
+      return presentCount > 1 && presentCount == files.size() && presentCount == candidateCount;
+    }
+    // One subdirectory may have been moved on its own.
+    return presentCount * 2 > candidateCount && (files.size() > 1 || files.getFirst().names().size() == 1);
   }
 }

@@ -51,7 +51,7 @@ final class PathMatcher {
     if (replacement == null) { return null; }
     // The sample of an emptied directory may match where its files went, long before.
     boolean isInReplacedTree = source.type() == RecordType.DIRECTORY && !hasSameParent(source, replacement);
-    return isInReplacedTree || !hasReappeared(source) ? replacement : null;
+    return isInReplacedTree || hasSampledName(source, replacement.row()) || !hasReappeared(source) ? replacement : null;
   }
 
   private static boolean hasSameParent(Source source, Candidate candidate) {
@@ -78,7 +78,7 @@ final class PathMatcher {
         : null;
   }
 
-  /** Returns whether a directory that returned late has a file of the sample, if there is any. */
+  /** Returns whether the directory in {@code row} has a file of the sample, if there is any. */
   private boolean hasSampledName(Source source, int row) {
     List<DirectorySample.SampledFile> files =
         DirectorySample.readStored(snapshot, source.id()).files();

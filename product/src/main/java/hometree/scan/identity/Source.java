@@ -95,9 +95,9 @@ return new Source(
         || !candidate.history().hasAppearedSince(deletionMillis - EntryHistory.MOVE_WINDOW_MILLIS);
   }
 
-  /** Returns whether {@code other} came to another volume when this entry left, or later. */
+  /** Returns whether {@code other} appeared when this entry left, or later, and outlived it. */
   boolean mayHaveMovedTo(Source other) {
-    return !other.volume.equals(volume) && !hasCoexistedWith(new Candidate(other.row, other.volume, other.history));
+    return (!other.volume.equals(volume) || other.deletionMillis > deletionMillis) && !hasCoexistedWith(new Candidate(other.row, other.volume, other.history));
   }
 
   /** Returns whether {@code candidate} was in the volume, as it is now, when this entry came. */
