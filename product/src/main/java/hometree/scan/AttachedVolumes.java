@@ -205,9 +205,11 @@ final class AttachedVolumes implements VolumeManager {
   }
 
   @Override
-public boolean isMatching() { return identities.isBehind(); }
+  public boolean isMatching() {
+    return identities.isBehind();
+  }
 
-@Override
+  @Override
   public void setDigestRequester(Consumer<Id> requester) {
     identities.setDigestRequester(requester);
   }

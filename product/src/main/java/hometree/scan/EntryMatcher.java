@@ -1,12 +1,11 @@
 package hometree.scan;
 
-import hometree.scan.identity.EntryHistory;
-
 import hometree.model.Id;
 import hometree.model.RecordType;
 import hometree.model.Revision;
 import hometree.scan.disk.FileName;
 import hometree.scan.disk.FileStatus;
+import hometree.scan.identity.EntryHistory;
 import hometree.store.index.RecordTable;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -44,7 +43,9 @@ final class EntryMatcher {
     if (winner == null || !winner.id().equals(revision) || context.batch().isPending(id)) {
       findings.addRecheck(entry);
     } else if ((baseline != null && baseline.identity() == status.identity())
-        || (baseline == null ? isCopyOf(winner, status) || !isKnownInode(status) : isCopyOf(winner, status) && !isKnownInode(status))) {
+        || (baseline == null
+            ? isCopyOf(winner, status) || !isKnownInode(status)
+            : isCopyOf(winner, status) && !isKnownInode(status))) {
       recorder.recordEntry(entry, winner, recursive);
     } else {
       findings.replacements.add(new Findings.Replacement(entry, id, recursive));
@@ -103,9 +104,13 @@ final class EntryMatcher {
    */
   private boolean reclaimFromBackup(
       DiskEntry entry, KnownEntries siblings, @Nullable Revision source) {
-    if (entry.status().type() != RecordType.FILE || !siblings.hasBackups()) { return false; }
-    long writeMillis = Math.min(entry.status().modifiedMillis(), context.environment().getWallClockMillis());
-    Revision backup = siblings.findRenamedBackup(entry.name(), writeMillis - EntryHistory.MOVE_WINDOW_MILLIS);
+    if (entry.status().type() != RecordType.FILE || !siblings.hasBackups()) {
+      return false;
+    }
+    long writeMillis =
+        Math.min(entry.status().modifiedMillis(), context.environment().getWallClockMillis());
+    Revision backup =
+        siblings.findRenamedBackup(entry.name(), writeMillis - EntryHistory.MOVE_WINDOW_MILLIS);
     if (backup == null
         || !backup.equals(context.getSnapshot().findWinner(backup.key()))
         || context.batch().isPending(backup.key().subject())

@@ -29,7 +29,7 @@ final class KnownEntries {
 
   private record Backup(int row, long renameMillis) {}
 
-private final RecordTable table;
+  private final RecordTable table;
   private final int[] rows;
   private final int[] hashes;
   private final BitSet unseenSlots = new BitSet();
@@ -75,15 +75,22 @@ private final RecordTable table;
     unseenSlots.stream().forEach(slot -> action.accept(Records.getId(table, rows[slot])));
   }
 
-  boolean hasBackups() { return !backupRows.isEmpty(); }
+  boolean hasBackups() {
+    return !backupRows.isEmpty();
+  }
 
-/** Returns the file that was renamed from {@code name} to a backup name since {@code startMillis}, or null. */
+  /**
+   * Returns the file that was renamed from {@code name} to a backup name since {@code startMillis},
+   * or null.
+   */
   @Nullable Revision findRenamedBackup(FileName name, long startMillis) {
     if (backupsByOriginalName == null) {
       backupsByOriginalName = indexBackups();
     }
     Backup backup = backupsByOriginalName.get(name);
-    return backup != null && backup.renameMillis() >= startMillis ? table.readWinner(backup.row()) : null;
+    return backup != null && backup.renameMillis() >= startMillis
+        ? table.readWinner(backup.row())
+        : null;
   }
 
   private Map<FileName, Backup> indexBackups() {

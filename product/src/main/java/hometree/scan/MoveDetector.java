@@ -1,7 +1,5 @@
 package hometree.scan;
 
-import hometree.scan.identity.EntryHistory;
-
 import hometree.model.Body;
 import hometree.model.Id;
 import hometree.model.RecordType;
@@ -10,6 +8,7 @@ import hometree.scan.disk.FileName;
 import hometree.scan.disk.FileStatus;
 import hometree.scan.disk.VolumePath;
 import hometree.scan.identity.BackupNames;
+import hometree.scan.identity.EntryHistory;
 import hometree.store.index.ReplicaSnapshot;
 import hometree.tree.column.Names;
 import hometree.tree.identity.Edges;
@@ -120,7 +119,8 @@ final class MoveDetector {
   /** A save that a scan took for a deletion must not leave the ID with the backup. */
   private boolean canRevive(Id id, DiskEntry entry) {
     ReplicaSnapshot snapshot = context.getSnapshot();
-    Revision last = EntryHistory.findLastObservation(snapshot.getTable(), Records.findRow(snapshot, id));
+    Revision last =
+        EntryHistory.findLastObservation(snapshot.getTable(), Records.findRow(snapshot, id));
     FileName name = last == null ? entry.name() : new FileName(last.body().data());
     boolean isBackup =
         entry.status().type() == RecordType.FILE

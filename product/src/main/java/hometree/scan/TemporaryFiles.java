@@ -1,7 +1,5 @@
 package hometree.scan;
 
-import java.util.stream.Stream;
-
 import hometree.model.RecordType;
 import hometree.model.Revision;
 import hometree.scan.disk.FileName;
@@ -11,6 +9,7 @@ import hometree.scan.identity.EntryHistory;
 import hometree.scan.identity.Members;
 import hometree.store.index.RecordTable;
 import hometree.store.index.ReplicaSnapshot;
+import java.util.stream.Stream;
 
 /** Distinguishes the last step of a save from the rename of an unrelated file. */
 final class TemporaryFiles {
@@ -23,6 +22,7 @@ final class TemporaryFiles {
     int row = snapshot.findRow(file.key());
     if (file.key().equals(target.key())
         || file.body().type() == RecordType.DIRECTORY
+        || BackupNames.isBackupOf(target.body().data(), file.body().data())
         || Members.isMember(snapshot, table.getRecord(row))) {
       return false;
     }
@@ -37,7 +37,9 @@ final class TemporaryFiles {
     EntryHistory history = EntryHistory.readFrom(table, row);
     return !file.body().deleted()
         && !(targetPath != null && context.dirtyPaths().isMoveSource(targetPath))
-        && (hasTemporaryName(file) || !history.isRecordedNoLaterThan(EntryHistory.readFrom(table, snapshot.findRow(target.key()))))
+        && (hasTemporaryName(file)
+            || !history.isRecordedNoLaterThan(
+                EntryHistory.readFrom(table, snapshot.findRow(target.key()))))
         && history.hasAppearedSince(
             context.environment().getWallClockMillis() - EntryHistory.SAVE_WINDOW_MILLIS);
   }

@@ -71,7 +71,7 @@ class MovedAnnotationsTest extends IdentityTestBase {
   void slowSaveKeepsIdWithName(String suffix) throws Exception {
     Id id = getId(laptop, "a/trip/photo");
     setRecordAge(Duration.ZERO);
-for (int save = 0; save < 3; save++) {
+    for (int save = 0; save < 3; save++) {
       runScript("mv a/trip/photo a/trip/photo" + suffix);
       laptop.rescan();
       laptop.close();
@@ -122,7 +122,7 @@ for (int save = 0; save < 3; save++) {
     List<String> paths = List.of("trip/photo", "trip/twin", "trip/day/photo");
     paths.forEach(path -> addTag(laptop, "a/" + path, path));
     scanAndHash(laptop);
-setRecordAge(Duration.ZERO);
+    setRecordAge(Duration.ZERO);
     runScript("cp -a a/trip b; rm -r a/trip");
     scanAndHash(laptop);
 

@@ -1,10 +1,8 @@
 package hometree.scan.identity;
 
-import hometree.model.Fields;
-import java.util.Set;
-
 import static hometree.store.index.RecordTable.NONE;
 
+import hometree.model.Fields;
 import hometree.model.RecordType;
 import hometree.scan.disk.FileName;
 import hometree.store.index.RecordTable;
@@ -12,6 +10,7 @@ import hometree.store.index.ReplicaSnapshot;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.lang.ref.WeakReference;
+import java.util.Set;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -20,9 +19,10 @@ import org.roaringbitmap.RoaringBitmap;
 /** Reads each row of one table once, and reports the members that the new rows concern. */
 final class ChangeTracker {
   /** On a live entry, these change no match. */
-private static final Set<String> FIELDS_WITHOUT_EFFECT = Set.of(Fields.ANCHOR, Fields.INODE, Fields.FINGERPRINT);
+  private static final Set<String> FIELDS_WITHOUT_EFFECT =
+      Set.of(Fields.ANCHOR, Fields.INODE, Fields.FINGERPRINT);
 
-private final WeakReference<RecordTable> trackedTable;
+  private final WeakReference<RecordTable> trackedTable;
   private final VolumeRoles roles;
 
   /** The entries that have an annotation or an edge. */
@@ -124,11 +124,12 @@ private final WeakReference<RecordTable> trackedTable;
       return NONE;
     }
     String field = table.getField(table.getRecord(row));
-if (Members.isMembershipField(field)) {
+    if (Members.isMembershipField(field)) {
       memberRecords.add(table.getRecord(subjectRow));
       hasDirectoryMember |= table.getType(subjectRow) == RecordType.DIRECTORY;
     }
-    return snapshot.isLive(subjectRow) && FIELDS_WITHOUT_EFFECT.contains(field) ? NONE : subjectRow; }
+    return snapshot.isLive(subjectRow) && FIELDS_WITHOUT_EFFECT.contains(field) ? NONE : subjectRow;
+  }
 
   private void collectSources(
       MatchContext context, int row, LongSet foundKeys, RoaringBitmap affected) {

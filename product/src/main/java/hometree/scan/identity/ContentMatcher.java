@@ -1,8 +1,5 @@
 package hometree.scan.identity;
 
-import java.util.EnumSet;
-import java.util.TreeMap;
-
 import static hometree.store.index.RecordTable.NONE;
 
 import hometree.model.Body;
@@ -13,15 +10,13 @@ import hometree.scan.disk.FileName;
 import hometree.scan.disk.VolumePath;
 import hometree.scan.identity.Matches.Evidence;
 import hometree.store.index.RecordTable;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.EnumSet;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -100,7 +95,8 @@ final class ContentMatcher {
             && (mayBeMoved
                 || sourcesByNames.getOrDefault(List.of(candidate.getName()), List.of()).stream()
                     .anyMatch(source ->
-                        source.isDigestCurrent() && source.hasModifiedMillis(body.modifiedMillis())))
+                        source.isDigestCurrent()
+                            && source.hasModifiedMillis(body.modifiedMillis())))
             && !context.disks().isPlaceholder(candidate.getId());
     if (isDecisive) {
       context.disks().requestDigest(candidate.getId());
@@ -110,9 +106,12 @@ final class ContentMatcher {
   }
 
   /** Earlier revisions count too: the candidate may have changed before the annotation arrived. */
-  private List<Source> listMatchingSources(Candidate candidate, @Nullable String digest, Evidence evidence) {
+  private List<Source> listMatchingSources(
+      Candidate candidate, @Nullable String digest, Evidence evidence) {
     if (evidence == Evidence.CONTENT) {
-      return sourcesByDigest.getOrDefault(digest, List.of()).stream().filter(source -> !source.hasCoexistedWith(candidate)).toList();
+      return sourcesByDigest.getOrDefault(digest, List.of()).stream()
+          .filter(source -> !source.hasCoexistedWith(candidate))
+          .toList();
     }
     Map<Id, Source> sources = new TreeMap<>();
     for (Revision revision : candidate.history().listLiveRevisions()) {
@@ -123,7 +122,8 @@ final class ContentMatcher {
               ? List.of(name)
               : List.of(readDirectoryName(body.parent()), name);
       for (Source source : sourcesByNames.getOrDefault(key, List.of())) {
-        if (hasSameContent(source, candidate, body, digest) ) { sources.put(source.id(), source);
+        if (hasSameContent(source, candidate, body, digest)) {
+          sources.put(source.id(), source);
         }
       }
     }
@@ -139,7 +139,9 @@ final class ContentMatcher {
     if (source.digest() == null || digest == null || !isCurrentContent) {
       return body.size() == size && hasSameTime;
     }
-    return digest.equals(source.digest()) ? hasSameTime || !source.hasCoexistedWith(candidate) : !source.isDigestCurrent() && body.size() == size && hasSameTime;
+    return digest.equals(source.digest())
+        ? hasSameTime || !source.hasCoexistedWith(candidate)
+        : !source.isDigestCurrent() && body.size() == size && hasSameTime;
   }
 
   private FileName readDirectoryName(Id directory) {

@@ -75,13 +75,17 @@ final class DirectoryMatcher {
     if (presentCount * 2 <= files.size() || source.hasCoexistedWith(candidate)) {
       return hasSameName && hasSameTimes;
     }
-    if (hasSameName) { return true; }
-    int candidateCount = DirectorySample.sampleDirectory(snapshot, candidate.getId()).files().size();
+    if (hasSameName) {
+      return true;
+    }
+    int candidateCount =
+        DirectorySample.sampleDirectory(snapshot, candidate.getId()).files().size();
     if (!hasSameTimes) {
       // A few names and sizes can coincide.
       return presentCount > 1 && presentCount == files.size() && presentCount == candidateCount;
     }
     // One subdirectory may have been moved on its own.
-    return presentCount * 2 > candidateCount && (files.size() > 1 || files.getFirst().names().size() == 1);
+    return presentCount * 2 > candidateCount
+        && (files.size() > 1 || files.getFirst().names().size() == 1);
   }
 }

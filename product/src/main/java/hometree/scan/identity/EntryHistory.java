@@ -103,17 +103,27 @@ public record EntryHistory(List<Revision> revisions) {
 
   /**
    * Returns whether the entry got its present name and parent by {@code endMillis}, with content
-   * that is no older than {@code startMillis}. If the scan that created it was late, its mtime tells.
+   * that is no older than {@code startMillis}. If the scan that created it was late, its mtime
+   * tells.
    */
   boolean hasArrivedBetween(long startMillis, long endMillis) {
     Body first = revisions.getLast().body();
-    if (isCreationRetained() && isAtCurrentPosition(first) && first.modifiedMillis() >= startMillis && first.modifiedMillis() <= endMillis) {
+    if (isCreationRetained()
+        && isAtCurrentPosition(first)
+        && first.modifiedMillis() >= startMillis
+        && first.modifiedMillis() <= endMillis) {
       return true;
     }
     int arrivalIndex =
-        (int) revisions.stream().map(Revision::body).takeWhile(body -> !body.deleted() && isAtCurrentPosition(body)).count() - 1;
+        (int)
+                revisions.stream()
+                    .map(Revision::body)
+                    .takeWhile(body -> !body.deleted() && isAtCurrentPosition(body))
+                    .count()
+            - 1;
     return revisions.get(arrivalIndex).timestamp() <= endMillis
-        && new EntryHistory(revisions.subList(arrivalIndex, revisions.size())).hasAppearedSince(startMillis);
+        && new EntryHistory(revisions.subList(arrivalIndex, revisions.size()))
+            .hasAppearedSince(startMillis);
   }
 
   /** As {@link #hasAppearedSince}, but also true if the history is too short to tell. */

@@ -40,8 +40,8 @@ public final class IdentityMatcher {
 
   private volatile @Nullable ChangeTracker tracker;
 
-/** The change count of the last round that is complete; -1 during a round. */
-private volatile long examinedChangeCount = -1;
+  /** The change count of the last round that is complete; -1 during a round. */
+  private volatile long examinedChangeCount = -1;
 
   public IdentityMatcher(Replica replica, AttachedDisks disks, LongSupplier wallClockMillis) {
     this.replica = replica;
@@ -50,7 +50,8 @@ private volatile long examinedChangeCount = -1;
   }
 
   public boolean isBehind() {
-    return isFullRoundRequested.get() || examinedChangeCount != replica.getSnapshot().getChangeCount();
+    return isFullRoundRequested.get()
+        || examinedChangeCount != replica.getSnapshot().getChangeCount();
   }
 
   /** Makes the next round examine every component, for changes that no record shows. */
@@ -66,7 +67,8 @@ private volatile long examinedChangeCount = -1;
    */
   public synchronized boolean processChanges(boolean isAfterRescan) {
     // Read before the snapshot, which then includes everything that a finished scan has found.
-    boolean isScanning = disks.isScanning(); examinedChangeCount = -1;
+    boolean isScanning = disks.isScanning();
+    examinedChangeCount = -1;
     MatchContext context = createContext();
     ChangeTracker current = tracker;
     if (current == null || !current.appliesTo(context)) {
@@ -89,7 +91,8 @@ private volatile long examinedChangeCount = -1;
                     && (isAfterRescan
                         || (!isScanning && getAgeMillis(source, context) >= PATH_DELAY_MILLIS)));
       }
-      isComplete = true; examinedChangeCount = context.snapshot().getChangeCount();
+      isComplete = true;
+      examinedChangeCount = context.snapshot().getChangeCount();
       return !pathSources.isEmpty();
     } finally {
       if (!isComplete) {
@@ -143,7 +146,8 @@ private volatile long examinedChangeCount = -1;
         matches.addMatch(source, replacement, Matches.Evidence.PATH);
         matches.drainEdges(this::addEdit);
       } else if (replacement != null
-          || (getAgeMillis(source, context) < EntryHistory.SAVE_WINDOW_MILLIS && !pathMatcher.hasReappeared(source))) {
+          || (getAgeMillis(source, context) < EntryHistory.SAVE_WINDOW_MILLIS
+              && !pathMatcher.hasReappeared(source))) {
         // The rename of a directory can fill the path without a new row for the file.
         postponed.add(record);
       }

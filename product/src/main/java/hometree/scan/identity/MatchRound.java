@@ -1,7 +1,5 @@
 package hometree.scan.identity;
 
-import hometree.store.index.RecordTable;
-
 import hometree.model.Fields;
 import hometree.model.Id;
 import hometree.model.RecordKey;
@@ -10,6 +8,7 @@ import hometree.model.RecordType;
 import hometree.model.Revision;
 import hometree.replication.Transaction;
 import hometree.scan.identity.Matches.Evidence;
+import hometree.store.index.RecordTable;
 import hometree.store.index.ReplicaSnapshot;
 import hometree.tree.identity.Anchor;
 import hometree.tree.identity.Component;

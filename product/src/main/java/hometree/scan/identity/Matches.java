@@ -1,13 +1,12 @@
 package hometree.scan.identity;
 
-import java.time.Duration;
-
 import hometree.model.Id;
 import hometree.model.RecordType;
 import hometree.replication.Transaction;
 import hometree.store.index.ReplicaSnapshot;
 import hometree.tree.identity.Component;
 import hometree.tree.identity.Edges;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -57,8 +56,8 @@ final class Matches {
   void addMatch(Source source, Candidate candidate, Evidence evidence) {
     List<Match> matches = matchesBySource.computeIfAbsent(source.id(), _ -> new ArrayList<>());
     if (matches.stream().noneMatch(match -> match.candidate().row() == candidate.row())) {
-matches.add(new Match(source, candidate, evidence));
-}
+      matches.add(new Match(source, candidate, evidence));
+    }
     matches.sort(MOST_LIKELY_FIRST);
     if (matches.size() > MAX_MATCHES_PER_SOURCE) {
       matches.removeLast();

@@ -48,15 +48,22 @@ final class PathMatcher {
       }
       row = snapshot.findRow(table.getParentRecord(row));
     }
-    if (replacement == null) { return null; }
+    if (replacement == null) {
+      return null;
+    }
     // The sample of an emptied directory may match where its files went, long before.
-    boolean isInReplacedTree = source.type() == RecordType.DIRECTORY && !hasSameParent(source, replacement);
-    return isInReplacedTree || hasSampledName(source, replacement.row()) || !hasReappeared(source) ? replacement : null;
+    boolean isInReplacedTree =
+        source.type() == RecordType.DIRECTORY && !hasSameParent(source, replacement);
+    return isInReplacedTree || hasSampledName(source, replacement.row()) || !hasReappeared(source)
+        ? replacement
+        : null;
   }
 
   private static boolean hasSameParent(Source source, Candidate candidate) {
-    return source.history().listLiveRevisions().stream().limit(1)
-        .allMatch(revision -> revision.body().parent().equals(candidate.getWinner().body().parent()));
+    return source.history().listLiveRevisions().stream()
+        .limit(1)
+        .allMatch(
+            revision -> revision.body().parent().equals(candidate.getWinner().body().parent()));
   }
 
   private @Nullable Candidate findReplacementAt(
@@ -67,10 +74,14 @@ final class PathMatcher {
       return null;
     }
     // The files of a directory that replaces another are written before it is renamed.
-    
+
     long startMillis =
-        vacatedMillis - (hasSameParent(source, candidate) ? SAVE_WINDOW_MILLIS : MOVE_WINDOW_MILLIS);
-    boolean mayBeUnchanged = source.digest() == null && source.size() > 0 && source.size() == candidate.getWinner().body().size();
+        vacatedMillis
+            - (hasSameParent(source, candidate) ? SAVE_WINDOW_MILLIS : MOVE_WINDOW_MILLIS);
+    boolean mayBeUnchanged =
+        source.digest() == null
+            && source.size() > 0
+            && source.size() == candidate.getWinner().body().size();
     long endMillis = vacatedMillis + (mayBeUnchanged ? MOVE_WINDOW_MILLIS : SAVE_WINDOW_MILLIS);
     return candidate.history().hasArrivedBetween(startMillis, endMillis)
             || (candidate.history().hasAppearedSince(startMillis) && hasSampledName(source, row))
@@ -112,6 +123,8 @@ final class PathMatcher {
         && (snapshot.isLive(row)
             ? member.history().mayHaveAppearedSince(startMillis)
             // A later time is that of a predecessor on a device whose clock is ahead.
-            : member.history().hasAppearedBetween(startMillis, source.deletionMillis() + MOVE_WINDOW_MILLIS));
+            : member
+                .history()
+                .hasAppearedBetween(startMillis, source.deletionMillis() + MOVE_WINDOW_MILLIS));
   }
 }

@@ -1,8 +1,5 @@
 package hometree.scan.identity;
 
-import java.util.List;
-import java.util.Objects;
-
 import static hometree.store.index.RecordTable.NONE;
 
 import hometree.model.Id;
@@ -15,6 +12,8 @@ import hometree.store.index.RecordTable;
 import hometree.store.index.ReplicaSnapshot;
 import hometree.tree.identity.Anchor;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  * @param row the entry's current row
  * @param identity its inode identity, or {@link AttachedDisks#UNKNOWN_IDENTITY}
  * @param digest its SHA-256 in hexadecimal, or null if none was recorded
- * @param isDigestCurrent false if {@code digest} is that of an earlier content version with the same size, as after a rename; it then rules nothing out
+ * @param isDigestCurrent false if {@code digest} is that of an earlier content version with the
+ *     same size, as after a rename; it then rules nothing out
  * @param deletionMillis never after this device's clock, with which candidates are stamped
  */
 record Source(
@@ -35,7 +35,8 @@ record Source(
     long size,
     long modifiedMillis,
     long identity,
-    @Nullable String digest, boolean isDigestCurrent,
+    @Nullable String digest,
+    boolean isDigestCurrent,
     EntryHistory history,
     long deletionMillis) {
 
@@ -61,8 +62,9 @@ record Source(
       path = path.getParent().resolve(new FileName(last.body().data()));
     }
     long identity = context.disks().findIdentity(id);
-    String digest = context.findDigest(id, last == null ? anchor.getContentVersion() : last.contentVersion());
-return new Source(
+    String digest =
+        context.findDigest(id, last == null ? anchor.getContentVersion() : last.contentVersion());
+    return new Source(
         id,
         row,
         table.getType(row),
@@ -73,7 +75,8 @@ return new Source(
         identity != AttachedDisks.UNKNOWN_IDENTITY
             ? identity
             : InodeRecords.findIdentity(snapshot, id),
-        digest != null ? digest : findEarlierDigest(context, history), digest != null,
+        digest != null ? digest : findEarlierDigest(context, history),
+        digest != null,
         history,
         Math.min(deletionMillis, context.nowMillis()));
   }
@@ -97,7 +100,8 @@ return new Source(
 
   /** Returns whether {@code other} appeared when this entry left, or later, and outlived it. */
   boolean mayHaveMovedTo(Source other) {
-    return (!other.volume.equals(volume) || other.deletionMillis > deletionMillis) && !hasCoexistedWith(new Candidate(other.row, other.volume, other.history));
+    return (!other.volume.equals(volume) || other.deletionMillis > deletionMillis)
+        && !hasCoexistedWith(new Candidate(other.row, other.volume, other.history));
   }
 
   /** Returns whether {@code candidate} was in the volume, as it is now, when this entry came. */
@@ -113,8 +117,6 @@ return new Source(
   long getWinnerMillis() {
     return history.revisions().getFirst().timestamp();
   }
-
-  
 
   private static @Nullable String findEarlierDigest(MatchContext context, EntryHistory history) {
     List<Revision> revisions = history.listLiveRevisions();

@@ -1,10 +1,6 @@
 package hometree.scan.identity;
 
-import hometree.replication.Environment;
-import hometree.store.index.OffHeapPageAllocator;
-import java.nio.file.Path;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import hometree.model.Body;
 import hometree.model.DeviceId;
@@ -13,16 +9,19 @@ import hometree.model.Id;
 import hometree.model.RecordKey;
 import hometree.model.RecordType;
 import hometree.model.Volume;
+import hometree.replication.Environment;
 import hometree.replication.Replica;
 import hometree.store.BodyCodec;
 import hometree.store.MemoryKeyValueStore;
+import hometree.store.index.OffHeapPageAllocator;
 import hometree.tree.identity.AnnotationWriter;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
-
-import static java.nio.charset.StandardCharsets.UTF_8;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 
 /** Times rounds of the matcher. Arguments: file count, annotated count, spill directory. */
 final class MatcherBenchmark implements AttachedDisks {
@@ -40,7 +39,9 @@ final class MatcherBenchmark implements AttachedDisks {
 
   public static void main(String[] arguments) {
     try (ExecutorService applyThread = Executors.newSingleThreadExecutor()) {
-      Environment environment = Environment.ofSystem(applyThread, Runnable::run, new OffHeapPageAllocator(Path.of(arguments[2])));
+      Environment environment =
+          Environment.ofSystem(
+              applyThread, Runnable::run, new OffHeapPageAllocator(Path.of(arguments[2])));
       new MatcherBenchmark(Replica.open(new MemoryKeyValueStore(), new DeviceId(0, 1), environment))
           .runRounds(Integer.parseInt(arguments[0]), Integer.parseInt(arguments[1]));
     }
@@ -73,7 +74,8 @@ final class MatcherBenchmark implements AttachedDisks {
 
   /** The clock is ahead, so that no match by path is postponed. */
   private IdentityMatcher createMatcher() {
-    return new IdentityMatcher(replica, this, () -> System.currentTimeMillis() + EntryHistory.SAVE_WINDOW_MILLIS);
+    return new IdentityMatcher(
+        replica, this, () -> System.currentTimeMillis() + EntryHistory.SAVE_WINDOW_MILLIS);
   }
 
   private List<Id> createFiles(int count) {
@@ -82,7 +84,9 @@ final class MatcherBenchmark implements AttachedDisks {
       replica.write(transaction -> {
         Id directory = transaction.create(createBody(RecordType.DIRECTORY, volume, 0));
         for (int index = 0; index < FILES_PER_DIRECTORY; index++) {
-          files.add(transaction.create(createBody(RecordType.FILE, directory, random.nextInt(1, 10_000_000))));
+          files.add(
+              transaction.create(
+                  createBody(RecordType.FILE, directory, random.nextInt(1, 10_000_000))));
         }
         return directory;
       });
@@ -110,23 +114,35 @@ final class MatcherBenchmark implements AttachedDisks {
     matcher.processChanges(false);
     System.out.printf(
         "%s: %.1f ms, %d changes written%n",
-        description, (System.nanoTime() - startNanos) / 1e6, replica.getSnapshot().getChangeCount() - changeCount);
+        description,
+        (System.nanoTime() - startNanos) / 1e6,
+        replica.getSnapshot().getChangeCount() - changeCount);
   }
 
   @Override
-  public Set<Id> getVolumes() { return Set.of(volume); }
+  public Set<Id> getVolumes() {
+    return Set.of(volume);
+  }
 
   @Override
-  public boolean isScanning() { return false; }
+  public boolean isScanning() {
+    return false;
+  }
 
   @Override
-  public long findIdentity(Id entry) { return UNKNOWN_IDENTITY; }
+  public long findIdentity(Id entry) {
+    return UNKNOWN_IDENTITY;
+  }
 
   @Override
-  public List<Id> listEntries(long identity) { return List.of(); }
+  public List<Id> listEntries(long identity) {
+    return List.of();
+  }
 
   @Override
-  public boolean isPlaceholder(Id file) { return false; }
+  public boolean isPlaceholder(Id file) {
+    return false;
+  }
 
   @Override
   public void requestDigest(Id file) {}
