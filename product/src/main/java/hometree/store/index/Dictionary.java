@@ -56,6 +56,10 @@ final class Dictionary {
     }
   }
 
+  int getSize() {
+    return size;
+  }
+
   String get(int index) {
     Entry entry = cacheByIndex[index & CACHE_MASK];
     if (entry == null || entry.index != index) {

@@ -19,7 +19,7 @@ final class RecordCatalog {
   final LinkArray firstProperty;
   final LinkArray nextProperty;
 
-  private final Dictionary fields;
+  final Dictionary fields;
 
   /** Per record: a packed ID, or the property flag, a field index and the subject's record. */
   final PackedColumn keys;

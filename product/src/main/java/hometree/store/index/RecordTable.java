@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArraySet;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -309,6 +310,11 @@ public final class RecordTable {
   /** Returns the field of a property, or the empty string for an entity. */
   public String getField(int record) {
     return catalog.getField(record);
+  }
+
+  /** Returns every distinct field name that the table has ever held, in the order of arrival. */
+  public Stream<String> streamFields() {
+    return IntStream.range(0, catalog.fields.getSize()).mapToObj(catalog.fields::get);
   }
 
   /** Returns the record of an entity, or {@link #NONE}. It may have no row in a given snapshot. */

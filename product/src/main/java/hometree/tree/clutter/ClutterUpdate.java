@@ -35,7 +35,12 @@ final class ClutterUpdate {
   private final NameBuffer buffer;
   private final int testLimit;
   private final List<RoaringBitmap> containersByMarker;
-  private final RoaringBitmap changedRows = new RoaringBitmap();
+  private final IntArrayList changedRows = new IntArrayList();
+
+  /** The rows of clutter that were edited in place, and their replacements. */
+  private final RoaringBitmap editedRows = new RoaringBitmap();
+
+  private final RoaringBitmap replacementRows = new RoaringBitmap();
   private final RoaringBitmap markerParents = new RoaringBitmap();
   private final IntArrayList changedContainers = new IntArrayList();
 
@@ -70,6 +75,13 @@ final class ClutterUpdate {
 
   private void addChangedEntity(int row) {
     int previous = table.getPreviousRow(row);
+    if (isPlainEdit(row, previous)) {
+      if (known.getRows().contains(previous)) {
+        editedRows.add(previous);
+        replacementRows.add(row);
+      }
+      return;
+    }
     changedRows.add(row);
     if (previous != NONE) {
       changedRows.add(previous);
@@ -82,6 +94,22 @@ final class ClutterUpdate {
         changedContainers.add(table.getRecord(row));
       }
     }
+  }
+
+  /** Returns whether a file keeps its class unless an ancestor changes, which saves climbing. */
+  private boolean isPlainEdit(int row, int previous) {
+    return previous != NONE
+        && table.getParentRecord(row) == table.getParentRecord(previous)
+        && snapshot.isLive(row)
+        && knownSnapshot.isLive(previous)
+        && isPlainFile(row)
+        && isPlainFile(previous);
+  }
+
+  private boolean isPlainFile(int row) {
+    return context.isFile(row)
+        && !mayBeMarker(row)
+        && !known.patterns.filePatterns.matcher().mayMatch(context.columns(), row);
   }
 
   private boolean hasSamePath(int row, int previous) {
@@ -129,7 +157,7 @@ final class ClutterUpdate {
   private boolean addDescendants() {
     IntArrayList rows = new IntArrayList();
     boolean isComplete = context.resolver().addDescendants(changedContainers, rows, testLimit);
-    changedRows.addN(rows.elements(), 0, rows.size());
+    changedRows.addAll(rows);
     return isComplete;
   }
 
@@ -139,13 +167,15 @@ final class ClutterUpdate {
             context,
             known.patterns,
             containersByMarker,
-            new InheritedValues.Cache<>(changedRows.getCardinality()));
+            new InheritedValues.Cache<>(changedRows.size()));
+    RoaringBitmap rows =
+        SharedBitmaps.unite(SharedBitmaps.subtract(known.getRows(), editedRows), replacementRows);
     RoaringBitmap removed = new RoaringBitmap();
     RoaringBitmap added = new RoaringBitmap();
     changedRows.forEach((int row) -> {
       boolean isClutter =
           context.isLiveEntry(row) && classifier.isClutter(row, context.isFile(row));
-      if (isClutter != known.getRows().contains(row)) {
+      if (isClutter != rows.contains(row)) {
         (isClutter ? added : removed).add(row);
       }
     });
@@ -153,6 +183,6 @@ final class ClutterUpdate {
         context,
         known.patterns,
         containersByMarker,
-        SharedBitmaps.unite(SharedBitmaps.subtract(known.getRows(), removed), added));
+        SharedBitmaps.unite(SharedBitmaps.subtract(rows, removed), added));
   }
 }

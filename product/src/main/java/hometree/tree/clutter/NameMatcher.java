@@ -3,25 +3,29 @@ package hometree.tree.clutter;
 import hometree.tree.column.ExtensionCodes;
 import hometree.tree.column.NameBuffer;
 import hometree.tree.column.Names;
-import hometree.tree.column.NaturalKey;
 import hometree.tree.column.RowColumns;
 import hometree.tree.rule.Glob;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntConsumer;
+import java.util.regex.Pattern;
 
 /**
  * Finds which of many globs match the name of a row. Each glob is indexed by a derived column (the
- * name's hash, its first character or its extension), so most names are never read. Immutable.
+ * name's hash, its first two characters or its extension), so most names are never read. Immutable.
  */
 final class NameMatcher {
   private static final int HASH_MASK = (1 << 12) - 1;
-  private static final int BYTE_VALUES = 256;
+  private static final int PREFIX_COUNT = 1 << 12;
+
+  /** Two characters that are the same in a name and in its sort prefix. */
+  private static final Pattern PLAIN_PREFIX = Pattern.compile("[ -~&&[^0-9']]{2}");
+
   private static final int[] NO_INDEXES = {};
 
   private final Glob[] globs;
   private final int[][] indexesByHash = createTable(HASH_MASK + 1);
-  private final int[][] indexesByFirstByte = createTable(BYTE_VALUES);
+  private final int[][] indexesByPrefix = createTable(PREFIX_COUNT);
   private final int[][] indexesByExtension = createTable(ExtensionCodes.CODE_COUNT);
 
   /** Each of {@code patterns} is folded and has no backslash. */
@@ -35,7 +39,7 @@ final class NameMatcher {
   /** Returns false only if no glob matches {@code row}, without reading its name. */
   boolean mayMatch(RowColumns columns, int row) {
     return (indexesByHash[columns.getNameHash(row) & HASH_MASK].length
-            | indexesByFirstByte[getFirstByte(columns, row)].length
+            | indexesByPrefix[getPrefixKey(columns.getSortPrefix(row))].length
             | indexesByExtension[columns.getExtensionCode(row)].length)
         != 0;
   }
@@ -48,7 +52,7 @@ final class NameMatcher {
     int length = buffer.loadFolded(row);
     byte[] name = buffer.getBytes();
     testGlobs(indexesByHash[columns.getNameHash(row) & HASH_MASK], name, length, action);
-    testGlobs(indexesByFirstByte[getFirstByte(columns, row)], name, length, action);
+    testGlobs(indexesByPrefix[getPrefixKey(columns.getSortPrefix(row))], name, length, action);
     testGlobs(indexesByExtension[columns.getExtensionCode(row)], name, length, action);
   }
 
@@ -65,8 +69,10 @@ final class NameMatcher {
     String suffix = literals[literals.length - 1];
     if (literals.length == 1) {
       addIndex(indexesByHash, Names.computeHash(pattern) & HASH_MASK, index);
-    } else if (literals[0].matches("[ -~&&[^0-9']].*")) {
-      addIndex(indexesByFirstByte, NaturalKey.encodeName(literals[0])[0], index);
+    } else if (PLAIN_PREFIX.matcher(literals[0]).lookingAt()) {
+      addIndex(indexesByPrefix, getPrefixKey(pattern.charAt(0), pattern.charAt(1)), index);
+    } else if (pattern.startsWith(".")) {
+      addDotNames(index);
     } else if (suffix.contains(".")) {
       int code = ExtensionCodes.encodeExtension(Names.getExtension("a" + suffix));
       addIndex(indexesByExtension, code, index);
@@ -74,16 +80,26 @@ final class NameMatcher {
         addIndex(indexesByExtension, ExtensionCodes.getAlternativeCode(code), index);
       }
       // A leading dot starts no extension.
-      addIndex(indexesByFirstByte, '.', index);
+      addDotNames(index);
     } else {
-      for (int value = 0; value < BYTE_VALUES; value++) {
-        addIndex(indexesByFirstByte, value, index);
+      for (int value = 0; value < PREFIX_COUNT; value++) {
+        addIndex(indexesByPrefix, value, index);
       }
     }
   }
 
-  private static int getFirstByte(RowColumns columns, int row) {
-    return (int) (columns.getSortPrefix(row) >>> (Long.SIZE - Byte.SIZE));
+  private void addDotNames(int index) {
+    for (int second = 0; second < 1 << Byte.SIZE; second++) {
+      addIndex(indexesByPrefix, getPrefixKey('.', second), index);
+    }
+  }
+
+  private static int getPrefixKey(long sortPrefix) {
+    return getPrefixKey((int) (sortPrefix >>> 56), (int) (sortPrefix >>> 48) & 0xff);
+  }
+
+  private static int getPrefixKey(int first, int second) {
+    return (first << 5 ^ second) & (PREFIX_COUNT - 1);
   }
 
   private static void addIndex(int[][] table, int key, int index) {

@@ -50,6 +50,7 @@ final class FilterCompiler {
   private final IdentityHashMap<RoaringBitmap, RowFilter> recordFilters = new IdentityHashMap<>();
   private final IdentityHashMap<RoaringBitmap, RowFilter> groupFilters = new IdentityHashMap<>();
   private final Map<Pattern, RowFilter> ancestorFilters = new HashMap<>();
+  private final Map<Pattern, Boolean> matchesAnyTag = new ConcurrentHashMap<>();
   private final Map<String, Integer> containersByPath = new ConcurrentHashMap<>();
 
   /** {@code isFullScan} enables preparations that pay off only over many rows. */
@@ -150,7 +151,7 @@ final class FilterCompiler {
       case PATH -> locations.createPathFilter(term, columns, glob);
       case DEVICE -> locations.createDeviceFilter(term, glob);
       case VOLUME -> locations.createVolumeFilter(term, glob, Volume::name);
-      case TAG -> createTagFilter(glob, isExcluding);
+      case TAG -> createTagFilter(term, glob, isExcluding);
       case NOTE -> createTextFilter(Fields.NOTE, glob, isExcluding);
       case TEXT ->
           isExact
@@ -158,7 +159,7 @@ final class FilterCompiler {
               : RowFilter.ofAny(
                   createNameFilter(glob),
                   createAncestorFilter(term),
-                  createTagFilter(glob, isExcluding),
+                  createTagFilter(term, glob, isExcluding),
                   createTextFilter(Fields.NOTE, glob, isExcluding));
       default -> createNameFilter(glob);
     };
@@ -180,7 +181,14 @@ final class FilterCompiler {
         createTextFilter(Fields.DISPLAY_NAME, glob, false));
   }
 
-  private RowFilter createTagFilter(Glob glob, boolean isExcluding) {
+  private RowFilter createTagFilter(Pattern term, Glob glob, boolean isExcluding) {
+    // Most words are in no tag, and there are far fewer tags than tagged files.
+    if (isFullScan
+        && !matchesAnyTag.computeIfAbsent(
+            term,
+            _ -> table.streamFields().anyMatch(field -> PropertyFilter.matchesTag(glob, field)))) {
+      return (_, _) -> 0;
+    }
     return restrictToAnnotated(
         Fields.TAG_PREFIX,
         isExcluding,

@@ -59,10 +59,14 @@ final class PropertyFilter implements RowFilter, IntConsumer {
             resultByField.clear();
           }
           return field.startsWith(Fields.TAG_PREFIX)
-              && resultByField.computeIfAbsent(
-                  field, tag -> glob.matchesText(tag.substring(Fields.TAG_PREFIX.length())));
+              && resultByField.computeIfAbsent(field, tag -> matchesTag(glob, tag));
         },
         _ -> true);
+  }
+
+  static boolean matchesTag(Glob glob, String field) {
+    return field.startsWith(Fields.TAG_PREFIX)
+        && glob.matchesText(field.substring(Fields.TAG_PREFIX.length()));
   }
 
   static RowFilter createTextFilter(
