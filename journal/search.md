@@ -29,4 +29,4 @@ Descending loses when a word names thousands of directories and wins otherwise, 
 took `4711` from 104 ms (one run) to the figure above. In a profile, the search for directories is nearly all reading their scattered names;
 testing them in the same pass as the files' names should remove that.
 
-With 4 processors, the first page of a new search for `report` in `ListingBenchmark` went from 31 to 43 ms to about 65 ms.
+With 4 processors, the first page of a new search for `report` in `ListingBenchmark` took 31 to 43 ms before, and takes 44 to 67 ms.
