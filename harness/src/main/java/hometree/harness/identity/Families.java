@@ -20,6 +20,9 @@ final class Families {
   private final List<Pair> contentPairs = new ArrayList<>();
   private final List<Pair> pathPairs = new ArrayList<>();
 
+/** Those of the previous round, which may have ended within the time that a save can take. */
+ private Set<LogicalEntry> recentlyIndistinguishable = Set.of();
+
   /** Notes equal content. The two are related once either is moved, replaced or deleted. */
   void addSharedContent(LogicalEntry first, LogicalEntry second) {
     if (!first.isRoot() && !second.isRoot()) {
@@ -87,6 +90,8 @@ final class Families {
   }
 
   void finishRound() {
+ recentlyIndistinguishable = listIndistinguishableEntries();
+ recentlyIndistinguishable.removeIf(entry -> pathPairs.stream().noneMatch(pair -> pair.first().equals(entry) || pair.second().equals(entry)));
     pathPairs.clear();
     newlyLinkedFiles.clear();
   }
@@ -95,7 +100,7 @@ final class Families {
    * Returns the entries that have exchanged paths, directly or not, with one that lost its inode.
    */
   private Set<LogicalEntry> listIndistinguishableEntries() {
-    Set<LogicalEntry> entries = new HashSet<>();
+    Set<LogicalEntry> entries = new HashSet<>(recentlyIndistinguishable);
     for (int pass = 0; pass < pathPairs.size(); pass++) {
       for (Pair pair : pathPairs) {
         List<LogicalEntry> members = List.of(pair.first(), pair.second());
