@@ -1,12 +1,14 @@
 """The faults that run.py plants: a replacement in one source file, and the command that must then fail."""
 from dataclasses import dataclass
 
-SIMULATE = ["./hometree", "simulate", "0", "300"]
+SIMULATE_RECORDS = ("./hometree", "simulate", "0", "300", "--scenario", "RECORDS")
+SIMULATE_FILES = ("./hometree", "simulate", "0", "300", "--scenario", "FILES")
+CHECK_FILES = ("./hometree", "check", "files", "--seed", "1")
 CHECK = ("./hometree", "check", "--seed", "1", "--seconds", "20")
 FIND_OLD_CACHE_ENTRY = (
     "for (Revision old : replica.getSnapshot().findState(file.revision().key()).history()) {"
     " OpenedFile stale = remoteFiles.openCached(new ListedFile(old, file.volumeId(), file.volume()));"
-    " if (stale != null) { return %s; } } return remoteFiles.openNewest(file, firstPosition);")
+    " if (stale != null) { return %s; } } return remoteFiles.openNewest(file, firstPosition, deadline);")
 
 
 @dataclass(frozen=True)
@@ -14,7 +16,7 @@ class Fault:
     path: str
     original: str
     replacement: str
-    command: tuple[str, ...] = tuple(SIMULATE)
+    command: tuple[str, ...] = SIMULATE_RECORDS
 
 
 def create_test_fault(path: str, original: str, replacement: str, test: str) -> Fault:
@@ -59,13 +61,13 @@ PROMISE_FAULTS = {
     "await-recovering-peers": Fault(
         "replication/Recovery.java", "isAwaitingPeer ? !knownMembers.isEmpty()", "isAwaitingPeer ? false"),
     "serve-stale-cache-entry": Fault(
-        "content/FileOpener.java", "return remoteFiles.openNewest(file, firstPosition);",
+        "content/FileOpener.java", "return remoteFiles.openNewest(file, firstPosition, deadline);",
         FIND_OLD_CACHE_ENTRY % "stale", CHECK),
     "serve-stale-bytes-as-new-revision": Fault(
-        "content/FileOpener.java", "return remoteFiles.openNewest(file, firstPosition);",
+        "content/FileOpener.java", "return remoteFiles.openNewest(file, firstPosition, deadline);",
         FIND_OLD_CACHE_ENTRY % "new OpenedFile(file.revision(), stale.reader())", CHECK),
     "refuse-late": Fault(
-        "content/RemoteFiles.java", "throw reachability.createRefusal(file, ownerRefusal);",
+        "content/SourceSearch.java", "throw reachability.createRefusal(file, ownerRefusal);",
         "java.util.concurrent.locks.LockSupport.parkNanos(3_000_000_000L);"
         " throw reachability.createRefusal(file, ownerRefusal);", CHECK),
     "acknowledge-without-waiting": Fault(
@@ -75,11 +77,45 @@ PROMISE_FAULTS = {
         "sessions.awaitReadable(null, allowStale);", CHECK),
     "page-from-newest-snapshot": Fault(
         "api/endpoint/TreeEndpoints.java",
-        'query.getInt("offset", 0, Integer.MAX_VALUE, 0), parseLimit(query), query.findString("cursor"));',
-        'Integer.parseInt(query.getString("cursor", "0.0").split("[.]")[1]), parseLimit(query), null);', CHECK),
+        'query.getInt("offset", 0, Integer.MAX_VALUE, 0), parseAnchors(query.findString("anchors")),'
+        ' parseLimit(query), query.findString("cursor"));',
+        'Integer.parseInt(query.getString("cursor", "0.0").split("[.]")[1]), parseAnchors(null),'
+        ' parseLimit(query), null);', CHECK),
     "drop-loser-in-processes": Fault(
         "model/RecordState.java", "return new RecordState(sortedLeaves, history);",
         "return new RecordState(sortedLeaves.subList(0, 1), history);", CHECK),
+}
+
+IDENTITY_FAULTS = {
+    "write-no-edges": Fault(
+        "scan/identity/Matches.java", "&& Edges.canConnect(snapshot, source, candidate)", "&& false", SIMULATE_FILES),
+    "write-no-edges-in-processes": Fault(
+        "scan/identity/Matches.java", "&& Edges.canConnect(snapshot, source, candidate)", "&& false", CHECK_FILES),
+    "edit-live-record": Fault(
+        "tree/identity/AnnotationWriter.java", "transaction.put(winner.key(), body,",
+        "transaction.put(new RecordKey(entry, field), body,", SIMULATE_FILES),
+    "write-no-markers": Fault(
+        "tree/identity/AnnotationWriter.java", "writeMarkers(transaction, foreign);", "", SIMULATE_FILES),
+    "write-no-anchor": Fault(
+        "tree/identity/AnnotationWriter.java", "if (needsAnchor && !body.deleted())", "if (false)", SIMULATE_FILES),
+    "list-nothing-as-missing": Fault(
+        "tree/MissingEntries.java", "unshownRecords.add(record);", "", SIMULATE_FILES),
+    "match-without-mtime": Fault(
+        "scan/identity/Source.java", "return firstMillis == secondMillis", "return true", SIMULATE_FILES),
+    "hash-no-annotated-file": Fault(
+        "scan/ScannedDisks.java", "digestRequester.accept(file);", "", SIMULATE_FILES),
+    "take-unnotified-rename-for-save": Fault(
+        "scan/Pass.java", "mayMissMoves && !hasSearchedReplacedInodes", "false", SIMULATE_FILES),
+    "trust-reused-inode": Fault(
+        "platform/disk/InodeAttributes.java", "if (!isDirectory && (birthNanos == 0 || !hasStableInode))",
+        "if (!isDirectory) { identity = combine(inode, 1); } if (false)", SIMULATE_FILES),
+    "count-hard-links-as-copies": Fault(
+        "tree/copies/GroupWriter.java", "indexesByKey.getOrDefault(fingerprint.inodeHash(), index)", "index",
+        SIMULATE_FILES),
+    "read-changed-file": Fault(
+        "scan/VerifiedFiles.java", "status.isUnchangedIn(file.readStatus())", "true", SIMULATE_FILES),
+    "compact-damaged-index": Fault(
+        "store/index/IndexCompaction.java", "source.verifyPages(checkCancelled);", ""),
 }
 
 REFUSAL_FAULTS = {
@@ -138,8 +174,8 @@ DISK_FAULTS = {
         "node/DeviceStatus.java", "skew.abs().compareTo(MAX_CLOCK_SKEW)", "skew.compareTo(MAX_CLOCK_SKEW)",
         "DeviceStatusTest"),
     "shift-capture-date": create_test_fault(
-        "scan/CaptureDates.java", "time.toEpochSecond(ZoneOffset.UTC)",
-        "time.atZone(java.time.ZoneId.systemDefault()).toEpochSecond()", "CaptureDateTest"),
+        "media/date/DateCollector.java", "time.toEpochSecond(ZoneOffset.UTC)",
+        "time.toEpochSecond(ZoneOffset.ofHours(1))", "CaptureDate*Test"),
     "merge-invalid-name-bytes": create_test_fault(
         "tree/column/Names.java", "text.indexOf(REPLACEMENT_CHARACTER) < 0", "true", "NamesTest,TreeViewTest"),
     "ignore-watch-overflow": create_test_fault(
@@ -150,7 +186,7 @@ DISK_FAULTS = {
     "stay-read-only-after-full-disk": create_test_fault(
         "store/RocksKeyValueStore.java", "(database == null || hasSpaceToOpen())", "false", "RocksFullDiskTest"),
     "keep-byte-order-mark": create_test_fault(
-        "scan/IgnoreRules.java", r'line.replace("\uFEFF", "")', "line", "IgnoreRulesTest"),
+        "scan/ignore/IgnoreFile.java", r'text.replace("\uFEFF", "")', "text", "IgnoreRulesTest"),
 }
 
-FAULTS = PROMISE_FAULTS | REFUSAL_FAULTS | DISK_FAULTS
+FAULTS = PROMISE_FAULTS | IDENTITY_FAULTS | REFUSAL_FAULTS | DISK_FAULTS

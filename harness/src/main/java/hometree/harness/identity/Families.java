@@ -20,8 +20,8 @@ final class Families {
   private final List<Pair> contentPairs = new ArrayList<>();
   private final List<Pair> pathPairs = new ArrayList<>();
 
-/** Those of the previous round, which may have ended within the time that a save can take. */
- private Set<LogicalEntry> recentlyIndistinguishable = Set.of();
+  /** Those of the previous round, which may have ended within the time that a save can take. */
+  private Set<LogicalEntry> recentlyIndistinguishable = Set.of();
 
   /** Notes equal content. The two are related once either is moved, replaced or deleted. */
   void addSharedContent(LogicalEntry first, LogicalEntry second) {
@@ -90,8 +90,10 @@ final class Families {
   }
 
   void finishRound() {
- recentlyIndistinguishable = listIndistinguishableEntries();
- recentlyIndistinguishable.removeIf(entry -> pathPairs.stream().noneMatch(pair -> pair.first().equals(entry) || pair.second().equals(entry)));
+    recentlyIndistinguishable = listIndistinguishableEntries();
+    recentlyIndistinguishable.removeIf(entry ->
+        pathPairs.stream()
+            .noneMatch(pair -> pair.first().equals(entry) || pair.second().equals(entry)));
     pathPairs.clear();
     newlyLinkedFiles.clear();
   }
