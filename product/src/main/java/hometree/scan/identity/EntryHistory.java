@@ -131,7 +131,7 @@ public record EntryHistory(List<Revision> revisions) {
     return hasAppearedSince(startMillis) || revisions.getLast().timestamp() >= startMillis;
   }
 
-  private boolean isAtCurrentPosition(Body body) {
+  boolean isAtCurrentPosition(Body body) {
     Body current = revisions.getFirst().body();
     return body.parent().equals(current.parent()) && Arrays.equals(body.data(), current.data());
   }

@@ -48,7 +48,7 @@ final class PathMatcher {
       }
       row = snapshot.findRow(table.getParentRecord(row));
     }
-    if (replacement == null) {
+    if (replacement == null || hadSuccessorAtPath(source, replacement)) {
       return null;
     }
     // The sample of an emptied directory may match where its files went, long before.
@@ -57,6 +57,17 @@ final class PathMatcher {
     return isInReplacedTree || hasSampledName(source, replacement.row()) || !hasReappeared(source)
         ? replacement
         : null;
+  }
+
+  /** Returns whether another member took the path first, and has since been renamed. */
+  private boolean hadSuccessorAtPath(Source source, Candidate replacement) {
+    RecordTable table = snapshot.getTable();
+    return Component.of(snapshot, source.id())
+        .streamMemberRows()
+        .filter(row -> snapshot.isLive(row) && !BackupNames.isBackupName(table.readData(row)))
+        .mapToObj(row -> EntryHistory.readFrom(table, row))
+        .flatMap(history -> history.listLiveRevisions().stream())
+        .anyMatch(revision -> replacement.history().isAtCurrentPosition(revision.body()));
   }
 
   private static boolean hasSameParent(Source source, Candidate candidate) {
@@ -116,7 +127,14 @@ final class PathMatcher {
     long startMillis =
         source.deletionMillis() - (hasSameInode ? MOVE_WINDOW_MILLIS : SAVE_WINDOW_MILLIS);
     Candidate member = Candidate.readFrom(snapshot, row);
-    // Within a volume a moved inode keeps its ID, so another entry with it is a hard link.
+    // Within a volume, a short-lived member is a temporary copy. A moved inode keeps its ID there,
+    // so
+    // another entry with it is a hard link.
+    if (!snapshot.isLive(row)
+        && member.volume().equals(source.volume())
+        && member.getWinner().timestamp() <= source.getWinnerMillis() + SAVE_WINDOW_MILLIS) {
+      return false;
+    }
     return !(hasSameInode && member.volume().equals(source.volume()))
         && !BackupNames.isBackupName(table.readData(row))
         && !source.isPrecededBy(member)
