@@ -5,16 +5,23 @@ import static hometree.harness.workload.VolumeModel.hashValues;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.SplittableRandom;
+import java.util.UUID;
 
 /**
  * Names for generated files. They repeat across directories, as camera counters and README files
- * do, but never within one, so the tree adds no suffix and each expected path is known.
+ * do, but never within one, so the tree adds no suffix and each expected path is known. A fifth are
+ * UUIDs or hashes, which do not compress.
  */
 final class FileNames {
   private static final int CAMERA_COUNTER_LIMIT = 10_000;
+  private static final int RANDOM_NAME_PERCENT = 20;
+  private static final int MAX_UNIFORM_DIRECTORY_SIZE = 1_000;
+  private static final int SHA1_BYTE_COUNT = 20;
+  private static final int MD5_BYTE_COUNT = 16;
   private static final List<String> EVENTS =
       splitWords(
           "Beach,Birthday,Camping,Christmas,City trip,Concert,Garden,Graduation,Hiking,Lake,"
@@ -59,13 +66,19 @@ final class FileNames {
     int style = initial ? Math.floorMod(directoryHash, 100) : Integer.MAX_VALUE;
     int sequenceNumber = Math.floorMod(directoryHash >> 8, CAMERA_COUNTER_LIMIT) + position;
     long fileHash = hashValues(seed, ~index);
+    // One program names all files of a directory, except in a huge one, which has many sources.
+    long sourceHash =
+        directory.initialCount() > MAX_UNIFORM_DIRECTORY_SIZE ? fileHash : directoryHash;
+    if (Math.floorMod(sourceHash >> 40, 100) < RANDOM_NAME_PERCENT) {
+      return createRandomName(kind, fileHash);
+    }
     long serialNumber = Math.floorMod(hashValues(seed, -1), 5_000_000) + (long) index;
     return switch (kind) {
       case PHOTO -> {
-        if (style < 45 && directory.initialCount() <= CAMERA_COUNTER_LIMIT) {
+        if (style < 57 && directory.initialCount() <= CAMERA_COUNTER_LIMIT) {
           yield "IMG_" + padNumber(sequenceNumber % CAMERA_COUNTER_LIMIT, 4) + ".JPG";
         }
-        yield style < 75
+        yield style < 82
             ? "PXL_" + formatTime(takenSeconds) + ".jpg"
             : "DSC" + padNumber(serialNumber, 7) + ".JPG";
       }
@@ -84,6 +97,29 @@ final class FileNames {
                       "_", pickWord(IDENTIFIERS, fileHash), pickWord(IDENTIFIERS, fileHash >> 16))
                   + ("_" + serialNumber + "." + pickWord(SOURCE_EXTENSIONS, fileHash >> 32));
     };
+  }
+
+  private static String createRandomName(FileKind kind, long fileHash) {
+    SplittableRandom random = new SplittableRandom(fileHash);
+    return switch (kind) {
+      case PHOTO -> drawUuid(random).toUpperCase(Locale.ROOT) + ".JPG";
+      case VIDEO -> drawUuid(random).toUpperCase(Locale.ROOT) + ".MOV";
+      case DOCUMENT -> drawUuid(random) + "." + pickWord(DOCUMENT_EXTENSIONS, fileHash);
+      case AUDIO -> drawHash(random, MD5_BYTE_COUNT) + ".mp3";
+      case CODE -> drawHash(random, SHA1_BYTE_COUNT) + "." + pickWord(SOURCE_EXTENSIONS, fileHash);
+    };
+  }
+
+  /** Returns a version 4 UUID, which has 122 random bits. */
+  private static String drawUuid(SplittableRandom random) {
+    long highBits = (random.nextLong() & ~0xf000L) | 0x4000L;
+    return new UUID(highBits, (random.nextLong() >>> 2) | Long.MIN_VALUE).toString();
+  }
+
+  private static String drawHash(SplittableRandom random, int byteCount) {
+    byte[] bytes = new byte[byteCount];
+    random.nextBytes(bytes);
+    return HexFormat.of().formatHex(bytes);
   }
 
   static String createDirectoryName(FileKind kind, LocalDate date, SplittableRandom random) {

@@ -18,6 +18,9 @@ public final class VolumeModel {
   static final int DELETED = -1;
   static final int SECONDS_PER_DAY = 86_400;
 
+  /** How many times faster an import writes files than the camera captured them. */
+  private static final int IMPORT_SPEEDUP = 20;
+
   /**
    * A directory, created together with the files {@code [firstFile, firstFile + initialCount)}.
    * Directories are never moved or deleted.
@@ -78,7 +81,7 @@ public final class VolumeModel {
     long takenSeconds = spec.nowSeconds() - fileAgeSeconds.getInt(index);
     long modifiedSeconds =
         version == 0
-            ? takenSeconds
+            ? computeFirstModifiedSeconds(kind, takenSeconds, fileHash)
             : spec.nowSeconds() - Math.floorMod(contentKey, 20 * SECONDS_PER_DAY);
     double gaussian = new SplittableRandom(contentKey).nextGaussian();
     return new GeneratedFile(
@@ -91,6 +94,28 @@ public final class VolumeModel {
         modifiedSeconds * 1000 + Math.floorMod(contentKey >> 32, 1000),
         takenSeconds,
         contentKey);
+  }
+
+  /**
+   * Returns the mtime of an unedited file. Of the days with photos or videos, half have the
+   * camera's mtimes, a quarter those of a later import, and a quarter a later time for each file.
+   */
+  private long computeFirstModifiedSeconds(FileKind kind, long takenSeconds, long fileHash) {
+    if (kind != FileKind.PHOTO && kind != FileKind.VIDEO) {
+      return takenSeconds;
+    }
+    long secondOfDay = Math.floorMod(takenSeconds, SECONDS_PER_DAY);
+    long nextDaySeconds = takenSeconds - secondOfDay + SECONDS_PER_DAY;
+    long dayHash = hashValues(~spec.seed(), nextDaySeconds);
+    long maxDelaySeconds = Math.min(30 * SECONDS_PER_DAY, spec.nowSeconds() - nextDaySeconds);
+    int style = Math.floorMod(dayHash >> 32, 4);
+    if (style < 2 || maxDelaySeconds <= 0) {
+      long zoneOffsetSeconds = (1 + Math.floorMod(dayHash, 2)) * 3_600L;
+      return takenSeconds - zoneOffsetSeconds + Math.floorMod(fileHash, 3);
+    }
+    return style == 2
+        ? nextDaySeconds + Math.floorMod(dayHash, maxDelaySeconds) + secondOfDay / IMPORT_SPEEDUP
+        : nextDaySeconds + Math.floorMod(fileHash, maxDelaySeconds);
   }
 
   /** Visits the files that exist, in the order of their indexes. */

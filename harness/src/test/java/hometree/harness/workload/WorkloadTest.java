@@ -16,6 +16,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TimeZone;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import javax.imageio.ImageIO;
 import org.junit.jupiter.api.Test;
@@ -43,6 +44,19 @@ class WorkloadTest {
         .isBetween(20_000L, 40_000L);
     assertThat(files.stream().mapToLong(GeneratedFile::size).average().orElseThrow())
         .isBetween(10e6, 17e6);
+  }
+
+  @Test
+  void generatesRandomNamesAndCaptureTimesThatDifferFromMtimes() {
+    List<GeneratedFile> files = listFiles(VolumeModel.build(SPEC));
+    Pattern randomName = Pattern.compile("[\\p{XDigit}-]{32,40}\\.\\w+");
+
+    assertThat(files.stream().filter(file -> randomName.matcher(file.name()).matches()).count())
+        .isBetween(18_000L, 22_000L);
+    assertThat(files)
+        .filteredOn(file -> file.kind() == FileKind.PHOTO)
+        .isNotEmpty()
+        .noneMatch(file -> file.modifiedMillis() / 1000 == file.takenSeconds());
   }
 
   @Test
