@@ -62,6 +62,10 @@ final class Connection implements ContentStream {
     return socket.getInetAddress();
   }
 
+  InetAddress getLocalHost() {
+    return socket.getLocalAddress();
+  }
+
   void attributeTo(Traffic traffic) {
     socket.attributeTo(traffic);
   }

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Connects to a device through the first of its addresses that works, as in RFC 8305. */
 final class Dialer {
-  private static final long ATTEMPT_DELAY_NANOS = Duration.ofMillis(150).toNanos();
+  static final long ATTEMPT_DELAY_NANOS = Duration.ofMillis(150).toNanos();
 
   /** Allows one retransmitted SYN; after that a new attempt is faster than TCP's own backoff. */
   private static final int CONNECT_TIMEOUT_MILLIS = 2_000;

@@ -15,10 +15,10 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BiConsumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import javax.jmdns.JmDNS;
 import javax.jmdns.ServiceEvent;
 import javax.jmdns.ServiceInfo;
 import javax.jmdns.ServiceListener;
+import javax.jmdns.impl.JmDNSImpl;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -39,7 +39,7 @@ final class Discovery implements AutoCloseable {
   private final ExecutorService executor =
       Executors.newSingleThreadExecutor(Thread.ofPlatform().name("discovery").daemon().factory());
 
-  private final Map<InetAddress, JmDNS> responders = new HashMap<>();
+  private final Map<InetAddress, JmDNSImpl> responders = new HashMap<>();
 
   Discovery(DeviceId device, int port, BiConsumer<DeviceId, Address> addressConsumer) {
     this.device = device;
@@ -51,6 +51,14 @@ final class Discovery implements AutoCloseable {
   synchronized void setHosts(List<InetAddress> hosts) {
     if (!executor.isShutdown()) {
       executor.execute(() -> updateResponders(hosts));
+    }
+  }
+
+  /** Asks every network for its devices. JmDNS itself asks only when a responder starts. */
+  synchronized void sendQuery() {
+    if (!executor.isShutdown()) {
+      executor.execute(() ->
+          responders.values().forEach(responder -> responder.startServiceResolver(SERVICE_TYPE)));
     }
   }
 
@@ -70,11 +78,7 @@ final class Discovery implements AutoCloseable {
     }
     for (InetAddress host : List.copyOf(responders.keySet())) {
       if (!hosts.contains(host)) {
-        try {
-          Objects.requireNonNull(responders.remove(host)).close();
-        } catch (IOException e) {
-          LOG.debug("cannot stop discovery on {}", host, e);
-        }
+        Objects.requireNonNull(responders.remove(host)).close();
       }
     }
   }
@@ -83,7 +87,7 @@ final class Discovery implements AutoCloseable {
     // A new name for each responder keeps peers' cached records from hiding a new address.
     String name = device + "-" + HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextInt());
     try {
-      JmDNS responder = JmDNS.create(host, name);
+      JmDNSImpl responder = new JmDNSImpl(host, name);
       responders.put(host, responder);
       responder.addServiceListener(SERVICE_TYPE, new Browser());
       responder.registerService(ServiceInfo.create(SERVICE_TYPE, name, port, "version=1"));

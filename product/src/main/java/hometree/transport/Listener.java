@@ -14,10 +14,14 @@ import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The listening socket, and the addresses at which peers can reach it. */
+/**
+ * The listening TCP socket, the UDP socket with the same port, and the addresses at which peers can
+ * reach it.
+ */
 final class Listener implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Listener.class);
   private static final int BACKLOG = 256;
+  private static final int MAX_BIND_ATTEMPT_COUNT = 8;
   private static final Duration ACCEPT_RETRY_DELAY = Duration.ofMillis(100);
 
   private static final class MeteredServerSocket extends ServerSocket {
@@ -32,9 +36,11 @@ final class Listener implements AutoCloseable {
   }
 
   private final MeteredServerSocket serverSocket;
+  private final Prober prober;
   private final TransportOptions options;
 
-  private Listener(MeteredServerSocket serverSocket, TransportOptions options) {
+  private Listener(MeteredServerSocket serverSocket, TransportOptions options) throws IOException {
+    prober = new Prober((InetSocketAddress) serverSocket.getLocalSocketAddress());
     this.serverSocket = serverSocket;
     this.options = options;
   }
@@ -49,14 +55,19 @@ final class Listener implements AutoCloseable {
         LOG.info("the previous peer port {} is unavailable: {}", preferredPort, e.getMessage());
       }
     }
-    try {
-      return bind(options, listen.resolve());
-    } catch (IOException e) {
-      throw new HometreeException(
-          ErrorCode.INVALID_REQUEST,
-          "cannot listen for peers on %s (%s): choose another --listen address"
-              .formatted(listen, e.getMessage()),
-          e);
+    for (int attemptCount = 1; ; attemptCount++) {
+      try {
+        return bind(options, listen.resolve());
+      } catch (IOException e) {
+        // A port that the system selects for TCP may be in use for UDP.
+        if (listen.port() != 0 || attemptCount == MAX_BIND_ATTEMPT_COUNT) {
+          throw new HometreeException(
+              ErrorCode.INVALID_REQUEST,
+              "cannot listen for peers on %s (%s): choose another --listen address"
+                  .formatted(listen, e.getMessage()),
+              e);
+        }
+      }
     }
   }
 
@@ -70,6 +81,10 @@ final class Listener implements AutoCloseable {
       serverSocket.close();
       throw e;
     }
+  }
+
+  Prober getProber() {
+    return prober;
   }
 
   int getPort() {
@@ -112,6 +127,7 @@ final class Listener implements AutoCloseable {
 
   @Override
   public void close() {
+    prober.close();
     try {
       serverSocket.close();
     } catch (IOException e) {

@@ -13,9 +13,39 @@ final class Redialer {
   /** A refusal costs both sides a TLS handshake. */
   private static final Duration MIN_DELAY_AFTER_REFUSAL = Duration.ofSeconds(1);
 
-  /** Performs one attempt. */
+  /** Performs one attempt, and runs {@code connectListener} for each TCP connection. */
   interface Dial {
-    void run(List<Address> addresses) throws IOException;
+    void run(List<Address> addresses, Runnable connectListener) throws IOException;
+  }
+
+  private enum Trigger {
+    TIMER,
+    NETWORK_EVENT,
+    PROBE
+  }
+
+  private static final class Attempt {
+    final List<Address> addresses;
+    final Trigger trigger;
+    final long startNanos = System.nanoTime();
+    volatile boolean hasConnected;
+
+    Attempt(List<Address> addresses, Trigger trigger) {
+      this.addresses = addresses;
+      this.trigger = trigger;
+    }
+
+    /**
+     * Returns whether this attempt makes {@code next} redundant. A SYN that was sent before an
+     * event may have been lost, and TCP repeats it only after a second.
+     */
+    boolean covers(Attempt next) {
+      return addresses.containsAll(next.addresses)
+          && (next.trigger == Trigger.TIMER
+              || hasConnected
+              || (trigger != Trigger.TIMER
+                  && next.startNanos - startNanos < Dialer.ATTEMPT_DELAY_NANOS));
+    }
   }
 
   private final Peer peer;
@@ -23,9 +53,14 @@ final class Redialer {
   private final Supplier<List<Address>> addressSupplier;
   private final Dial dial;
   private final Backoff backoff = new Backoff();
-  private final List<List<Address>> runningAttempts = new ArrayList<>();
+  private final List<Attempt> runningAttempts = new ArrayList<>();
   private @Nullable Future<?> timer;
   private boolean enabled;
+
+  /** The consecutive attempts that a probe has caused and that led to no stable link. */
+  private int probeAttemptCount;
+
+  private long nextProbeAttemptNanos = System.nanoTime();
 
   Redialer(Peer peer, Threads threads, Supplier<List<Address>> addressSupplier, Dial dial) {
     this.peer = peer;
@@ -42,35 +77,57 @@ final class Redialer {
     }
   }
 
-  /** Restarts the backoff and dials, unless a running attempt has every known address. */
+  /** Restarts the backoff and dials every known address. */
   synchronized void dialNow() {
     backoff.reset();
-    startAttempt();
+    startAttempt(addressSupplier.get(), Trigger.NETWORK_EVENT);
+  }
+
+  /**
+   * Dials {@code address}, from which a probe or its reply has arrived. The interval between such
+   * attempts doubles, because the sender may be a device that refuses this one.
+   */
+  synchronized void handleProbe(Address address) {
+    if (System.nanoTime() - nextProbeAttemptNanos >= 0
+        && startAttempt(List.of(address), Trigger.PROBE)) {
+      double delayNanos = Math.scalb((double) Backoff.MIN_DELAY.toNanos(), probeAttemptCount++);
+      nextProbeAttemptNanos =
+          System.nanoTime() + Math.min((long) delayNanos, Backoff.MAX_DELAY.toNanos());
+    }
   }
 
   /** Reacts to the end of a link; only one that was {@code stable} restarts the backoff. */
   synchronized void handleLinkEnd(boolean stable) {
     if (stable) {
-      backoff.reset();
-    }
-    scheduleAttempt(Backoff.MIN_DELAY);
-  }
-
-  private synchronized void startAttempt() {
-    if (!enabled || peer.isConnected()) {
-      return;
-    }
-    List<Address> addresses = addressSupplier.get();
-    if (runningAttempts.stream().noneMatch(attempt -> attempt.containsAll(addresses))) {
-      runningAttempts.add(addresses);
-      threads.execute(() -> runAttempt(addresses));
+      probeAttemptCount = 0;
+      nextProbeAttemptNanos = System.nanoTime();
+      dialNow();
+    } else {
+      scheduleAttempt(Backoff.MIN_DELAY);
     }
   }
 
-  private void runAttempt(List<Address> addresses) {
+  private synchronized boolean startAttempt(List<Address> addresses, Trigger trigger) {
+    Attempt attempt = new Attempt(addresses, trigger);
+    if (!enabled
+        || peer.isConnected()
+        || runningAttempts.stream().anyMatch(running -> running.covers(attempt))) {
+      return false;
+    }
+    runningAttempts.add(attempt);
+    threads.execute(() -> runAttempt(attempt));
+    return true;
+  }
+
+  private void runAttempt(Attempt attempt) {
     Duration minimumDelay = Backoff.MIN_DELAY;
     try {
-      dial.run(addresses);
+      dial.run(
+          attempt.addresses,
+          () -> {
+            attempt.hasConnected = true;
+            peer.markDialable();
+          });
     } catch (IOException e) {
       peer.recordFailure(e);
       if (!peer.isConnected()) {
@@ -79,7 +136,7 @@ final class Redialer {
       minimumDelay = e instanceof RefusedException ? MIN_DELAY_AFTER_REFUSAL : minimumDelay;
     } finally {
       synchronized (this) {
-        runningAttempts.remove(addresses);
+        runningAttempts.remove(attempt);
         scheduleAttempt(minimumDelay);
       }
     }
@@ -92,7 +149,8 @@ final class Redialer {
     if (enabled && !peer.isConnected()) {
       timer =
           threads.schedule(
-              this::startAttempt, Duration.ofNanos(backoff.computeDelayNanos(minimumDelay)));
+              () -> startAttempt(addressSupplier.get(), Trigger.TIMER),
+              Duration.ofNanos(backoff.computeDelayNanos(minimumDelay)));
     }
   }
 }

@@ -44,6 +44,11 @@ final class Threads implements Executor, AutoCloseable {
     return timer.schedule(task, delay.toNanos(), TimeUnit.NANOSECONDS);
   }
 
+  /** Runs {@code task}, which must not block, with {@code interval} between its runs. */
+  void repeatTask(Runnable task, Duration interval) {
+    var _ = timer.scheduleWithFixedDelay(task, 0, interval.toNanos(), TimeUnit.NANOSECONDS);
+  }
+
   /** Waits briefly for running tasks, whose sockets the caller has closed. */
   @Override
   public void close() {

@@ -33,6 +33,9 @@ public final class Transport implements ContentPeers, AutoCloseable {
   /** How much a crash can set back the stored time at which a peer was last seen. */
   private static final Duration LAST_SEEN_INTERVAL = Duration.ofMinutes(10);
 
+  /** How long a link may stay silent after the ping that follows a wake or a change of network. */
+  private static final Duration LINK_TEST_TIMEOUT = Duration.ofSeconds(2);
+
   private static final Duration MIN_ECHO_AGE = Duration.ofSeconds(3);
 
   private final DeviceId localDevice;
@@ -51,6 +54,7 @@ public final class Transport implements ContentPeers, AutoCloseable {
   private final Dialer dialer;
   private final Acceptor acceptor;
   private final Introducer introducer;
+  private final ReachabilityMonitor monitor;
   private final @Nullable Discovery discovery;
   private final Object pauseLock = new Object();
   private volatile List<Address> addresses;
@@ -85,6 +89,9 @@ public final class Transport implements ContentPeers, AutoCloseable {
     store.writePort(listener.getPort());
     hosts = listener.findHosts();
     addresses = listener.findAddresses();
+    monitor =
+        new ReachabilityMonitor(
+            new MonitoredNetwork(), listener.getProber()::sendRequest, System::currentTimeMillis);
     discovery =
         options.discovery()
             ? new Discovery(localDevice, listener.getPort(), this::handleDiscovered)
@@ -101,6 +108,8 @@ public final class Transport implements ContentPeers, AutoCloseable {
     applySettings();
     threads.execute(
         () -> listener.runAcceptLoop(socket -> acceptor.accept(socket, this::serveInbound)));
+    threads.execute(() -> listener.getProber().runReceiveLoop(this::handleProbe));
+    threads.repeatTask(monitor::runTick, ReachabilityMonitor.TICK_INTERVAL);
     return CompletableFuture.allOf(
         redialers.keySet().stream()
             .filter(this::isDialable)
@@ -166,15 +175,7 @@ public final class Transport implements ContentPeers, AutoCloseable {
 
   /** Notices a change of network, after which it dials every member. Call it every few seconds. */
   public void refresh() {
-    List<InetAddress> currentHosts = listener.findHosts();
-    synchronized (this) {
-      if (!currentHosts.equals(hosts)) {
-        hosts = currentHosts;
-        addresses = listener.findAddresses();
-        applySettings();
-        redialers.values().forEach(Redialer::dialNow);
-      }
-    }
+    refreshHosts();
     Instant threshold = Instant.now().minus(LAST_SEEN_INTERVAL);
     for (Peer peer : peers.values()) {
       Instant lastSeen = store.findLastSeen(peer.getId());
@@ -279,6 +280,62 @@ public final class Transport implements ContentPeers, AutoCloseable {
     threads.close();
   }
 
+  private void refreshHosts() {
+    List<InetAddress> currentHosts = listener.findHosts();
+    synchronized (this) {
+      if (currentHosts.equals(hosts)) {
+        return;
+      }
+      for (Peer peer : peers.values()) {
+        for (Link link : peer.listLinks()) {
+          InetAddress host = link.getConnection().getLocalHost();
+          if (!host.isLoopbackAddress() && hosts.contains(host) && !currentHosts.contains(host)) {
+            link.close("this device has lost the address " + host.getHostAddress());
+          }
+        }
+      }
+      hosts = currentHosts;
+      addresses = listener.findAddresses();
+      applySettings();
+    }
+    reconnectAll();
+  }
+
+  /**
+   * A peer that has closed its end of a link answers the ping with a reset, which causes a dial.
+   */
+  private void reconnectAll() {
+    for (Peer peer : peers.values()) {
+      long receivedBytes = peer.getTraffic().receivedBytes().get();
+      for (Link link : peer.listLinks()) {
+        link.sendPing();
+        var _ =
+            threads.schedule(
+                () -> {
+                  if (peer.getTraffic().receivedBytes().get() == receivedBytes) {
+                    link.close("no reply after a wake or a change of network");
+                  }
+                },
+                LINK_TEST_TIMEOUT);
+      }
+    }
+    redialers.values().forEach(Redialer::dialNow);
+  }
+
+  /** Dials the disconnected members at {@code source}, and returns whether to answer the probe. */
+  private boolean handleProbe(Address source) {
+    redialers.forEach((device, redialer) -> {
+      if (!isConnected(device) && directory.getAddresses(device).contains(source)) {
+        redialer.handleProbe(source);
+      }
+    });
+    return isRunning();
+  }
+
+  private int countConnectedPeers() {
+    return (int) peers.values().stream().filter(Peer::isConnected).count();
+  }
+
   private synchronized void applySettings() {
     boolean running = isRunning();
     sockets.setEnabled(running);
@@ -307,7 +364,10 @@ public final class Transport implements ContentPeers, AutoCloseable {
   private Redialer createRedialer(DeviceId device) {
     Peer peer = getPeer(device);
     return new Redialer(
-        peer, threads, () -> directory.getAddresses(device), targets -> dialLink(peer, targets));
+        peer,
+        threads,
+        () -> directory.getAddresses(device),
+        (targets, connectListener) -> dialLink(peer, targets, connectListener));
   }
 
   /** An admitted device gets its redialer here, and not from {@link #setMembership}. */
@@ -340,9 +400,10 @@ public final class Transport implements ContentPeers, AutoCloseable {
         admissions);
   }
 
-  private void dialLink(Peer peer, List<Address> targets) throws IOException {
+  private void dialLink(Peer peer, List<Address> targets, Runnable connectListener)
+      throws IOException {
     Connection connection =
-        dialer.connect(peer.getId(), targets, Acceptor.HANDSHAKE_TIMEOUT, peer::markDialable);
+        dialer.connect(peer.getId(), targets, Acceptor.HANDSHAKE_TIMEOUT, connectListener);
     boolean established = false;
     try {
       connection.attributeTo(peer.getTraffic());
@@ -401,11 +462,11 @@ public final class Transport implements ContentPeers, AutoCloseable {
       directory.rememberAddresses(link.getConnection(), peerHello);
       TransportHandler.Receiver receiver = getHandler().openSession(link);
       try {
-        if (peers.values().stream().filter(Peer::isConnected).count() == 1) {
+        if (countConnectedPeers() == 1) {
           // The end of isolation suggests that the network is back for the other members too.
           redialers.values().forEach(Redialer::dialNow);
         }
-
+        threads.execute(monitor::handleNewLink);
         link.runReader(frame -> {
           receiver.receive(frame);
           peer.getFirstContact().complete(true);
@@ -428,5 +489,47 @@ public final class Transport implements ContentPeers, AutoCloseable {
 
   private void recordSeen(Peer peer) {
     store.recordContact(peer.getId(), store.getAddresses(peer.getId()));
+  }
+
+  private final class MonitoredNetwork implements ReachabilityMonitor.Network {
+    @Override
+    public int countConnectedPeers() {
+      return Transport.this.countConnectedPeers();
+    }
+
+    @Override
+    public List<DeviceId> listAbsentPeers() {
+      return redialers.keySet().stream()
+          .filter(device -> !isConnected(device) && isDialable(device))
+          .toList();
+    }
+
+    @Override
+    public List<Address> getAddresses(DeviceId device) {
+      return directory.getAddresses(device);
+    }
+
+    @Override
+    public void refreshHosts() {
+      Transport.this.refreshHosts();
+    }
+
+    @Override
+    public void reconnectAll() {
+      Transport.this.reconnectAll();
+    }
+
+    /**
+     * Responses are multicast, so the device with the lowest ID asks for all that it is linked to.
+     */
+    @Override
+    public void sendDiscoveryQuery() {
+      if (discovery != null
+          && peers.values().stream()
+              .filter(Peer::isConnected)
+              .allMatch(Transport.this::isArbiter)) {
+        discovery.sendQuery();
+      }
+    }
   }
 }

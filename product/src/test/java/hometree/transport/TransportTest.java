@@ -10,6 +10,9 @@ import hometree.store.ByteWriter;
 import hometree.store.MemoryKeyValueStore;
 import java.io.DataInputStream;
 import java.io.IOException;
+import java.net.DatagramPacket;
+import java.net.DatagramSocket;
+import java.net.InetAddress;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.nio.charset.StandardCharsets;
@@ -155,6 +158,26 @@ class TransportTest {
     first.openLinks.getFirst().close("test");
     waitUntil(
         "both reconnect", () -> first.sessionCount.get() > 1 && second.sessionCount.get() > 1);
+  }
+
+  @Test
+  void probesAnAbsentMemberAndAnswersOnlyWellFormedRequests() throws IOException {
+    try (DatagramSocket member = new DatagramSocket(0, InetAddress.getLoopbackAddress());
+        DatagramSocket client = new DatagramSocket(0, InetAddress.getLoopbackAddress())) {
+      Address address = Address.of(member.getLocalAddress(), member.getLocalPort());
+      first.transport.setMembership(new Membership(Map.of(second.id, List.of(address)), Set.of()));
+      first.start();
+      assertThat(receiveDatagram(member)).isEqualTo("h?");
+
+      client.connect(first.transport.getAddresses().getFirst().resolve());
+      for (String text : List.of("", "h!", "h?x", "h?")) {
+        client.send(new DatagramPacket(text.getBytes(StandardCharsets.US_ASCII), text.length()));
+      }
+      assertThat(receiveDatagram(client)).isEqualTo("h!");
+      client.setSoTimeout(50);
+      assertThatThrownBy(() -> client.receive(new DatagramPacket(new byte[8], 8)))
+          .isInstanceOf(SocketTimeoutException.class);
+    }
   }
 
   @Test
@@ -359,6 +382,13 @@ class TransportTest {
             .encode());
     Hello.read(connection);
     return connection;
+  }
+
+  private static String receiveDatagram(DatagramSocket socket) throws IOException {
+    DatagramPacket packet = new DatagramPacket(new byte[8], 8);
+    socket.setSoTimeout((int) TIMEOUT.toMillis());
+    socket.receive(packet);
+    return new String(packet.getData(), 0, packet.getLength(), StandardCharsets.US_ASCII);
   }
 
   private static void assertEcho(ContentStream stream) throws IOException {
