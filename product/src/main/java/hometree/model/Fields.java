@@ -77,6 +77,9 @@ public final class Fields {
   /** On the household: an IANA time zone ID. */
   public static final String TIME_ZONE = "time_zone";
 
+  /** On the household: the UTC offsets of that zone, which every device uses. */
+  public static final String ZONE_OFFSETS = "zone_offsets";
+
   /** On the household, followed by a pattern: {@code true} adds it, {@code false} removes it. */
   public static final String CLUTTER_PREFIX = "clutter:";
 

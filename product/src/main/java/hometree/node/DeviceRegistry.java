@@ -9,7 +9,6 @@ import hometree.model.Revision;
 import hometree.replication.Replica;
 import hometree.replication.SyncEngine;
 import hometree.replication.SyncStatus;
-import hometree.store.BodyCodec;
 import hometree.store.index.Household;
 import hometree.store.index.ReplicaSnapshot;
 import hometree.transport.Address;
@@ -172,10 +171,11 @@ final class DeviceRegistry {
       device.findClockWarning().ifPresent(warnings::add);
     }
     Revision zone = replica.getSnapshot().findWinner(RecordKey.ofHousehold(Fields.TIME_ZONE));
-    if (zone != null && !BodyCodec.isKnownTimeZone(zone.body())) {
+    if (zone != null
+        && !zone.body().decodeText().equals(replica.getSnapshot().getHousehold().timeZone().id())) {
       warnings.add(
-          "this device does not know the household's time zone \"%s\" and uses the offset %s: upgrade hometree or its JDK"
-              .formatted(zone.body().decodeText(), BodyCodec.decodeTimeZone(zone.body())));
+          "this device does not know the household's time zone \"%s\" and uses UTC: connect a device that does"
+              .formatted(zone.body().decodeText()));
     }
     return warnings;
   }

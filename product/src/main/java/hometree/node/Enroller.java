@@ -1,5 +1,6 @@
 package hometree.node;
 
+import hometree.model.Body;
 import hometree.model.DeviceId;
 import hometree.model.Fields;
 import hometree.model.Member;
@@ -10,6 +11,7 @@ import hometree.replication.Transaction;
 import hometree.store.BodyCodec;
 import hometree.store.KeyValueStore;
 import hometree.store.RocksKeyValueStore;
+import hometree.store.ZoneOffsets;
 import hometree.transport.AdmissionChain;
 import hometree.transport.DeviceKey;
 import hometree.transport.Invitation;
@@ -18,10 +20,10 @@ import hometree.transport.Tls;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Instant;
 import java.time.ZoneId;
 import java.util.Base64;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 
@@ -41,9 +43,12 @@ final class Enroller {
               Replica.openStandalone(store, device)
                   .write(transaction -> {
                     putMember(transaction, createMember(key.getPublicKey(), name));
+                    String zoneId = ZoneId.systemDefault().getId();
+                    transaction.put(
+                        RecordKey.ofHousehold(Fields.ZONE_OFFSETS),
+                        Objects.requireNonNull(ZoneOffsets.findLocal(zoneId)).encode());
                     return transaction.put(
-                        RecordKey.ofHousehold(Fields.TIME_ZONE),
-                        BodyCodec.encodeTimeZone(ZoneId.systemDefault(), Instant.now()));
+                        RecordKey.ofHousehold(Fields.TIME_ZONE), Body.ofText(zoneId));
                   }));
       return new Enrolment(device, name, List.of());
     }

@@ -109,6 +109,7 @@ public final class Node implements AutoCloseable {
     replica.addListener(devices::applyMembership);
     devices.applyMembership(replica.getSnapshot());
 
+    LegacyAnchors.writeAnchorsOnce(replica, engine);
     tree = registerForClose(Tree.start(replica));
     bundles =
         new BundleService(
@@ -333,6 +334,19 @@ public final class Node implements AutoCloseable {
           presence.publishIfChanged(transport.getAddresses());
           devices.restoreOwnMemberRecord(publicKey);
           devices.saveKnownMembers(directory);
+        });
+    repeatWritingJob("publishing the time zone", new ZonePublisher(replica)::publishOffsets);
+    repeatWritingJob("converting folder edits of version 0.1.0", tree::convertLegacyFolderEdits);
+  }
+
+  /** Skips {@code job} while the replica's records are incomplete or it refuses changes. */
+  private void repeatWritingJob(String jobName, Runnable job) {
+    repeatJob(
+        jobName,
+        () -> {
+          if (!engine.isRecovering() && !isRetired()) {
+            job.run();
+          }
         });
   }
 

@@ -180,6 +180,13 @@ public final class SyncEngine {
         .thenApplyAsync(Supplier::get, environment.backgroundExecutor());
   }
 
+  /** Returns the changes of this replica that every other active member has confirmed. */
+  public CompletableFuture<VersionVector> computeHeldByAll() {
+    return CompletableFuture.supplyAsync(
+        () -> confirmations.computeHeldByAll(replica.getSnapshot().getFullVector()),
+        environment.applyExecutor());
+  }
+
   /** Reads the apply thread's state, and returns the part of the export that reads the store. */
   private Supplier<Bundle> prepareExport(boolean includesAll) {
     VersionVector base =

@@ -1,5 +1,6 @@
 package hometree.scan;
 
+import hometree.model.HouseholdZone;
 import hometree.model.Id;
 import hometree.model.RecordType;
 import hometree.scan.disk.FileName;
@@ -9,7 +10,6 @@ import hometree.store.index.RecordTable;
 import hometree.store.index.ReplicaSnapshot;
 import hometree.tree.column.Kind;
 import java.nio.charset.StandardCharsets;
-import java.time.ZoneId;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
@@ -24,7 +24,7 @@ final class CaptureDateVersion {
 
   private final ScanContext context;
   private final byte[] key;
-  private @Nullable ZoneId checkedZone;
+  private @Nullable HouseholdZone checkedZone;
 
   CaptureDateVersion(ScanContext context) {
     this.context = context;
@@ -37,11 +37,11 @@ final class CaptureDateVersion {
 
   /** Passes every photo and video to {@code requestDate} if the version or zone has changed. */
   void requestOutdatedDates(Consumer<Id> requestDate) {
-    ZoneId zone = context.getSnapshot().getHousehold().timeZone();
+    HouseholdZone zone = context.getSnapshot().getHousehold().timeZone();
     if (zone.equals(checkedZone)) {
       return;
     }
-    byte[] version = (READER_VERSION + " " + zone).getBytes(StandardCharsets.UTF_8);
+    byte[] version = (READER_VERSION + " " + zone.id()).getBytes(StandardCharsets.UTF_8);
     if (!Arrays.equals(version, context.replica().getStore().get(key))) {
       context.batch().commit();
       forEachMediaFile(context.getSnapshot(), requestDate);

@@ -1,7 +1,5 @@
 package hometree.store;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import hometree.model.Body;
 import hometree.model.DeviceId;
 import hometree.model.Fields;
@@ -14,11 +12,7 @@ import hometree.model.RecordKey;
 import hometree.model.RecordType;
 import hometree.model.VersionVector;
 import hometree.model.Volume;
-import java.time.DateTimeException;
-import java.time.Instant;
 import java.time.LocalDate;
-import java.time.ZoneId;
-import java.time.ZoneOffset;
 import java.util.Base64;
 
 /** Converts the structured record values to and from {@link Body}. */
@@ -112,39 +106,6 @@ public final class BodyCodec {
     return DeviceId.parse(field.substring(field.indexOf(':') + 1));
   }
 
-  /**
-   * Encodes the ID of {@code zone}, and as the size its standard offset at {@code now} in seconds.
-   */
-  public static Body encodeTimeZone(ZoneId zone, Instant now) {
-    return new Body(
-        RecordType.PROPERTY,
-        false,
-        Id.NONE,
-        zone.getId().getBytes(UTF_8),
-        zone.getRules().getStandardOffset(now).getTotalSeconds(),
-        0,
-        Body.NO_DATE,
-        Id.NONE);
-  }
-
-  /** Returns the zone, or its standard offset if this JDK does not know it. */
-  public static ZoneId decodeTimeZone(Body body) {
-    return isKnownTimeZone(body)
-        ? ZoneId.of(body.decodeText())
-        : ZoneOffset.ofTotalSeconds(
-            Math.clamp(
-                body.size(), ZoneOffset.MIN.getTotalSeconds(), ZoneOffset.MAX.getTotalSeconds()));
-  }
-
-  public static boolean isKnownTimeZone(Body body) {
-    try {
-      var _ = ZoneId.of(body.decodeText());
-      return true;
-    } catch (DateTimeException e) {
-      return false;
-    }
-  }
-
   private static void validateHouseholdProperty(String field, Body body) {
     if (field.startsWith(Fields.RETIRED_PREFIX)) {
       parseDevice(field);
@@ -153,6 +114,8 @@ public final class BodyCodec {
     } else if (field.startsWith(Fields.PRESENCE_PREFIX) && !body.deleted()) {
       parseDevice(field);
       decodePresence(body);
+    } else if (field.equals(Fields.ZONE_OFFSETS) && !body.deleted()) {
+      ZoneOffsets.decode(body);
     }
   }
 

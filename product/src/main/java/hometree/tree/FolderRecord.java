@@ -7,6 +7,7 @@ import hometree.model.HometreeException;
 import hometree.model.Id;
 import hometree.model.RecordKey;
 import hometree.model.RecordState;
+import hometree.model.RecordType;
 import hometree.model.Revision;
 import hometree.model.VersionVector;
 import hometree.store.BodyCodec;
@@ -87,8 +88,43 @@ record FolderRecord(
     return body.data().length == 0 ? UNNAMED : BodyCodec.decodeFolder(body);
   }
 
-  static Body encodeGrouping(List<String> keys) {
-    return Body.ofText(String.join(",", keys));
+  static String encodeGrouping(List<String> keys) {
+    return String.join(",", keys);
+  }
+
+  /** Returns the text of the rule or grouping {@code field} in the folder's own record. */
+  static String decodeInitialValue(Body folderBody, String field) {
+    Folder initial = decodeInitialDefinition(folderBody);
+    return field.equals(Fields.RULE) ? initial.rule() : encodeGrouping(initial.groupBy());
+  }
+
+  /**
+   * Encodes {@code value}, and as the size a hash of the value that it hides in {@code folderBody}.
+   */
+  static Body encodeProperty(String field, String value, Body folderBody) {
+    return new Body(
+        RecordType.PROPERTY,
+        false,
+        Id.NONE,
+        Body.ofText(value).data(),
+        hashInitialValue(folderBody, field),
+        0,
+        Body.NO_DATE,
+        Id.NONE);
+  }
+
+  /**
+   * Returns whether the writer of a revision of {@code property} saw its value in {@code
+   * folderBody}.
+   */
+  static boolean hasSeenValue(RecordState property, Body folderBody) {
+    long hash = hashInitialValue(folderBody, property.key().field());
+    return Stream.concat(property.leaves().stream(), property.history().stream())
+        .anyMatch(revision -> revision.body().size() == hash);
+  }
+
+  private static long hashInitialValue(Body folderBody, String field) {
+    return Integer.toUnsignedLong(decodeInitialValue(folderBody, field).hashCode());
   }
 
   /** Returns the winner of the folder's own record. */

@@ -128,6 +128,10 @@ final class FolderTree {
     return tree;
   }
 
+  Set<Id> getIds() {
+    return records.keySet();
+  }
+
   /** Returns the folder that shows the record {@code id}, or null. */
   @Nullable Node findNode(Id id) {
     return nodes.get(id);

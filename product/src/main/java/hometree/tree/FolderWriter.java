@@ -8,6 +8,7 @@ import hometree.model.HometreeException;
 import hometree.model.Id;
 import hometree.model.RecordKey;
 import hometree.model.RecordType;
+import hometree.model.Revision;
 import hometree.model.VersionVector;
 import hometree.replication.Transaction;
 import hometree.store.BodyCodec;
@@ -78,11 +79,10 @@ final class FolderWriter {
       Folder current = FolderRecord.decode(transaction.getSnapshot(), record.id()).folder();
       if (rule != null && !rule.equals(current.rule())) {
         checkRuleLengths(rule.length() - current.rule().length());
-        transaction.put(new RecordKey(record.id(), Fields.RULE), Body.ofText(rule));
+        writeProperty(record.id(), Fields.RULE, rule);
       }
       if (groupBy != null && !groupBy.equals(current.groupBy())) {
-        transaction.put(
-            new RecordKey(record.id(), Fields.GROUP_BY), FolderRecord.encodeGrouping(groupBy));
+        writeProperty(record.id(), Fields.GROUP_BY, FolderRecord.encodeGrouping(groupBy));
       }
     }
     if (edit.newPath() != null && !edit.newPath().equals(folder.getPath())) {
@@ -331,6 +331,14 @@ final class FolderWriter {
     transaction.put(
         RecordKey.ofEntity(id),
         BodyCodec.encodeFolder(parent, new Folder(name, initial.rule(), initial.groupBy())));
+  }
+
+  private void writeProperty(Id id, String field, String value) {
+    Revision folder =
+        Objects.requireNonNull(transaction.getSnapshot().findWinner(RecordKey.ofEntity(id)));
+    transaction.addDependency(folder.id());
+    transaction.put(
+        new RecordKey(id, field), FolderRecord.encodeProperty(field, value, folder.body()));
   }
 
   private Body readBody(Id id) {

@@ -1,5 +1,6 @@
 package hometree.tree;
 
+import hometree.model.HouseholdZone;
 import hometree.tree.column.ExtensionCodes;
 import hometree.tree.column.LocalTimes;
 import hometree.tree.column.Names;
@@ -7,7 +8,6 @@ import hometree.tree.order.SharedBitmaps;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.time.LocalDate;
-import java.time.ZoneId;
 import java.time.temporal.ChronoField;
 import java.util.HashMap;
 import java.util.Locale;
@@ -21,7 +21,7 @@ record Groups(
     int rowCount,
     RoaringBitmap rows,
     Map<String, RoaringBitmap> rowsByName,
-    ZoneId zone,
+    HouseholdZone zone,
     int placementEpoch)
     implements CacheSlot.Membership {
 

@@ -26,6 +26,7 @@ public final class Tree implements AutoCloseable {
   private final TreeEditor editor;
   private final Consumer<ReplicaSnapshot> listener;
   private final Runnable stopBackground;
+  private final LegacyFolderEdits legacyFolderEdits;
 
   /** Creates a tree that uses no thread and does no work ahead of requests. */
   public Tree(Replica replica) {
@@ -59,6 +60,7 @@ public final class Tree implements AutoCloseable {
             workers,
             clock,
             ResourceBudget.PROCESS.getHeapBytes());
+    legacyFolderEdits = new LegacyFolderEdits(replica);
     editor = new ReplicaEditor(replica, index::getState);
     listener =
         snapshot -> {
@@ -111,6 +113,11 @@ public final class Tree implements AutoCloseable {
 
   public TreeEditor getEditor() {
     return editor;
+  }
+
+  /** Writes the conflicts that {@link LegacyFolderEdits} describes. */
+  public void convertLegacyFolderEdits() {
+    legacyFolderEdits.writeConflicts(index.getState().folders);
   }
 
   /** Returns whether the background work has caught up and no large backlog is arriving. */

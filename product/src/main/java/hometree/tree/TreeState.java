@@ -3,6 +3,7 @@ package hometree.tree;
 import static hometree.store.index.RecordTable.NONE;
 
 import hometree.model.Fields;
+import hometree.model.HouseholdZone;
 import hometree.model.RecordType;
 import hometree.store.index.Household;
 import hometree.store.index.RecordTable;
@@ -15,7 +16,6 @@ import hometree.tree.copies.CopyIndex;
 import hometree.tree.copies.GroupingContext;
 import hometree.tree.identity.AnnotationIndex;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
-import java.time.ZoneId;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -146,7 +146,7 @@ final class TreeState {
     return snapshot.getRowCount();
   }
 
-  ZoneId getZone() {
+  HouseholdZone getZone() {
     return household.timeZone();
   }
 

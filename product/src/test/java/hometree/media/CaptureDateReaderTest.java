@@ -9,13 +9,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import hometree.media.date.CaptureDate;
 import hometree.media.date.CaptureDateReader;
 import hometree.media.date.Sidecars;
+import hometree.model.HouseholdZone;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.ZoneId;
-import java.time.ZoneOffset;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -160,7 +160,7 @@ class CaptureDateReaderTest {
         .isEqualTo("2020-01-01T16:30:05 name");
     long sameDayMillis = Instant.parse("2019-12-31T18:00:00Z").toEpochMilli();
     assertThat(
-            new CaptureDateReader(ZoneOffset.UTC, _ -> null)
+            new CaptureDateReader(HouseholdZone.UTC, _ -> null)
                 .readDate("IMG-20191231-WA0007.jpg", sameDayMillis, MediaSource.of(new byte[9])))
         .isNull();
   }
@@ -168,7 +168,8 @@ class CaptureDateReaderTest {
   @Test
   void damageIsToleratedAndReadFailureIsNot() throws IOException {
     Random random = new Random(1);
-    CaptureDateReader reader = new CaptureDateReader(ZONE, _ -> "{<".getBytes(UTF_8));
+    CaptureDateReader reader =
+        new CaptureDateReader(HouseholdZone.of(ZONE), _ -> "{<".getBytes(UTF_8));
     try (Stream<Path> files = Files.list(directory.resolve("dated"))) {
       for (Path file : files.sorted().toList()) {
         byte[] bytes = Files.readAllBytes(file);
@@ -194,7 +195,7 @@ class CaptureDateReaderTest {
   private static String readDate(String name, String sample, Map<String, byte[]> sidecars)
       throws IOException {
     CaptureDate date =
-        new CaptureDateReader(ZONE, sidecars::get)
+        new CaptureDateReader(HouseholdZone.of(ZONE), sidecars::get)
             .readDate(name, 0, MediaSource.of(readSample(sample)));
     return date == null ? null : date.time() + " " + date.evidence().getSourceName();
   }

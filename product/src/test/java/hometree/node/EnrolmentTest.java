@@ -5,18 +5,17 @@ import static hometree.node.TestHousehold.createCode;
 import static hometree.node.TestHousehold.hasMarker;
 import static hometree.node.TestHousehold.writeMarker;
 import static hometree.transport.Waiting.waitUntil;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hometree.model.Body;
 import hometree.model.ErrorCode;
 import hometree.model.Fields;
-import hometree.model.Id;
+import hometree.model.HouseholdZone;
 import hometree.model.RecordKey;
 import hometree.replication.SyncEngine;
-import hometree.store.BodyCodec;
 import hometree.store.KeyValueStore;
 import hometree.store.RocksKeyValueStore;
+import hometree.store.ZoneOffsets;
 import hometree.transport.Address;
 import hometree.transport.Invitation;
 import java.io.IOException;
@@ -24,11 +23,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
-import java.time.Instant;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -60,8 +59,8 @@ class EnrolmentTest {
     writeMarker(phone, "edit");
 
     waitUntil("the edit arrives", () -> hasMarker(laptop, "edit"));
-    assertThat(laptop.getReplica().getSnapshot().getHousehold().timeZone())
-        .isEqualTo(ZoneId.systemDefault());
+    assertThat(laptop.getReplica().getSnapshot().getHousehold().timeZone().id())
+        .isEqualTo(ZoneId.systemDefault().getId());
   }
 
   @Test
@@ -154,23 +153,32 @@ class EnrolmentTest {
 
   @Test
   void aMemberSyncsAlthoughItDoesNotKnowTheTimeZone() {
-    Body known = BodyCodec.encodeTimeZone(ZoneId.of("Asia/Kolkata"), Instant.now());
-    Body unknown =
-        new Body(
-            known.type(),
-            false,
-            Id.NONE,
-            "Asia/Renamed".getBytes(UTF_8),
-            known.size(),
-            0,
-            Body.NO_DATE,
-            Id.NONE);
-    nas.getReplica()
-        .write(transaction -> transaction.put(RecordKey.ofHousehold(Fields.TIME_ZONE), unknown));
+    writeHouseholdProperty(Fields.TIME_ZONE, Body.ofText("Europe/Renamed"));
     Node laptop = household.startMember(nas, "laptop");
-    assertThat(laptop.getReplica().getSnapshot().getHousehold().timeZone())
-        .isEqualTo(ZoneOffset.of("+05:30"));
-    assertThat(laptop.getStatus().warnings()).singleElement().asString().contains("Asia/Renamed");
+    assertThat(laptop.getStatus().warnings()).singleElement().asString().contains("Europe/Renamed");
+
+    HouseholdZone rome = Objects.requireNonNull(ZoneOffsets.findLocal("Europe/Rome")).zone();
+    HouseholdZone renamed = new HouseholdZone("Europe/Renamed", rome.rules());
+    writeHouseholdProperty(Fields.ZONE_OFFSETS, new ZoneOffsets(renamed, "2999a").encode());
+    waitUntil("the offsets arrive", () -> getZone(laptop).equals(renamed));
+    assertThat(laptop.getStatus().warnings()).isEmpty();
+  }
+
+  @Test
+  void aMemberReplacesTheOffsetsOfAnOlderDatabase() {
+    HouseholdZone current = getZone(nas);
+    HouseholdZone outdated = new HouseholdZone(current.id(), ZoneOffset.of("+01:23").getRules());
+    writeHouseholdProperty(Fields.ZONE_OFFSETS, new ZoneOffsets(outdated, "1999a").encode());
+
+    waitUntil("the offsets are replaced", () -> getZone(nas).equals(current));
+  }
+
+  private void writeHouseholdProperty(String field, Body body) {
+    nas.getReplica().write(transaction -> transaction.put(RecordKey.ofHousehold(field), body));
+  }
+
+  private static HouseholdZone getZone(Node node) {
+    return node.getReplica().getSnapshot().getHousehold().timeZone();
   }
 
   @Test

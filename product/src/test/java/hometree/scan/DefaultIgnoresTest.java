@@ -64,6 +64,8 @@ class DefaultIgnoresTest extends ScanTestBase {
       "a/Users/ann/.unknown/token",
       "b/Library/Messages/chat.db",
       "b/Library/Unknown/token",
+      "b/etc/shadow",
+      "b/etc/ssh/ssh_host_rsa_key",
       "c/.snapshots/1/x",
       "c/#snapshot/x",
       "c/@Recently-Snapshot/x",

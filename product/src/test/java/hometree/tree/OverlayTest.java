@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hometree.model.Body;
+import hometree.model.HouseholdZone;
 import hometree.model.Id;
 import hometree.model.RecordType;
 import hometree.store.index.RecordTable;
@@ -15,7 +16,6 @@ import hometree.tree.order.ParallelSorter;
 import hometree.tree.order.RowOrder;
 import hometree.tree.order.SortKeys;
 import hometree.tree.order.SortedRows;
-import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -93,7 +93,7 @@ class OverlayTest {
   void partitionsConcatenateToTheSerialOrder() {
     RoaringBitmap members = RoaringBitmap.bitmapOfRange(0, ROW_COUNT);
     for (RowOrder order : RowOrder.values()) {
-      SortKeys keys = new SortKeys(columns, order, ZoneOffset.UTC, false);
+      SortKeys keys = new SortKeys(columns, order, HouseholdZone.UTC, false);
       assertThat(
               Arrays.mismatch(
                   ParallelSorter.sortMembers(keys, members, 3),
@@ -139,7 +139,7 @@ class OverlayTest {
   private Overlay createOverlay(
       RowOrder order, boolean descending, SortedRows base, IntPredicate memberSet) {
     return new Overlay(
-        new SortKeys(columns, order, ZoneOffset.UTC, descending),
+        new SortKeys(columns, order, HouseholdZone.UTC, descending),
         base,
         RoaringBitmap.bitmapOf(IntStream.range(0, ROW_COUNT).filter(memberSet).toArray()));
   }

@@ -16,6 +16,7 @@ import hometree.tree.column.ReferenceOrder;
 import hometree.tree.column.TestKinds;
 import java.time.Instant;
 import java.time.LocalDateTime;
+import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -534,7 +535,7 @@ final class ReferenceTree {
   private LocalDateTime getModified(Id id) {
     return LocalDateTime.ofInstant(
         Instant.ofEpochSecond(Math.floorDiv(getBody(id).modifiedMillis(), 1000)),
-        household.timeZone());
+        ZoneId.of(household.timeZone().id()));
   }
 
   private String getDiskName(Id id) {

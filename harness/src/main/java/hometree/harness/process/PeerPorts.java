@@ -35,7 +35,7 @@ final class PeerPorts {
       if (!Files.exists(portFile)) {
         Files.writeString(portFile, Integer.toString(findFreePort()));
       }
-      int port = Integer.parseInt(Files.readString(portFile));
+      int port = Integer.parseInt(Files.readString(portFile).strip());
       // A new port is reserved already, and a stored one must be used in any case.
       tryReservePort(port);
       return port;

@@ -3,10 +3,10 @@ package hometree.media.date;
 import com.drew.imaging.FileType;
 import hometree.media.MediaMetadata;
 import hometree.media.MediaSource;
+import hometree.model.HouseholdZone;
 import java.io.IOException;
 import java.time.Instant;
 import java.time.LocalDate;
-import java.time.ZoneId;
 import org.jspecify.annotations.Nullable;
 
 /** Chooses the capture date of a file among those in its bytes, its sidecars and its name. */
@@ -22,11 +22,11 @@ public final class CaptureDateReader {
     void parse() throws IOException;
   }
 
-  private final ZoneId zone;
+  private final HouseholdZone zone;
   private final SidecarLookup sidecars;
 
   /** Converts UTC times to local time in {@code zone}; local times stay as written. */
-  public CaptureDateReader(ZoneId zone, SidecarLookup sidecars) {
+  public CaptureDateReader(HouseholdZone zone, SidecarLookup sidecars) {
     this.zone = zone;
     this.sidecars = sidecars;
   }
@@ -55,7 +55,7 @@ public final class CaptureDateReader {
       NameDates.collectDates(name, dates);
     }
     CaptureDate date = dates.findBest();
-    LocalDate modifiedDay = LocalDate.ofInstant(Instant.ofEpochMilli(modifiedMillis), zone);
+    LocalDate modifiedDay = zone.toLocalTime(Instant.ofEpochMilli(modifiedMillis)).toLocalDate();
     boolean isMtimeMorePrecise =
         date != null
             && date.evidence() == Evidence.NAME_DAY

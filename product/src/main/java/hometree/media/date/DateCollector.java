@@ -1,9 +1,9 @@
 package hometree.media.date;
 
+import hometree.model.HouseholdZone;
 import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.LocalDateTime;
-import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Locale;
@@ -39,11 +39,11 @@ final class DateCollector {
   private static final long MAX_EPOCH_SECONDS =
       Instant.parse("9999-12-31T00:00:00Z").getEpochSecond();
 
-  private final ZoneId zone;
+  private final HouseholdZone zone;
   private @Nullable CaptureDate best;
 
   /** Converts UTC times to local time in {@code zone}. */
-  DateCollector(ZoneId zone) {
+  DateCollector(HouseholdZone zone) {
     this.zone = zone;
   }
 
@@ -64,7 +64,7 @@ final class DateCollector {
 
   void addUtcTime(Evidence evidence, long epochSeconds) {
     if (epochSeconds >= MIN_EPOCH_SECONDS && epochSeconds <= MAX_EPOCH_SECONDS) {
-      addLocalTime(evidence, LocalDateTime.ofInstant(Instant.ofEpochSecond(epochSeconds), zone));
+      addLocalTime(evidence, zone.toLocalTime(Instant.ofEpochSecond(epochSeconds)));
     }
   }
 

@@ -37,8 +37,8 @@ final class StatWriter {
   /** The inode number is a hash of {@code inodeKey}. */
   static void writeStat(MountSource.Entry entry, String inodeKey, ByteBuffer stat) {
     stat.putLong(INO_OFFSET, computeInodeNumber(inodeKey));
-    // Writable modes, so that copies are writable; the mount itself is read-only.
-    stat.putInt(MODE_OFFSET, entry.directory() ? Stat.S_IFDIR | 0755 : Stat.S_IFREG | 0644);
+    // The index has no modes. With these, a copy is writable and a private file stays private.
+    stat.putInt(MODE_OFFSET, entry.directory() ? Stat.S_IFDIR | 0700 : Stat.S_IFREG | 0600);
     // For a directory, 1 tells programs that the number of subdirectories is unknown.
     stat.putInt(NLINK_OFFSET, 1);
     stat.putInt(UID_OFFSET, (int) USER.getUid());

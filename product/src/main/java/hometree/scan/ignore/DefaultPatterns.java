@@ -48,6 +48,12 @@ public record DefaultPatterns(IgnoreReason reason, PatternList patterns) {
       id_dsa
       id_ecdsa
       id_ed25519
+      ssh_host_*_key
+      **/etc/*shadow
+      **/etc/*shadow-
+      **/etc/ssl/private/
+      **/etc/wireguard/
+      **/etc/NetworkManager/system-connections/
       rclone.conf
       wallet.dat
       device.key

@@ -5,6 +5,7 @@ import static hometree.store.BodyCodec.parseDevice;
 import hometree.model.Body;
 import hometree.model.DeviceId;
 import hometree.model.Fields;
+import hometree.model.HouseholdZone;
 import hometree.model.Id;
 import hometree.model.Member;
 import hometree.model.Presence;
@@ -12,9 +13,8 @@ import hometree.model.RecordKey;
 import hometree.model.RecordType;
 import hometree.model.Volume;
 import hometree.store.BodyCodec;
+import hometree.store.ZoneOffsets;
 import java.time.LocalDate;
-import java.time.ZoneId;
-import java.time.ZoneOffset;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -38,7 +38,7 @@ public record Household(
     Set<DeviceId> retiredDevices,
     Map<Id, Volume> volumes,
     Set<Id> retiredVolumes,
-    ZoneId timeZone,
+    HouseholdZone timeZone,
     LocalDate referenceDate) {
 
   /** Returns whether {@code device} is enrolled and not retired. */
@@ -88,14 +88,14 @@ public record Household(
             }
           }
         });
-    Body zone = properties.get(Fields.TIME_ZONE);
     return new Household(
         Collections.unmodifiableMap(members),
         Collections.unmodifiableMap(presences),
         Collections.unmodifiableSet(retiredDevices),
         Collections.unmodifiableMap(volumes),
         Collections.unmodifiableSet(retiredVolumes),
-        zone == null || zone.deleted() ? ZoneOffset.UTC : BodyCodec.decodeTimeZone(zone),
+        ZoneOffsets.resolveZone(
+            properties.get(Fields.TIME_ZONE), properties.get(Fields.ZONE_OFFSETS)),
         computeReferenceDate(presences, retiredDevices));
   }
 

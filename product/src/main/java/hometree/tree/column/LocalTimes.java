@@ -1,9 +1,9 @@
 package hometree.tree.column;
 
 import hometree.model.Body;
+import hometree.model.HouseholdZone;
 import hometree.store.index.RecordTable;
 import java.time.Instant;
-import java.time.ZoneId;
 import java.time.zone.ZoneRules;
 
 /** The times of rows as <i>local seconds</i>: wall-clock seconds since 1970-01-01T00:00. */
@@ -11,8 +11,8 @@ public final class LocalTimes {
   private final ZoneRules rules;
 
   /** Creates a thread-safe converter for the household's time zone. */
-  public LocalTimes(ZoneId zone) {
-    this.rules = zone.getRules();
+  public LocalTimes(HouseholdZone zone) {
+    this.rules = zone.rules();
   }
 
   /** Returns the effective {@code taken}: the camera's date, or else the local mtime. */

@@ -1,5 +1,6 @@
 package hometree.tree.order;
 
+import hometree.model.HouseholdZone;
 import hometree.model.RecordType;
 import hometree.store.index.RecordTable;
 import hometree.tree.column.LocalTimes;
@@ -7,7 +8,6 @@ import hometree.tree.column.NameBuffer;
 import hometree.tree.column.NaturalKey;
 import hometree.tree.column.RowColumns;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.time.ZoneId;
 import java.util.concurrent.Executor;
 
 /**
@@ -26,7 +26,7 @@ public final class SortKeys {
   private final RowColumns columns;
   private final RecordTable table;
   private final RowOrder order;
-  private final ZoneId zone;
+  private final HouseholdZone zone;
   private final LocalTimes localTimes;
   private final NameBuffer names;
   private final NaturalKey nameKey = new NaturalKey();
@@ -36,7 +36,7 @@ public final class SortKeys {
 
   private int loadedRow = RecordTable.NONE;
 
-  public SortKeys(RowColumns columns, RowOrder order, ZoneId zone, boolean descending) {
+  public SortKeys(RowColumns columns, RowOrder order, HouseholdZone zone, boolean descending) {
     this.columns = columns;
     this.table = columns.getTable();
     this.order = order;
@@ -81,7 +81,7 @@ public final class SortKeys {
     }
   }
 
-  ZoneId getZone() {
+  HouseholdZone getZone() {
     return zone;
   }
 

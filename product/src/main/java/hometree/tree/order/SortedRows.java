@@ -2,29 +2,28 @@ package hometree.tree.order;
 
 import static hometree.store.index.RecordTable.NONE;
 
+import hometree.model.HouseholdZone;
 import hometree.store.index.RowMapping;
-import java.time.ZoneId;
-import java.time.ZoneOffset;
 import org.roaringbitmap.RoaringBitmap;
 import org.roaringbitmap.RoaringBitmapWriter;
 
 /** An immutable set of rows and its members in one ascending order. */
 public final class SortedRows {
   public static final SortedRows EMPTY =
-      new SortedRows(new RoaringBitmap(), new int[0], ZoneOffset.UTC);
+      new SortedRows(new RoaringBitmap(), new int[0], HouseholdZone.UTC);
 
   final RoaringBitmap members;
   final int[] rows;
-  private final ZoneId zone;
+  private final HouseholdZone zone;
 
-  SortedRows(RoaringBitmap members, int[] rows, ZoneId zone) {
+  SortedRows(RoaringBitmap members, int[] rows, HouseholdZone zone) {
     this.members = members;
     this.rows = rows;
     this.zone = zone;
   }
 
   /** Returns the time zone of the keys, which matters only to {@link RowOrder#TAKEN}. */
-  public ZoneId getZone() {
+  public HouseholdZone getZone() {
     return zone;
   }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import hometree.model.DeviceId;
+import hometree.model.HouseholdZone;
 import hometree.store.index.Household;
 import hometree.transport.AdmissionChain;
 import hometree.transport.DeviceCryptography;
@@ -14,7 +15,6 @@ import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.time.LocalDate;
-import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -23,7 +23,7 @@ import org.junit.jupiter.api.Test;
 class BundleFormatTest {
   private static final Household NO_RECORDS =
       new Household(
-          Map.of(), Map.of(), Set.of(), Map.of(), Set.of(), ZoneOffset.UTC, LocalDate.EPOCH);
+          Map.of(), Map.of(), Set.of(), Map.of(), Set.of(), HouseholdZone.UTC, LocalDate.EPOCH);
 
   private final DeviceKey member = DeviceKey.generate();
   private final DeviceKey nonMember = DeviceKey.generate();
