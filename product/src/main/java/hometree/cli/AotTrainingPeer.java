@@ -20,10 +20,10 @@ final class AotTrainingPeer {
   private static final int IDLE_BROWSING_ROUND_COUNT = 100;
   private static final int MAX_POLL_COUNT = 600;
 
-  private final ListingWarmUp warmUp;
+  private final AotTrainingListings listings;
 
   private AotTrainingPeer(ApiClient client) {
-    warmUp = new ListingWarmUp(client, () -> {});
+    listings = new AotTrainingListings(client);
   }
 
   public static void main(String[] arguments) throws IOException, InterruptedException {
@@ -61,10 +61,10 @@ final class AotTrainingPeer {
   }
 
   private void browseTree() {
-    warmUp.readPages("/All photos");
-    warmUp.readPages("/Photos");
-    warmUp.descendDirectories();
-    warmUp.searchNextRule();
+    listings.readPages("/All photos");
+    listings.readPages("/Photos");
+    listings.descendDirectories();
+    listings.searchNextRule();
   }
 
   private static void waitUntil(BooleanSupplier condition) throws InterruptedException {

@@ -72,8 +72,7 @@ final class ServeCommand implements Callable<Integer> {
         Node node = Node.start(home, options)) {
       runDespiteFullDisk("open the log files", () -> Logging.logToFiles(home));
       InetSocketAddress address = api == null ? selectApiAddress(home) : api.resolve();
-      try (ApiServer server = ApiServer.start(node, address);
-          WarmUpThread _ = new WarmUpThread(node, home)) {
+      try (ApiServer server = ApiServer.start(node, address)) {
         String url = server.getUrl();
         int port = URI.create(url).getPort();
         if (api == null && port != address.getPort()) {

@@ -79,11 +79,6 @@ final class Maintainer {
     schedulePass();
   }
 
-  /** Returns whether no pass is due, which implies that no burst is in progress. */
-  boolean isIdle() {
-    return !isScheduled.get();
-  }
-
   private void schedulePass() {
     if (isScheduled.compareAndSet(false, true)) {
       executor.execute(this::runPass);

@@ -120,11 +120,6 @@ public final class Tree implements AutoCloseable {
     legacyFolderEdits.writeConflicts(index.getState().folders);
   }
 
-  /** Returns whether the background work has caught up and no large backlog is arriving. */
-  public boolean isMaintenanceIdle() {
-    return index.maintainer.isIdle();
-  }
-
   /** Stops background work. Views stay usable. */
   @Override
   public void close() {

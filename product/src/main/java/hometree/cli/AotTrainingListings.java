@@ -9,20 +9,18 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 
-/**
- * Browses and searches a device's tree through its API and discards the answers, so that the JIT
- * compiler has seen every frequent path of a listing. It changes nothing. Not thread-safe.
- */
-final class ListingWarmUp {
-  /** Each kind of term has code of its own, whose first use is slow. */
-  private static final List<String> RULES =
+/** Browses and searches the device being trained, and discards the answers. Not thread-safe. */
+final class AotTrainingListings {
+  /** Each key has code of its own. No benchmark may use one of these combinations of keys. */
+  static final List<String> RULES =
       List.of(
-          "201",
-          "kind:photo size:>1MB",
-          "ext:pdf,docx size:<1MB -path:cache",
-          "device:* kind:photo taken:2019..2021",
-          "(name:*report* OR kind:video) -123",
-          "modified:past-90d OR tag:new");
+          "tag:tag -ext:png",
+          "volume:vol* modified:2001..2030 img",
+          "path:*/IMG_1* OR rating:>=4",
+          "under:/Devices/peer taken:<2020 -name:*7.jpg",
+          "(size:2MB..9MB OR note:draft) copies:1",
+          "device:p* -kind:audio",
+          "(modified:past-1y OR album) hidden:false");
 
   private static final List<String> SORT_KEYS = List.of("name", "modified", "taken", "size");
   private static final String DEVICES_PATH = "/Devices";
@@ -30,28 +28,11 @@ final class ListingWarmUp {
   private static final int SAMPLED_ENTRY_COUNT = 20;
 
   private final ApiClient client;
-  private final Runnable beforeRequest;
   private final Random random = new Random(1);
   private int searchCount;
 
-  /** Creates a warm-up that calls {@code beforeRequest}, which may block, before each request. */
-  ListingWarmUp(ApiClient client, Runnable beforeRequest) {
+  AotTrainingListings(ApiClient client) {
     this.client = client;
-    this.beforeRequest = beforeRequest;
-  }
-
-  /** Returns the largest top-level folder, which the device keeps sorted anyway. */
-  String findLargestFolder() {
-    String largest = DEVICES_PATH;
-    long largestCount = 0;
-    for (String path : listSubdirectories("/")) {
-      long count = fetchPage(Entries.createListRequest(path), 1).path("total_count").asLong();
-      if (count > largestCount) {
-        largest = path;
-        largestCount = count;
-      }
-    }
-    return largest;
   }
 
   /** Reads a first page, a page after a cursor and one at an offset of {@code path}. */
@@ -81,7 +62,8 @@ final class ListingWarmUp {
 
   /** Reads the first page of the next rule. No two searches are equal, so none is cached. */
   void searchNextRule() {
-    String rule = "(%s) size:>%d".formatted(RULES.get(searchCount % RULES.size()), searchCount);
+    String rule =
+        "(%s) -tag:unused%d".formatted(RULES.get(searchCount % RULES.size()), searchCount);
     searchCount++;
     discardPage(withRandomOrder(ApiRequest.get("/v1/search").withParameter("rule", rule)));
   }
@@ -104,12 +86,10 @@ final class ListingWarmUp {
   }
 
   private JsonNode fetchPage(ApiRequest request, int limit) {
-    beforeRequest.run();
     return client.sendRequest(request.withParameter("limit", limit));
   }
 
   private void discardPage(ApiRequest request) {
-    beforeRequest.run();
     try (InputStream body = client.openResponse(request).getInputStream()) {
       body.transferTo(OutputStream.nullOutputStream());
     } catch (IOException e) {
