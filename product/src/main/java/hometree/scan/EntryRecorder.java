@@ -194,7 +194,6 @@ final class EntryRecorder {
   private boolean isComparedFileReplaced(DiskEntry entry, Id id, @Nullable Baseline baseline) {
     return baseline != null
         && baseline.identity() != entry.status().identity()
-        && !entry.directory().isCopy
         && Stream.of(Fields.FINGERPRINT, Fields.SHA256)
             .anyMatch(field -> context.getSnapshot().findWinner(new RecordKey(id, field)) != null);
   }

@@ -297,13 +297,13 @@ final class Pass {
 
   /**
    * Looks for the previous inodes of replaced names, whose rename would otherwise pass for a save.
-   * A reader may be waiting, so only an annotated entry is worth a sweep of the whole volume.
+   * Notified saves are frequent, so only that of an annotated entry sweeps the whole volume.
    */
   private void searchReplacedInodes() {
     hasSearchedReplacedInodes = true;
     // A second listing of one Directory does not see the pending edits of the first as contested.
     context.batch().commit();
-    if (isExhaustive()
+    if (kind != Kind.NOTIFIED
         || findings.replacements.stream()
             .anyMatch(found -> Records.isComponentMember(context.getSnapshot(), found.known()))) {
       sweep = new StampSweep(context, findings);

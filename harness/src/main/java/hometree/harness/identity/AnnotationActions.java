@@ -55,6 +55,16 @@ final class AnnotationActions {
         detachEntry(device, target, entry);
       } else {
         context.selectItem(fields, field -> editField(device, target, entry, field));
+        if (!listed
+            .keySet()
+            .containsAll(
+                context
+                    .model()
+                    .listEntries(other ->
+                        other.isWithin(target) && other.isListed() && !other.isAuxiliary))) {
+          // The anchor of a directory holds only the contents that the editing device lists.
+          context.model().markContentsChanged(target);
+        }
       }
     }
   }

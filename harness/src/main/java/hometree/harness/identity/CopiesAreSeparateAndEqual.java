@@ -1,5 +1,6 @@
 package hometree.harness.identity;
 
+import java.util.List;
 import hometree.harness.Counters;
 import hometree.harness.identity.DeviceClient.CopyReport;
 import hometree.harness.identity.DeviceState.ListedEntry;
@@ -29,7 +30,12 @@ record CopiesAreSeparateAndEqual(FileModel model, TestedHousehold household, Cou
 
   private void checkReport(LogicalEntry file, CopyReport report, Map<String, LogicalEntry> files) {
     Set<LogicalEntry.Storage> storages = new HashSet<>();
-    Set<Integer> devices = new HashSet<>();
+    List<Integer> devices =
+        files.values().stream()
+            .filter(other -> Arrays.equals(other.getStorage().bytes, file.getStorage().bytes))
+            .map(other -> other.getRoot().device)
+            .distinct()
+            .toList();
     for (String path : report.paths()) {
       LogicalEntry copy = files.get(path);
       require(
@@ -38,7 +44,6 @@ record CopiesAreSeparateAndEqual(FileModel model, TestedHousehold household, Cou
       require(
           storages.add(Objects.requireNonNull(copy).getStorage()),
           () -> "the hard link " + path + " counts as a copy in " + report);
-      devices.add(copy.getRoot().device);
     }
     require(
         report.deviceCount() <= devices.size(),

@@ -25,6 +25,7 @@ final class FileModel {
 
   private final List<LogicalEntry> entries = new ArrayList<>();
   private final Map<Metadata, Set<LogicalEntry>> entriesByMetadata = new HashMap<>();
+  private int round;
 
   LogicalEntry addRoot(String volume, int device) {
     LogicalEntry root = new LogicalEntry(volume, null);
@@ -37,6 +38,7 @@ final class FileModel {
   LogicalEntry addEntry(LogicalEntry parent, String name, @Nullable Storage storage) {
     LogicalEntry entry = new LogicalEntry(name, storage);
     entry.setLocation(parent, name);
+    entry.lastChangeRound = round;
     entries.add(entry);
     resetEvidence(entry);
     markContentsChanged(parent);
@@ -103,7 +105,23 @@ final class FileModel {
               ? Set.of(Evidence.INODE, Evidence.METADATA)
               : Set.of(Evidence.INODE));
     }
+    if (entry.wasVacant && hasRecentCopy(entry)) {
+      usable.removeAll(EnumSet.of(Evidence.PATH, Evidence.DIRECTORY_ENTRY));
+    }
     return usable;
+  }
+
+  /**
+   * A copy that appears shortly before a deletion is a move, after which the path is no evidence.
+   */
+  private boolean hasRecentCopy(LogicalEntry entry) {
+    return entries.stream()
+        .anyMatch(other ->
+            !other.equals(entry)
+                && other.lastChangeRound >= round - 1
+                && families.areRelated(other, entry)
+                && !other.name.endsWith("~")
+                && !other.name.endsWith(".bak"));
   }
 
   void markContentsChanged(LogicalEntry directory) {
@@ -115,6 +133,7 @@ final class FileModel {
 
   /** Notes that every device has seen every listed entry as it is now. */
   void finishRound() {
+    round++;
     listEntries(families::isAmbiguous).forEach(entry -> entry.evidence.clear());
     families.finishRound();
     jumpedClocks.and(setBackClocks);
@@ -131,6 +150,7 @@ final class FileModel {
 
   private void retainEvidence(LogicalEntry entry, Set<Evidence> preserved) {
     entry.evidence.retainAll(preserved);
+    entry.lastChangeRound = round;
     discountInodeNumber(entry);
     entry.hasUnreliableTimes |= jumpedClocks.get(entry.getRoot().device);
     families.markChanged(entry);
@@ -149,6 +169,7 @@ final class FileModel {
   private void resetEvidence(LogicalEntry entry) {
     entry.evidence.addAll(EnumSet.allOf(Evidence.class));
     entry.hasUnreliableTimes = false;
+    entry.wasVacant = false;
     entry.listedName = entry.name;
     if (entry.isDirectory()) {
       entry.evidence.remove(Evidence.DIGEST);

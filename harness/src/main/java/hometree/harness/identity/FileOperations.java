@@ -163,6 +163,7 @@ final class FileOperations {
 
   /** Deletes the tree at {@code path}, which has the names of {@code entry}, from the disk only. */
   void unlinkRecursively(LogicalEntry entry, String path) {
+    entry.wasVacant = true;
     model.listChildren(entry).forEach(child -> unlinkRecursively(child, path + "/" + child.name));
     addStep(() -> disks.deleteEntry(path));
   }

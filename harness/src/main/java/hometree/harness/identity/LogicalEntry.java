@@ -39,6 +39,13 @@ final class LogicalEntry {
   /** Whether the clock of a device that had the entry has jumped since then. */
   boolean hasUnreliableTimes;
 
+  /**
+   * Whether its path has been vacant since then, so that a scanner may have recorded a deletion.
+   */
+  boolean wasVacant;
+
+  int lastChangeRound;
+
   boolean isOnDisk = true;
 
   /** Whether ignore rules, or the removal of the volume, leave it out of the tree. */

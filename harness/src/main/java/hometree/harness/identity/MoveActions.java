@@ -5,6 +5,7 @@ import static hometree.harness.identity.Evidence.METADATA;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
@@ -131,6 +132,7 @@ final class MoveActions {
     context.logAction("create a hard link", file + " at " + link);
     link.isAuxiliary = true;
     model.families.addHardLink(file, link);
+    model.markContentsChanged(file.getParent());
     operations.addStep(
         () -> context.household().getDisks().createHardLink(file.getPath(), link.getPath()));
   }
@@ -198,7 +200,9 @@ final class MoveActions {
   private void swapFiles(LogicalEntry first) {
     context.selectEntry(
         other ->
-            !other.isDirectory() && !other.equals(first) && other.getRoot().equals(first.getRoot()),
+            !other.isDirectory()
+                && !Arrays.equals(other.getStorage().bytes, first.getStorage().bytes)
+                && other.getRoot().equals(first.getRoot()),
         second -> {
           context.logAction("swap", first + " and " + second);
           model.families.addSharedPath(first, second);

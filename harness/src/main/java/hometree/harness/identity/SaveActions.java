@@ -94,6 +94,7 @@ final class SaveActions {
     model.changeEntry(file, EnumSet.of(PATH, DIRECTORY_ENTRY));
     LogicalEntry backup = model.addEntry(file.getParent(), file.name + suffix, file.getStorage());
     backup.isAuxiliary = true;
+    file.wasVacant = true;
     model.families.addSharedContent(file, backup);
     if (previous != null) {
       previous.isOnDisk = false;

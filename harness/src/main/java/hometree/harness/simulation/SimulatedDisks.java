@@ -59,6 +59,8 @@ final class SimulatedDisks implements Disks {
 
   @Override
   public long writeFile(String path, byte[] bytes) {
+    // Files of equal size and mtime that swap names would be indistinguishable.
+    world.skipTime(MILLISECOND);
     return getFileSystem(path).writeFile(parsePath(path), bytes);
   }
 

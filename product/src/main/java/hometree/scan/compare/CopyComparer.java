@@ -21,6 +21,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -146,6 +147,9 @@ public final class CopyComparer {
     private final ByteBuffer buffer = ByteBuffer.allocate(BUFFER_BYTES);
     private final List<Map.Entry<RecordKey, Body>> results = new ArrayList<>();
 
+    /** The requested files that are newer than {@link #snapshot}. */
+    private final List<Id> laterRequests = new ArrayList<>();
+
     Step(ReplicaSnapshot snapshot) {
       this.snapshot = snapshot;
     }
@@ -162,6 +166,12 @@ public final class CopyComparer {
           runJob(purpose, file, job);
         }
       }
+      requestedFiles.addAll(laterRequests);
+      // If the commit fails, these are hashed again. Otherwise the next step finds their digests.
+      results.stream()
+          .map(Map.Entry::getKey)
+          .filter(key -> key.field().equals(Fields.SHA256))
+          .forEach(key -> requestedFiles.add(key.subject()));
       if (!results.isEmpty()) {
         replica.write(transaction -> {
           results.forEach(
@@ -180,12 +190,20 @@ public final class CopyComparer {
     private @Nullable Revision takeFile(Purpose purpose) {
       int row =
           switch (purpose) {
-            case REQUESTED_DIGEST ->
-                snapshot.findRow(RecordKey.ofEntity(requestedFiles.removeFirst()));
+            case REQUESTED_DIGEST -> takeRequestedRow();
             case FINGERPRINT -> removeFirst(queue.candidateRows);
             case CONFIRMATION -> removeFirst(queue.unconfirmedRows);
           };
       return row != NONE && snapshot.isLive(row) ? snapshot.getTable().readWinner(row) : null;
+    }
+
+    private int takeRequestedRow() {
+      RecordKey file = RecordKey.ofEntity(requestedFiles.removeFirst());
+      if (!Objects.equals(snapshot.findWinner(file), replica.getSnapshot().findWinner(file))) {
+        laterRequests.add(file.subject());
+        return NONE;
+      }
+      return snapshot.findRow(file);
     }
 
     private static int removeFirst(RoaringBitmap rows) {

@@ -1,5 +1,6 @@
 package hometree.scan.identity;
 
+import hometree.model.Revision;
 import static hometree.scan.identity.EntryHistory.MOVE_WINDOW_MILLIS;
 import static hometree.scan.identity.EntryHistory.SAVE_WINDOW_MILLIS;
 import static hometree.store.index.RecordTable.NONE;
@@ -48,7 +49,9 @@ final class PathMatcher {
       }
       row = snapshot.findRow(table.getParentRecord(row));
     }
-    if (replacement == null || hadSuccessorAtPath(source, replacement)) {
+    if (replacement == null
+        || hadSuccessorAtPath(source, replacement)
+        || Component.of(snapshot, source.id()).hasRejectedEdge()) {
       return null;
     }
     // The sample of an emptied directory may match where its files went, long before.
@@ -70,6 +73,18 @@ final class PathMatcher {
         .anyMatch(revision -> replacement.history().isAtCurrentPosition(revision.body()));
   }
 
+  /** A temporary file is younger than the file that it replaces, and was created for that. */
+  private static boolean isOlderRenamedFile(
+      Source source, Candidate candidate, long vacatedMillis) {
+    EntryHistory history = candidate.history();
+    return source.type() == RecordType.FILE
+        && !history.listLiveRevisions().stream()
+            .map(Revision::body)
+            .allMatch(history::isAtCurrentPosition)
+        && (history.isRecordedNoLaterThan(source.history())
+            || history.getCreationMillis() < vacatedMillis - MOVE_WINDOW_MILLIS);
+  }
+
   private static boolean hasSameParent(Source source, Candidate candidate) {
     return source.history().listLiveRevisions().stream()
         .limit(1)
@@ -81,7 +96,9 @@ final class PathMatcher {
       Source source, List<FileName> names, long vacatedMillis) {
     int row = children.findDescendant(snapshot.findRow(RecordKey.ofEntity(source.volume())), names);
     Candidate candidate = context.findCandidate(row, source.type());
-    if (candidate == null || source.isPrecededBy(candidate)) {
+    if (candidate == null
+        || source.isPrecededBy(candidate)
+        || isOlderRenamedFile(source, candidate, vacatedMillis)) {
       return null;
     }
     // The files of a directory that replaces another are written before it is renamed.

@@ -100,6 +100,10 @@ record Source(
 
   /** Returns whether {@code other} appeared when this entry left, or later, and outlived it. */
   boolean mayHaveMovedTo(Source other) {
+    if (other.history.listLiveRevisions().isEmpty()) {
+      // A bare tombstone does not tell when the entry appeared.
+      return !other.volume.equals(volume) || other.deletionMillis > deletionMillis;
+    }
     return (!other.volume.equals(volume) || other.deletionMillis > deletionMillis)
         && !hasCoexistedWith(new Candidate(other.row, other.volume, other.history));
   }

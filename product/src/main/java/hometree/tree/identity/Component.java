@@ -182,6 +182,10 @@ public final class Component {
     }
   }
 
+  public boolean hasRejectedEdge() {
+    return !detachedIds.isEmpty();
+  }
+
   /** Returns whether a person has rejected an edge between this component and {@code other}. */
   public boolean isDetachedFrom(Component other) {
     return detachedIds.stream().anyMatch(other::containsMember)
