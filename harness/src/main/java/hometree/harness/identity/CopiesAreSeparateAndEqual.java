@@ -1,12 +1,12 @@
 package hometree.harness.identity;
 
-import java.util.List;
 import hometree.harness.Counters;
 import hometree.harness.identity.DeviceClient.CopyReport;
 import hometree.harness.identity.DeviceState.ListedEntry;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;

@@ -1,12 +1,12 @@
 package hometree.scan.identity;
 
-import hometree.model.Revision;
 import static hometree.scan.identity.EntryHistory.MOVE_WINDOW_MILLIS;
 import static hometree.scan.identity.EntryHistory.SAVE_WINDOW_MILLIS;
 import static hometree.store.index.RecordTable.NONE;
 
 import hometree.model.RecordKey;
 import hometree.model.RecordType;
+import hometree.model.Revision;
 import hometree.scan.disk.FileName;
 import hometree.store.index.RecordTable;
 import hometree.store.index.ReplicaSnapshot;

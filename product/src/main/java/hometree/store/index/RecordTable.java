@@ -330,11 +330,11 @@ public final class RecordTable {
   public List<Revision> readLeaves(int row) {
     ByteReader reader = new ByteReader(details.read(row));
     Revision winner = decodeWinner(row, reader);
-    if (!hasLosers(row)) {
+    if (!reader.hasRemaining()) {
       return List.of(winner);
     }
     List<Revision> leaves = new ArrayList<>(List.of(winner));
-    codec.readRevisions(reader, winner, leaves);
+    readRetainedRevisions(row, reader, winner, leaves);
     return leaves;
   }
 
@@ -346,9 +346,9 @@ public final class RecordTable {
       ByteReader reader = new ByteReader(details.read(next));
       Revision winner = decodeWinner(next, reader);
       (next == row ? leaves : history).add(winner);
-      if ((flags.get(next) & HAS_RETAINED_REVISIONS) != 0) {
-        codec.readRevisions(reader, winner, leaves);
-        codec.readRevisions(reader, winner, history);
+      if (reader.hasRemaining()) {
+        readRetainedRevisions(row, reader, winner, leaves);
+        readRetainedRevisions(row, reader, winner, history);
         break;
       }
     }
@@ -483,6 +483,13 @@ public final class RecordTable {
   /** Returns the packed content version, which is the revision itself if {@code encoded} is 0. */
   private long decodePackedVersion(int row, long encoded) {
     return revisions.get(row) - (encoded > 0 ? encoded - 1 : encoded);
+  }
+
+  private void readRetainedRevisions(
+      int row, ByteReader reader, Revision winner, List<Revision> target) {
+    if (!codec.readRevisions(reader, winner, target)) {
+      throw reportDamage("the losers or history of row " + row + " do not match their checksum");
+    }
   }
 
   private Revision decodeWinner(int row, ByteReader reader) {

@@ -60,9 +60,12 @@ final class RetainedRevisionCodec {
       }
       writeId(writer, body.contentVersion());
     }
+    writer.writeVarint(computeChecksum(revisions));
   }
 
-  void readRevisions(ByteReader reader, Revision winner, List<Revision> target) {
+  /** Adds the revisions to {@code target}, and returns whether they match their checksum. */
+  boolean readRevisions(ByteReader reader, Revision winner, List<Revision> target) {
+    int start = target.size();
     Body base = winner.body();
     for (long remaining = reader.readVarint(); remaining > 0; remaining--) {
       int flags = reader.readByte();
@@ -81,5 +84,15 @@ final class RetainedRevisionCodec {
               readId(reader));
       target.add(new Revision(winner.key(), id, timestamp, body));
     }
+    return reader.readVarint() == computeChecksum(target.subList(start, target.size()));
+  }
+
+  /** Returns 14 bits, which take two bytes. */
+  private static int computeChecksum(List<Revision> revisions) {
+    int sum = -1;
+    for (Revision revision : revisions) {
+      sum += RevisionHashes.hashRevision(revision);
+    }
+    return sum & 0x3fff;
   }
 }
