@@ -96,7 +96,7 @@ final class CommandContext {
   }
 
   SessionFile getSessionFile() {
-    Path stateDirectory = environment.getXdgDirectory("XDG_STATE_HOME", ".local/state");
+    Path stateDirectory = environment.getDirectory("XDG_STATE_HOME", ".local/state");
     return new SessionFile(stateDirectory.resolve("hometree/sessions"), getHome());
   }
 

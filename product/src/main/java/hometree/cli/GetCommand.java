@@ -1,13 +1,16 @@
 package hometree.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -36,6 +39,7 @@ final class GetCommand implements Callable<Integer> {
   @Option(names = "--revision", paramLabel = "REVISION", description = "Copy only this revision.")
   @Nullable String revision;
 
+  private final Set<Path> plannedTargets = new HashSet<>();
   private long totalBytes;
   private long copiedBytes;
 
@@ -54,7 +58,8 @@ final class GetCommand implements Callable<Integer> {
           Entries.normalizePath(path).equals("/")
               ? target
               : resolveChild(target.toRealPath(), entry);
-    } else if (!Entries.isDirectory(entry) && destination.endsWith("/")) {
+    } else if (!Entries.isDirectory(entry)
+        && (destination.endsWith("/") || destination.endsWith(File.separator))) {
       throw new CommandException(target + " is not a directory: create it first");
     }
     List<Download> downloads = new ArrayList<>();
@@ -112,6 +117,11 @@ final class GetCommand implements Callable<Integer> {
       throw new CommandException(
           download.target()
               + " already exists: add --force to replace it, or choose another destination");
+    }
+    if (!plannedTargets.add(download.target())) {
+      throw new CommandException(
+          "two entries would be saved as %s: copy %s alone, with a DESTINATION"
+              .formatted(download.target(), download.path()));
     }
     downloads.add(download);
     if (!directory) {
@@ -172,7 +182,7 @@ final class GetCommand implements Callable<Integer> {
   }
 
   /** Names come from other devices, so one that would leave {@code directory} is refused. */
-  private static Path resolveChild(Path directory, JsonNode entry) {
+  private Path resolveChild(Path directory, JsonNode entry) {
     String name = Entries.getName(entry);
     if (name.isEmpty()
         || name.equals(".")
@@ -184,6 +194,14 @@ final class GetCommand implements Callable<Integer> {
               + name
               + "\" is not a valid local file name: copy that entry alone, with a DESTINATION");
     }
-    return directory.resolve(name);
+    String localName = context.getPlatform().toLocalName(name);
+    if (!localName.equals(name)) {
+      context
+          .getTerminal()
+          .printError(
+              "warning: this system forbids the name \"%s\": saving it as \"%s\""
+                  .formatted(name, localName));
+    }
+    return directory.resolve(localName);
   }
 }

@@ -1,10 +1,12 @@
 package hometree.cli;
 
 import hometree.model.HometreeException;
+import hometree.platform.Platform;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.io.UncheckedIOException;
+import java.nio.file.InvalidPathException;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -51,6 +53,7 @@ public final class Main {
           SyncCommand.class,
           BundleCommand.class,
           VerifyCommand.class,
+          DoctorCommand.class,
           OpenCommand.class,
           WebDavCommand.class,
           LanCommand.class,
@@ -61,7 +64,8 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] arguments) {
-    System.exit(runCommand(Terminal.ofProcess(), System.getenv(), arguments));
+    String[] typedArguments = Platform.detectPlatform().initializeProcess(Main.class, arguments);
+    System.exit(runCommand(Terminal.ofProcess(), System.getenv(), typedArguments));
   }
 
   /** Runs one command and returns its exit status. */
@@ -176,6 +180,9 @@ public final class Main {
         return e.getExitStatus();
       }
       case HometreeException e -> terminal.printError(e.getMessage());
+      case InvalidPathException e ->
+          terminal.printError(
+              "\"" + e.getInput() + "\" is not a valid local path: " + e.getReason());
       case UncheckedIOException e when e.getCause() != null -> {
         return reportFailure(terminal, e.getCause());
       }

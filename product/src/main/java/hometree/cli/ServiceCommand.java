@@ -14,7 +14,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "service", description = "Start the device at login, as a systemd user unit.")
+@Command(name = "service", description = "Start the device at login.")
 final class ServiceCommand {
   private static final Duration START_POLL_INTERVAL = Duration.ofMillis(250);
 
@@ -24,9 +24,9 @@ final class ServiceCommand {
     this.context = context;
   }
 
-  @Command(name = "install", description = "Write, enable and start the unit.")
+  @Command(name = "install", description = "Write, enable and start the service.")
   void installService(
-      @Option(names = "--no-start", description = "Only write the unit file.")
+      @Option(names = "--no-start", description = "Only write the service's definition.")
           boolean startDisabled,
       @Parameters(
               paramLabel = "SERVE_OPTION",
@@ -59,7 +59,9 @@ final class ServiceCommand {
     printResult(startDisabled ? "Wrote " : "Installed and started ", service);
   }
 
-  @Command(name = "uninstall", description = "Stop and remove the unit. The state directory stays.")
+  @Command(
+      name = "uninstall",
+      description = "Stop and remove the service. The state directory stays.")
   void uninstallService() throws IOException, InterruptedException {
     UserService service = context.getPlatform().getUserService(context.getEnvironment());
     if (!Files.exists(service.getDefinitionFile())) {

@@ -8,6 +8,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
+import hometree.platform.Platform;
 import hometree.store.DirectorySync;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -18,8 +19,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
-import java.nio.file.attribute.PosixFileAttributeView;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -133,7 +132,7 @@ public final class StateDirectory implements AutoCloseable {
     try {
       Files.deleteIfExists(temporary);
       try (FileChannel channel = FileChannel.open(temporary, CREATE_NEW, WRITE)) {
-        restrictAccess(temporary, "rw-------");
+        Platform.detectPlatform().restrictToOwner(temporary);
         Channels.newOutputStream(channel).write(content);
         channel.force(true);
       }
@@ -184,7 +183,7 @@ public final class StateDirectory implements AutoCloseable {
     byte[] bytes = new byte[(int) missingBytes];
     ThreadLocalRandom.current().nextBytes(bytes);
     try (OutputStream output = Files.newOutputStream(reserve, CREATE, StandardOpenOption.APPEND)) {
-      restrictAccess(reserve, "rw-------");
+      Platform.detectPlatform().restrictToOwner(reserve);
       output.write(bytes);
     } catch (IOException e) {
       LoggerFactory.getLogger(StateDirectory.class)
@@ -271,7 +270,7 @@ public final class StateDirectory implements AutoCloseable {
       FileChannel channel = null;
       boolean locked = false;
       try {
-        restrictAccess(path, "rwx------");
+        Platform.detectPlatform().restrictToOwner(path);
         channel = FileChannel.open(path.resolve(LOCK_FILE), CREATE, WRITE);
         locked = channel.tryLock() != null;
         if (locked) {
@@ -289,15 +288,6 @@ public final class StateDirectory implements AutoCloseable {
     throw new HometreeException(
         ErrorCode.ALREADY_EXISTS,
         home + " is in use by a running hometree process: stop it, or choose another --home");
-  }
-
-  private static void restrictAccess(Path file, String permissions) throws IOException {
-    PosixFileAttributeView view = Files.getFileAttributeView(file, PosixFileAttributeView.class);
-    var expected = PosixFilePermissions.fromString(permissions);
-    // A full btrfs refuses even a change of mode.
-    if (view != null && !view.readAttributes().permissions().equals(expected)) {
-      view.setPermissions(expected);
-    }
   }
 
   static HometreeException createFailure(Path home, IOException cause) {

@@ -6,7 +6,6 @@ import java.io.File;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.lang.ProcessBuilder.Redirect;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -16,10 +15,10 @@ import java.util.Objects;
 import java.util.Optional;
 
 /** Runs the programs of a search path under the resource limits of a POSIX shell. */
-final class LimitedProgramRunner implements ProgramRunner {
+sealed class LimitedProgramRunner implements ProgramRunner permits WindowsProgramRunner {
   private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(30);
 
-  private static final long MAX_DATA_KIBIBYTES = 1 << 20;
+  static final long MAX_DATA_KIBIBYTES = 1 << 20;
 
   private final String searchPath;
   private final Duration timeout;
@@ -42,10 +41,9 @@ final class LimitedProgramRunner implements ProgramRunner {
   public void runProgram(MediaProgram program, List<String> arguments, Path directory)
       throws IOException {
     String name = program.getCommand();
-    Path executable =
+    File executable =
         findExecutable(program).orElseThrow(() -> new IOException(name + " is not installed"));
-    String script = "ulimit -c 0; ulimit -d " + MAX_DATA_KIBIBYTES + "; exec \"$0\" \"$@\"";
-    List<String> command = new ArrayList<>(List.of("/bin/sh", "-c", script, executable.toString()));
+    List<String> command = new ArrayList<>(List.of(executable.toString()));
     command.addAll(arguments);
     ProcessBuilder builder =
         new ProcessBuilder(command)
@@ -55,7 +53,7 @@ final class LimitedProgramRunner implements ProgramRunner {
     // libvips then uses one thread, and only the loaders that its authors fuzz.
     builder.environment().put("VIPS_CONCURRENCY", "1");
     builder.environment().put("VIPS_BLOCK_UNTRUSTED", "1");
-    Process process = builder.start();
+    Process process = startLimitedProcess(builder);
     try {
       process.getOutputStream().close();
       if (!process.waitFor(timeout)) {
@@ -72,10 +70,21 @@ final class LimitedProgramRunner implements ProgramRunner {
     }
   }
 
-  private Optional<Path> findExecutable(MediaProgram program) {
+  String getFileName(MediaProgram program) {
+    return program.getCommand();
+  }
+
+  Process startLimitedProcess(ProcessBuilder builder) throws IOException {
+    String script = "ulimit -c 0; ulimit -d " + MAX_DATA_KIBIBYTES + "; exec \"$0\" \"$@\"";
+    builder.command().addAll(0, List.of("/bin/sh", "-c", script));
+    return builder.start();
+  }
+
+  /** Uses {@link File}, because {@link Path} throws for a malformed entry of the search path. */
+  private Optional<File> findExecutable(MediaProgram program) {
     return Arrays.stream(searchPath.split(File.pathSeparator))
-        .map(directory -> Path.of(directory, program.getCommand()))
-        .filter(file -> file.isAbsolute() && Files.isExecutable(file))
+        .map(directory -> new File(directory, getFileName(program)))
+        .filter(file -> file.isAbsolute() && file.canExecute())
         .findFirst();
   }
 }

@@ -15,7 +15,7 @@ import java.util.Set;
 final class LinuxPlatform implements Platform {
   @Override
   public Path getUserDataDirectory(UserEnvironment environment) {
-    return environment.getXdgDirectory("XDG_DATA_HOME", ".local/share");
+    return environment.getDirectory("XDG_DATA_HOME", ".local/share");
   }
 
   @Override
@@ -45,7 +45,7 @@ final class LinuxPlatform implements Platform {
   @Override
   public UserService getUserService(UserEnvironment environment) {
     return new SystemdService(
-        environment.getXdgDirectory("XDG_CONFIG_HOME", ".config").resolve("systemd/user"));
+        environment.getDirectory("XDG_CONFIG_HOME", ".config").resolve("systemd/user"));
   }
 
   private static boolean hasKnownSyscallNumbers() {

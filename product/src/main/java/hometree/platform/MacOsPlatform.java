@@ -4,12 +4,12 @@ import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
 import hometree.mount.Mount;
 import hometree.mount.MountSource;
-import hometree.platform.disk.NioFileSystem;
+import hometree.platform.disk.MacOsFileSystem;
 import hometree.scan.disk.VolumeFileSystem;
 import java.io.IOException;
 import java.nio.file.Path;
 
-/** macOS, which has neither the mount nor the service. */
+/** macOS, which has no mount. */
 final class MacOsPlatform implements Platform {
   @Override
   public Path getUserDataDirectory(UserEnvironment environment) {
@@ -18,7 +18,7 @@ final class MacOsPlatform implements Platform {
 
   @Override
   public VolumeFileSystem openVolume(Path root) {
-    return new NioFileSystem(root, /* hasBirthTimes= */ true);
+    return new MacOsFileSystem(root);
   }
 
   @Override
@@ -35,8 +35,6 @@ final class MacOsPlatform implements Platform {
 
   @Override
   public UserService getUserService(UserEnvironment environment) {
-    throw new HometreeException(
-        ErrorCode.INVALID_REQUEST,
-        "\"service\" needs systemd: on macOS, add \"hometree serve\" to the login items");
+    return new LaunchdService(environment);
   }
 }

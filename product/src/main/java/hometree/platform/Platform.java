@@ -1,11 +1,13 @@
 package hometree.platform;
 
+import java.nio.file.Files;
 import hometree.media.thumbnail.ProgramRunner;
 import hometree.mount.Mount;
 import hometree.mount.MountSource;
 import hometree.scan.disk.VolumeFileSystem;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 
 /**
  * The operating system. Supporting another one means implementing this interface. Thread-safe.
@@ -15,9 +17,31 @@ import java.nio.file.Path;
  */
 public interface Platform {
   static Platform detectPlatform() {
-    return System.getProperty("os.name").startsWith("Mac")
-        ? new MacOsPlatform()
-        : new LinuxPlatform();
+    String name = System.getProperty("os.name");
+    if (name.startsWith("Windows")) {
+      return new WindowsPlatform();
+    }
+    return name.startsWith("Mac") ? new MacOsPlatform() : new LinuxPlatform();
+  }
+
+  /** Prepares a process that starts in {@code mainClass}, and returns its arguments as typed. */
+  default String[] initializeProcess(Class<?> mainClass, String[] arguments) {
+    return arguments;
+  }
+
+  /** Denies other users access to the file or directory {@code path}. */
+  default void restrictToOwner(Path path) throws IOException {
+    var expected =
+        PosixFilePermissions.fromString(Files.isDirectory(path) ? "rwx------" : "rw-------");
+    // A full btrfs refuses even a change of mode.
+    if (!Files.getPosixFilePermissions(path).equals(expected)) {
+      Files.setPosixFilePermissions(path, expected);
+    }
+  }
+
+  /** Returns the name of a local copy of an entry whose {@code name} is valid on POSIX. */
+  default String toLocalName(String name) {
+    return name;
   }
 
   /** Returns the directory in which the user's programs keep their data. */

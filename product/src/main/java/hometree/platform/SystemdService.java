@@ -1,7 +1,5 @@
 package hometree.platform;
 
-import hometree.model.ErrorCode;
-import hometree.model.HometreeException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -67,9 +65,7 @@ final class SystemdService implements UserService {
   @Override
   public void requireRunning() throws InterruptedException {
     if (!runSystemctl("show", "--property=ActiveState", UNIT_NAME).endsWith("=active")) {
-      throw new HometreeException(
-          ErrorCode.INVALID_REQUEST,
-          "the service is installed, but \"serve\" has exited: see \"journalctl --user -u hometree\"");
+      throw UserService.createExitFailure("see \"journalctl --user -u hometree\"");
     }
   }
 
@@ -90,23 +86,10 @@ final class SystemdService implements UserService {
         + '"';
   }
 
-  /** Returns the output, as one line. */
   private String runSystemctl(String... arguments) throws InterruptedException {
     List<String> command = new ArrayList<>(List.of("systemctl", "--user"));
     command.addAll(List.of(arguments));
-    String output;
-    try {
-      Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
-      output = process.inputReader().lines().collect(Collectors.joining(" "));
-      if (process.waitFor() == 0) {
-        return output;
-      }
-    } catch (IOException e) {
-      output = e.getMessage();
-    }
-    throw new HometreeException(
-        ErrorCode.INVALID_REQUEST,
-        "\"%s\" failed (%s): run it in a login session with systemd; the unit is %s"
-            .formatted(String.join(" ", command), output, getDefinitionFile()));
+    return Programs.runServiceManager(
+        command, "run it in a login session with systemd; the unit is " + getDefinitionFile());
   }
 }

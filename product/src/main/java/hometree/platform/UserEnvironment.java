@@ -1,5 +1,6 @@
 package hometree.platform;
 
+import java.io.File;
 import java.nio.file.Path;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -21,14 +22,15 @@ public record UserEnvironment(Map<String, String> variables) {
    * Parses {@code path}, in which a first segment {@code ~} stands for the user's home directory.
    */
   public Path expandTilde(String path) {
-    boolean hasTilde = path.equals("~") || path.startsWith("~/");
+    boolean hasTilde =
+        path.equals("~") || path.startsWith("~/") || path.startsWith("~" + File.separator);
     return Path.of(hasTilde ? getUserHome() + path.substring(1) : path);
   }
 
   /** Returns the absolute path in {@code variable}, or else {@code defaultPath} in the home. */
-  public Path getXdgDirectory(String variable, String defaultPath) {
+  public Path getDirectory(String variable, String defaultPath) {
     String value = findVariable(variable);
-    return value != null && value.startsWith("/")
+    return value != null && Path.of(value).isAbsolute()
         ? Path.of(value)
         : getUserHome().resolve(defaultPath);
   }

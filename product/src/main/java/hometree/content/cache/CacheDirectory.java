@@ -52,7 +52,11 @@ final class CacheDirectory {
 
   void renameFile(CacheEntry entry, CacheEntry.State newState) throws IOException {
     Path target = directory.resolve(entry.formatFileName(newState));
-    Files.move(getPath(entry), target, StandardCopyOption.ATOMIC_MOVE);
+    if (entry.openFile == null) {
+      Files.move(getPath(entry), target, StandardCopyOption.ATOMIC_MOVE);
+    } else {
+      entry.openFile.renameFile(getPath(entry), target);
+    }
   }
 
   void recordUse(CacheEntry entry) throws IOException {

@@ -8,7 +8,10 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +32,7 @@ final class ChunkFile implements Closeable {
   private int permissions;
 
   // Not a FileChannel, which an interrupt of one reader would close for all of them.
-  private final RandomAccessFile file;
+  private volatile RandomAccessFile file;
 
   /** Opens or creates the file. With {@code complete}, every chunk is assumed to be present. */
   ChunkFile(Path path, ContentKey key, boolean complete) throws IOException {
@@ -121,6 +124,24 @@ final class ChunkFile implements Closeable {
       file.seek(getDataOffset(key.size()));
       file.write(ByteBuffer.allocate(Character.BYTES).putChar((char) newPermissions).array());
       permissions = newPermissions;
+    }
+  }
+
+  /** Renames this file from {@code source} to {@code target}. */
+  synchronized void renameFile(Path source, Path target) throws IOException {
+    if (source.toFile().renameTo(target.toFile())) {
+      return;
+    }
+    if (!Files.exists(source)) {
+      throw new NoSuchFileException(source.toString());
+    }
+    // Windows renames a RandomAccessFile only while it is closed.
+    file.close();
+    Path path = source;
+    try {
+      path = Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
+    } finally {
+      file = new RandomAccessFile(path.toFile(), "rw");
     }
   }
 

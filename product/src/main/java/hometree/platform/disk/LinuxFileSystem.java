@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * A directory on Linux 5.6 or later. The kernel refuses symbolic links while it resolves a path, a
  * listing costs one {@code statx} for each entry, and paths may exceed {@code PATH_MAX}.
  */
-public final class LinuxFileSystem extends DirectoryFileSystem {
+public final class LinuxFileSystem extends UnixFileSystem {
   private static final int AT_FDCWD = -100;
   private static final int O_NOCTTY = 0x100;
   private static final int O_NONBLOCK = 0x800;

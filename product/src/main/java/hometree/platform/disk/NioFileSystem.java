@@ -22,6 +22,7 @@ import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileTime;
 import java.time.Instant;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -29,13 +30,16 @@ import org.jspecify.annotations.Nullable;
  * A directory on any Unix, through {@code java.nio}. That API has neither {@code openat} nor {@code
  * fstat}, so every call checks each ancestor, and an open file's status is read through its path.
  */
-public final class NioFileSystem extends DirectoryFileSystem {
+public sealed class NioFileSystem extends UnixFileSystem permits MacOsFileSystem {
   private static final String ATTRIBUTES =
       "unix:mode,size,lastModifiedTime,ctime,creationTime,ino,dev";
 
   private final Path root;
   private final boolean hasBirthTimes;
-  private final OpenedPaths openedPaths = new OpenedPaths();
+  final OpenedPaths openedPaths = new OpenedPaths();
+
+  /** Cleared whenever the root is examined, because the kernel reuses device numbers. */
+  private final Map<Long, Boolean> hasStableInodesByDevice = new ConcurrentHashMap<>();
 
   /**
    * Opens {@code root}.
@@ -51,6 +55,9 @@ public final class NioFileSystem extends DirectoryFileSystem {
 
   @Override
   public @Nullable FileStatus readStatus(VolumePath path) throws IOException {
+    if (path.isRoot()) {
+      hasStableInodesByDevice.clear();
+    }
     try {
       return path.isRoot() ? readAttributes(root) : readAttributes(resolve(path), NOFOLLOW_LINKS);
     } catch (NoSuchFileException e) {
@@ -162,6 +169,7 @@ public final class NioFileSystem extends DirectoryFileSystem {
     FileTime modified = (FileTime) requireNonNull(attributes.get("lastModifiedTime"));
     FileTime created = (FileTime) requireNonNull(attributes.get("creationTime"));
     long changedNanos = toNanos((FileTime) requireNonNull(attributes.get("ctime")));
+    long device = (Long) requireNonNull(attributes.get("dev"));
     return new InodeAttributes(
             type,
             (Long) requireNonNull(attributes.get("size")),
@@ -170,10 +178,24 @@ public final class NioFileSystem extends DirectoryFileSystem {
             changedNanos + openedPaths.countWrites(path, changedNanos),
             hasBirthTimes ? toNanos(created) : 0,
             (Long) requireNonNull(attributes.get("ino")),
-            (Long) requireNonNull(attributes.get("dev")),
-            /* hasStableInode= */ true,
+            device,
+            hasStableInode(type == RecordType.DIRECTORY ? path : path.resolveSibling("."), device),
             /* placeholder= */ false)
         .toStatus();
+  }
+
+  private boolean hasStableInode(Path directory, long device) throws IOException {
+    Boolean isStable = hasStableInodesByDevice.get(device);
+    if (isStable == null) {
+      isStable = hasStableInodes(directory);
+      hasStableInodesByDevice.put(device, isStable);
+    }
+    return isStable;
+  }
+
+  /** Returns whether inode numbers survive remounting the file system of {@code directory}. */
+  boolean hasStableInodes(Path directory) throws IOException {
+    return true;
   }
 
   private static long toNanos(FileTime time) {

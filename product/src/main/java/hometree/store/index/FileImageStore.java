@@ -17,6 +17,7 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.HexFormat;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
@@ -184,7 +185,10 @@ public final class FileImageStore implements ImageStore {
 
   private static void deleteFile(Path file) {
     try {
-      Files.deleteIfExists(file);
+      if (Files.exists(file)) {
+        // Windows refuses to delete a mapped file, but accepts this and deletes it once unmapped.
+        FileChannel.open(file, StandardOpenOption.DELETE_ON_CLOSE).close();
+      }
     } catch (IOException e) {
       LOG.debug("cannot delete {}: {}", file, e.toString());
     }

@@ -46,7 +46,7 @@ public final class OffHeapPageAllocator implements PageAllocator {
   private static final Set<String> COPY_ON_WRITE_FILE_SYSTEMS =
       Set.of("apfs", "bcachefs", "btrfs", "nilfs2", "zfs");
 
-  private final Path spillFile;
+  private final Path spillDirectory;
   private final boolean isCopyOnWrite;
   private final int pageShift;
 
@@ -55,6 +55,7 @@ public final class OffHeapPageAllocator implements PageAllocator {
 
   private long remainingAnonymousBytes;
   private ByteBuffer slab = ByteBuffer.allocate(0);
+  private long slabCount;
   private boolean isSpillFailing;
 
   /** Creates an allocator whose anonymous budget is half of the heap limit beyond a phone's. */
@@ -63,7 +64,7 @@ public final class OffHeapPageAllocator implements PageAllocator {
   }
 
   public OffHeapPageAllocator(Path spillDirectory, long anonymousBytes) {
-    this.spillFile = spillDirectory.resolve("index.spill");
+    this.spillDirectory = spillDirectory;
     this.remainingAnonymousBytes = anonymousBytes;
     isCopyOnWrite = isCopyOnWrite(spillDirectory);
     pageShift = anonymousBytes > 0 ? LARGE_PAGE_SHIFT : SMALL_PAGE_SHIFT;
@@ -114,6 +115,8 @@ public final class OffHeapPageAllocator implements PageAllocator {
   }
 
   private ByteBuffer mapSlab(int byteCount) {
+    // On Windows a deleted file keeps its name for as long as it is mapped.
+    Path spillFile = spillDirectory.resolve("index-" + slabCount++ + ".spill");
     ByteBuffer mapped =
         mapFile(spillFile, byteCount, CREATE, TRUNCATE_EXISTING, READ, WRITE, DELETE_ON_CLOSE);
     return mapped == null ? allocateBeyondBudget(byteCount) : mapped;

@@ -1,0 +1,23 @@
+@echo off
+rem The launcher of the portable archive on Windows. It needs Java in JAVA_HOME or on PATH.
+setlocal DisableDelayedExpansion
+set "HOMETREE_LAUNCHER=%~f0"
+set "library=%~dp0..\lib"
+set "java=java"
+if defined JAVA_HOME set "java=%JAVA_HOME%\bin\java"
+rem cmd.exe would otherwise prefer a java.exe in the working directory.
+set "NoDefaultCurrentDirectoryInExePath=1"
+
+set "profile=client"
+if "%~1"=="serve" set "profile=server"
+if not "%~1"=="--home" goto start_jvm
+if "%~3"=="serve" set "profile=server"
+
+:start_jvm
+set options="@%library%\jvm\common.options" "@%library%\jvm\%profile%.options" "@%library%\jvm\%profile%-gc.options"
+if defined HOMETREE_SERVICE goto start_service
+"%java%.exe" %options% %HOMETREE_JAVA_OPTS% -cp "%library%\app\*" hometree.cli.Main %*
+exit /b %ERRORLEVEL%
+
+:start_service
+start "" "%java%w.exe" %options% %HOMETREE_JAVA_OPTS% -cp "%library%\app\*" hometree.cli.Main %*
