@@ -1,11 +1,11 @@
 package hometree.platform;
 
-import java.nio.file.Files;
 import hometree.media.thumbnail.ProgramRunner;
 import hometree.mount.Mount;
 import hometree.mount.MountSource;
 import hometree.scan.disk.VolumeFileSystem;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 

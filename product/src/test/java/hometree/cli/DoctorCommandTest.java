@@ -19,7 +19,10 @@ class DoctorCommandTest {
 
     int exitStatus =
         Main.runCommand(
-            new Terminal(output, System.err, false), Map.of("HOME", userHome.toString()), "doctor", "--json");
+            new Terminal(output, System.err, false),
+            Map.of("HOME", userHome.toString()),
+            "doctor",
+            "--json");
 
     assertThat(exitStatus).as(output.toString(UTF_8)).isZero();
     JsonNode result = new ObjectMapper().readTree(output.toByteArray());

@@ -102,7 +102,11 @@ class WindowsIT {
     queryWindows("sync", "resume");
 
     waitForLinuxListing(
-        "/Documents", names -> names.size() == 2 * FILE_COUNT + 1 && !names.contains("deleted.doc") && !names.contains("tagged.doc"));
+        "/Documents",
+        names ->
+            names.size() == 2 * FILE_COUNT + 1
+                && !names.contains("deleted.doc")
+                && !names.contains("tagged.doc"));
     queryWindows("sync", "wait");
     assertThat(runOnWindows("ls", "/Documents")).isEqualTo(runOnLinux("ls", "/Documents"));
     assertThat(runOnLinux("find", "tag:kept")).contains(WINDOWS_VOLUME + "/new/moved.doc");
@@ -122,6 +126,7 @@ class WindowsIT {
     waitForLinuxListing("/Large", List.of("notified 日本.txt")::equals);
     file = Files.move(file, file.resolveSibling("NOTIFIED 日本.txt"));
     waitForLinuxListing("/Large", List.of("NOTIFIED 日本.txt")::equals);
+    assertThat(runOnLinux("ls", WINDOWS_VOLUME)).doesNotContain("notified");
     removeFile(file);
     waitForLinuxListing("/Large", List::isEmpty);
   }
@@ -169,11 +174,14 @@ class WindowsIT {
     queryWindows("sync", "wait");
   }
 
-  /** Wine translates an access control list into a mode, and counts the user's group as the user. */
+  /**
+   * Wine translates an access control list into a mode, and counts the user's group as the user.
+   */
   @Test
   void stateIsPrivate() throws IOException {
     for (Path path : List.of(windowsHome, windowsHome.resolve("device.key"))) {
-      assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(path))).endsWith("---");
+      assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(path)))
+          .endsWith("---");
     }
   }
 
@@ -182,17 +190,25 @@ class WindowsIT {
     assertThat(wine.runLauncher("ls", "--unknown").exitCode()).isEqualTo(2);
   }
 
+  /** The JVM cannot decode arithmetic coding. */
   @Test
-  void thumbnailIsMadeOnWindows() throws IOException {
+  void thumbnailIsMadeByDjpeg() throws IOException {
     Path photo = directory.resolve("photo.jpg");
     ImageIO.write(new BufferedImage(3200, 1600, BufferedImage.TYPE_INT_RGB), "jpg", photo.toFile());
-    Files.move(photo, windowsFiles.resolve("photo.jpg"));
+    String target = windowsFiles.resolve("photo.jpg").toString();
+    wine.runProgram("jpegtran", "-arithmetic", "-outfile", target, photo.toString())
+        .requireSuccess();
     queryWindows("volume", "rescan");
     JsonNode endpoint = new ObjectMapper().readTree(windowsHome.resolve("api.json").toFile());
     Path thumbnail = directory.resolve("thumbnail.jpg");
 
     wine.runProgram(
-            "curl", "-fsS", "-o", thumbnail.toString(), "--oauth2-bearer", endpoint.path("token").asText(),
+            "curl",
+            "-fsS",
+            "-o",
+            thumbnail.toString(),
+            "--oauth2-bearer",
+            endpoint.path("token").asText(),
             endpoint.path("url").asText() + "/v1/thumbnail?path=" + WINDOWS_VOLUME + "/photo.jpg")
         .requireSuccess();
 

@@ -1,16 +1,15 @@
 package hometree.harness.platform;
 
 import hometree.harness.Concurrency;
-import java.time.Duration;
 import hometree.harness.process.ChildProcesses;
 import hometree.harness.process.CommandResult;
 import hometree.harness.process.ProductLauncher;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.lang.ProcessBuilder.Redirect;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -37,7 +36,8 @@ final class WineMachine implements AutoCloseable {
     this.packages = packages;
     namespaceHolder =
         ChildProcesses.startProcess(
-            new ProcessBuilder("unshare", "-rn", "sh", "-c", "ip link set lo up && echo && exec cat")
+            new ProcessBuilder(
+                    "unshare", "-rn", "sh", "-c", "ip link set lo up && echo && exec cat")
                 .redirectErrorStream(true));
     String output = namespaceHolder.inputReader().readLine();
     if (!"".equals(output)) {
@@ -48,7 +48,11 @@ final class WineMachine implements AutoCloseable {
   /** Returns the command prefix that enters the network namespace. */
   List<String> getNamespacePrefix() {
     return List.of(
-        "nsenter", "--user", "--net", "--preserve-credentials", "--target=" + namespaceHolder.pid());
+        "nsenter",
+        "--user",
+        "--net",
+        "--preserve-credentials",
+        "--target=" + namespaceHolder.pid());
   }
 
   /** Returns the Linux path of {@code relativePath} on drive C. */
@@ -65,8 +69,10 @@ final class WineMachine implements AutoCloseable {
     runProgram("wine", "winecfg", "-v", "win10").requireSuccess();
 
     Path checkout = ProductLauncher.findScript().getParent();
-    Path runtime = Path.of(Files.readAllLines(checkout.resolve("target/runtime/current")).getFirst());
-    for (String jar : Files.readString(runtime.resolve("product.classpath")).strip().split(":", -1)) {
+    Path runtime =
+        Path.of(Files.readAllLines(checkout.resolve("target/runtime/current")).getFirst());
+    for (String jar :
+        Files.readString(runtime.resolve("product.classpath")).strip().split(":", -1)) {
       Path target = jarDirectory.resolve(Path.of(jar).getFileName());
       if (target.endsWith("hometree.jar")) {
         relabelForJava24(Path.of(jar), target);
@@ -161,12 +167,15 @@ final class WineMachine implements AutoCloseable {
     environment.put("WINEDLLOVERRIDES", "mscoree,mshtml,winemenubuilder.exe=;msvcp140=n");
     String packagesPath = "Z:" + packages.toString().replace('/', '\\');
     environment.put(
-        "WINEPATH", "C:\\" + INSTALLATION.replace('/', '\\') + "\\bin;" + packagesPath + "\\Library\\bin");
+        "WINEPATH",
+        "C:\\" + INSTALLATION.replace('/', '\\') + "\\bin;" + packagesPath + "\\Library\\bin");
     environment.put("JAVA_HOME", packagesPath + "\\Library\\lib\\jvm");
     environment.put(
         "HOMETREE_JAVA_OPTS",
         // A small heap puts the index in mapped files, which Windows restricts most.
         "-Xmx256m -XX:TieredStopAtLevel=1 -XX:+IgnoreUnrecognizedVMOptions"
+            // Linux verifies the same classes, and class loading dominates each command here.
+            + " -XX:-BytecodeVerificationRemote -XX:-PrintWarnings"
             + " -Djava.net.preferIPv4Stack=true -Djava.security.properties=C:\\java.security");
     return builder.directory(resolvePath("").toFile());
   }

@@ -154,7 +154,8 @@ final class WindowsWatcher implements VolumeFileSystem.Watcher {
     int nextOffset = 0;
     do {
       entry = entry.asSlice(nextOffset);
-      String path = new String(entry.asSlice(12, entry.get(JAVA_INT_UNALIGNED, 8)).toArray(JAVA_CHAR));
+      String path =
+          new String(entry.asSlice(12, entry.get(JAVA_INT_UNALIGNED, 8)).toArray(JAVA_CHAR));
       forwardNotification(entry.get(JAVA_INT_UNALIGNED, 4), path);
       nextOffset = entry.get(JAVA_INT_UNALIGNED, 0);
     } while (nextOffset != 0);

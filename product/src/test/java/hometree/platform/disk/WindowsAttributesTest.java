@@ -43,6 +43,7 @@ class WindowsAttributesTest {
   }
 
   private static FileStatus createStatus(long createdTicks, int volumeSerial, boolean isNtfs) {
-    return new WindowsAttributes(0x20, 0, 1, createdTicks, 3, 4, 5, volumeSerial, isNtfs).toStatus();
+    return new WindowsAttributes(0x20, 0, 1, createdTicks, 3, 4, 5, volumeSerial, isNtfs)
+        .toStatus();
   }
 }

@@ -1,0 +1,25 @@
+# Windows and macOS
+
+**Problem.** Only Linux could join, and neither Windows nor a Mac was available. Wine 8 with a Windows JDK 24 was, so where two designs
+differed, the one that depends least on untestable behaviour won.
+
+## Decisions
+
+- **Native calls.** `java.nio` has no file ID, change time or placeholder flag on Windows, and refuses `aux` and trailing spaces, so the scanner calls Win32 through one downcall signature.
+- **Status by handle.** `FileIdBothDirectoryInfo` returns a whole directory's status in one call, but NTFS documents those copies as stale for hard links and open files.
+  A listing and a read would then disagree about the change stamp. Each entry is therefore opened for its attributes. The cost on Windows is not measured.
+- **Identity without the creation time.** Tunneling gives a renamed file the creation time of the name's previous holder. The NTFS file ID has a reuse counter, so it is combined with the volume serial number only.
+- **One recursive watch.** Open handles on subdirectories would block renames of their ancestors. Wine's recursive watch has missed writes, so the test asserts notifications in the root only.
+- **Sharing.** Opening without `FILE_SHARE_WRITE` would make reads exact even while NTFS delays a timestamp, but would fail the user's own saves. Rejected.
+- **Start at login.** A scheduled task could restart the device, but Wine cannot run one. A Startup file can be tested, and a named event replaces SIGTERM.
+- **FSEvents directly.** `directory-watcher` keeps a map entry for every path, which is too much at 3 million files. The binding has never run.
+- **Class files.** The test lowers the jar's class version to 24 instead of compiling twice, so it runs the same bytecode as Linux.
+
+## What the first runs under Wine found
+
+- Wine does not align `FILE_NOTIFY_INFORMATION`: the second entry of a batch killed the watcher's thread.
+- A wrong guess in the test: Wine maps a list that names only the user to mode 0770, not 0700.
+- A command takes 4 s and `join` up to 19 s. Stack samples showed class loading and no single wait, so the test sends most commands from the Linux client.
+
+Found by reading: a `RandomAccessFile` cannot be renamed while open (the content cache); a mapped file cannot be deleted and keeps its name (index pages);
+`java.exe` converts arguments to the ANSI code page; and after a rename that changes only case, a lookup of the old name still succeeds.
