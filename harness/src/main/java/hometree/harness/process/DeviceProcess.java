@@ -41,9 +41,16 @@ public final class DeviceProcess {
 
   /** Uses {@code directory} for the state directory and the log. Starts nothing. */
   public DeviceProcess(DeviceSpec spec, Path directory) {
+    this(
+        spec,
+        directory,
+        PeerPorts.loadOrAssignPort(Directories.createRecursively(directory).resolve("peer-port")));
+  }
+
+  public DeviceProcess(DeviceSpec spec, Path directory, int peerPort) {
     this.spec = spec;
     this.directory = Directories.createRecursively(directory.toAbsolutePath());
-    this.peerPort = PeerPorts.loadOrAssignPort(directory.resolve("peer-port"));
+    this.peerPort = peerPort;
   }
 
   public String getName() {

@@ -20,4 +20,21 @@ public final class StandardFolders {
     client.putFolder(ALL_PHOTOS, "kind:photo");
     client.putFolder(VIDEOS_BY_YEAR, "kind:video", "year");
   }
+
+  /** Creates {@code folderCount} folders with distinct rules, inside one more root folder. */
+  public static void createSubfolders(ApiClient client, int folderCount) {
+    client.putFolder("/Selections", "rating:5");
+    for (int index = 0; index < folderCount; index++) {
+      int year = 2010 + index % 17;
+      String rule =
+          switch (index % 5) {
+            case 0 -> "kind:video taken:%d-%02d".formatted(year, 1 + index % 12);
+            case 1 -> "ext:pdf,docx (invoice OR receipt) modified:" + year + " size:>" + index;
+            case 2 -> "tag:album-" + index + " OR (rating:>=4 taken:" + year + ")";
+            case 3 -> "kind:photo path:beach -name:*" + index + "* taken:" + year;
+            default -> "device:nas kind:audio size:>" + (100 + index) + "00KB";
+          };
+      client.putFolder("/Selections/Selection " + index, rule);
+    }
+  }
 }

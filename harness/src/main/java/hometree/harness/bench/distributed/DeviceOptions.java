@@ -1,71 +1,77 @@
 package hometree.harness.bench.distributed;
 
-import hometree.harness.Json;
 import hometree.harness.Options;
-import hometree.harness.client.ApiClient;
-import hometree.harness.client.Endpoint;
-import hometree.harness.workload.DevicePlan;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Spec;
 
-/** Identifies this machine's device. All but the index and directory are equal on all machines. */
+/** All but the index, address, interface and directory are equal on all machines. */
 @SuppressWarnings("NullAway.Init") // picocli injects the fields.
 final class DeviceOptions {
   private static final int MAX_FILE_COUNT = 100_000_000;
-
-  @Spec(Spec.Target.MIXEE)
-  CommandSpec command;
+  private static final int MAX_SECONDS = 3_600;
 
   @Option(names = "--index", required = true, description = "This device's number, from 0.")
   int index;
 
-  @Option(
-      names = "--directory",
-      required = true,
-      description = "Holds the state directory \"home\" and the volume.")
+  @Option(names = "--directory", required = true, description = "A new directory for its state.")
   Path directory;
 
-  @Option(
-      names = "--epoch",
-      required = true,
-      description = "The time that file dates are relative to, in seconds since 1970.")
-  long epochSeconds;
+  @Option(names = "--address", required = true, description = "This machine's IPv4 address.")
+  String address;
 
-  @Option(names = "--devices", description = "Devices in the household (default: 14).")
+  @Option(
+      names = "--interface",
+      required = true,
+      description = "The interface with that address. Outages stop all its traffic.")
+  String interfaceName;
+
+  @Option(names = "--nas", required = true, description = "The address of device 0.")
+  String nasAddress;
+
+  @Option(names = "--port", description = "The first of three TCP ports to listen on.")
+  int port = 7_500;
+
+  @Option(names = "--devices", description = "Devices in the household.")
   int deviceCount = 14;
 
-  @Option(names = "--files", description = "Files in the household (default: 3000000).")
+  @Option(names = "--files", description = "Files in the household.")
   int fileCount = 3_000_000;
 
-  @Option(names = "--changes", description = "The laptop's backlog (default: 300000).")
+  @Option(names = "--changes", description = "The laptop's backlog.")
   int changeCount = 300_000;
 
-  GroundTruth createGroundTruth() {
+  @Option(
+      names = "--outages",
+      split = ",",
+      defaultValue = "silent,interface,wake,two-awake",
+      description = "One for each round, of ${COMPLETION-CANDIDATES}.")
+  List<Outage> outages;
+
+  @Option(names = "--outage-seconds", description = "The least duration of an outage.")
+  int outageSeconds = 600;
+
+  @Option(names = "--period", description = "Return only at multiples of this many seconds.")
+  int periodSeconds = 1;
+
+  @Option(names = "--phase", description = "Seconds to add to those multiples.")
+  int phaseSeconds;
+
+  @Option(names = "--faults", description = "Kill or freeze the laptop or the NAS in each round.")
+  boolean injectFaults;
+
+  @Option(names = "--new-phones", description = "Finally, time a new device on each phone's link.")
+  boolean addNewPhones;
+
+  void validateRanges(CommandSpec command) {
     Options.requireDeviceCount(command, deviceCount);
     Options.requireRange(command, "--index", index, 0, deviceCount - 1);
+    Options.requireRange(command, "--port", port, 1, 65_533);
     Options.requireRange(command, "--files", fileCount, 1_000, MAX_FILE_COUNT);
     Options.requireRange(command, "--changes", changeCount, 100, MAX_FILE_COUNT);
-    return new GroundTruth(
-        DevicePlan.planHousehold(deviceCount, fileCount, 1), changeCount, epochSeconds);
-  }
-
-  Path getVolumeDirectory() {
-    return directory.resolve("files");
-  }
-
-  /** Returns a client of the process that serves now. */
-  ApiClient createClient() {
-    Path endpointFile = directory.resolve("home/api.json");
-    try {
-      Endpoint endpoint = Json.decode(Files.readAllBytes(endpointFile), Endpoint.class);
-      return new ApiClient(() -> endpoint).withSocketPool();
-    } catch (IOException e) {
-      throw new UncheckedIOException("cannot read " + endpointFile + ": start the device first", e);
-    }
+    Options.requireRange(command, "--outage-seconds", outageSeconds, 3, MAX_SECONDS);
+    Options.requireRange(command, "--period", periodSeconds, 1, MAX_SECONDS);
+    Options.requireRange(command, "--phase", phaseSeconds, 0, periodSeconds - 1);
   }
 }

@@ -7,6 +7,7 @@ import hometree.harness.client.Edit;
 import hometree.harness.verify.AcknowledgedEdits;
 import hometree.harness.verify.Listing;
 import hometree.harness.workload.DevicePlan;
+import hometree.harness.workload.StandardFolders;
 import hometree.harness.workload.SyntheticVolume;
 import hometree.harness.workload.VolumeModel;
 import hometree.harness.workload.VolumeSpec;
@@ -59,7 +60,8 @@ final class GroundTruth {
     return new ListingWorkload(
         listOtherIndexes()
             .mapToObj(index -> Map.entry(plans.get(index).getTreePath(), buildModel(index, 0)))
-            .toList());
+            .toList(),
+        StandardFolders.PATHS.size() + 1);
   }
 
   /** Returns the laptop's backlog of edits, or the tags that another device adds in the round. */

@@ -5,69 +5,65 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import hometree.harness.Json;
 import hometree.harness.bench.scenario.Rounds;
+import java.util.Comparator;
+import java.util.DoubleSummaryStatistics;
 import java.util.List;
-import java.util.TreeMap;
-import java.util.stream.Collectors;
+import java.util.function.Predicate;
 
-/** Combines the output lines of all machines. */
+/** Combines the results of all drivers. */
 final class RoundReport {
-  private static final String LAPTOP_NAME = "laptop-1";
+  private static final Predicate<JsonNode> SOURCE = line -> line.path("is_source").asBoolean();
+  private static final Predicate<JsonNode> AWAKE = line -> !line.path("woke_later").asBoolean();
+  private static final Predicate<JsonNode> COMPUTER =
+      line -> !line.path("class").asText().equals("phone");
 
   private RoundReport() {}
 
-  /** The result is verified if all devices ran each round, passed the check and agree on IDs. */
-  static ObjectNode summarizeLines(List<JsonNode> lines, int deviceCount) {
-    List<JsonNode> checks = lines.stream().filter(line -> line.has("identity_sum")).toList();
-    TreeMap<Integer, List<JsonNode>> linesByRound =
-        lines.stream()
-            .filter(line -> line.has("round"))
-            .collect(
-                Collectors.groupingBy(
-                    line -> line.get("round").asInt(), TreeMap::new, Collectors.toList()));
-    boolean verified =
-        countValues(checks, "device") == deviceCount
-            && countValues(checks, "identity_sum") == 1
-            && checks.stream()
-                .allMatch(check -> check.path("round_count").asInt() == linesByRound.size())
-            && linesByRound.values().stream()
-                .allMatch(round -> countValues(round, "device") == deviceCount);
-    ObjectNode result = Json.createObject().put("verified", verified);
+  /** The result is verified if all devices passed their check with the same IDs and revisions. */
+  static ObjectNode summarizeDevices(List<JsonNode> devices, int changeCount) {
+    List<String> identitySums =
+        devices.stream()
+            .map(device -> device.at("/verification/identity_sum").asText())
+            .distinct()
+            .toList();
+    ObjectNode result = Json.createObject();
+    result.put("verified", identitySums.size() == 1 && !identitySums.contains(""));
     ArrayNode rounds = result.putArray("rounds");
-    linesByRound.forEach((round, roundLines) -> rounds.add(summarizeRound(round, roundLines)));
+    for (int index = 0; index < devices.getFirst().path("rounds").size(); index++) {
+      String pointer = "/rounds/" + index;
+      rounds.add(
+          summarizeRound(devices.stream().map(device -> device.at(pointer)).toList(), changeCount));
+    }
+    devices.stream()
+        .sorted(Comparator.comparing(device -> device.path("name").asText()))
+        .forEach(result.putArray("devices")::add);
     return result;
   }
 
-  private static ObjectNode summarizeRound(int round, List<JsonNode> lines) {
-    ObjectNode figures = Json.createObject().put("round", round).put("device_count", lines.size());
-    double backlogBytes = Double.MAX_VALUE;
-    double laptopBytes = 0;
-    for (JsonNode line : lines) {
-      String label = line.path("class").asText();
-      putMaximum(figures, "seconds", line.path("seconds"));
-      putMaximum(figures, "late_seconds", line.path("late_seconds"));
-      putMaximum(
-          figures.withObjectProperty("slowest_seconds_by_class"), label, line.path("seconds"));
-      putMaximum(
-          figures.withObjectProperty("worst_listing_p99_ms"),
-          label,
-          line.at("/listing_latency/p99_ms"));
-      figures.set("file_count", line.get("file_count"));
-      if (line.path("device").asText().equals(LAPTOP_NAME)) {
-        laptopBytes = line.path("bytes_sent").asDouble();
-      } else {
-        backlogBytes = Math.min(backlogBytes, line.path("bytes_received").asDouble());
-      }
+  private static ObjectNode summarizeRound(List<JsonNode> lines, int changeCount) {
+    JsonNode laptop = lines.stream().filter(SOURCE).findFirst().orElseThrow();
+    ObjectNode figures = Json.createObject().put("outage", laptop.path("outage").asText());
+    figures.put("outage_seconds", laptop.path("outage_seconds").asDouble());
+    figures.put("late_seconds", collectValues(lines, _ -> true, "late_seconds").getMax());
+    figures.put("seconds", collectValues(lines, AWAKE, "seconds").getMax());
+    figures.put("tcp_seconds", collectValues(lines, AWAKE, "tcp_seconds").getMax());
+    figures.put("computer_seconds", collectValues(lines, AWAKE.and(COMPUTER), "seconds").getMax());
+    if (!lines.stream().allMatch(AWAKE)) {
+      figures.put("wake_seconds", collectValues(lines, AWAKE.negate(), "seconds").getMax());
     }
+    double backlogBytes = collectValues(lines, SOURCE.negate(), "bytes_received").getMin();
     return figures
-        .put("backlog_bytes", (long) backlogBytes)
-        .put("laptop_upload_copies", Rounds.computeRatio(laptopBytes, backlogBytes));
+        .put("bytes_per_change", Rounds.computeRatio(backlogBytes, changeCount))
+        .put(
+            "laptop_upload_copies",
+            Rounds.computeRatio(laptop.path("bytes_sent").asDouble(), backlogBytes));
   }
 
-  private static void putMaximum(ObjectNode object, String name, JsonNode value) {
-    object.put(name, Math.max(object.path(name).asDouble(), value.asDouble()));
-  }
-
-  private static long countValues(List<JsonNode> lines, String name) {
-    return lines.stream().map(line -> line.path(name).asText()).distinct().count();
+  private static DoubleSummaryStatistics collectValues(
+      List<JsonNode> lines, Predicate<JsonNode> filter, String name) {
+    return lines.stream()
+        .filter(filter)
+        .mapToDouble(line -> line.path(name).asDouble())
+        .summaryStatistics();
   }
 }

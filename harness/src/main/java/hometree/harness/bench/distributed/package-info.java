@@ -1,7 +1,6 @@
 /**
- * The reconnection benchmark with one device per machine. The machines share only their arguments
- * and the wall clock: each derives the whole ground truth, drives its own device and prints what it
- * observed.
+ * The reconnection benchmark with one driver and one device per machine or network namespace. Each
+ * driver derives the whole ground truth, and the drivers exchange only times and results.
  */
 @NullMarked
 package hometree.harness.bench.distributed;

@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
 /** Applies the limits of each device class: CPU affinity, memory, heap size and link speed. */
 public final class DeviceLimits {
   public static final int PHONE_MEGABITS_PER_SECOND = 20;
-  private static final int PHONE_CORE_COUNT = 2;
-  private static final int PHONE_HEAP_MEBIBYTES = 256;
+  public static final int PHONE_CORE_COUNT = 2;
+  public static final int PHONE_HEAP_MEBIBYTES = 256;
   private static final int FILES_PER_HEAP_MEBIBYTE = 2_000;
 
   private final BenchSettings settings;
@@ -121,7 +121,7 @@ public final class DeviceLimits {
     return limits;
   }
 
-  private static List<String> createAffinityPrefix(List<Integer> allowedCpus) {
+  public static List<String> createAffinityPrefix(List<Integer> allowedCpus) {
     return List.of(
         "taskset",
         "--cpu-list",

@@ -40,13 +40,14 @@ public final class ListingWorkload {
     this(
         household.listStableOwners().stream()
             .map(owner -> Map.entry(owner.plan().getTreePath(), owner.volume().getModel()))
-            .toList());
+            .toList(),
+        StandardFolders.PATHS.size());
   }
 
   /** {@code volumes} holds the tree path and the model of each volume that never changes. */
-  public ListingWorkload(List<Map.Entry<String, VolumeModel>> volumes) {
+  public ListingWorkload(List<Map.Entry<String, VolumeModel>> volumes, int rootFolderCount) {
     volumes.forEach(volume -> addColdFolders(volume.getKey(), volume.getValue()));
-    hotFolders.add(new Folder("/", StandardFolders.PATHS.size() + 1));
+    hotFolders.add(new Folder("/", rootFolderCount + 1));
     StandardFolders.PATHS.forEach(path -> hotFolders.add(new Folder(path, UNKNOWN_COUNT)));
     hotFolders.add(
         coldFolders.stream().max(Comparator.comparingInt(Folder::expectedCount)).orElseThrow());
