@@ -112,8 +112,9 @@ final class VolumeGuard {
             "device \"%s\" also has this disk attached and scans it; detach it from one of them"
                 .formatted(snapshot.getHousehold().getDeviceName(volume.host())));
       }
-      claimCount++;
+      // A claim that fails, as on a full disk, does not count.
       claimVolume(root);
+      claimCount++;
     }
     return root;
   }

@@ -99,6 +99,10 @@ final class FileOperations {
       copy = createFile(parent, name, source.getStorage().bytes);
       setModifiedMillis(copy, source.getStorage().modifiedMillis);
     }
+    if (!parent.getRoot().hasBirthTimes && !source.evidence.contains(INODE)) {
+      // The copy may reuse the inode number that the source has just left, and so pass for it.
+      source.evidence.clear();
+    }
     model.families.addSharedContent(source, copy);
     model.families.addSharedContent(source.getParent(), parent);
   }

@@ -58,12 +58,18 @@ final class DirectoryMatcher {
   private boolean isCopyOf(Source source, List<SampledFile> files, Candidate candidate) {
     int presentCount = 0;
     int sameTimeCount = 0;
+    int recentCount = 0;
     for (SampledFile file : files) {
       int row =
           children.findDescendant(
               candidate.row(), file.names().stream().map(FileName::new).toList());
       if (row != NONE && snapshot.getTable().getSize(row) == file.size()) {
         presentCount++;
+        recentCount +=
+            snapshot.getTable().getModifiedMillis(row)
+                    >= source.deletionMillis() - EntryHistory.MOVE_WINDOW_MILLIS
+                ? 1
+                : 0;
         sameTimeCount +=
             Source.isSameTime(snapshot.getTable().getModifiedMillis(row), file.modifiedMillis())
                 ? 1
@@ -81,8 +87,11 @@ final class DirectoryMatcher {
     int candidateCount =
         DirectorySample.sampleDirectory(snapshot, candidate.getId()).files().size();
     if (!hasSameTimes) {
-      // A few names and sizes can coincide.
-      return presentCount > 1 && presentCount == files.size() && presentCount == candidateCount;
+      // A few names and sizes can coincide. A copy that loses the mtimes has recent ones.
+      return presentCount > 1
+          && sameTimeCount == 0
+          && recentCount == files.size()
+          && presentCount == candidateCount;
     }
     // One subdirectory may have been moved on its own.
     return presentCount * 2 > candidateCount
