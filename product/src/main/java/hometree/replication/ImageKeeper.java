@@ -25,11 +25,18 @@ final class ImageKeeper {
   record Restored(IndexWriter index, long batchCount) {}
 
   /** The snapshot that was last loaded or written, or whose write last failed. */
-  private record Position(WeakReference<RecordTable> table, long changeCount, int derivedRowCount) {
+  private record Position(
+      WeakReference<RecordTable> table,
+      long changeCount,
+      int derivedRowCount,
+      int derivedStateRowCount) {
     static Position of(ReplicaSnapshot snapshot) {
       RecordTable table = snapshot.getTable();
       return new Position(
-          new WeakReference<>(table), snapshot.getChangeCount(), table.getDerivedRowCount());
+          new WeakReference<>(table),
+          snapshot.getChangeCount(),
+          table.getDerivedRowCount(),
+          table.getDerivedStates().selectState(snapshot.getRowCount()).rowCount());
     }
   }
 
@@ -81,6 +88,9 @@ final class ImageKeeper {
         || !stored.table.refersTo(snapshot.getTable())
         || snapshot.getChangeCount() - stored.changeCount >= minChangeCount
         || snapshot.getTable().getDerivedRowCount() - stored.derivedRowCount >= 2L * minChangeCount
+        || snapshot.getTable().getDerivedStates().getPublishedRowCount()
+                - stored.derivedStateRowCount
+            >= 2L * minChangeCount
         || checkpoints.getCommitted().stream()
             .anyMatch(item -> item.getLastManifest().vector().countChanges() > stored.changeCount);
   }

@@ -30,10 +30,6 @@ final class Maintainer {
 
   private static final long ACTIVE_MILLIS = 10_000;
   private static final long RECENT_MILLIS = 600_000;
-  private static final long PASS_MILLIS = 250;
-
-  /** After this many new rows, a listing may have grown enough to need prewarming. */
-  private static final int PREWARM_INTERVAL_ROWS = 4096;
 
   private final Supplier<TreeState> getState;
   private final Executor executor;
@@ -48,8 +44,6 @@ final class Maintainer {
   private int previousRowCount;
   private int remainingBurstPasses;
   private @Nullable TreeState refreshedState;
-  private @Nullable TreeState plannedState;
-  private @Nullable Prewarmer prewarmer;
 
   Maintainer(Supplier<TreeState> getState, Executor executor, InstantSource clock) {
     this.getState = getState;
@@ -104,7 +98,7 @@ final class Maintainer {
     remainingBurstPasses = isFast ? BURST_PASSES : Math.max(0, remainingBurstPasses - 1);
     boolean isBurst = remainingBurstPasses > 0;
     previousRowCount = state.getRowCount();
-    boolean isStale = differsFrom(refreshedState, state, MAX_IGNORED_ROWS);
+    boolean isStale = differsFrom(refreshedState, state);
     releaseReplacedTable();
     state.getColumns();
     if (!isBurst) {
@@ -123,7 +117,7 @@ final class Maintainer {
       }
       refreshedState = isStale && !isBurst ? state : refreshedState;
     }
-    return !isBurst && prewarmListings(state);
+    return !isBurst;
   }
 
   /** Returns the slots that are worth maintaining; only those in active use unless {@code all}. */
@@ -148,10 +142,6 @@ final class Maintainer {
   private void releaseReplacedTable() {
     if (refreshedState != null && refreshedState.cache.isRetired()) {
       refreshedState = null;
-    }
-    if (plannedState != null && plannedState.cache.isRetired()) {
-      plannedState = null;
-      prewarmer = null;
     }
   }
 
@@ -188,29 +178,13 @@ final class Maintainer {
     return Math.abs(getState.get().getRowCount() - state.getRowCount()) > MIN_BURST_ROWS;
   }
 
-  private boolean prewarmListings(TreeState state) {
-    if (differsFrom(plannedState, state, PREWARM_INTERVAL_ROWS)) {
-      prewarmer = new Prewarmer(state);
-      plannedState = state;
-    }
-    long deadline = clock.millis() + PASS_MILLIS;
-    while (prewarmer != null) {
-      if (!prewarmer.runStep(state)) {
-        prewarmer = null;
-      } else if (clock.millis() > deadline || isOvertaken(state)) {
-        return false;
-      }
-    }
-    return true;
-  }
-
-  private static boolean differsFrom(@Nullable TreeState old, TreeState state, int maxRows) {
+  private static boolean differsFrom(@Nullable TreeState old, TreeState state) {
     return old == null
         || !old.cache.equals(state.cache)
         || !old.folders.equals(state.folders)
         || old.placementEpoch != state.placementEpoch
         || !old.getZone().equals(state.getZone())
         || !old.household.referenceDate().equals(state.household.referenceDate())
-        || state.getRowCount() - old.getRowCount() > maxRows;
+        || state.getRowCount() - old.getRowCount() > MAX_IGNORED_ROWS;
   }
 }

@@ -7,7 +7,9 @@ import hometree.model.Id;
 import hometree.model.RecordKey;
 import hometree.model.Revision;
 import hometree.model.StreamHeader;
+import hometree.store.index.ImageStore;
 import hometree.store.index.IndexCompaction;
+import hometree.store.index.IndexImage;
 import hometree.store.index.IndexWriter;
 import hometree.store.index.PageAllocator;
 import hometree.store.index.ReplicaSnapshot;
@@ -17,6 +19,7 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 
 /** Changes from several streams, applied straight to an index so that any winners can be made. */
@@ -30,7 +33,7 @@ final class ChangeLog {
   final Map<RecordKey, Revision> winners = new LinkedHashMap<>();
 
   private final List<Change> changes = new ArrayList<>();
-  private final IndexWriter index = createIndex();
+  private IndexWriter index = createIndex(PageAllocator.HEAP);
 
   Id create(int device, Body body) {
     return put(device, RecordKey.ofEntity(getNextId(device)), body);
@@ -55,9 +58,25 @@ final class ChangeLog {
     return index.createSnapshot();
   }
 
+  /** Replaces the index with an equal one whose pages {@code store} has allocated. */
+  void moveIndex(ImageStore store) {
+    index = createIndex(store);
+    changes.forEach(change -> applyChange(index, change));
+  }
+
+  /** Replaces the index with the image in {@code store} and the later changes, as a start does. */
+  void restoreIndex(ImageStore store) {
+    index = Objects.requireNonNull(IndexImage.readImage(store));
+    for (Change change : changes) {
+      if (!index.covers(change.revision().id())) {
+        applyChange(index, change);
+      }
+    }
+  }
+
   /** Applies all changes to a new index in a random order that respects their dependencies. */
   ReplicaSnapshot replayShuffled(Random random) {
-    IndexWriter other = createIndex();
+    IndexWriter other = createIndex(PageAllocator.HEAP);
     List<Deque<Change>> queues = new ArrayList<>();
     for (long stream : STREAMS) {
       queues.add(
@@ -92,8 +111,8 @@ final class ChangeLog {
     target.advanceStream(change.revision().id());
   }
 
-  private static IndexWriter createIndex() {
-    IndexWriter writer = new IndexWriter(PageAllocator.HEAP);
+  private static IndexWriter createIndex(PageAllocator allocator) {
+    IndexWriter writer = new IndexWriter(allocator);
     for (int device = 0; device < DEVICES.size(); device++) {
       writer.addStream(new StreamHeader(STREAMS.get(device), DEVICES.get(device), Id.NONE));
     }

@@ -55,8 +55,17 @@ class TreeIndexTest {
   }
 
   @Test
-  void largeListingsAreSortedBeforeAnyRequestAndKeptCurrent() {
+  void nothingIsEvaluatedOrSortedBeforeARequest() {
     TreeIndex index = createIndex(Runnable::run, LARGE_HEAP_BYTES);
+    index.maintainer.notifySnapshot();
+    assertThat(index.getState().cache.copySlots()).isEmpty();
+  }
+
+  @Test
+  void listingsInUseAreSortedAndKeptCurrent() {
+    TreeIndex index = createIndex(Runnable::run, LARGE_HEAP_BYTES);
+    readEveryOrder(index, "/Photos");
+    readEveryOrder(index, "/Devices/card");
     for (int round = 0; round < 2; round++) {
       index.maintainer.notifySnapshot();
       ListingKey directory = new ListingKey.Directory(snapshot.getTable().findRecord(drive));
@@ -71,7 +80,7 @@ class TreeIndexTest {
   @Test
   void cacheStaysWithinItsBudget() {
     TreeIndex index = createIndex(Runnable::run, 600_000);
-    index.maintainer.notifySnapshot();
+    readEveryOrder(index, "/Photos");
     for (int size = 0; size < 60; size++) {
       PageRequest request = PageRequest.ofFirst(SortKey.SIZE, false, 1);
       assertThat(index.getView().search("size:<=" + size / 2, request).totalCount())
@@ -85,7 +94,7 @@ class TreeIndexTest {
   @Test
   void searchesThatWereReadOnceDoNotEvictSortedOrders() {
     TreeIndex index = createIndex(Runnable::run, 4_000_000);
-    index.maintainer.notifySnapshot();
+    readEveryOrder(index, "/Photos");
     ListingCache cache = index.getState().cache;
     for (int size = 0; size < 100; size++) {
       index.getView().search("size:<=" + size, PageRequest.ofFirst(SortKey.SIZE, false, 1));
@@ -113,7 +122,7 @@ class TreeIndexTest {
   void sortedOrdersSurviveCompaction() {
     TreeIndex index = createIndex(Runnable::run, LARGE_HEAP_BYTES);
     replaceFiles(3000);
-    index.maintainer.notifySnapshot();
+    readEveryOrder(index, "/Photos");
     replaceFiles(10);
     IndexCompaction compaction = new IndexCompaction(snapshot);
     index.prepareIndex(compaction.copySnapshot(() -> {}), compaction.getMapping()).run();
@@ -163,7 +172,7 @@ class TreeIndexTest {
   @Test
   void retiredCacheKeepsItsOrdersForCursors() {
     TreeIndex index = createIndex(Runnable::run, LARGE_HEAP_BYTES);
-    index.maintainer.notifySnapshot();
+    readEveryOrder(index, "/Photos");
     Listing photos = new ListingLoader(index.getState(), true).loadListing(PHOTOS);
     snapshot = log.replayShuffled(random);
     index.getView();
@@ -174,7 +183,7 @@ class TreeIndexTest {
   @Test
   void cursorSortsItsListingAgainInAnEmptiedRetiredCache() {
     TreeIndex index = createIndex(Runnable::run, 4_000_000);
-    index.maintainer.notifySnapshot();
+    readEveryOrder(index, "/Photos");
     Listing photos = new ListingLoader(index.getState(), false).loadListing(PHOTOS);
     PageRequest request = PageRequest.ofFirst(SortKey.SIZE, true, 10);
     int entryCount = request.limit() * (Listing.MAX_RETIRED_SCANS + 2);
@@ -222,6 +231,12 @@ class TreeIndexTest {
         index.getView().list("/Photos", FIRST_PAGE);
       }
       readers.forEach(CompletableFuture::join);
+    }
+  }
+
+  private static void readEveryOrder(TreeIndex index, String path) {
+    for (SortKey sort : SortKey.values()) {
+      index.getView().list(path, PageRequest.ofFirst(sort, false, 1));
     }
   }
 

@@ -3,8 +3,13 @@ package hometree.tree;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hometree.model.Id;
+import hometree.store.index.DerivedStateStore;
+import hometree.store.index.FileImageStore;
+import hometree.store.index.IndexImage;
+import hometree.store.index.OffHeapPageAllocator;
 import hometree.store.index.ReplicaSnapshot;
 import hometree.tree.column.Names;
+import java.nio.file.Path;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayDeque;
@@ -18,6 +23,7 @@ import java.util.Random;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -78,6 +84,38 @@ class TreePropertyTest {
     for (String path : checkpoints.getLast().expected().directories.keySet()) {
       assertThat(iterateAll(fresh, path, 0)).isEqualTo(iterateAll(index.getView(), path, 0));
     }
+  }
+
+  @ParameterizedTest
+  @MethodSource("getSeeds")
+  void groupsFromAnyOlderImageEqualTheReference(int seed, @TempDir Path directory) {
+    Random random = new Random(seed * 104_729L);
+    RandomHousehold household = new RandomHousehold(random, 12);
+    FileImageStore store =
+        new FileImageStore(directory, new OffHeapPageAllocator(directory, Long.MAX_VALUE));
+    household.log.moveIndex(store);
+    int storedRowCount = 0;
+    for (int start = 0; start < 8; start++) {
+      applyRandomChanges(household, start == 0 ? 150 : random.nextInt(20));
+      ReplicaSnapshot snapshot = household.log.createSnapshot();
+      DerivedStateStore states = snapshot.getTable().getDerivedStates();
+      assertThat(states.getPublishedRowCount()).isEqualTo(storedRowCount);
+      TreeView view =
+          new TreeIndex(() -> snapshot, _ -> {}, Runnable::run, CLOCK, LARGE_HEAP_BYTES).getView();
+      assertViewMatches(
+          new Checkpoint(view, new ReferenceTree(household.log.winners, snapshot.getHousehold())),
+          random);
+
+      storedRowCount = states.getPublishedRowCount();
+      applyRandomChanges(household, random.nextInt(3));
+      IndexImage.writeImage(store, household.log.createSnapshot(), () -> false);
+      household.log.restoreIndex(store);
+    }
+    assertThat(storedRowCount).isPositive();
+  }
+
+  private static void applyRandomChanges(RandomHousehold household, int changeCount) {
+    IntStream.range(0, changeCount).forEach(_ -> household.applyRandomChange());
   }
 
   private static void assertViewMatches(Checkpoint checkpoint, Random random) {

@@ -74,6 +74,7 @@ public final class RecordTable {
   private final BlobColumn data;
   final BlobColumn details;
   private final DerivedColumns derivedColumns;
+  private final DerivedStateStore derivedStates;
   private final Set<DerivedColumns> verifiedDerivedColumns = new CopyOnWriteArraySet<>();
   private final AtomicBoolean areDerivedColumnsOpen = new AtomicBoolean();
 
@@ -99,6 +100,7 @@ public final class RecordTable {
     details = new BlobColumn(allocator);
     derivedColumns = new DerivedColumns(allocator);
     verifiedDerivedColumns.add(derivedColumns);
+    derivedStates = new DerivedStateStore(allocator);
   }
 
   /** Returns a new off-heap column that no image stores. */
@@ -122,6 +124,10 @@ public final class RecordTable {
         areDerivedColumnsOpen.getAndSet(true) ? new DerivedColumns(allocator) : derivedColumns;
     verifiedDerivedColumns.add(opened);
     return opened;
+  }
+
+  public DerivedStateStore getDerivedStates() {
+    return derivedStates;
   }
 
   /** Returns how many rows the stored derived columns hold. */
@@ -159,6 +165,7 @@ public final class RecordTable {
             listPackedColumns().stream().flatMap(column -> column.pageList.streamPages()),
             data.streamPages(),
             details.streamPages(),
+            derivedStates.streamPages(),
             verifiedDerivedColumns.stream().flatMap(DerivedColumns::streamPages))
         .flatMap(pages -> pages)
         .forEach(page -> {
@@ -181,6 +188,11 @@ public final class RecordTable {
   /** Returns the record of the winner's parent; for a property, the record of its subject. */
   public int getParentRecord(int row) {
     return (int) parentRecords.get(row);
+  }
+
+  /** Returns whether any row, live or not, is a child of {@code record}. */
+  public boolean hasChildRows(int record) {
+    return newestChildRows.get(record) != NONE;
   }
 
   public RecordType getType(int row) {
@@ -388,6 +400,7 @@ public final class RecordTable {
     data.writeTo(image, rowCount);
     details.writeTo(image, rowCount);
     derivedColumns.writeTo(image, rowCount);
+    derivedStates.writeTo(image, rowCount);
   }
 
   /** Fills this table, which has its streams but no rows. */
@@ -397,6 +410,7 @@ public final class RecordTable {
     data.readFrom(image, rowCount);
     details.readFrom(image, rowCount);
     derivedColumns.readFrom(image);
+    derivedStates.readFrom(image);
     LinkLoader.loadLinks(this, rowCount);
   }
 

@@ -4,6 +4,7 @@ import static hometree.store.index.RecordTable.NONE;
 
 import hometree.model.Fields;
 import hometree.model.RecordType;
+import hometree.store.index.DerivedState;
 import hometree.store.index.RecordTable;
 import hometree.store.index.ReplicaSnapshot;
 import hometree.tree.column.ParallelBlocks;
@@ -20,7 +21,8 @@ import org.roaringbitmap.RoaringBitmap;
 
 /**
  * Derives the {@link CopyGroups} of any snapshot of one table from the newest ones that it has
- * derived, by regrouping only the fingerprints that the rows between the two affect. Thread-safe.
+ * derived, by regrouping only the fingerprints that the rows between the two affect. The index
+ * image stores the newest groups, so a start continues from them. Thread-safe.
  */
 public final class CopyIndex {
   /** A chain costs dozens of cache misses, so even one batch of changes is worth sharing. */
@@ -33,11 +35,18 @@ public final class CopyIndex {
   private volatile @Nullable CopyGroups newest;
   private boolean isNewestExtensible;
 
-  /** Creates an empty index. {@code executor} helps with large updates and may be direct. */
+  /** The groups in the index image, until the first derivation. */
+  private @Nullable DerivedState restored;
+
+  /** Creates the index. {@code executor} helps with large updates and may be direct. */
   public CopyIndex(RecordTable table, Executor executor) {
     this.table = table;
     this.executor = executor;
-    this.chains = new FingerprintChains(table);
+    restored = table.getDerivedStates().takeRestoredState();
+    chains =
+        restored == null
+            ? new FingerprintChains(table, table.getDerivedStates().createColumn(), 0)
+            : new FingerprintChains(table, restored.prefixes().getLast(), restored.rowCount());
   }
 
   /** Returns the newest groups that have been derived, or null. Never waits. */
@@ -58,28 +67,43 @@ public final class CopyIndex {
       boolean isNewest = known == null || known.getSnapshot().getRowCount() < rowCount;
       // A failure leaves a part of its changes in the logs of the newest groups.
       isNewestExtensible = false;
-      CopyGroups groups = computeGroups(known, context, isNewest);
+      CopyGroups groups = computeGroups(takeBaseline(known, context), context, isNewest);
       newest = isNewest ? groups : known;
       isNewestExtensible = true;
+      if (isNewest && !chains.isEmpty() && chains.getRowCount() == rowCount) {
+        table
+            .getDerivedStates()
+            .publishState(GroupBaseline.encodeState(groups, chains.getNodePrefix()));
+      }
       return groups;
     } finally {
       lock.unlock();
     }
   }
 
+  private @Nullable GroupBaseline takeBaseline(
+      @Nullable CopyGroups known, GroupingContext context) {
+    DerivedState state = restored;
+    restored = null;
+    if (known != null) {
+      return GroupBaseline.ofGroups(known, context);
+    }
+    return state == null ? null : GroupBaseline.decodeState(state, context);
+  }
+
   private CopyGroups computeGroups(
-      @Nullable CopyGroups known, GroupingContext context, boolean isNewest) {
+      @Nullable GroupBaseline known, GroupingContext context, boolean isNewest) {
     RowMap.Editor links =
-        (known == null ? new RowMap(table) : known.getVersion()).createEditor(isNewest);
+        (known == null ? new RowMap(table) : known.links()).createEditor(isNewest);
     RowMap.Editor storageRows =
-        (known == null ? new RowMap(table) : known.storageRows).createEditor(isNewest);
+        (known == null ? new RowMap(table) : known.storageRows()).createEditor(isNewest);
     Supplier<GroupWriter> createWriter = () -> new GroupWriter(table, links, storageRows);
     int[] heads =
         known == null || chains.isEmpty()
             ? new int[0]
-            : removeChangedFiles(createWriter.get(), context, known.context);
+            : removeChangedFiles(createWriter.get(), context, known);
     regroupChains(
-        known != null && known.context.agreesWith(context) ? heads : chains.listHeads(),
+        known != null && known.hasSameHolders() ? heads : chains.listHeads(),
         context,
         createWriter);
     return new CopyGroups(context, links.buildMap(), storageRows.buildMap(), executor);
@@ -87,8 +111,8 @@ public final class CopyIndex {
 
   /** Ungroups the files that differ in {@code other}, and returns their chains' heads. */
   private int[] removeChangedFiles(
-      GroupWriter writer, GroupingContext context, GroupingContext other) {
-    int otherRowCount = other.snapshot.getRowCount();
+      GroupWriter writer, GroupingContext context, GroupBaseline other) {
+    int otherRowCount = other.rowCount();
     ReplicaSnapshot snapshot = context.snapshot;
     RoaringBitmap heads = new RoaringBitmap();
     RoaringBitmap editedRecords = new RoaringBitmap();
@@ -120,8 +144,8 @@ public final class CopyIndex {
         row -> addHead(heads, snapshot.findPropertyRow(table.getRecord(row), Fields.FINGERPRINT));
     Component.forEachComponent(
         snapshot, editedRecords, component -> component.streamMemberRows().forEach(addFile));
-    SharedBitmaps.subtract(other.renamedRows, context.renamedRows).stream().forEach(addFile);
-    SharedBitmaps.subtract(context.renamedRows, other.renamedRows).stream().forEach(addFile);
+    SharedBitmaps.subtract(other.renamedRows(), context.renamedRows).stream().forEach(addFile);
+    SharedBitmaps.subtract(context.renamedRows, other.renamedRows()).stream().forEach(addFile);
     writer.flushGroups();
     return heads.toArray();
   }

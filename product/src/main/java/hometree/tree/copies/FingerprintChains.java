@@ -4,16 +4,18 @@ import static hometree.store.index.RecordTable.NONE;
 
 import hometree.model.Fields;
 import hometree.model.RecordType;
+import hometree.store.index.DerivedState;
 import hometree.store.index.LongColumn;
 import hometree.store.index.RecordTable;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 
 /**
  * An append-only, off-heap hash index of one table's fingerprint rows, live or not. Each row is a
  * <i>node</i>, and the nodes with one 32-bit <i>key</i> form a chain from the newest to the oldest.
- * Any number of threads may read while none extends it.
+ * Any number of threads may follow chains while none calls another method.
  */
 final class FingerprintChains {
   private static final int MIN_SLOT_COUNT = 256;
@@ -33,11 +35,23 @@ final class FingerprintChains {
   private int keyCount;
   private int nodeCount;
   private int rowCount;
+  private boolean areHeadsLoaded;
 
-  FingerprintChains(RecordTable table) {
+  /** Continues from {@code nodePrefix}, which has the nodes of the rows below {@code rowCount}. */
+  FingerprintChains(RecordTable table, DerivedState.Prefix nodePrefix, int rowCount) {
     this.table = table;
-    nodes = table.createLongColumn();
+    this.rowCount = rowCount;
+    nodes = nodePrefix.column();
+    nodeCount = nodePrefix.length();
     slots = table.createLongColumn();
+  }
+
+  int getRowCount() {
+    return rowCount;
+  }
+
+  DerivedState.Prefix getNodePrefix() {
+    return new DerivedState.Prefix(nodes, nodeCount);
   }
 
   /** Indexes the rows below {@code newRowCount}. */
@@ -49,6 +63,9 @@ final class FingerprintChains {
           && table.getField(table.getRecord(row)).equals(Fields.FINGERPRINT)) {
         rows.add(row);
       }
+    }
+    if (!rows.isEmpty()) {
+      loadHeads();
     }
     // Most fingerprints occur at least twice.
     reserveSlots(keyCount + rows.size() / 2);
@@ -66,12 +83,17 @@ final class FingerprintChains {
   }
 
   int[] listHeads() {
+    loadHeads();
     return heads.stream().toArray();
   }
 
   /** Returns the head of the chain of the fingerprint {@code row}; NONE for NONE or a deletion. */
   int findHead(int row) {
-    return row == NONE || !hasKey(row) ? NONE : (int) slots.get(findSlot(readKey(row))) - 1;
+    if (row == NONE || !hasKey(row)) {
+      return NONE;
+    }
+    loadHeads();
+    return (int) slots.get(findSlot(readKey(row))) - 1;
   }
 
   int getRow(int node) {
@@ -81,6 +103,27 @@ final class FingerprintChains {
   /** Returns the next older node of the chain, or NONE. */
   int getPreviousNode(int node) {
     return (int) nodes.get(node);
+  }
+
+  /** Indexes the initial nodes. A process in which no compared file changes never needs that. */
+  private void loadHeads() {
+    if (areHeadsLoaded) {
+      return;
+    }
+    heads.set(0, nodeCount);
+    for (int node = 0; node < nodeCount; node++) {
+      if (getPreviousNode(node) != NONE) {
+        heads.clear(getPreviousNode(node));
+      }
+    }
+    int[] headNodes = heads.stream().toArray();
+    int[] keys = Arrays.stream(headNodes).map(node -> readKey(getRow(node))).toArray();
+    keyCount = keys.length;
+    reserveSlots(keyCount);
+    for (int index = 0; index < keyCount; index++) {
+      slots.set(findSlot(keys[index]), packHalves(keys[index], headNodes[index] + 1));
+    }
+    areHeadsLoaded = true;
   }
 
   private boolean hasKey(int row) {

@@ -1,7 +1,9 @@
 package hometree.tree.copies;
 
 import hometree.model.Id;
+import hometree.model.Sha256;
 import hometree.model.Volume;
+import hometree.store.ByteWriter;
 import hometree.store.index.Household;
 import hometree.store.index.ReplicaSnapshot;
 import hometree.tree.identity.AnnotationIndex;
@@ -77,6 +79,19 @@ public final class GroupingContext {
       holders[index] = holdersByVolume.get(volumes.get(parents[index]));
     }
     return holders;
+  }
+
+  /** Returns a digest of the holders of {@code containers} that is equal in another process. */
+  byte[] hashHolders(RoaringBitmap containers) {
+    ByteWriter writer = new ByteWriter();
+    IntOpenHashSet visitedVolumes = new IntOpenHashSet();
+    for (int volume : findVolumes.apply(containers.toArray())) {
+      writer.writeInt(volume);
+      if (visitedVolumes.add(volume)) {
+        writer.writeString(String.valueOf(holdersByVolume.get(volume)));
+      }
+    }
+    return Sha256.computeDigest(writer.toByteArray());
   }
 
   boolean isAnnotated(int row) {

@@ -2,6 +2,7 @@ package hometree.tree.copies;
 
 import static hometree.store.index.RecordTable.NONE;
 
+import hometree.store.index.DerivedState;
 import hometree.store.index.LinkArray;
 import hometree.store.index.LongColumn;
 import hometree.store.index.RecordTable;
@@ -18,9 +19,18 @@ final class RowLog {
 
   private int entryCount;
 
-  RowLog(RecordTable table) {
+  /** Continues the log {@code prefix}, which is empty or a result of {@link #getPrefix}. */
+  RowLog(RecordTable table, DerivedState.Prefix prefix) {
     newestEntries = table.createLinkArray();
-    entries = table.createLongColumn();
+    entries = prefix.column();
+    entryCount = prefix.length() / 2;
+    for (int entry = 0; entry < entryCount; entry++) {
+      newestEntries.set(getRow(entry), entry);
+    }
+  }
+
+  DerivedState.Prefix getPrefix(int prefixLength) {
+    return new DerivedState.Prefix(entries, 2 * prefixLength);
   }
 
   /** Must be called by the appending thread. */

@@ -1,5 +1,6 @@
 package hometree.tree.copies;
 
+import hometree.store.index.DerivedState;
 import hometree.store.index.RecordTable;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -65,7 +66,12 @@ public final class RowMap {
 
   /** Creates an empty map. */
   RowMap(RecordTable table) {
-    this(new RowLog(table), 0, new Int2LongOpenHashMap());
+    this(new RowLog(table, table.getDerivedStates().createColumn()));
+  }
+
+  /** Creates the newest version in {@code log}. */
+  RowMap(RowLog log) {
+    this(log, log.getEntryCount(), new Int2LongOpenHashMap());
   }
 
   private RowMap(RowLog log, int entryCount, Int2LongOpenHashMap overrides) {
@@ -77,6 +83,11 @@ public final class RowMap {
   /** This must be the end of its log. With {@code extendsLog}, the result becomes the new end. */
   Editor createEditor(boolean extendsLog) {
     return new Editor(extendsLog);
+  }
+
+  /** Returns this version, which must have been the end of its log, as an image stores it. */
+  DerivedState.Prefix getLogPrefix() {
+    return log.getPrefix(entryCount);
   }
 
   /** Returns true only if every value is 0. */
