@@ -1,6 +1,7 @@
 package hometree.harness.bench.distributed;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import hometree.harness.Concurrency;
 import hometree.harness.Directories;
 import hometree.harness.HarnessException;
 import hometree.harness.Json;
@@ -9,6 +10,7 @@ import hometree.harness.workload.DeviceClass;
 import hometree.harness.workload.DevicePlan;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -79,11 +81,14 @@ public final class BenchDeviceCommand implements Callable<Integer> {
     ObjectNode result = Json.createObject().put("name", plan.name());
     result.set("setup", reportProgress(plan, "setup", device.loadFiles(truth)));
     ReconnectionRound rounds = new ReconnectionRound(options, truth, coordinator, device);
+    Concurrency.sleepUntil(coordinator.toLocalTime(options.startSeconds * 1000));
     for (int round = 1; round <= options.outages.size(); round++) {
       result
           .withArrayProperty("rounds")
           .add(reportProgress(plan, "round " + round, rounds.runRound(round)));
     }
+    // A household that alternates with this one may have a round left.
+    Concurrency.sleep(Duration.ofSeconds(options.periodSeconds - options.phaseSeconds));
     device.waitUntilConverged();
     List<DevicePlan> phones =
         plans.stream().filter(other -> other.deviceClass() == DeviceClass.PHONE).toList();

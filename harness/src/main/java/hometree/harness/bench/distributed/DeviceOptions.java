@@ -58,6 +58,9 @@ final class DeviceOptions {
   @Option(names = "--phase", description = "Seconds to add to those multiples.")
   int phaseSeconds;
 
+  @Option(names = "--start", description = "The earliest first outage, in seconds since 1970.")
+  long startSeconds;
+
   @Option(names = "--faults", description = "Kill or freeze the laptop or the NAS in each round.")
   boolean injectFaults;
 

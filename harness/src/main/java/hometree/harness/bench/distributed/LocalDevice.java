@@ -136,6 +136,8 @@ final class LocalDevice {
     DeviceProcess device = createProcess("new-" + plan.name(), options.port + 2);
     ApiClient client = device.getTimingClient();
     long fileCount = process.getClient().getStatus().fileCount();
+    // This device would be a source that bypasses the link.
+    process.getClient().pauseSync();
     enrolDevice(device);
     coordinator.gatherValues("new-enrolled", true, partyCount);
     Timeline timeline = new Timeline(new DeviceStatus("", 0, "", false, false, List.of()));
@@ -151,11 +153,12 @@ final class LocalDevice {
         });
     client.getPage(PageQuery.ofPath(StandardFolders.PHOTOS_2019));
     timeline.addSample(stopwatch.getSeconds(), client.getStatus());
+    coordinator.gatherValues("new-listed", true, partyCount);
+    process.getClient().resumeSync();
     Concurrency.waitUntil(
         device + " to have the digest of " + process,
         BenchHousehold.TIMEOUT,
         () -> client.getStatus().treeDigest().equals(process.getClient().getStatus().treeDigest()));
-    coordinator.gatherValues("new-listed", true, partyCount);
     device.kill();
     ObjectNode figures = timeline.summarizeSamples().put("file_count", fileCount);
     return figures.put(
