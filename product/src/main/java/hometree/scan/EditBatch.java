@@ -23,7 +23,10 @@ import org.jspecify.annotations.Nullable;
 final class EditBatch {
   static final int MAX_EDITS = 4096;
 
-  private static final long MAX_AGE_NANOS = Duration.ofMillis(100).toNanos();
+  private static final long MIN_COMMIT_DELAY_NANOS = Duration.ofMillis(100).toNanos();
+
+  /** A batch fills this many times as long as a commit takes, which leaves the disk to the crawl. */
+  private static final int COMMIT_DELAY_FACTOR = 20;
 
   /** A marker write costs two fsyncs on the user's disk, so a long crawl makes few of them. */
   private static final long POSITION_INTERVAL_NANOS = Duration.ofSeconds(2).toNanos();
@@ -39,6 +42,7 @@ final class EditBatch {
   private PendingEdits filling = new PendingEdits();
   private PendingEdits committing = new PendingEdits();
   private CompletableFuture<?> commitResult = CompletableFuture.completedFuture(0);
+  private volatile long commitDelayNanos = MIN_COMMIT_DELAY_NANOS;
   private long firstEditNanos;
   private long positionNanos;
   private boolean isPositionBehind;
@@ -112,6 +116,10 @@ final class EditBatch {
     return filling.edits.isEmpty() && committing.edits.isEmpty();
   }
 
+  boolean isFull() {
+    return filling.edits.size() >= MAX_EDITS;
+  }
+
   boolean isPending(Id id) {
     return filling.records.contains(id) || committing.records.contains(id);
   }
@@ -136,9 +144,9 @@ final class EditBatch {
   }
 
   void commitIfDue() {
-    if (filling.edits.size() >= MAX_EDITS
+    if (isFull()
         || (!filling.edits.isEmpty()
-            && environment.getMonotonicNanos() - firstEditNanos > MAX_AGE_NANOS)) {
+            && environment.getMonotonicNanos() - firstEditNanos > commitDelayNanos)) {
       startCommit(isPositionDue());
     } else if (commitResult.isDone()) {
       awaitCommit();
@@ -209,13 +217,25 @@ final class EditBatch {
           baselines.drainDirtyPages(transaction::putLocal);
           return edits.size();
         };
-    commitResult = edits.size() < MAX_EDITS ? replica.submit(write) : replica.submitBulk(write);
+    long startNanos = environment.getMonotonicNanos();
+    commitResult =
+        edits.size() < MAX_EDITS
+            ? replica.submit(write).thenRun(() -> updateCommitDelay(startNanos))
+            : replica.submitBulk(write);
     if (advancesPosition) {
       // The guard must not see the new position before it knows it as its own.
       awaitCommit();
       isPositionBehind = false;
       positionNanos = environment.getMonotonicNanos();
     }
+  }
+
+  private void updateCommitDelay(long commitStartNanos) {
+    commitDelayNanos =
+        Math.clamp(
+            COMMIT_DELAY_FACTOR * (environment.getMonotonicNanos() - commitStartNanos),
+            MIN_COMMIT_DELAY_NANOS,
+            POSITION_INTERVAL_NANOS);
   }
 
   private void awaitCommit() {

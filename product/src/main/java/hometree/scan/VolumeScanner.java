@@ -16,8 +16,11 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +49,8 @@ final class VolumeScanner implements AutoCloseable {
   private final ProbeSchedule schedule;
   private final List<CompletableFuture<Boolean>> dateWaiters = new ArrayList<>();
   private final Set<CompletableFuture<Boolean>> pendingCommands = ConcurrentHashMap.newKeySet();
+  private final BlockingQueue<Runnable> tasks = new LinkedBlockingQueue<>();
+  private final AtomicBoolean isIterationScheduled = new AtomicBoolean();
   private final Queue<Runnable> outcomes = new ArrayDeque<>();
   private final ScanEnvironment.Scheduler thread;
   private final Duration startDelay;
@@ -100,7 +105,7 @@ final class VolumeScanner implements AutoCloseable {
   void start() {
     // A portable drive's bundle may show that this device was rolled back.
     thread.schedule(
-        context.isPortable() ? Duration.ZERO : startDelay, () -> runIteration(() -> {}));
+        context.isPortable() ? Duration.ZERO : startDelay, this::runIteration);
   }
 
   State getState() {
@@ -235,15 +240,22 @@ final class VolumeScanner implements AutoCloseable {
   }
 
   private void post(Runnable task) {
-    thread.execute(() -> runIteration(task));
+    tasks.add(task);
+    if (!isIterationScheduled.getAndSet(true)) {
+      thread.execute(() -> {
+        isIterationScheduled.set(false);
+        runIteration();
+      });
+    }
   }
 
-  private void runIteration(Runnable task) {
+  private void runIteration() {
     if (isClosing) {
       return;
     }
     try {
-      boolean isBusy = runStep(task);
+      runWaitingTasks();
+      boolean isBusy = runStep(this::probeAndAdvance) || !tasks.isEmpty();
       // Callers continue only now, when the status reflects their command.
       while (!outcomes.isEmpty()) {
         outcomes.remove().run();
@@ -252,6 +264,23 @@ final class VolumeScanner implements AutoCloseable {
     } catch (RuntimeException | Error e) {
       terminate();
       throw e;
+    }
+  }
+
+  /**
+   * Runs the tasks that were posted during the previous step. A step can wait for several fsyncs, so
+   * one step per task would limit a crawl to one directory per saved file.
+   */
+  private void runWaitingTasks() {
+    for (int count = tasks.size(); count > 0; count--) {
+      Runnable task = tasks.remove();
+      runStep(() -> {
+        task.run();
+        return true;
+      });
+      if (context.batch().isFull()) {
+        return;
+      }
     }
   }
 
@@ -268,7 +297,7 @@ final class VolumeScanner implements AutoCloseable {
   private void fireTimer(long dueNanos) {
     if (timerDueNanos != null && timerDueNanos == dueNanos) {
       timerDueNanos = null;
-      runIteration(() -> {});
+      runIteration();
     }
   }
 
@@ -282,9 +311,9 @@ final class VolumeScanner implements AutoCloseable {
   }
 
   /** Returns whether more can be done at once. */
-  private boolean runStep(Runnable task) {
+  private boolean runStep(BooleanSupplier step) {
     try {
-      return tryStep(task);
+      return tryStep(step);
     } catch (RuntimeException | Error e) {
       logger.warn("the scan of {} failed", attachment.root(), e);
       // The baselines in memory may include those of a failed commit.
@@ -294,17 +323,13 @@ final class VolumeScanner implements AutoCloseable {
     }
   }
 
-  private boolean tryStep(Runnable task) {
+  private boolean tryStep(BooleanSupplier step) {
     try {
       if (!areBaselinesLoaded) {
         context.baselines().load();
         areBaselinesLoaded = true;
       }
-      task.run();
-      if (schedule.takeDueProbe()) {
-        probeVolume();
-      }
-      return isRunning && advance();
+      return step.getAsBoolean();
     } catch (ScanStoppedException e) {
       stop(new Activity(e.getState(), e.getMessage()));
       if (e.getState() == State.UNAVAILABLE) {
@@ -315,6 +340,13 @@ final class VolumeScanner implements AutoCloseable {
       }
       return false;
     }
+  }
+
+  private boolean probeAndAdvance() {
+    if (schedule.takeDueProbe()) {
+      probeVolume();
+    }
+    return isRunning && advance();
   }
 
   private boolean advance() {

@@ -31,6 +31,7 @@ class FaultyFileSystem implements VolumeFileSystem {
     volatile Hook afterListing = _ -> {};
     volatile Hook beforeOpening = _ -> {};
     volatile Hook beforeReading = _ -> {};
+    volatile Hook beforeWritingMarker = _ -> {};
     volatile UnaryOperator<FileStatus> statusFilter = status -> status;
     volatile boolean isReadOnly;
 
@@ -143,6 +144,7 @@ class FaultyFileSystem implements VolumeFileSystem {
     if (faults.isReadOnly) {
       throw new FileSystemException(MARKER_DIRECTORY, null, "read-only file system");
     }
+    faults.beforeWritingMarker.run(VolumePath.ROOT);
     disk.writeMarker(content);
   }
 

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -96,6 +97,35 @@ class WatcherTest extends ScanTestBase {
 
     assertMatchesDisk(laptop);
     assertThat(laptop.getId("slow/saved")).isEqualTo(id);
+  }
+
+  @Test
+  void savesOnASlowDiskDoNotLimitTheCrawlToOneDirectoryEach() throws IOException {
+    int directoryCount = 200;
+    for (int index = 0; index < directoryCount; index++) {
+      writeFile(index + "/file", "");
+    }
+    AtomicInteger saveCount = new AtomicInteger();
+    laptop.faults.beforeWritingMarker =
+        _ -> {
+          long crawledCount = laptop.replica.getSnapshot().getFileCount() - saveCount.get();
+          if (laptop.faults.listener != null && crawledCount < directoryCount) {
+            String name = "saved" + saveCount.incrementAndGet();
+            writeFile(name, "");
+            laptop.faults.listener.onEntryChanged(VolumePath.parse(name));
+            LockSupport.parkNanos(200_000_000);
+          }
+        };
+    laptop.faults.beforeListing =
+        path -> {
+          if (path.isRoot()) {
+            laptop.faults.beforeWritingMarker.run(path);
+          }
+        };
+    laptop.addVolume(disk, "disk", false);
+
+    assertThat(saveCount).hasValueBetween(1, directoryCount / 2);
+    assertMatchesDisk(laptop);
   }
 
   @Test
