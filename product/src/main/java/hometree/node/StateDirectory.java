@@ -52,7 +52,10 @@ public final class StateDirectory implements AutoCloseable {
           "reserve",
           "store");
 
-  private static final String FORMAT = "hometree state 1";
+  private static final String FORMAT = "hometree state 2";
+
+  /** A subset of {@link #FORMAT}. Its programs would take newer records for damage and drop them. */
+  private static final String PREVIOUS_FORMAT = "hometree state 1";
 
   // Closing any descriptor of a file releases the process's POSIX lock on it, so a second attempt
   // in this process must be refused before it opens the lock file.
@@ -71,7 +74,7 @@ public final class StateDirectory implements AutoCloseable {
     return Files.exists(home.resolve(FORMAT_FILE));
   }
 
-  /** Locks {@code home}, which must hold a device in the current format. */
+  /** Locks {@code home}, which must hold a device in a known format, and upgrades that. */
   static StateDirectory open(Path home) {
     if (!isInitialized(home)) {
       throw new HometreeException(
@@ -81,17 +84,31 @@ public final class StateDirectory implements AutoCloseable {
               + " \"hometree join CODE --name NAME\" first");
     }
     try {
-      if (!new String(Files.readAllBytes(home.resolve(FORMAT_FILE)), UTF_8)
-          .strip()
-          .equals(FORMAT)) {
+      String format = new String(Files.readAllBytes(home.resolve(FORMAT_FILE)), UTF_8);
+      if (!List.of(FORMAT, PREVIOUS_FORMAT).contains(format.strip())) {
         throw new HometreeException(
             ErrorCode.UNSUPPORTED_VERSION,
             "%s has an unknown format (expected \"%s\" in the file \"%s\"): upgrade hometree"
                 .formatted(home, FORMAT, FORMAT_FILE));
       }
-      return lock(home);
+      StateDirectory directory = lock(home);
+      if (format.contains(PREVIOUS_FORMAT)) {
+        directory.overwriteFormat(format.replace(PREVIOUS_FORMAT, FORMAT));
+      }
+      return directory;
     } catch (IOException e) {
       throw createFailure(home, e);
+    }
+  }
+
+  /** Changes one byte in place, which is atomic and needs no free space. Unlocks on a failure. */
+  private void overwriteFormat(String format) throws IOException {
+    try (FileChannel channel = FileChannel.open(path.resolve(FORMAT_FILE), WRITE)) {
+      Channels.newOutputStream(channel).write(format.getBytes(UTF_8));
+      channel.force(true);
+    } catch (IOException e) {
+      close();
+      throw e;
     }
   }
 

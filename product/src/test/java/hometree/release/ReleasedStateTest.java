@@ -55,6 +55,7 @@ class ReleasedStateTest {
         client.get("/v1/list?path=/").requireJson();
         assertThat(describeSettings(client)).isEqualTo(readLines(name + ".settings"));
         assertHoldsRecordsOf(name, device);
+        assertThat(root.resolve(name + "/format")).hasContent("hometree state 2");
         assertThat(device.node().getStatus().warnings())
             .noneMatch(line -> line.contains("damaged"));
       }

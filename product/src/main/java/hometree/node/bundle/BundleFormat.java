@@ -23,7 +23,11 @@ import javax.crypto.spec.SecretKeySpec;
  */
 final class BundleFormat {
   static final byte[] MAGIC = "hometree-bundle\n".getBytes(StandardCharsets.US_ASCII);
-  static final int VERSION = 1;
+  static final int VERSION = 2;
+
+  /** Version 1 has the same layout, and a subset of the encodings and records. */
+  static final int MIN_VERSION = 1;
+
   static final String KEY_CONTEXT = "bundle key 1";
   static final String SIGNATURE_CONTEXT = "bundle 1";
   static final int FILE_KEY_BYTES = 32;

@@ -41,10 +41,10 @@ final class BundleReader {
     }
     try {
       int version = input.readUnsignedByte();
-      if (version != BundleFormat.VERSION) {
+      if (version < BundleFormat.MIN_VERSION || version > BundleFormat.VERSION) {
         throw new HometreeException(
             ErrorCode.INVALID_BUNDLE,
-            "the bundle has format version %d and this device reads version %d: upgrade hometree"
+            "the bundle has format version %d and this device reads up to version %d: upgrade hometree"
                 .formatted(version, BundleFormat.VERSION));
       }
       return BundleHeader.decode(readSection(BundleFormat.MAX_HEADER_BYTES));
