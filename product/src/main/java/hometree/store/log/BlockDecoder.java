@@ -8,6 +8,7 @@ import static hometree.store.log.BlockFormat.HAS_CONTENT_VERSION;
 import static hometree.store.log.BlockFormat.HAS_MODIFIED_AGE;
 import static hometree.store.log.BlockFormat.HAS_PARENTS;
 import static hometree.store.log.BlockFormat.HAS_TAKEN;
+import static hometree.store.log.BlockFormat.HAS_TEMPLATE;
 import static hometree.store.log.BlockFormat.NO_CONTAINER;
 import static hometree.store.log.BlockFormat.PARENT_IS_SUBJECT;
 import static hometree.store.log.BlockFormat.ROLE_MASK;
@@ -17,6 +18,7 @@ import static hometree.store.log.BlockFormat.SAME_KEY;
 import static hometree.store.log.BlockFormat.SAME_MODIFIED;
 import static hometree.store.log.BlockFormat.SAME_SIZE;
 import static hometree.store.log.BlockFormat.TYPE_MASK;
+import static hometree.store.log.BlockFormat.VERSION_2;
 
 import hometree.model.Body;
 import hometree.model.Change;
@@ -43,6 +45,7 @@ final class BlockDecoder {
   private final BlockPredictor predictor;
   private final int revisionCount;
   private final ColumnReader columns;
+  private final DataCoder dataCoder = new DataCoder();
   private final IntArrayList distinctFlags = new IntArrayList();
   private int flags;
   private List<Id> parents = List.of();
@@ -89,7 +92,7 @@ final class BlockDecoder {
     Body body =
         hasFlag(EMPTY_TOMBSTONE)
             ? Body.ofTombstone(type)
-            : readBody(type, key.subject(), timestamp);
+            : readBody(type, key, timestamp);
     if (!type.isDiskEntry()) {
       BodyCodec.validate(key, body);
     }
@@ -144,37 +147,31 @@ final class BlockDecoder {
     return hasFlag(PARENT_IS_SUBJECT) ? List.of(subject) : List.of();
   }
 
-  private Body readBody(RecordType type, Id subject, long timestamp) {
-    Body reference = predictor.getReference(flags);
+  private Body readBody(RecordType type, RecordKey key, long timestamp) {
+    Body reference = predictor.getReference(flags, key);
     Id container = reference.parent();
     byte[] data = reference.data();
     if (!hasFlag(SAME_CONTAINER_AND_DATA)) {
-      data = readData(data);
+      data = hasFlag(HAS_TEMPLATE) ? dataCoder.readFromTemplate(columns) : dataCoder.readLiteral(columns, BlockFormat.getLiteralColumn(flags), data);
       container = hasFlag(NO_CONTAINER) ? Id.NONE : ids.readId(columns, Column.CONTAINER);
     }
     long size = readSize(reference);
     long modified = readModified(reference, timestamp);
-    long taken =
-        hasFlag(HAS_TAKEN)
-            ? predictor.predictTakenSeconds(modified) + columns.readSignedNumber(Column.TAKEN)
-            : Body.NO_DATE;
-    Id contentVersion = hasFlag(CONTENT_VERSION_IS_SUBJECT) ? subject : Id.NONE;
+    long taken = hasFlag(HAS_TAKEN) ? readTaken(modified) : Body.NO_DATE;
+    Id contentVersion = hasFlag(CONTENT_VERSION_IS_SUBJECT) ? key.subject() : Id.NONE;
     if (hasFlag(HAS_CONTENT_VERSION)) {
       contentVersion = ids.readId(columns, Column.CONTENT_VERSION);
     }
     return new Body(type, hasFlag(DELETED), container, data, size, modified, taken, contentVersion);
   }
 
-  private byte[] readData(byte[] reference) {
-    int prefix = columns.getColumn(Column.PREFIX_LENGTH).readCount(reference.length);
-    int suffix = columns.getColumn(Column.SUFFIX_LENGTH).readCount(reference.length - prefix);
-    int middle =
-        columns.getColumn(Column.MIDDLE_LENGTH).readCount(Body.MAX_DATA_BYTES - prefix - suffix);
-    byte[] data = new byte[prefix + middle + suffix];
-    System.arraycopy(reference, 0, data, 0, prefix);
-    columns.getColumn(Column.DATA).readInto(data, prefix, middle);
-    System.arraycopy(reference, reference.length - suffix, data, prefix + middle, suffix);
-    return data;
+  private long readTaken(long modifiedMillis) {
+    long predicted = predictor.predictTakenSeconds(modifiedMillis);
+    if (!hasFlag(VERSION_2)) {
+      return predicted + columns.readSignedNumber(Column.TAKEN);
+    }
+    long difference = columns.readDifference(Column.TAKEN_DIFFERENCE);
+    return difference + (columns.isTagged() ? predictor.getLastTakenSeconds() : predicted);
   }
 
   private long readSize(Body reference) {
@@ -190,8 +187,13 @@ final class BlockDecoder {
     if (hasFlag(SAME_MODIFIED)) {
       return reference.modifiedMillis();
     }
-    return hasFlag(HAS_MODIFIED_AGE)
-        ? timestamp - columns.readNumber(Column.MODIFIED_AGE)
-        : reference.modifiedMillis() + columns.readSignedNumber(Column.MODIFIED);
+    if (hasFlag(HAS_MODIFIED_AGE)) {
+      return timestamp - columns.readNumber(Column.MODIFIED_AGE);
+    }
+    if (!hasFlag(VERSION_2)) {
+      return reference.modifiedMillis() + columns.readSignedNumber(Column.MODIFIED);
+    }
+    long difference = columns.readDifference(Column.MODIFIED_DIFFERENCE);
+    return reference.modifiedMillis() + (columns.isTagged() ? 1000 * difference : difference);
   }
 }

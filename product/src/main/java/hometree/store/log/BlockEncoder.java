@@ -8,6 +8,7 @@ import static hometree.store.log.BlockFormat.HAS_CONTENT_VERSION;
 import static hometree.store.log.BlockFormat.HAS_MODIFIED_AGE;
 import static hometree.store.log.BlockFormat.HAS_PARENTS;
 import static hometree.store.log.BlockFormat.HAS_TAKEN;
+import static hometree.store.log.BlockFormat.HAS_TEMPLATE;
 import static hometree.store.log.BlockFormat.NO_CONTAINER;
 import static hometree.store.log.BlockFormat.PARENT_IS_SUBJECT;
 import static hometree.store.log.BlockFormat.ROLE_SHIFT;
@@ -15,6 +16,7 @@ import static hometree.store.log.BlockFormat.SAME_CONTAINER_AND_DATA;
 import static hometree.store.log.BlockFormat.SAME_KEY;
 import static hometree.store.log.BlockFormat.SAME_MODIFIED;
 import static hometree.store.log.BlockFormat.SAME_SIZE;
+import static hometree.store.log.BlockFormat.VERSION_2;
 
 import hometree.model.Body;
 import hometree.model.Id;
@@ -45,6 +47,7 @@ final class BlockEncoder {
   private final IdCoder ids;
   private final BlockPredictor predictor;
   private final ColumnWriter columns = new ColumnWriter();
+  private final DataCoder dataCoder = new DataCoder();
   private final Int2IntOpenHashMap flagIndexes = new Int2IntOpenHashMap();
   private int revisionCount;
   private int dataBytes;
@@ -69,7 +72,7 @@ final class BlockEncoder {
     int flags =
         writeKeyAndId(
             revision,
-            body.type().getCode() | role.ordinal() << ROLE_SHIFT | (body.deleted() ? DELETED : 0));
+            VERSION_2 | body.type().getCode() | role.ordinal() << ROLE_SHIFT | (body.deleted() ? DELETED : 0));
     columns.writeSignedNumber(
         Column.TIMESTAMP, revision.timestamp() - predictor.predictTimestamp(flags, revision.id()));
     flags |= writeParents(parents, revision.key().subject());
@@ -120,8 +123,8 @@ final class BlockEncoder {
 
   private int writeBody(Revision revision, int keyFlags) {
     Body body = revision.body();
-    Body reference = predictor.getReference(keyFlags);
-    int flags = writeContainerAndData(body, reference);
+    Body reference = predictor.getReference(keyFlags, revision.key());
+    int flags = writeContainerAndData(body, reference, BlockFormat.getLiteralColumn(keyFlags));
     if (body.size() == reference.size()) {
       flags |= SAME_SIZE;
     } else if ((keyFlags & SAME_KEY) != 0) {
@@ -132,8 +135,7 @@ final class BlockEncoder {
     flags |= writeModified(revision, reference);
     if (body.takenSeconds() != Body.NO_DATE) {
       flags |= HAS_TAKEN;
-      columns.writeSignedNumber(
-          Column.TAKEN, body.takenSeconds() - predictor.predictTakenSeconds(body.modifiedMillis()));
+      writeTaken(body);
     }
     if (body.contentVersion().isNone()) {
       return flags;
@@ -145,33 +147,24 @@ final class BlockEncoder {
     return flags | HAS_CONTENT_VERSION;
   }
 
-  private int writeContainerAndData(Body body, Body reference) {
+  private int writeContainerAndData(Body body, Body reference, Column literalColumn) {
     if (body.parent().equals(reference.parent()) && Arrays.equals(body.data(), reference.data())) {
       return SAME_CONTAINER_AND_DATA;
     }
-    writeData(body.data(), reference.data());
+    int flags = dataCoder.writeData(columns, literalColumn, body.data(), reference.data()) ? HAS_TEMPLATE : 0;
     if (body.parent().isNone()) {
-      return NO_CONTAINER;
+      return flags | NO_CONTAINER;
     }
     ids.writeId(columns, Column.CONTAINER, body.parent());
-    return 0;
+    return flags;
   }
 
-  /** Writes the part of {@code data} between the prefix and suffix shared with the reference. */
-  private void writeData(byte[] data, byte[] reference) {
-    int mismatch = Arrays.mismatch(data, reference);
-    int prefix = mismatch < 0 ? data.length : mismatch;
-    int maxSuffix = Math.min(data.length, reference.length) - prefix;
-    int suffix = 0;
-    while (suffix < maxSuffix
-        && data[data.length - 1 - suffix] == reference[reference.length - 1 - suffix]) {
-      suffix++;
-    }
-    int middle = data.length - prefix - suffix;
-    columns.getColumn(Column.PREFIX_LENGTH).writeVarint(prefix);
-    columns.getColumn(Column.SUFFIX_LENGTH).writeVarint(suffix);
-    columns.getColumn(Column.MIDDLE_LENGTH).writeVarint(middle);
-    columns.getColumn(Column.DATA).writeRaw(data, prefix, middle);
+  /** A tagged difference is from the last capture date: a copy or an edit has changed the mtime. */
+  private void writeTaken(Body body) {
+    long fromModified = body.takenSeconds() - predictor.predictTakenSeconds(body.modifiedMillis());
+    long fromLast = body.takenSeconds() - predictor.getLastTakenSeconds();
+    boolean isLastCloser = Math.abs(fromLast) < Math.abs(fromModified) / 2;
+    columns.writeDifference(Column.TAKEN_DIFFERENCE, isLastCloser ? fromLast : fromModified, isLastCloser);
   }
 
   private int writeModified(Revision revision, Body reference) {
@@ -186,7 +179,9 @@ final class BlockEncoder {
       columns.writeNumber(Column.MODIFIED_AGE, age);
       return HAS_MODIFIED_AGE;
     }
-    columns.writeSignedNumber(Column.MODIFIED, delta);
+    // Cameras, archives and some file systems keep only whole seconds.
+    boolean isInSeconds = delta % 1000 == 0;
+    columns.writeDifference(Column.MODIFIED_DIFFERENCE, isInSeconds ? delta / 1000 : delta, isInSeconds);
     return 0;
   }
 

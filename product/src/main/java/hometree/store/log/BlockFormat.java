@@ -1,15 +1,17 @@
 package hometree.store.log;
 
+import hometree.model.RecordType;
+
 /**
  * The layout of a <i>block</i>: a sequence of revisions, split into columns that are delta-coded
  * and compressed separately.
  *
  * <p>A block is the revision count, and for each {@link Column} its length and either its bytes or
- * a zstd frame. A revision's flags say what the other columns hold for it. {@link Column#FLAGS} has
+ * a zstd frame. Empty columns at its end are omitted. A revision's flags say what the other columns hold for it. {@link Column#FLAGS} has
  * their index among the distinct flags of the block, followed by the flags if they are new.
  *
  * <p>A body is coded against a <i>reference</i>: see {@link BlockPredictor}. An {@link IdCoder}
- * codes the IDs.
+ * codes the IDs, and a {@link DataCoder} the names and values.
  */
 final class BlockFormat {
   enum Column {
@@ -32,7 +34,16 @@ final class BlockFormat {
     TAKEN,
     CONTENT_VERSION,
     /** The low bits of the numbers in all other columns: see {@link ColumnWriter#writeNumber}. */
-    LOW_BITS
+    LOW_BITS,
+    // Only revisions with the flag VERSION_2 use the following columns.
+    MODIFIED_DIFFERENCE,
+    VALUE,
+    TAKEN_DIFFERENCE,
+    TEMPLATE,
+    NAME_NUMBER,
+    LAST_NAME_NUMBER,
+    FIRST_PROPERTY_ID,
+    LATER_PROPERTY_ID
   }
 
   /** A revision's role in its record's state. A batch holds only {@link #WINNER}. */
@@ -56,7 +67,13 @@ final class BlockFormat {
       if ((flags & CREATES_SUBJECT) != 0) {
         return Column.SUBJECT;
       }
-      return (flags & DELETED) != 0 ? Column.TOMBSTONE_ID : Column.REVISION_ID;
+      if ((flags & DELETED) != 0) {
+        return Column.TOMBSTONE_ID;
+      }
+      if (usesPropertyColumns(flags)) {
+        return (flags & SAME_KEY) != 0 ? Column.LATER_PROPERTY_ID : Column.FIRST_PROPERTY_ID;
+      }
+      return Column.REVISION_ID;
     }
   }
 
@@ -85,7 +102,13 @@ final class BlockFormat {
   /** The mtime is coded as its distance before the revision's timestamp. */
   static final int HAS_MODIFIED_AGE = 1 << 18;
 
-  static final int MAX_FLAGS = (HAS_MODIFIED_AGE << 1) - 1;
+  /** Absent only in the blocks of version 0.1.0, which stay in logs and are relayed unchanged. */
+  static final int VERSION_2 = 1 << 19;
+
+  /** The name or value is coded by a {@link NameTemplate}. */
+  static final int HAS_TEMPLATE = 1 << 20;
+
+  static final int MAX_FLAGS = (HAS_TEMPLATE << 1) - 1;
 
   static final int MAX_REVISIONS = 1 << 16;
   static final int MAX_COLUMN_BYTES = 8 << 20;
@@ -94,4 +117,13 @@ final class BlockFormat {
   static final long MAX_TIMESTAMP = 1L << 62;
 
   private BlockFormat() {}
+
+  /** Returns the column that holds the literal name or value of a revision with {@code flags}. */
+  static Column getLiteralColumn(int flags) {
+    return usesPropertyColumns(flags) ? Column.VALUE : Column.DATA;
+  }
+
+  private static boolean usesPropertyColumns(int flags) {
+    return (flags & VERSION_2) != 0 && (flags & TYPE_MASK) == RecordType.PROPERTY.getCode();
+  }
 }

@@ -11,11 +11,12 @@ final class ColumnReader {
   private final ByteReader lowBits;
   private long pendingBits;
   private int pendingBitCount;
+  private boolean isTagged;
 
   /** Decompresses the columns, which must be the rest of {@code input}. */
   ColumnReader(ByteReader input) {
     for (int index = 0; index < columns.length; index++) {
-      columns[index] = new ByteReader(ColumnCompression.readColumn(input));
+      columns[index] = new ByteReader(input.hasRemaining() ? ColumnCompression.readColumn(input) : new byte[0]);
     }
     input.expectEnd();
     lowBits = columns[Column.LOW_BITS.ordinal()];
@@ -31,11 +32,7 @@ final class ColumnReader {
       return code;
     }
     int lowBitCount = code / 4 - 2;
-    long value = (4L | (code & 3)) << lowBitCount;
-    value |= readLowBits(Math.min(lowBitCount, Integer.SIZE));
-    return lowBitCount > Integer.SIZE
-        ? value | readLowBits(lowBitCount - Integer.SIZE) << Integer.SIZE
-        : value;
+    return (4L | (code & 3)) << lowBitCount | readLowBits(lowBitCount);
   }
 
   long readSignedNumber(Column column) {
@@ -43,7 +40,25 @@ final class ColumnReader {
     return (value >>> 1) ^ -(value & 1);
   }
 
-  private long readLowBits(int bitCount) {
+  long readDifference(Column column) {
+    int code = getColumn(column).readByte();
+    isTagged = (code & 2) != 0;
+    int lowBitCount = (code >> 2) - 1;
+    long magnitude = lowBitCount < 0 ? 0 : 1L << lowBitCount | readLowBits(lowBitCount);
+    return (code & 1) != 0 ? ~magnitude : magnitude;
+  }
+
+  /** Returns the bit that was written with the last result of {@link #readDifference}. */
+  boolean isTagged() {
+    return isTagged;
+  }
+
+  long readLowBits(int bitCount) {
+    long value = takeBits(Math.min(bitCount, Integer.SIZE));
+    return bitCount > Integer.SIZE ? value | takeBits(bitCount - Integer.SIZE) << Integer.SIZE : value;
+  }
+
+  private long takeBits(int bitCount) {
     for (; pendingBitCount < bitCount; pendingBitCount += Byte.SIZE) {
       pendingBits |= (long) lowBits.readByte() << pendingBitCount;
     }

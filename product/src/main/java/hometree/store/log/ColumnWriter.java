@@ -39,10 +39,7 @@ final class ColumnWriter {
     }
     int lowBitCount = Long.SIZE - 3 - Long.numberOfLeadingZeros(value);
     getColumn(column).writeByte(4 * lowBitCount + 4 + (int) (value >>> lowBitCount));
-    writeLowBits(value, Math.min(lowBitCount, Integer.SIZE));
-    if (lowBitCount > Integer.SIZE) {
-      writeLowBits(value >>> Integer.SIZE, lowBitCount - Integer.SIZE);
-    }
+    writeLowBits(value, lowBitCount);
   }
 
   /** Writes {@code value} in zigzag form. */
@@ -50,15 +47,42 @@ final class ColumnWriter {
     writeNumber(column, (value << 1) ^ (value >> 63));
   }
 
+  /**
+   * Writes the bit length and sign of {@code value} and the caller's bit {@code isTagged} as one
+   * byte in {@code column}, so that a predictable sign costs nothing, and the other bits in {@link
+   * Column#LOW_BITS}.
+   */
+  void writeDifference(Column column, long value, boolean isTagged) {
+    int bitLength = computeBitLength(value);
+    getColumn(column).writeByte(bitLength << 2 | (isTagged ? 2 : 0) | (value < 0 ? 1 : 0));
+    writeLowBits(value ^ (value >> 63), Math.max(0, bitLength - 1));
+  }
+
+  /** Returns the number of bits of {@code value} in two's complement, without the sign: 0 to 63. */
+  static int computeBitLength(long value) {
+    return Long.SIZE - Long.numberOfLeadingZeros(value ^ (value >> 63));
+  }
+
   /** Compresses the columns into {@code output}. Nothing may be written afterwards. */
   void writeTo(ByteWriter output) {
     writeLowBits(0, Byte.SIZE - 1);
-    for (ByteWriter column : columns) {
-      ColumnCompression.writeColumn(output, column.toByteArray());
+    int count = columns.length;
+    while (count > 0 && columns[count - 1].getLength() == 0) {
+      count--;
+    }
+    for (int index = 0; index < count; index++) {
+      ColumnCompression.writeColumn(output, columns[index].toByteArray());
     }
   }
 
-  private void writeLowBits(long value, int bitCount) {
+  void writeLowBits(long value, int bitCount) {
+    appendBits(value, Math.min(bitCount, Integer.SIZE));
+    if (bitCount > Integer.SIZE) {
+      appendBits(value >>> Integer.SIZE, bitCount - Integer.SIZE);
+    }
+  }
+
+  private void appendBits(long value, int bitCount) {
     pendingBits |= (value & ((1L << bitCount) - 1)) << pendingBitCount;
     for (pendingBitCount += bitCount; pendingBitCount >= Byte.SIZE; pendingBitCount -= Byte.SIZE) {
       getColumn(Column.LOW_BITS).writeByte((int) pendingBits);

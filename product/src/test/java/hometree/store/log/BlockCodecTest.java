@@ -1,5 +1,6 @@
 package hometree.store.log;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -29,7 +30,7 @@ class BlockCodecTest {
   private static final StreamHeader STREAM = new StreamHeader(-7, new DeviceId(1, 2), new Id(3, 4));
   private static final int STREAM_COUNT = 20;
   private static final long[] EXTREMES = {
-    0, 1, -1, Long.MAX_VALUE, Long.MIN_VALUE + 1, 1_700_000_000_123L
+    0, 1, -1, Long.MAX_VALUE, Long.MIN_VALUE + 1, 1_700_000_000_123L, 123, -5000
   };
   private static final int MUTATIONS_PER_TRY = Integer.getInteger("hometree.fuzz.mutations", 100);
 
@@ -227,7 +228,7 @@ class BlockCodecTest {
         type,
         random.nextBoolean(),
         random.nextBoolean() ? Id.NONE : generateId(random),
-        data,
+        random.nextBoolean() ? data : DataCoderTest.generateName(random).getBytes(UTF_8),
         generateNumber(random),
         generateNumber(random),
         random.nextBoolean() ? Body.NO_DATE : generateNumber(random),
