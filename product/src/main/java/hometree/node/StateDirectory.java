@@ -54,7 +54,9 @@ public final class StateDirectory implements AutoCloseable {
 
   private static final String FORMAT = "hometree state 2";
 
-  /** A subset of {@link #FORMAT}. Its programs would take newer records for damage and drop them. */
+  /**
+   * A subset of {@link #FORMAT}. Its programs would take newer records for damage and drop them.
+   */
   private static final String PREVIOUS_FORMAT = "hometree state 1";
 
   // Closing any descriptor of a file releases the process's POSIX lock on it, so a second attempt

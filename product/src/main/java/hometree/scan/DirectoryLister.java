@@ -164,7 +164,8 @@ final class DirectoryLister implements AutoCloseable {
         throw new CancellationException("another directory is now at " + directory.path);
       }
       // Records are created in this order, and sorted names compress a quarter better.
-      chunk.sort((first, second) -> Arrays.compareUnsigned(first.name().bytes(), second.name().bytes()));
+      chunk.sort(
+          (first, second) -> Arrays.compareUnsigned(first.name().bytes(), second.name().bytes()));
       List<DiskEntry> entries = chunk;
       chunk = new ArrayList<>();
       try {

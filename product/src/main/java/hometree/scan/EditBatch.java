@@ -25,7 +25,9 @@ final class EditBatch {
 
   private static final long MIN_COMMIT_DELAY_NANOS = Duration.ofMillis(100).toNanos();
 
-  /** A batch fills this many times as long as a commit takes, which leaves the disk to the crawl. */
+  /**
+   * A batch fills this many times as long as a commit takes, which leaves the disk to the crawl.
+   */
   private static final int COMMIT_DELAY_FACTOR = 20;
 
   /** A marker write costs two fsyncs on the user's disk, so a long crawl makes few of them. */

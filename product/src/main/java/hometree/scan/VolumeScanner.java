@@ -104,8 +104,7 @@ final class VolumeScanner implements AutoCloseable {
   /** Begins after the start delay or with the first command, whichever comes first. */
   void start() {
     // A portable drive's bundle may show that this device was rolled back.
-    thread.schedule(
-        context.isPortable() ? Duration.ZERO : startDelay, this::runIteration);
+    thread.schedule(context.isPortable() ? Duration.ZERO : startDelay, this::runIteration);
   }
 
   State getState() {
@@ -268,8 +267,8 @@ final class VolumeScanner implements AutoCloseable {
   }
 
   /**
-   * Runs the tasks that were posted during the previous step. A step can wait for several fsyncs, so
-   * one step per task would limit a crawl to one directory per saved file.
+   * Runs the tasks that were posted during the previous step. A step can wait for several fsyncs,
+   * so one step per task would limit a crawl to one directory per saved file.
    */
   private void runWaitingTasks() {
     for (int count = tasks.size(); count > 0; count--) {

@@ -89,10 +89,7 @@ final class BlockDecoder {
         predictor.predictTimestamp(flags, id) + columns.readSignedNumber(Column.TIMESTAMP);
     require(timestamp <= BlockFormat.MAX_TIMESTAMP, "timestamp");
     parents = readParents(key.subject());
-    Body body =
-        hasFlag(EMPTY_TOMBSTONE)
-            ? Body.ofTombstone(type)
-            : readBody(type, key, timestamp);
+    Body body = hasFlag(EMPTY_TOMBSTONE) ? Body.ofTombstone(type) : readBody(type, key, timestamp);
     if (!type.isDiskEntry()) {
       BodyCodec.validate(key, body);
     }
@@ -152,7 +149,10 @@ final class BlockDecoder {
     Id container = reference.parent();
     byte[] data = reference.data();
     if (!hasFlag(SAME_CONTAINER_AND_DATA)) {
-      data = hasFlag(HAS_TEMPLATE) ? dataCoder.readFromTemplate(columns) : dataCoder.readLiteral(columns, BlockFormat.getLiteralColumn(flags), data);
+      data =
+          hasFlag(HAS_TEMPLATE)
+              ? dataCoder.readFromTemplate(columns)
+              : dataCoder.readLiteral(columns, BlockFormat.getLiteralColumn(flags), data);
       container = hasFlag(NO_CONTAINER) ? Id.NONE : ids.readId(columns, Column.CONTAINER);
     }
     long size = readSize(reference);

@@ -72,7 +72,10 @@ final class BlockEncoder {
     int flags =
         writeKeyAndId(
             revision,
-            VERSION_2 | body.type().getCode() | role.ordinal() << ROLE_SHIFT | (body.deleted() ? DELETED : 0));
+            VERSION_2
+                | body.type().getCode()
+                | role.ordinal() << ROLE_SHIFT
+                | (body.deleted() ? DELETED : 0));
     columns.writeSignedNumber(
         Column.TIMESTAMP, revision.timestamp() - predictor.predictTimestamp(flags, revision.id()));
     flags |= writeParents(parents, revision.key().subject());
@@ -151,7 +154,10 @@ final class BlockEncoder {
     if (body.parent().equals(reference.parent()) && Arrays.equals(body.data(), reference.data())) {
       return SAME_CONTAINER_AND_DATA;
     }
-    int flags = dataCoder.writeData(columns, literalColumn, body.data(), reference.data()) ? HAS_TEMPLATE : 0;
+    int flags =
+        dataCoder.writeData(columns, literalColumn, body.data(), reference.data())
+            ? HAS_TEMPLATE
+            : 0;
     if (body.parent().isNone()) {
       return flags | NO_CONTAINER;
     }
@@ -164,7 +170,8 @@ final class BlockEncoder {
     long fromModified = body.takenSeconds() - predictor.predictTakenSeconds(body.modifiedMillis());
     long fromLast = body.takenSeconds() - predictor.getLastTakenSeconds();
     boolean isLastCloser = Math.abs(fromLast) < Math.abs(fromModified) / 2;
-    columns.writeDifference(Column.TAKEN_DIFFERENCE, isLastCloser ? fromLast : fromModified, isLastCloser);
+    columns.writeDifference(
+        Column.TAKEN_DIFFERENCE, isLastCloser ? fromLast : fromModified, isLastCloser);
   }
 
   private int writeModified(Revision revision, Body reference) {
@@ -181,7 +188,8 @@ final class BlockEncoder {
     }
     // Cameras, archives and some file systems keep only whole seconds.
     boolean isInSeconds = delta % 1000 == 0;
-    columns.writeDifference(Column.MODIFIED_DIFFERENCE, isInSeconds ? delta / 1000 : delta, isInSeconds);
+    columns.writeDifference(
+        Column.MODIFIED_DIFFERENCE, isInSeconds ? delta / 1000 : delta, isInSeconds);
     return 0;
   }
 

@@ -7,8 +7,9 @@ import hometree.model.RecordType;
  * and compressed separately.
  *
  * <p>A block is the revision count, and for each {@link Column} its length and either its bytes or
- * a zstd frame. Empty columns at its end are omitted. A revision's flags say what the other columns hold for it. {@link Column#FLAGS} has
- * their index among the distinct flags of the block, followed by the flags if they are new.
+ * a zstd frame. Empty columns at its end are omitted. A revision's flags say what the other columns
+ * hold for it. {@link Column#FLAGS} has their index among the distinct flags of the block, followed
+ * by the flags if they are new.
  *
  * <p>A body is coded against a <i>reference</i>: see {@link BlockPredictor}. An {@link IdCoder}
  * codes the IDs, and a {@link DataCoder} the names and values.

@@ -16,7 +16,8 @@ final class ColumnReader {
   /** Decompresses the columns, which must be the rest of {@code input}. */
   ColumnReader(ByteReader input) {
     for (int index = 0; index < columns.length; index++) {
-      columns[index] = new ByteReader(input.hasRemaining() ? ColumnCompression.readColumn(input) : new byte[0]);
+      columns[index] =
+          new ByteReader(input.hasRemaining() ? ColumnCompression.readColumn(input) : new byte[0]);
     }
     input.expectEnd();
     lowBits = columns[Column.LOW_BITS.ordinal()];
@@ -55,7 +56,9 @@ final class ColumnReader {
 
   long readLowBits(int bitCount) {
     long value = takeBits(Math.min(bitCount, Integer.SIZE));
-    return bitCount > Integer.SIZE ? value | takeBits(bitCount - Integer.SIZE) << Integer.SIZE : value;
+    return bitCount > Integer.SIZE
+        ? value | takeBits(bitCount - Integer.SIZE) << Integer.SIZE
+        : value;
   }
 
   private long takeBits(int bitCount) {

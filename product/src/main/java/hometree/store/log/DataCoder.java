@@ -29,7 +29,9 @@ final class DataCoder {
       new Object2IntOpenCustomHashMap<>(CharArrays.HASH_STRATEGY);
   private int lastIndex;
 
-  /** Writes {@code data}, as a literal to {@code column}, and returns whether it used a template. */
+  /**
+   * Writes {@code data}, as a literal to {@code column}, and returns whether it used a template.
+   */
   boolean writeData(ColumnWriter columns, Column column, byte[] data, byte[] reference) {
     int mismatch = Arrays.mismatch(data, reference);
     int prefix = mismatch < 0 ? data.length : mismatch;
@@ -44,7 +46,8 @@ final class DataCoder {
       char[] shape = NameTemplate.computeShape(data);
       int index = indexesByShape.getOrDefault(shape, -1);
       if (index >= 0
-          && getTemplate(index).estimateBits(data) + ColumnWriter.computeBitLength(index - lastIndex)
+          && getTemplate(index).estimateBits(data)
+                  + ColumnWriter.computeBitLength(index - lastIndex)
               < LITERAL_BASE_BITS + LITERAL_BITS_PER_BYTE * middle) {
         columns.getColumn(Column.TEMPLATE).writeSignedVarint(index - lastIndex);
         lastIndex = index;

@@ -64,7 +64,8 @@ class DataCoderTest {
         .isLessThan(122 + 3);
     assertThat(measureBits(_ -> "%016x%016x".formatted(random.nextLong(), random.nextLong())))
         .isLessThan(128 + 3);
-    assertThat(measureBits(index -> createUuid.apply(index / 2) + (index % 2 == 0 ? ".heic" : ".mov")))
+    assertThat(
+            measureBits(index -> createUuid.apply(index / 2) + (index % 2 == 0 ? ".heic" : ".mov")))
         .isLessThan(61 + 3);
   }
 
