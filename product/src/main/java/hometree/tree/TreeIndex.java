@@ -21,7 +21,7 @@ final class TreeIndex {
   private static final long MAX_BUDGET_BYTES = 2L << 30;
 
   /** Both indexes take memory until the swap. */
-  private static final long MAX_PREWARM_MILLIS = 5_000;
+  private static final long MAX_CACHE_COPY_MILLIS = 5_000;
 
   private static final int PAGE_PERMITS_PER_PROCESSOR = 3;
 
@@ -111,7 +111,7 @@ final class TreeIndex {
     state.getClutter();
     TreeState current = newestState;
     if (current != null && mapping.appliesTo(current.table)) {
-      long deadline = clock.millis() + MAX_PREWARM_MILLIS;
+      long deadline = clock.millis() + MAX_CACHE_COPY_MILLIS;
       for (CacheSlot slot : current.cache.copySlots()) {
         if (!slot.isDisposable() && clock.millis() < deadline) {
           CacheCopier.copySlot(slot, state, mapping);

@@ -44,6 +44,10 @@ final class BlobColumn {
     return offsets.get(index);
   }
 
+  void readStarts(int[] indexes, int count, long[] target) {
+    offsets.getAll(indexes, count, target);
+  }
+
   byte[] read(int index) {
     long start = getStart(index);
     byte[] value = new byte[(int) (getStart(index + 1) - start)];

@@ -298,6 +298,11 @@ public final class RecordTable {
     return data.getStart(row);
   }
 
+  /** As {@link #readSizes}, for {@link #getDataPosition}. */
+  public void readDataPositions(int[] rows, int count, long[] target) {
+    data.readStarts(rows, count, target);
+  }
+
   /** Copies {@code length} bytes from a {@link #getDataPosition}, for searches over many rows. */
   public void copyDataRange(long position, byte[] target, int length) {
     data.bytes.copy(position, target, length);

@@ -81,6 +81,11 @@ public final class RowColumns {
     return nameHashes.get(row);
   }
 
+  /** Reads {@link #getNameHash} of the first {@code count} of {@code rows} into {@code target}. */
+  public void readNameHashes(int[] rows, int count, int[] target) {
+    nameHashes.getAll(rows, count, target);
+  }
+
   /**
    * Returns the first 8 bytes of the name's {@link NaturalKey}. Where two prefixes differ, {@link
    * Long#compareUnsigned} gives the order of the names.
@@ -92,6 +97,11 @@ public final class RowColumns {
   /** Returns the row's code in {@link ExtensionCodes}. */
   public int getExtensionCode(int row) {
     return (char) (extensionCodes.get(row >>> 1) >>> getCodeShift(row));
+  }
+
+  /** Reads the codes of the 64 rows from {@code 64 * wordIndex}, two to a value, low half first. */
+  public void readExtensionCodes(int wordIndex, int[] codePairs) {
+    extensionCodes.readBlock(wordIndex * Long.SIZE / 2, codePairs);
   }
 
   public Kind getKind(int row) {

@@ -77,31 +77,12 @@ public final class CopyGroups {
   public RoaringBitmap selectPreferredRows(RoaringBitmap rows) {
     long[] words = BitSetUtil.toLongArray(rows);
     long[] selected = words.clone();
-    ParallelBlocks.Worker worker =
-        (from, to) -> {
-          for (int firstRow = from; firstRow < to; firstRow += Long.SIZE) {
-            for (long rest = words[firstRow / Long.SIZE]; rest != 0; rest &= rest - 1) {
-              if (hasPreferredMember(firstRow + Long.numberOfTrailingZeros(rest), words)) {
-                selected[firstRow / Long.SIZE] &= ~Long.lowestOneBit(rest);
-              }
-            }
-          }
-        };
-    ParallelBlocks.processRange(executor, 0, words.length * Long.SIZE, () -> worker);
+    ParallelBlocks.processRange(
+        executor,
+        0,
+        words.length * Long.SIZE,
+        () -> new PreferredRowSelector(links, words, selected));
     return BitSetUtil.bitmapOf(selected);
-  }
-
-  /** The walk ends at the nearest member in {@code words}, so a whole group takes linear time. */
-  private boolean hasPreferredMember(int row, long[] words) {
-    for (long link = links.getValue(row); link != 0 && !GroupLinks.isFirst(link); ) {
-      int previous = GroupLinks.getPreviousRow(link);
-      if (previous / Long.SIZE < words.length
-          && (words[previous / Long.SIZE] >>> previous & 1) != 0) {
-        return true;
-      }
-      link = links.getValue(previous);
-    }
-    return false;
   }
 
   public boolean isGrouped(int row) {

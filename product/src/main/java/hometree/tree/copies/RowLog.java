@@ -52,7 +52,21 @@ final class RowLog {
 
   /** Returns the last value that the first {@code prefixLength} entries give {@code row}, or 0. */
   long getValue(int row, int prefixLength) {
-    int entry = newestEntries.get(row);
+    return findValue(newestEntries.get(row), prefixLength);
+  }
+
+  /** Reads {@link #getValue} of {@code count} rows, in short loops whose cache misses overlap. */
+  void readValues(int[] rows, int count, int prefixLength, long[] values) {
+    for (int index = 0; index < count; index++) {
+      values[index] = newestEntries.get(rows[index]);
+    }
+    for (int index = 0; index < count; index++) {
+      values[index] = findValue((int) values[index], prefixLength);
+    }
+  }
+
+  private long findValue(int newestEntry, int prefixLength) {
+    int entry = newestEntry;
     while (entry >= prefixLength) {
       entry = (int) entries.get(2 * entry);
     }

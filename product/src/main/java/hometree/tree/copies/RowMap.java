@@ -100,6 +100,14 @@ public final class RowMap {
     return overrides.isEmpty() ? value : overrides.getOrDefault(row, value);
   }
 
+  /** Reads {@link #getValue} of the first {@code count} of {@code rows} into {@code values}. */
+  void readValues(int[] rows, int count, long[] values) {
+    log.readValues(rows, count, entryCount, values);
+    for (int index = 0; index < count && !overrides.isEmpty(); index++) {
+      values[index] = overrides.getOrDefault(rows[index], values[index]);
+    }
+  }
+
   /** Returns at least the rows that {@code other} maps to another value. */
   RoaringBitmap findDifferences(RowMap other) {
     IntArrayList rows = new IntArrayList();

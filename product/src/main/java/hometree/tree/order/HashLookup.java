@@ -165,11 +165,13 @@ final class HashLookup {
     BitSet filter = new BitSet(filterMask + 1);
     openHashes.forEach(hash -> filter.set(hash & filterMask));
     int[] batch = new int[Math.min(rowCount, RangeScanner.BATCH_ROWS)];
+    int[] hashes = new int[batch.length];
     for (BatchIterator iterator = unsortedRows.getBatchIterator();
         iterator.hasNext() && !openHashes.isEmpty(); ) {
       int length = iterator.nextBatch(batch);
+      columns.readNameHashes(batch, length, hashes);
       for (int i = 0; i < length; i++) {
-        int hash = columns.getNameHash(batch[i]);
+        int hash = hashes[i];
         if (filter.get(hash & filterMask) && openHashes.contains(hash) && !visitor.test(batch[i])) {
           openHashes.remove(hash);
         }

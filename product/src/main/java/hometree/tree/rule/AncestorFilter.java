@@ -34,10 +34,7 @@ final class AncestorFilter implements RowFilter {
       Pattern term, ReplicaSnapshot snapshot, RowColumns columns, DirectoryResolver resolver) {
     AncestorFilter filter = new AncestorFilter(snapshot, columns, resolver);
     ParallelBlocks.processRange(
-        columns.getExecutor(),
-        0,
-        snapshot.getRowCount(),
-        () -> filter.new Marker(createNameTest(term, snapshot.getTable())));
+        columns.getExecutor(), 0, snapshot.getRowCount(), () -> filter.new Marker(term));
     return filter;
   }
 
@@ -68,24 +65,25 @@ final class AncestorFilter implements RowFilter {
   private final class Marker implements ParallelBlocks.Worker, IntConsumer {
     private final RecordTable table = snapshot.getTable();
     private final IntPredicate nameTest;
+    private final RowFilter substringFilter;
     private final IntArrayList pendingRows = new IntArrayList();
     private int container;
     private int wordIndex;
     private long bits;
 
-    Marker(IntPredicate nameTest) {
-      this.nameTest = nameTest;
+    Marker(Pattern term) {
+      nameTest = createNameTest(term, table);
+      substringFilter =
+          ColumnFilters.createNameFilter(columns, new Glob(term.glob(), Glob.Matching.WORDS));
     }
 
     @Override
     public void processBlock(int from, int to) {
       for (int firstRow = from; firstRow < to; firstRow += Long.SIZE) {
-        for (long rest = columns.getDirectoryWord(firstRow / Long.SIZE);
-            rest != 0;
-            rest &= rest - 1) {
+        for (long rest = findCandidates(firstRow, to); rest != 0; rest &= rest - 1) {
           int row = firstRow + Long.numberOfTrailingZeros(rest);
           // A deleted directory is shown while it has live descendants.
-          if (row < to && nameTest.test(row) && snapshot.findRow(table.getRecord(row)) == row) {
+          if (nameTest.test(row) && snapshot.findRow(table.getRecord(row)) == row) {
             markSubtree(row);
           }
         }
@@ -105,6 +103,17 @@ final class AncestorFilter implements RowFilter {
           && resolver.getParentContainer(table.getRecord(row)) == container) {
         pendingRows.add(row);
       }
+    }
+
+    /** Returns the directories in one word, below row {@code to}, whose names may have the text. */
+    private long findCandidates(int firstRow, int to) {
+      long directories =
+          columns.getDirectoryWord(firstRow / Long.SIZE)
+              & (-1L >>> Math.max(0, firstRow + Long.SIZE - to));
+      long plainRows = directories & ~columns.getSearchFoldingWord(firstRow / Long.SIZE);
+      return NameFilter.isDense(plainRows)
+          ? (directories & ~plainRows) | substringFilter.filterWord(firstRow, plainRows)
+          : directories;
     }
 
     private void markSubtree(int rootRow) {

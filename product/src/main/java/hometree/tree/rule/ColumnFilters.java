@@ -57,11 +57,14 @@ final class ColumnFilters {
   }
 
   static RowFilter createSizeFilter(RecordTable table, long min, long max) {
+    int[] rows = new int[Long.SIZE];
+    long[] sizes = new long[Long.SIZE];
     return (firstRow, candidates) -> {
+      int count = listRows(firstRow, candidates, rows);
+      table.readSizes(rows, count, sizes);
       long matches = 0;
-      for (long rest = candidates; rest != 0; rest &= rest - 1) {
-        int bit = Long.numberOfTrailingZeros(rest);
-        matches |= testRange(table.getSize(firstRow + bit), min, max) << bit;
+      for (int index = 0; index < count; index++) {
+        matches |= testRange(sizes[index], min, max) << rows[index];
       }
       return matches;
     };
@@ -74,20 +77,25 @@ final class ColumnFilters {
     long max =
         days.max() == Scale.EPOCH_DAYS.max ? 1L << 60 : (days.max() + 1) * SECONDS_PER_DAY - 1;
     boolean usesCameraDate = days.key() == Key.TAKEN;
+    int[] rows = new int[Long.SIZE];
+    long[] takenSeconds = new long[Long.SIZE];
     return (firstRow, candidates) -> {
+      int count = listRows(firstRow, candidates, rows);
+      if (usesCameraDate) {
+        table.readTakenSeconds(rows, count, takenSeconds);
+      }
       long matches = 0;
-      for (long rest = candidates; rest != 0; rest &= rest - 1) {
-        int bit = Long.numberOfTrailingZeros(rest);
-        long seconds = usesCameraDate ? table.getTakenSeconds(firstRow + bit) : Body.NO_DATE;
+      for (int index = 0; index < count; index++) {
+        long seconds = usesCameraDate ? takenSeconds[index] : Body.NO_DATE;
         if (seconds == Body.NO_DATE) {
-          long millis = table.getModifiedMillis(firstRow + bit);
+          long millis = table.getModifiedMillis(rows[index]);
           seconds = millis / 1000;
           // The zone's offset can change the answer only near a bound, and is slow to look up.
           if (isNearBound(seconds, min) || isNearBound(seconds, max)) {
             seconds = times.toLocalSeconds(millis);
           }
         }
-        matches |= testRange(seconds, min, max) << bit;
+        matches |= testRange(seconds, min, max) << rows[index];
       }
       return matches;
     };
@@ -104,14 +112,26 @@ final class ColumnFilters {
   }
 
   private static RowFilter createCodeFilter(RowColumns columns, byte[] isMatchByCode) {
+    int[] codePairs = new int[Long.SIZE / 2];
     return (firstRow, candidates) -> {
+      columns.readExtensionCodes(firstRow / Long.SIZE, codePairs);
       long matches = 0;
       for (long rest = candidates; rest != 0; rest &= rest - 1) {
         int bit = Long.numberOfTrailingZeros(rest);
-        matches |= (long) isMatchByCode[columns.getExtensionCode(firstRow + bit)] << bit;
+        char code = (char) (codePairs[bit >>> 1] >>> ((bit & 1) * Character.SIZE));
+        matches |= (long) isMatchByCode[code] << bit;
       }
       return matches;
     };
+  }
+
+  /** Writes the rows of {@code candidates} to {@code rows}, and returns their number. */
+  private static int listRows(int firstRow, long candidates, int[] rows) {
+    int count = 0;
+    for (long rest = candidates; rest != 0; rest &= rest - 1) {
+      rows[count++] = firstRow + Long.numberOfTrailingZeros(rest);
+    }
+    return count;
   }
 
   private static boolean isNearBound(long seconds, long bound) {

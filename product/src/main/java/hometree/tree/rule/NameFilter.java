@@ -31,6 +31,8 @@ final class NameFilter implements RowFilter {
   private final IntFunction<long[]> stateFunction;
   private final RowFilter foldingFilter;
   private final byte[] bytes;
+  private final int[] rows = new int[Long.SIZE + 1];
+  private final long[] positions = new long[Long.SIZE + 1];
 
   /**
    * Creates a filter.
@@ -53,10 +55,15 @@ final class NameFilter implements RowFilter {
         });
   }
 
+  /** Returns whether {@code candidates} are enough for this to be faster than reading each. */
+  static boolean isDense(long candidates) {
+    return Long.bitCount(candidates) >= MIN_BULK_ROWS;
+  }
+
   @Override
   public long filterWord(int firstRow, long candidates) {
     long plainRows = candidates & ~glob.getFoldingWord(columns, firstRow / Long.SIZE);
-    if (Long.bitCount(plainRows) < MIN_BULK_ROWS) {
+    if (!isDense(plainRows)) {
       return foldingFilter.filterWord(firstRow, candidates);
     }
     int fromRow = firstRow + Long.numberOfTrailingZeros(plainRows);
@@ -68,14 +75,21 @@ final class NameFilter implements RowFilter {
     }
     table.copyDataRange(start, bytes, (int) length);
     long matches = foldingFilter.filterWord(firstRow, candidates & ~plainRows);
-    int hit = -1;
+    int hit = findPossibleLiteral(0, (int) length);
+    if (hit > length) {
+      return matches;
+    }
+    for (int row = fromRow; row <= toRow; row++) {
+      rows[row - fromRow] = row;
+    }
+    table.readDataPositions(rows, toRow - fromRow + 1, positions);
     for (long rest = plainRows; rest != 0 && hit <= length; rest &= rest - 1) {
       int row = firstRow + Long.numberOfTrailingZeros(rest);
-      int from = (int) (table.getDataPosition(row) - start);
+      int from = (int) (positions[row - fromRow] - start);
       if (hit < from) {
         hit = findPossibleLiteral(from, (int) length);
       }
-      int to = from + table.getDataLength(row);
+      int to = (int) (positions[row - fromRow + 1] - start);
       if (hit + literal.length <= to
           && glob.matchesSuffix(stateFunction.apply(row), bytes, from, to)) {
         matches |= 1L << row;

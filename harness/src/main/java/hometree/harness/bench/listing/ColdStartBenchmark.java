@@ -27,6 +27,7 @@ import java.util.concurrent.locks.LockSupport;
 public final class ColdStartBenchmark {
   private static final int FOLDER_COUNT = 200;
   private static final int PAGE_COUNT = 50;
+  private static final int REPEAT_COUNT = 16;
   private static final long PAGE_INTERVAL_NANOS = 100_000_000;
   private static final List<String> KINDS = List.of("photo", "video", "document", "audio");
   private static final List<String> SEARCHES = List.of("kind:photo", "4711", "report", "img");
@@ -86,8 +87,10 @@ public final class ColdStartBenchmark {
       before = getCpuMillis();
     }
     System.out.println("CPU ms until idle: " + getCpuMillis());
-    for (int repeat = 0; repeat < 16; repeat++) {
-      for (String rule : SEARCHES) {
+    for (String rule : SEARCHES) {
+      long startCpuMillis = 0;
+      for (int repeat = 0; repeat < 2 * REPEAT_COUNT; repeat++) {
+        startCpuMillis = repeat == REPEAT_COUNT ? getCpuMillis() : startCpuMillis;
         long start = System.nanoTime();
         // The extra term makes each rule new to the cache.
         int count =
@@ -96,6 +99,8 @@ public final class ColdStartBenchmark {
                 .totalCount();
         latencies.recordSince("search " + rule + " (" + count + ")", start);
       }
+      System.out.println(
+          "CPU ms per warm " + rule + ": " + (getCpuMillis() - startCpuMillis) / REPEAT_COUNT);
     }
     latencies
         .summarizeLatencies()
