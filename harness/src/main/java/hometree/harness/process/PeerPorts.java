@@ -24,7 +24,10 @@ final class PeerPorts {
   private static final int PORT_LIMIT = 16_000;
   private static final int MAX_ATTEMPTS = 1_000;
 
-  /** Holding the UDP port of the same number keeps any harness process from assigning it again. */
+  /** A device binds its port for UDP too, so a reservation holds the UDP port this far below. */
+  private static final int RESERVATION_OFFSET = PORT_LIMIT - FIRST_PORT;
+
+  /** Each socket keeps any harness process from assigning its port again. */
   private static final List<DatagramSocket> RESERVATIONS = new ArrayList<>();
 
   private PeerPorts() {}
@@ -56,7 +59,8 @@ final class PeerPorts {
 
   private static boolean tryReservePort(int port) throws IOException {
     try {
-      return RESERVATIONS.add(new DatagramSocket(port, InetAddress.getLoopbackAddress()));
+      return RESERVATIONS.add(
+          new DatagramSocket(port - RESERVATION_OFFSET, InetAddress.getLoopbackAddress()));
     } catch (BindException e) {
       return false;
     }
