@@ -41,7 +41,7 @@ That was also true and is fixed, but the seed still failed.
 
 ## What it does not cover
 
-File content, the scanner, TLS and RocksDB itself.
+Reads from peers, TLS and RocksDB itself. [Scanners and files](simulated-files.md) came later.
 
 ## Stalled recoveries
 

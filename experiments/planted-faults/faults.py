@@ -114,8 +114,8 @@ IDENTITY_FAULTS = {
         SIMULATE_FILES),
     "read-changed-file": Fault(
         "scan/VerifiedFiles.java", "status.isUnchangedIn(file.readStatus())", "true", SIMULATE_FILES),
-    "compact-damaged-index": Fault(
-        "store/index/IndexCompaction.java", "source.verifyPages(checkCancelled);", ""),
+    "trust-damaged-pages": Fault(
+        "store/index/Page.java", "computeChecksum(appendedLength) == (int) appendedChecksum.getValue()", "true"),
 }
 
 REFUSAL_FAULTS = {
