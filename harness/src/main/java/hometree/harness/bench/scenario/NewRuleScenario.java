@@ -12,12 +12,16 @@ import hometree.harness.bench.load.OpenLoopLoad;
 import hometree.harness.client.Page;
 import hometree.harness.client.PageQuery;
 import hometree.harness.verify.ListedFile;
+import hometree.harness.workload.FileKind;
+import hometree.harness.workload.VolumeModel;
 import java.time.Duration;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -40,6 +44,7 @@ final class NewRuleScenario {
   private final BenchContext context;
   private final BenchHousehold household;
   private final List<CheckedRule> rules = new ArrayList<>();
+  private final Map<String, Long> nasPhotoTakenSeconds = new HashMap<>();
   private final Queue<Answer> answers = new ConcurrentLinkedQueue<>();
 
   NewRuleScenario(BenchContext context) {
@@ -128,22 +133,30 @@ final class NewRuleScenario {
             && file.path().matches(".*[/ _.(-]" + digits + "([ _.)-].*)?/.*"));
   }
 
-  /** The photos on the NAS are never edited, so their capture date is their mtime in UTC. */
   private CheckedRule createCaptureDateRule(LocalDate firstDay) {
     LocalDate lastDay = firstDay.plusYears(1).minusDays(1);
-    long startMillis = firstDay.atStartOfDay().toInstant(ZoneOffset.UTC).toEpochMilli();
-    long endMillis = lastDay.plusDays(1).atStartOfDay().toInstant(ZoneOffset.UTC).toEpochMilli();
-    String nasPath = household.getNas().plan().getTreePath();
+    long startSeconds = firstDay.atStartOfDay().toEpochSecond(ZoneOffset.UTC);
+    long endSeconds = lastDay.plusDays(1).atStartOfDay().toEpochSecond(ZoneOffset.UTC);
     return new CheckedRule(
         "device:nas kind:photo taken:" + firstDay + ".." + lastDay,
-        (file, name) ->
-            file.modifiedMillis() >= startMillis
-                && file.modifiedMillis() < endMillis
-                && name.endsWith(".jpg")
-                && file.path().startsWith(nasPath));
+        (file, _) -> {
+          Long takenSeconds = nasPhotoTakenSeconds.get(file.path());
+          return takenSeconds != null && takenSeconds >= startSeconds && takenSeconds < endSeconds;
+        });
+  }
+
+  private void loadCaptureDates() {
+    BenchDevice nas = household.getNas();
+    VolumeModel model = nas.volume().getModel();
+    model.forEachFile(file -> {
+      if (file.kind() == FileKind.PHOTO) {
+        nasPhotoTakenSeconds.put(nas.plan().getTreePath() + model.getFilePath(file), file.takenSeconds());
+      }
+    });
   }
 
   private void checkAnswers() {
+    loadCaptureDates();
     long[] expectedCounts = new long[rules.size()];
     household
         .getExpectedListing()
