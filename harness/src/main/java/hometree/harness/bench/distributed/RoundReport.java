@@ -8,15 +8,9 @@ import hometree.harness.bench.scenario.Rounds;
 import java.util.Comparator;
 import java.util.DoubleSummaryStatistics;
 import java.util.List;
-import java.util.function.Predicate;
 
 /** Combines the results of all drivers. */
 final class RoundReport {
-  private static final Predicate<JsonNode> SOURCE = line -> line.path("is_source").asBoolean();
-  private static final Predicate<JsonNode> AWAKE = line -> !line.path("woke_later").asBoolean();
-  private static final Predicate<JsonNode> COMPUTER =
-      line -> !line.path("class").asText().equals("phone");
-
   private RoundReport() {}
 
   /** The result is verified if all devices passed their check with the same IDs and revisions. */
@@ -41,17 +35,22 @@ final class RoundReport {
   }
 
   private static ObjectNode summarizeRound(List<JsonNode> lines, int changeCount) {
-    JsonNode laptop = lines.stream().filter(SOURCE).findFirst().orElseThrow();
+    JsonNode laptop = selectLines(lines, "is_source", true).getFirst();
+    List<JsonNode> awake = selectLines(lines, "woke_later", false);
+    List<JsonNode> sleepers = selectLines(lines, "woke_later", true);
+    List<JsonNode> computers =
+        awake.stream().filter(line -> !line.path("class").asText().equals("phone")).toList();
     ObjectNode figures = Json.createObject().put("outage", laptop.path("outage").asText());
     figures.put("outage_seconds", laptop.path("outage_seconds").asDouble());
-    figures.put("late_seconds", collectValues(lines, _ -> true, "late_seconds").getMax());
-    figures.put("seconds", collectValues(lines, AWAKE, "seconds").getMax());
-    figures.put("tcp_seconds", collectValues(lines, AWAKE, "tcp_seconds").getMax());
-    figures.put("computer_seconds", collectValues(lines, AWAKE.and(COMPUTER), "seconds").getMax());
-    if (!lines.stream().allMatch(AWAKE)) {
-      figures.put("wake_seconds", collectValues(lines, AWAKE.negate(), "seconds").getMax());
+    figures.put("late_seconds", collectValues(lines, "late_seconds").getMax());
+    figures.put("seconds", collectValues(awake, "seconds").getMax());
+    figures.put("tcp_seconds", collectValues(awake, "tcp_seconds").getMax());
+    figures.put("computer_seconds", collectValues(computers, "seconds").getMax());
+    if (!sleepers.isEmpty()) {
+      figures.put("wake_seconds", collectValues(sleepers, "seconds").getMax());
     }
-    double backlogBytes = collectValues(lines, SOURCE.negate(), "bytes_received").getMin();
+    double backlogBytes =
+        collectValues(selectLines(lines, "is_source", false), "bytes_received").getMin();
     return figures
         .put("bytes_per_change", Rounds.computeRatio(backlogBytes, changeCount))
         .put(
@@ -59,11 +58,11 @@ final class RoundReport {
             Rounds.computeRatio(laptop.path("bytes_sent").asDouble(), backlogBytes));
   }
 
-  private static DoubleSummaryStatistics collectValues(
-      List<JsonNode> lines, Predicate<JsonNode> filter, String name) {
-    return lines.stream()
-        .filter(filter)
-        .mapToDouble(line -> line.path(name).asDouble())
-        .summaryStatistics();
+  private static List<JsonNode> selectLines(List<JsonNode> lines, String name, boolean value) {
+    return lines.stream().filter(line -> line.path(name).asBoolean() == value).toList();
+  }
+
+  private static DoubleSummaryStatistics collectValues(List<JsonNode> lines, String name) {
+    return lines.stream().mapToDouble(line -> line.path(name).asDouble()).summaryStatistics();
   }
 }

@@ -150,7 +150,8 @@ final class NewRuleScenario {
     VolumeModel model = nas.volume().getModel();
     model.forEachFile(file -> {
       if (file.kind() == FileKind.PHOTO) {
-        nasPhotoTakenSeconds.put(nas.plan().getTreePath() + model.getFilePath(file), file.takenSeconds());
+        nasPhotoTakenSeconds.put(
+            nas.plan().getTreePath() + model.getFilePath(file), file.takenSeconds());
       }
     });
   }
