@@ -7,6 +7,15 @@ type Attributes = Record<
 >;
 type Query = Record<string, string | number | boolean | undefined>;
 
+type RequestOptions = {
+  query?: Query;
+  body?: BodyInit;
+  headers?: Record<string, string>;
+  signal?: AbortSignal;
+};
+/** Resolves to a successful response; rejects with an ApiError, or the abort reason of `signal`. */
+type Transport = (method: string, operation: string, options: RequestOptions) => Promise<Response>;
+
 /** What is listed: exactly one member is set. */
 type Source = { path?: string; rule?: string };
 /** Whose details are shown: exactly one member is set. */
@@ -68,6 +77,9 @@ interface Page<Item> {
 interface EntryPage extends Page<Entry> {
   offset: number;
   clutter_count?: number;
+  /** Offline: the entries that are left out because the stored ones are older than those seen. */
+  unsynced_count?: number;
+  name_search?: { isTruncated: boolean };
   reference_date?: string;
 }
 
@@ -91,6 +103,8 @@ interface Entry {
   tags?: string[];
   rating?: string;
   copy_count?: number;
+  /** Whether this phone has an edit of the entry that is not delivered. */
+  pending?: boolean;
 }
 
 interface Details extends Entry {
@@ -250,7 +264,7 @@ interface Lan {
   enabled: boolean;
   urls: string[];
   error: string | null;
-  clients: { name: string; paired_at: string }[];
+  clients: { name: string; paired_at: string; folders: string[]; read_only: boolean }[];
 }
 
 interface Pairing {

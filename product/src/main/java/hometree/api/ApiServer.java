@@ -2,6 +2,9 @@ package hometree.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import hometree.api.offline.ServiceWorkerEndpoints;
+import hometree.api.offline.DeliveryEndpoints;
+import hometree.api.offline.ExportEndpoints;
 import hometree.api.access.Credential;
 import hometree.api.access.HostPolicy;
 import hometree.api.access.LoginCodes;
@@ -97,6 +100,9 @@ public final class ApiServer implements AutoCloseable {
                 new MetricsEndpoints(node, metrics),
                 new LoginEndpoints(loginCodes, owner, url),
                 new LanEndpoints(node.getTree(), lan, loginCodes),
+new ExportEndpoints(node),
+new DeliveryEndpoints(node.getTree()),
+new ServiceWorkerEndpoints(),
                 new WebDavEndpoints(node),
                 new ResourceEndpoints())
             .flatMap(endpoints -> endpoints.getRoutes().stream())

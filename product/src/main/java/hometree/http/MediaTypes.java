@@ -17,6 +17,7 @@ public final class MediaTypes {
           "mkv", "video/x-matroska",
           "flac", "audio/flac",
           "webm", "video/webm",
+          "webmanifest", "application/manifest+json",
           "md", "text/markdown");
 
   private MediaTypes() {}

@@ -1,5 +1,7 @@
 package hometree.replication;
 
+import hometree.model.Fields;
+import java.util.function.Predicate;
 import hometree.model.Body;
 import hometree.model.Change;
 import hometree.model.DeviceId;
@@ -45,6 +47,8 @@ public final class Transaction {
 
   /** The leaves of each record that has uncommitted changes other than its creation. */
   private final Map<RecordKey, RecordState> changedRecords = new HashMap<>();
+
+  private @Nullable Predicate<Id> baseTest;
 
   Transaction(
       ReplicaSnapshot snapshot, StreamHeader stream, long wallClockMillis, Runnable changeGuard) {
@@ -95,6 +99,13 @@ public final class Transaction {
 
   /** Returns those of {@code leaves}, winner first, that an edit to {@code body} supersedes. */
   public List<Id> selectParents(List<Revision> leaves, Body body) {
+    Predicate<Id> isBase = baseTest;
+    if (isBase != null && !leaves.isEmpty() && Fields.isAnnotation(leaves.getFirst().key().field())) {
+      return leaves.stream()
+          .filter(leaf -> isBase.test(leaf.id()) || leaf.body().equals(body))
+          .map(Revision::id)
+          .toList();
+    }
     List<Id> parents = new ArrayList<>(1);
     int ownLosers = 0;
     for (Revision leaf : leaves) {
@@ -105,6 +116,19 @@ public final class Transaction {
       }
     }
     return parents;
+  }
+
+  /**
+   * Runs {@code function} for a client that had seen only the revisions that {@code isBase} accepts.
+   * Its edits of annotations are concurrent with all other leaves.
+   */
+  public <T> T runWithBase(Predicate<Id> isBase, Function<Transaction, T> function) {
+    baseTest = isBase;
+    try {
+      return function.apply(this);
+    } finally {
+      baseTest = null;
+    }
   }
 
   /** Returns those of {@code leaves} that have the body of one of the leaves {@code ids}. */
@@ -263,7 +287,8 @@ public final class Transaction {
     return isUncommitted(revision) ? stream.device() : snapshot.getAuthor(revision);
   }
 
-  private Id getNextId() {
+  /** Returns the ID that the next revision gets. */
+  public Id getNextId() {
     return new Id(stream.stream(), firstSequence + changes.size());
   }
 }

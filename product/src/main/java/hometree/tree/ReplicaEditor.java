@@ -31,7 +31,14 @@ final class ReplicaEditor implements TreeEditor {
   /** Makes each change of folders see the previous one, which a shared group commit would hide. */
   private final ReentrantLock folderLock = new ReentrantLock();
 
+  private final @Nullable DeliveryReceipt receipt;
+
   ReplicaEditor(Replica replica, Supplier<TreeState> getState) {
+    this(replica, getState, null);
+  }
+
+  private ReplicaEditor(Replica replica, Supplier<TreeState> getState, @Nullable DeliveryReceipt receipt) {
+    this.receipt = receipt;
     this.replica = replica;
     this.getState = getState;
   }
@@ -41,6 +48,22 @@ final class ReplicaEditor implements TreeEditor {
     TreeState state = getState.get();
     List<Edit> normalized = AttributeWriter.normalizeEdits(state, edits);
     write(transaction -> normalized.forEach(new AttributeWriter(state, transaction)::writeEdit));
+  }
+
+  @Override
+  public boolean deliverEdit(Delivery delivery, Consumer<TreeEditor> edit) {
+    // The lock also makes a repeated delivery wait for the receipt of the first.
+    folderLock.lock();
+    try {
+      DeliveryReceipt storedReceipt = new DeliveryReceipt(replica.getStore(), delivery);
+      if (storedReceipt.isApplied()) {
+        return false;
+      }
+      edit.accept(new ReplicaEditor(replica, getState, storedReceipt));
+      return true;
+    } finally {
+      folderLock.unlock();
+    }
   }
 
   @Override
@@ -156,8 +179,12 @@ final class ReplicaEditor implements TreeEditor {
     }
   }
 
+  private <T> T runTransaction(Function<Transaction, T> function) {
+    return replica.write(transaction -> receipt == null ? function.apply(transaction) : receipt.applyEdit(transaction, function));
+  }
+
   private void write(Consumer<Transaction> action) {
-    replica.write(transaction -> {
+    runTransaction(transaction -> {
       action.accept(transaction);
       return true;
     });
@@ -174,7 +201,7 @@ final class ReplicaEditor implements TreeEditor {
     folderLock.lock();
     try {
       TreeState state = getState.get();
-      return replica.write(transaction -> function.apply(new FolderWriter(state, transaction)));
+      return runTransaction(transaction -> function.apply(new FolderWriter(state, transaction)));
     } finally {
       folderLock.unlock();
     }

@@ -99,6 +99,11 @@ final class ScopedView implements TreeReader {
   }
 
   @Override
+  public TreeWalker createWalker() {
+    return new TreeWalker(state, this, this::findContents);
+  }
+
+  @Override
   public void authorizeEdit(Id id) {
     requireInScope(resolveLocation(id.toString()));
   }
@@ -145,16 +150,16 @@ final class ScopedView implements TreeReader {
   }
 
   private Contents getContents(String path) {
-    Location location = resolvePath(path);
-    Contents contents =
-        scope.containsLocation(location)
-            ? navigator.findContents(location)
-            : listAncestor(location);
+    Contents contents = findContents(resolvePath(path));
     if (contents == null) {
       throw new HometreeException(
           ErrorCode.NOT_A_DIRECTORY, "cannot list " + path + ": it is not a directory");
     }
     return contents;
+  }
+
+  private @Nullable Contents findContents(Location location) {
+    return scope.containsLocation(location) ? navigator.findContents(location) : listAncestor(location);
   }
 
   private Contents listAncestor(Location ancestor) {

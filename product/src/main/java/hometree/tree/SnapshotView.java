@@ -61,6 +61,11 @@ final class SnapshotView implements TreeView {
   }
 
   @Override
+  public TreeWalker createWalker() {
+    return new TreeWalker(state, this, new Navigator(state, false)::findContents);
+  }
+
+  @Override
   public long getFileCount() {
     return state.getFileCount();
   }

@@ -1,5 +1,6 @@
 package hometree.tree;
 
+import java.util.function.Consumer;
 import hometree.model.Id;
 import hometree.tree.clutter.ClutterPattern;
 import hometree.tree.identity.Detachment;
@@ -17,6 +18,14 @@ public interface TreeEditor {
 
   /** Applies {@code edits} in order; a failed base revision check is {@code EDIT_CONFLICT}. */
   void applyEdits(List<Edit> edits);
+
+  /**
+   * Runs {@code edit}, which calls one method of its argument, unless {@code delivery} has been
+   * applied before. An annotation that was changed since its base becomes a conflict.
+   *
+   * @return false if it was applied before
+   */
+  boolean deliverEdit(Delivery delivery, Consumer<TreeEditor> edit);
 
   /**
    * Creates the folder at {@code path} and any missing ancestors, or replaces its definition.

@@ -47,6 +47,8 @@ public interface TreeReader {
   /** Returns the entries of the directory at {@code path} by name, from {@code offset}, lazily. */
   Iterator<Entry> iterate(String path, int offset);
 
+  TreeWalker createWalker();
+
   /** Throws unless this reader's client may annotate or link the entry {@code id}. */
   void authorizeEdit(Id id);
 

@@ -843,6 +843,51 @@ paths:
       responses:
         "200": { description: The listener's state, content: { application/json: { schema: { $ref: "#/components/schemas/Lan" } } } }
         default: { $ref: "#/components/responses/Problem" }
+  /v1/offline/manifest:
+    get:
+      summary: The chunks of the client's tree, for the web page. Their format may change with each release
+      responses:
+        "200": { description: The manifest of one snapshot, content: { application/json: { schema: { type: object } } } }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/offline/chunk:
+    get:
+      summary: One chunk of the client's last two manifests
+      x-always-answers: true
+      parameters: [{ name: hash, in: query, required: true, schema: { type: string } }]
+      responses:
+        "200": { description: Compressed JSON, content: { application/gzip: {} } }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/offline/edits:
+    post:
+      summary: Apply an edit that was made offline, at most once. A concurrent edit becomes a conflict
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [delivery_id, action]
+              properties:
+                delivery_id: { type: string, description: "`UUID/N`: the client's queue, and a number that increases with each edit" }
+                action: { enum: [annotate, link, unlink, create_folder] }
+                base_revisions: { type: array, items: { type: string }, description: "The values of `attribute_revisions` that the client had seen" }
+                id: { type: string }
+                set: { type: object, description: "As in `/v1/edits`" }
+                add_tags: { type: array, items: { type: string } }
+                remove_tags: { type: array, items: { type: string } }
+                folder: { type: string, description: A path }
+                folder_id: { type: string, description: "Replaces `folder` in `link` and `unlink`" }
+      responses:
+        "200": { description: The edit is durable, content: { application/json: { schema: { type: object, properties: { duplicate: { type: boolean } } } } } }
+        default: { $ref: "#/components/responses/Problem" }
+  /service-worker.js:
+    get:
+      summary: The web page's service worker
+      security: []
+      x-always-answers: true
+      responses:
+        "200": { description: The script, content: { text/javascript: {} } }
+        default: { $ref: "#/components/responses/Problem" }
   /metrics:
     get:
       summary: Prometheus text

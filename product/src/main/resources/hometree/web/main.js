@@ -1,7 +1,9 @@
 // Assembles the page and shows the view that the URL's fragment names.
 import { createBrowsePage } from "./browse/browse-page.js";
+import { IS_PAIRED } from "./core/api.js";
 import { startLiveUpdates } from "./core/live.js";
 import { getRoute } from "./core/router.js";
+import { startOfflineSupport } from "./offline/background.js";
 import { createBanner } from "./shell/banner.js";
 import { createHeader } from "./shell/header.js";
 import { installShortcuts } from "./shell/shortcuts.js";
@@ -36,6 +38,7 @@ async function showRoute() {
   browsePage.showRoute(parameters);
 }
 
+if (IS_PAIRED) startOfflineSupport();
 document.body.append(
   createSidebar(),
   createElement("div", { class: "workspace" }, createHeader(), createBanner(), main),

@@ -15,13 +15,37 @@ import org.openqa.selenium.logging.LoggingPreferences;
 /** Headless Chromium. */
 public final class ChromiumBrowser extends Browser {
   public ChromiumBrowser(Path downloadDirectory) {
-    super(startDriver(downloadDirectory));
+    this(downloadDirectory, List.of(), Map.of());
+  }
+
+  private ChromiumBrowser(Path downloadDirectory, List<String> arguments, Map<String, String> environment) {
+    super(startDriver(downloadDirectory, arguments, environment));
+  }
+
+  /**
+   * Starts a browser whose profile, certificates and downloads are in {@code homeDirectory}, and
+   * which resolves {@code hostName} to loopback.
+   */
+  static ChromiumBrowser startInHome(Path homeDirectory, String hostName) {
+    return new ChromiumBrowser(
+        homeDirectory,
+        List.of("--user-data-dir=" + homeDirectory.resolve("profile"), "--host-resolver-rules=MAP " + hostName + " 127.0.0.1, MAP * ~NOTFOUND", "--no-proxy-server"),
+        Map.of("HOME", homeDirectory.toString()));
+  }
+
+  Map<String, Object> sendDevToolsCommand(String name, Map<String, Object> parameters) {
+    return ((ChromeDriver) getDriver()).executeCdpCommand(name, parameters);
+  }
+
+  /** Makes the page's requests that match {@code patterns} fail. Replaces the previous call. */
+  void blockUrls(String... patterns) {
+    sendDevToolsCommand("Network.enable", Map.of("maxTotalBufferSize", 0));
+    sendDevToolsCommand("Network.setBlockedURLs", Map.of("urls", List.of(patterns)));
   }
 
   @Override
   void setViewport(int width, int height) {
-    ((ChromeDriver) getDriver())
-        .executeCdpCommand(
+    sendDevToolsCommand(
             "Emulation.setDeviceMetricsOverride",
             Map.of("width", width, "height", height, "deviceScaleFactor", 1, "mobile", false));
   }
@@ -29,8 +53,7 @@ public final class ChromiumBrowser extends Browser {
   /** Emulates {@code scheme}, or ends the emulation if it is empty. */
   void setColorScheme(String scheme) {
     Map<String, String> feature = Map.of("name", "prefers-color-scheme", "value", scheme);
-    ((ChromeDriver) getDriver())
-        .executeCdpCommand("Emulation.setEmulatedMedia", Map.of("features", List.of(feature)));
+    sendDevToolsCommand("Emulation.setEmulatedMedia", Map.of("features", List.of(feature)));
   }
 
   @Override
@@ -41,7 +64,7 @@ public final class ChromiumBrowser extends Browser {
         .toList();
   }
 
-  private static ChromeDriver startDriver(Path downloadDirectory) {
+  private static ChromeDriver startDriver(Path downloadDirectory, List<String> arguments, Map<String, String> environment) {
     ChromeOptions options = new ChromeOptions().setBinary(findProgram("chromium"));
     options.addArguments(
         "--headless",
@@ -62,10 +85,11 @@ public final class ChromiumBrowser extends Browser {
     LoggingPreferences logging = new LoggingPreferences();
     logging.enable(LogType.BROWSER, Level.SEVERE);
     options.setCapability(ChromeOptions.LOGGING_PREFS, logging);
-    options.setAcceptInsecureCerts(true); // The LAN listener signs its own certificate.
+    options.addArguments(arguments);
     ChromeDriverService service =
         new ChromeDriverService.Builder()
             .usingDriverExecutable(findProgram("chromedriver"))
+            .withEnvironment(environment)
             .build();
     return new ChromeDriver(service, options);
   }

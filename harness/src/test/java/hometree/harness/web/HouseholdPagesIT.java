@@ -261,28 +261,6 @@ class HouseholdPagesIT extends WebPageFixture {
   }
 
   @Test
-  void aPairedPhoneIsNotToldThatPinsAreOnIt() throws IOException {
-    String volume = addNasVolume("paired", Map.of("pass.txt", "gate 7"));
-    laptop
-        .getClient()
-        .sendRequest("PUT", "/v1/lan", Map.of("listen", "127.0.0.1:0"))
-        .requireSuccess();
-    JsonNode pairing =
-        laptop
-            .getClient()
-            .sendRequest("POST", "/v1/lan/clients", Map.of("name", "phone"))
-            .requireSuccess()
-            .parseJson();
-    browser.openSignInLink(pairing.path("url").asText());
-    browser.openPath(volume);
-    selectEntry("pass.txt");
-    assertThat(browser.getTexts(".details .button")).containsExactly("Download", "Add to folder");
-    browser.waitForAbsence(".sidebar [href='#/pins']");
-    browser.openPage("pins");
-    browser.waitForText(".page", "This phone stores no files");
-  }
-
-  @Test
   void showsAReferenceDateThatIsOld() {
     browser.openPage("files?rule=modified:past-14d");
     browser.waitForText("#entry-count", "result");

@@ -16,7 +16,7 @@ import java.util.Map;
 
 /** Edits attributes and tags. */
 public final class EditEndpoints implements Endpoints {
-  private static final int MAX_TAGS_PER_EDIT = 1000;
+  public static final int MAX_TAGS_PER_EDIT = 1000;
 
   private final Node node;
 

@@ -1,5 +1,8 @@
 package hometree.api.endpoint;
 
+import hometree.tree.EntryDetails;
+import hometree.model.Folder;
+import java.util.Map;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.io.SerializedString;
 import hometree.content.ContentService;
@@ -40,6 +43,31 @@ public final class EntryWriter implements Json.ItemWriter<Entry> {
     json.writeStringField("next_cursor", page.nextCursor());
   }
 
+  /** Writes the members that {@code details} has in addition to its entry and path. */
+  public static void writeAnnotations(JsonGenerator json, EntryDetails details) throws IOException {
+      writeTextMap(json, "attributes", details.attributes());
+      writeTextMap(json, "attribute_revisions", details.revisions());
+      Json.writeStrings(json, "tags", details.tags());
+      Json.writeStrings(json, "links", details.links());
+      Json.writeObjects(json, "conflicts", details.conflicts(), EntryWriter::writeRevision);
+      Json.writeObjects(json, "history", details.history(), EntryWriter::writeRevision);
+      Json.writeObjects(
+          json,
+          "annotated_copies",
+          details.annotatedCopies(),
+          (item, copy) -> {
+            item.writeStringField("id", copy.entry().id());
+            item.writeStringField("path", copy.path());
+            writeTextMap(item, "attributes", copy.attributes());
+            Json.writeStrings(item, "tags", copy.tags());
+          });
+      Folder folder = details.folder();
+      if (folder != null) {
+        json.writeStringField("rule", folder.rule());
+        Json.writeStrings(json, "group_by", folder.groupBy());
+      }
+}
+
   static void writeRevision(JsonGenerator json, RevisionInfo revision) throws IOException {
     json.writeStringField("field", revision.field());
     json.writeStringField("value", revision.value());
@@ -73,6 +101,15 @@ public final class EntryWriter implements Json.ItemWriter<Entry> {
     if (path != null) {
       writeString(json, PATH, path);
     }
+  }
+
+  private static void writeTextMap(JsonGenerator json, String name, Map<String, ?> values)
+      throws IOException {
+    json.writeObjectFieldStart(name);
+    for (Map.Entry<String, ?> member : values.entrySet()) {
+      Json.writeText(json, member.getKey(), member.getValue());
+    }
+    json.writeEndObject();
   }
 
   private static void writeString(JsonGenerator json, SerializedString name, @Nullable String value)

@@ -151,27 +151,7 @@ public final class TreeEndpoints implements Endpoints {
         json.writeStringField(
             "taken_source", TakenSources.getSource(view.getSnapshot(), details.entry().recordId()));
       }
-      writeTextMap(json, "attributes", details.attributes());
-      writeTextMap(json, "attribute_revisions", details.revisions());
-      Json.writeStrings(json, "tags", details.tags());
-      Json.writeStrings(json, "links", details.links());
-      Json.writeObjects(json, "conflicts", details.conflicts(), EntryWriter::writeRevision);
-      Json.writeObjects(json, "history", details.history(), EntryWriter::writeRevision);
-      Json.writeObjects(
-          json,
-          "annotated_copies",
-          details.annotatedCopies(),
-          (item, copy) -> {
-            item.writeStringField("id", copy.entry().id());
-            item.writeStringField("path", copy.path());
-            writeTextMap(item, "attributes", copy.attributes());
-            Json.writeStrings(item, "tags", copy.tags());
-          });
-      Folder folder = details.folder();
-      if (folder != null) {
-        json.writeStringField("rule", folder.rule());
-        Json.writeStrings(json, "group_by", folder.groupBy());
-      }
+      EntryWriter.writeAnnotations(json, details);
     });
   }
 
@@ -229,12 +209,4 @@ public final class TreeEndpoints implements Endpoints {
     return id;
   }
 
-  private static void writeTextMap(JsonGenerator json, String name, Map<String, ?> values)
-      throws IOException {
-    json.writeObjectFieldStart(name);
-    for (Map.Entry<String, ?> member : values.entrySet()) {
-      Json.writeText(json, member.getKey(), member.getValue());
-    }
-    json.writeEndObject();
-  }
 }

@@ -66,6 +66,7 @@ public final class LanEndpoints implements Endpoints {
     }
     // A sandbox would block the download.
     exchange.getResponseHeaders().remove("Content-Security-Policy");
+    exchange.getResponseHeaders().put("Content-Disposition", "inline; filename=authority.crt");
     exchange.sendBytes("application/x-x509-ca-cert", authority.encodeCertificate());
   }
 

@@ -9,10 +9,22 @@ async function signIn() {
     });
     const result = await response.json();
     if (!response.ok) throw new Error(result.detail);
-    location.replace(result.path);
+    if (location.protocol === "http:" || (await installPage(result.path))) {
+      location.replace(result.path);
+      return;
+    }
+    document.getElementById("message").textContent = "This phone is paired.";
+    document.getElementById("continue").href = result.path;
+    document.getElementById("certificate").hidden = false;
   } catch (error) {
     document.getElementById("message").textContent = `Cannot sign in: ${error.message}`;
   }
+}
+
+/** Resolves to false if the browser does not trust the certificate, and so refuses the service worker. */
+async function installPage(path) {
+  const { registerServiceWorker } = await import(`${path}offline/registration.js`);
+  return registerServiceWorker().then(Boolean, () => false);
 }
 
 addEventListener("hashchange", signIn);

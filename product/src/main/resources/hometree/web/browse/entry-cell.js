@@ -47,8 +47,8 @@ export function createEntryContent(entry, { isGrid, showsTaken, parentPath }) {
 }
 
 /** @param {Entry} entry */
-function createMarks({ rating = "0", tags = [], copy_count: copyCount = 1 }) {
-  /** @type {(icon: "star" | "copy" | "tag", text: string, title: string) => Child} */
+function createMarks({ rating = "0", tags = [], copy_count: copyCount = 1, pending }) {
+  /** @type {(icon: "star" | "copy" | "tag" | "refresh", text: string, title: string) => Child} */
   const createMark = (icon, text, title) =>
     createElement(
       "span",
@@ -58,6 +58,7 @@ function createMarks({ rating = "0", tags = [], copy_count: copyCount = 1 }) {
     );
   return createBox(
     "entry-marks",
+    pending && createMark("refresh", "Pending", "Has an edit that is not delivered yet"),
     rating !== "0" && createMark("star", rating, `Rated ${rating} of 5`),
     copyCount > 1 && createMark("copy", String(copyCount), `${copyCount} copies`),
     tags.length > 0 && createMark("tag", tags.join(", "), `Tagged ${tags.join(", ")}`),

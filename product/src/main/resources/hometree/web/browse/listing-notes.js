@@ -1,11 +1,12 @@
 // The notes above a listing that explain what it lacks.
 import { getJson } from "../core/api.js";
 import { formatCount, formatDate } from "../core/format.js";
-import { subscribe } from "../core/live.js";
-import { DEVICES_PATH, isWithin } from "../core/paths.js";
+import { notifyChange, subscribe } from "../core/live.js";
+import { DEVICES_PATH, isWithin, normalizePath } from "../core/paths.js";
 import { buildLink, buildSearchLink } from "../core/router.js";
 import { coalesceCalls } from "../core/tasks.js";
 import { openClutterEditor } from "../folders/clutter-editor.js";
+import { deleteSeenResponses } from "../offline/seen-responses.js";
 import { createButton, createHint } from "../ui/controls.js";
 import { createBox, createElement, createUserText, updateChildren } from "../ui/dom.js";
 
@@ -25,6 +26,12 @@ export function createListingNotes(signal) {
       element,
       shownPage.reference_date && createReferenceDateNote(shownPage.reference_date),
       shownPage.clutter_count ? createClutterNote(shownSource, shownPage.clutter_count) : null,
+      shownPage.unsynced_count ? createUnsyncedNote(shownSource, shownPage.unsynced_count) : null,
+      shownPage.name_search &&
+        createHint(
+          "Offline, only names are searched.",
+          shownPage.name_search.isTruncated && " There are more matches: add a word.",
+        ),
       missing && shownSource.path && createMissingNote(shownSource.path, missing),
     );
   }
@@ -56,6 +63,21 @@ export function createListingNotes(signal) {
 
   subscribe("change", loadMissing, signal);
   return { element, showListing };
+}
+
+/**
+ * @param {Source} source
+ * @param {number} entryCount
+ */
+function createUnsyncedNote(source, entryCount) {
+  const acceptOlderListing = () =>
+    deleteSeenResponses(({ path }) => path === normalizePath(source.path ?? "/")).then(
+      notifyChange,
+    );
+  return createHint(
+    `This folder changed after the last sync. This is the part that you saw last, without ${formatCount(entryCount, "other item")}. `,
+    createButton("Show the older, complete list", acceptOlderListing, { variant: "quiet" }),
+  );
 }
 
 /** @param {string} date such as 2019-12-31 */

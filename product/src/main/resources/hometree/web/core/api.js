@@ -1,6 +1,10 @@
 // Sends API requests and carries the session token from each response to the next request.
-const SESSION_HEADER = "Hometree-Session";
+export const SESSION_HEADER = "Hometree-Session";
 const SESSION_STORAGE_KEY = `session:${location.pathname}`;
+/** Only the LAN listener has TLS. */
+export const IS_PAIRED = location.protocol === "https:";
+/** A phone's session lasts as long as its stored tree. */
+const tokenStorage = IS_PAIRED ? localStorage : sessionStorage;
 
 /** Dispatches `problem` (a CustomEvent of an ApiError) for each failure, and `write` for each write. */
 export const apiEvents = new EventTarget();
@@ -62,14 +66,26 @@ export function buildUrl(operation, query = {}) {
   return `v1/${operation}${text && "?"}${text}`;
 }
 
-/**
- * Resolves to a successful response; rejects with an ApiError, or the abort reason of `signal`.
- * @param {string} method
- * @param {string} operation
- * @param {{query?: Query, body?: BodyInit, headers?: Record<string, string>, signal?: AbortSignal}} options
- */
-export async function sendRequest(method, operation, { query, body, headers, signal }) {
-  const sentToken = sessionStorage.getItem(SESSION_STORAGE_KEY);
+/** @type {Transport} */
+let transport = sendToDevice;
+
+/** @param {Transport} newTransport */
+export function setTransport(newTransport) {
+  transport = newTransport;
+}
+
+export function getSessionToken() {
+  return tokenStorage.getItem(SESSION_STORAGE_KEY);
+}
+
+/** @type {Transport} */
+export function sendRequest(method, operation, options) {
+  return transport(method, operation, options);
+}
+
+/** @type {Transport} */
+export async function sendToDevice(method, operation, { query, body, headers, signal }) {
+  const sentToken = getSessionToken();
   let response;
   try {
     response = await fetch(buildUrl(operation, query), {
@@ -87,8 +103,8 @@ export async function sendRequest(method, operation, { query, body, headers, sig
   // Tokens are opaque and responses overtake each other. A read's token is known to cover the stored
   // one only if that was sent; a write's token is the only one known to cover the write.
   const token = response.headers.get(SESSION_HEADER);
-  if (token && (method !== "GET" || sentToken === sessionStorage.getItem(SESSION_STORAGE_KEY))) {
-    sessionStorage.setItem(SESSION_STORAGE_KEY, token);
+  if (token && (method !== "GET" || sentToken === getSessionToken())) {
+    tokenStorage.setItem(SESSION_STORAGE_KEY, token);
   }
   if (!response.ok) {
     const problem = await response.json();

@@ -14,6 +14,11 @@ export function splitPath(path) {
 }
 
 /** @param {string} path */
+export function normalizePath(path) {
+  return `/${splitPath(path).join("/")}`;
+}
+
+/** @param {string} path */
 export function getParentPath(path) {
   return `/${splitPath(path).slice(0, -1).join("/")}`;
 }

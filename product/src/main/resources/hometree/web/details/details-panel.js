@@ -1,5 +1,5 @@
 // The panel beside the listing; a sheet on narrow screens.
-import { findOwnerJson, getJson, hasErrorCode } from "../core/api.js";
+import { getJson, hasErrorCode } from "../core/api.js";
 import { formatError } from "../core/format.js";
 import { liveState, subscribe } from "../core/live.js";
 import { getBaseName } from "../core/paths.js";
@@ -135,7 +135,7 @@ function showEntry(container, target, source, signal) {
 
   /**
    * @param {Details} details
-   * @param {PinReport | null} pins
+   * @param {PinReport} pins
    */
   function renderDetails(details, pins) {
     if (!picture.isConnected)
@@ -168,7 +168,7 @@ function showEntry(container, target, source, signal) {
     try {
       const [details, pins] = await Promise.all([
         getJson("stat", target, signal),
-        findOwnerJson("pins", signal),
+        getJson("pins", {}, signal),
       ]);
       if (signal.aborted) return;
       renderDetails(details, pins);

@@ -15,7 +15,7 @@ import { hasAttributes } from "./fields.js";
 /**
  * Creates the availability line and the buttons of the details panel.
  * @param {Details} details
- * @param {PinReport | null} pins null for a paired client, on which a pin would store nothing
+ * @param {PinReport} pins
  */
 export function createEntryActions(details, pins) {
   const { path, type } = details;
@@ -27,6 +27,13 @@ export function createEntryActions(details, pins) {
         { class: `availability ${details.availability}` },
         createIcon(icon),
         detail,
+      ),
+    details.pending &&
+      createElement(
+        "a",
+        { class: "availability offline", href: buildLink("pins") },
+        createIcon("refresh"),
+        "Pending: edited on this phone, not delivered yet",
       ),
     details.conflicts.length > 0 &&
       createElement(
@@ -41,7 +48,7 @@ export function createEntryActions(details, pins) {
         createButton("Download", () => downloadFile(details), { icon: "download" }),
       type === "directory" &&
         createButton("Download", () => downloadArchive({ path }), { icon: "download" }),
-      pins && type !== "symlink" && createPinButtons(details, pins),
+      type !== "symlink" && createPinButtons(details, pins),
       hasAttributes(details) &&
         createButton("Add to folder", () => openLinkDialog([details]), { icon: "newFolder" }),
       type === "directory" &&

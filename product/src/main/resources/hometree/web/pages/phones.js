@@ -3,6 +3,7 @@ import { sendJson } from "../core/api.js";
 import { formatAge, formatCount } from "../core/format.js";
 import {
   createButton,
+  createCheckboxField,
   createCopyableText,
   createErrorText,
   createField,
@@ -40,7 +41,7 @@ export function createPhonesSection(lan) {
 }
 
 /** @param {Lan["clients"][number]} client */
-function createClientRow({ name, paired_at: pairedAt }) {
+function createClientRow({ name, paired_at: pairedAt, folders, read_only: isReadOnly }) {
   const confirmRevoke = () =>
     confirmAction(`Unpair “${name}”?`, "It loses access at once.", "Unpair", () =>
       sendJson("DELETE", "lan/clients", { name }),
@@ -49,18 +50,53 @@ function createClientRow({ name, paired_at: pairedAt }) {
     name,
     "row",
     createBox("avatar", createIcon("phone")),
-    createBox("grow", createUserText(name, "strong"), createHint(`Paired ${formatAge(pairedAt)}`)),
+    createBox(
+      "grow",
+      createUserText(name, "strong"),
+      createHint(
+        `Paired ${formatAge(pairedAt)} · ${isReadOnly ? "Reads" : "Reads and edits"} `,
+        createUserText(folders.includes("/") ? "everything" : folders.join(", ") || "nothing"),
+      ),
+    ),
     createIconButton("trash", `Unpair ${name}`, confirmRevoke),
   );
 }
 
 function openPairingDialog() {
   const input = createElement("input", { required: true, autofocus: true, maxlength: 64 });
-  const pairClient = async () =>
-    showPairing(await sendJson("POST", "lan/clients", {}, { name: input.value.trim() }));
+  const foldersInput = createElement("textarea", {
+    id: "paired-folders",
+    rows: 2,
+    placeholder: "/Photos",
+  });
+  const readOnlyInput = createElement("input", { type: "checkbox" });
+  async function pairClient() {
+    const folders = foldersInput.value
+      .split("\n")
+      .map((line) => line.trim())
+      .filter(Boolean);
+    // Omitted limits stay as they are, so a new code for a paired phone does not widen its access.
+    const limits = {
+      folders: folders.length > 0 ? folders : undefined,
+      read_only: readOnlyInput.checked || undefined,
+    };
+    showPairing(await sendJson("POST", "lan/clients", {}, { name: input.value.trim(), ...limits }));
+  }
   openDialog({
     title: "Pair a phone",
-    content: createField("Name of the phone", input),
+    content: [
+      createField("Name of the phone", input),
+      createField(
+        "Only these folders",
+        foldersInput,
+        "One path per line. Without any, a new phone sees every file.",
+      ),
+      createCheckboxField(
+        "Read only",
+        readOnlyInput,
+        "The phone cannot change tags, notes or folders.",
+      ),
+    ],
     submit: { label: "Show code", action: pairClient },
   });
 }
@@ -74,7 +110,7 @@ function showPairing(pairing) {
       drawQrCode(pairing.qr_code),
       createCopyableText(pairing.url),
       createHint(
-        `The link works once, within ${lifetime}. The phone warns about the certificate; check that its SHA-256 fingerprint is:`,
+        `The link works once, within ${lifetime}. The phone warns once and offers a certificate to install; check that its SHA-256 fingerprint is:`,
       ),
       createCopyableText(pairing.fingerprint),
     ],

@@ -1,12 +1,11 @@
 // Whether this device is ready to be used without a network.
-import { findOwnerJson, sendJson } from "../core/api.js";
+import { IS_PAIRED, getJson, sendJson } from "../core/api.js";
 import { formatBytes, formatCount, formatError } from "../core/format.js";
 import { getBaseName, getParentPath } from "../core/paths.js";
 import { buildPathLink } from "../core/router.js";
 import {
   createBadge,
   createButton,
-  createEmptyState,
   createErrorText,
   createHint,
   createProgressBar,
@@ -14,6 +13,7 @@ import {
 import { createBox, createElement, createKeyedBox, createUserText } from "../ui/dom.js";
 import { createIcon } from "../ui/icons.js";
 import { openLimitsDialog } from "./disk-limits.js";
+import { loadPhoneSections } from "./phone-storage.js";
 import { createReportPage, createSectionHeader } from "./report-page.js";
 
 /**
@@ -22,25 +22,18 @@ import { createReportPage, createSectionHeader } from "./report-page.js";
  */
 export function createPinsPage(_parameters, signal) {
   async function loadContent() {
-    const [report, cache] = await Promise.all([
-      findOwnerJson("pins", signal),
-      findOwnerJson("cache", signal),
-    ]);
-    if (!report || !cache) {
-      return createEmptyState(
-        "cloudOff",
-        "This phone stores no files",
-        createHint(
-          "It needs the device that it is paired with. Download what you want to take along.",
-        ),
-      );
-    }
-    return [
+    const report = await getJson("pins", {}, signal);
+    const pinSections = [
       createReadiness(report),
       report.pins.length > 0 && [
-        createSectionHeader("Pinned on this device"),
+        createSectionHeader(IS_PAIRED ? "Pinned on this phone" : "Pinned on this device"),
         createBox("card rows", report.pins.map(createPinRow)),
       ],
+    ];
+    if (IS_PAIRED) return [pinSections, await loadPhoneSections()];
+    const cache = await getJson("cache", {}, signal);
+    return [
+      pinSections,
       createSectionHeader(
         "Disk space",
         createButton("Change limits", () => openLimitsDialog(cache)),

@@ -1,6 +1,7 @@
 // Reads file content. Elements and downloads cannot show a problem document or send the session
 // token, so a request for the first bytes precedes them.
-import { buildUrl, sendRequest } from "../core/api.js";
+import { IS_PAIRED, buildUrl, sendRequest } from "../core/api.js";
+import { findStoredFile } from "../offline/stored-files.js";
 import { saveFile } from "../ui/save-file.js";
 
 /**
@@ -24,6 +25,13 @@ export async function readPrefix(entry, byteCount, signal) {
 
 /** @param {Entry} entry */
 export async function downloadFile(entry) {
+  // Downloads bypass the service worker. The type keeps the file from running in this origin.
+  const stored = IS_PAIRED && (await findStoredFile("content", entry));
+  if (stored) {
+    const blob = new Blob([await stored.blob()], { type: "application/octet-stream" });
+    saveFile(URL.createObjectURL(blob), entry.name);
+    return;
+  }
   const { url } = await readPrefix(entry, 1);
   saveFile(`${url}&download=true`);
 }

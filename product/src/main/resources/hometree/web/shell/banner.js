@@ -1,8 +1,10 @@
 // The states that affect every view: signed out, device not answering, and replica behind.
 import { apiEvents, getJson, hasErrorCode, sendJson } from "../core/api.js";
-import { formatBytes } from "../core/format.js";
+import { formatAge, formatBytes, formatCount } from "../core/format.js";
 import { liveState, notifyChange, subscribe } from "../core/live.js";
+import { buildLink } from "../core/router.js";
 import { coalesceCalls } from "../core/tasks.js";
+import { phoneState } from "../offline/background.js";
 import { createButton, createProgressBar } from "../ui/controls.js";
 import { confirmAction } from "../ui/dialog.js";
 import { createBox, createElement, updateChildren } from "../ui/dom.js";
@@ -46,6 +48,13 @@ function createContent(isBehind) {
       "Run “hometree open” on the computer, or pair this phone again.",
     );
   }
+  const { manifest, pendingCount, refusedCount } = phoneState;
+  if (errorCode === "unreachable" && manifest) {
+    return createNotice("Offline", [
+      `Last synced with ${manifest.deviceName} ${formatAge(new Date(manifest.syncMillis).toISOString())}.`,
+      pendingCount > 0 && ` ${formatCount(pendingCount, "edit is", "edits are")} pending.`,
+    ]);
+  }
   if (errorCode) {
     return createNotice(
       "hometree is not answering",
@@ -69,6 +78,13 @@ function createContent(isBehind) {
           ]
         : "It is new, was restored, or lacks changes that you have already seen. Your files appear once it has synced with another device.",
       createButton("Use it as it is", confirmAcceptStale),
+    );
+  }
+  if (refusedCount > 0) {
+    return createNotice(
+      "Not every edit was saved",
+      `The device refused ${formatCount(refusedCount, "edit")} made offline.`,
+      createElement("a", { class: "button", href: buildLink("pins") }, "Review"),
     );
   }
   return null;

@@ -65,7 +65,7 @@ function createSyncSummary() {
     {
       id: "sync-state",
       class: `sync-state ${tone}`,
-      href: buildLink("devices"),
+      href: buildLink(liveState.status?.scoped ? "pins" : "devices"),
       title: text,
       "aria-label": text,
     },
@@ -79,6 +79,7 @@ function describeSyncState() {
   if (!status || errorCode) return ["warning", "Not connected"];
   if (status.paused) return ["warning", "Sync paused"];
   if (status.state === "recovering") return ["busy", "Catching up"];
+  if (status.scoped) return ["good", "Connected"];
   const peers = status.peers.filter((peer) => !peer.retired);
   const connectedCount = peers.filter((peer) => peer.connected).length;
   if (peers.length > 0 && connectedCount === 0) return ["warning", "Working offline"];

@@ -1,5 +1,5 @@
 /** @import { IconName } from "../ui/icons.js" */
-import { findOwnerJson, getJson } from "../core/api.js";
+import { getJson } from "../core/api.js";
 import { formatCount, formatInteger } from "../core/format.js";
 import { liveState, subscribe } from "../core/live.js";
 import { buildLink, getListedPath, getRoute } from "../core/router.js";
@@ -20,6 +20,8 @@ const PAGES = [
   ["conflicts", "conflict", "Conflicts"],
   ["missing", "warning", "Missing"],
 ];
+/** The others describe the whole household. */
+const SCOPED_PAGES = ["files", "pins"];
 const MIN_COUNT_INTERVAL_MILLIS = 1000;
 
 export function createSidebar() {
@@ -27,8 +29,6 @@ export function createSidebar() {
   const footer = createElement("footer");
   /** @type {Map<string, number>} */
   const openCounts = new Map();
-  /** False for a paired client, on which a pin would store nothing. */
-  let canPin = true;
 
   function renderLinks() {
     const { page: currentPage } = getRoute();
@@ -36,15 +36,16 @@ export function createSidebar() {
       page === currentPage && (page !== "files" || getListedPath() === "/");
     updateChildren(
       links,
-      PAGES.filter(([page]) => canPin || page !== "pins").map(([page, icon, label]) =>
-        createElement(
-          "a",
-          { class: "nav-item", href: buildLink(page), "aria-current": isCurrent(page) && "page" },
-          createIcon(icon),
-          createElement("span", { class: "grow" }, label),
-          Boolean(openCounts.get(page)) &&
-            createBadge("warning", formatInteger(openCounts.get(page) ?? 0)),
-        ),
+      PAGES.filter(([page]) => !liveState.status?.scoped || SCOPED_PAGES.includes(page)).map(
+        ([page, icon, label]) =>
+          createElement(
+            "a",
+            { class: "nav-item", href: buildLink(page), "aria-current": isCurrent(page) && "page" },
+            createIcon(icon),
+            createElement("span", { class: "grow" }, label),
+            Boolean(openCounts.get(page)) &&
+              createBadge("warning", formatInteger(openCounts.get(page) ?? 0)),
+          ),
       ),
     );
   }
@@ -59,10 +60,7 @@ export function createSidebar() {
   }, MIN_COUNT_INTERVAL_MILLIS);
 
   subscribe("change", loadOpenCounts);
-  subscribe("connection", async () => {
-    canPin = await findOwnerJson("pins").then(Boolean, () => canPin);
-    renderLinks();
-  });
+  subscribe("connection", renderLinks);
   subscribe("status", () => {
     const { status } = liveState;
     if (!status) return;

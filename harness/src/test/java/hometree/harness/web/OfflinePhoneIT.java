@@ -1,0 +1,284 @@
+package hometree.harness.web;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.RandomAccessFile;
+import com.fasterxml.jackson.databind.JsonNode;
+import hometree.harness.client.ApiClient;
+import hometree.harness.client.Edit;
+import hometree.harness.process.DeviceProcess;
+import hometree.harness.process.DeviceSpec;
+import hometree.harness.process.LocalHousehold;
+import hometree.harness.workload.StandardFolders;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.io.TempDir;
+import org.openqa.selenium.Keys;
+
+/** A phone that trusts the household's certificate authority and is paired with the laptop. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+@SuppressWarnings("NullAway.Init") // startHousehold sets the fields.
+class OfflinePhoneIT {
+  /** More than one chunk can hold. */
+  private static final int FILE_COUNT = 8500;
+
+  private static final String VOLUME = "/Devices/nas/home";
+
+  /** Returns the number of compared entries, or the first difference from the device's answers. */
+  private static final String COMPARE_TREES =
+      """
+      return (async () => {
+        const loadModule = (name) => import(new URL(`offline/${name}.js`, location));
+        const manifest = await (await loadModule("tree-sync")).loadManifest();
+        const view = new (await loadModule("local-view")).LocalView(manifest, [], []);
+        const getJson = async (name, query) => (await fetch(`v1/${name}?${new URLSearchParams(query)}`)).json();
+        const formatEntry = (e) => e && JSON.stringify(
+          [e.id, e.name, e.type, e.size, e.modified.slice(0, 19), e.taken, e.revision, e.device, e.tags ?? []]);
+        const paths = ["/"];
+        let entryCount = 0;
+        for (const path of paths) {
+          for (const order of path === "/Everything" ? ["asc", "desc"] : ["asc"]) {
+            const query = { path, order, limit: 10000, directories_first: true, annotations: true };
+            const [expected, actual] = await Promise.all([getJson("list", query), view.listPage(query)]);
+            if (actual.total_count !== expected.total_count) return `${path}: ${actual.total_count} entries`;
+            for (const [index, entry] of expected.entries.entries()) {
+              if (formatEntry(entry) !== formatEntry(actual.entries[index]))
+                return `${path}: ${formatEntry(actual.entries[index])}, expected ${formatEntry(entry)}`;
+              if (entry.type === "directory") paths.push(`${path === "/" ? "" : path}/${entry.name}`);
+              if (entryCount++ % 499 > 0) continue;
+              const { path: actualPath } = await view.loadDetails({ id: entry.id });
+              if (actualPath !== (await getJson("stat", { id: entry.id })).path) return actualPath;
+            }
+          }
+        }
+        const query = { path: "/Everything", sort: "size", order: "desc", offset: 700, limit: 50 };
+        const pages = await Promise.all([getJson("list", query), view.listPage(query)]);
+        const [expectedSizes, sizes] = pages.map((page) => page.entries.map((e) => e.size).join());
+        return sizes === expectedSizes ? entryCount : sizes;
+      })();
+      """;
+
+  private LocalHousehold household;
+  private DeviceProcess nas;
+  private DeviceProcess laptop;
+  private Path disk;
+  private Phone phone;
+  private ChromiumBrowser browser;
+
+  @BeforeAll
+  void startHousehold(@TempDir Path directory) throws Exception {
+    household = LocalHousehold.start(directory, "nas", "laptop");
+    laptop = household.getDevice("laptop");
+    nas = household.getDevice("nas");
+    disk = directory.resolve("disk");
+    for (String name : List.of("trip/ticket.txt", "work/Crème brûlée.txt", "work/draft.txt", "inbox/old.txt")) {
+      Files.createDirectories(disk.resolve(name).getParent());
+      Files.writeString(disk.resolve(name), "text of " + name);
+    }
+    // Some names clash, and no two files have the same size.
+    for (int index = 0; index < FILE_COUNT; index++) {
+      Path parent = Files.createDirectories(disk.resolve(List.of("a", "a b", "a/b", "É", "a-").get(index % 5)));
+      try (RandomAccessFile file = new RandomAccessFile(parent.resolve("Scan " + index % 8001 + ".dat").toFile(), "rw")) {
+        file.setLength(100 + index * 7L % FILE_COUNT);
+      }
+    }
+    SampleMedia.writePhoto(disk.resolve("trip/map.jpg"));
+    nas.getClient().addVolume(disk, "home");
+    nas.getClient().putFolder("/Everything", "size:>=0");
+    nas.getClient().putFolder("/By type", "-ext:dat", "ext", "year");
+    nas.getClient().putFolder("/Trip", "under:" + VOLUME + "/trip");
+    rescanDisk();
+    phone = Phone.enableListener(laptop, directory.resolve("phone"));
+    phone.installAuthority();
+    browser = phone.startBrowser();
+  }
+
+  @BeforeEach
+  void pairPhone() {
+    browser.blockUrls();
+    phone.pairAndSync(browser);
+  }
+
+  @AfterEach
+  void checkScriptErrors() {
+    assertThat(browser.takeScriptErrors()).isEmpty();
+  }
+
+  @AfterAll
+  void stopHousehold() {
+    try (LocalHousehold _ = household;
+        Browser _ = browser) {
+      // Either is null if the set-up failed.
+    }
+  }
+
+  @Test
+  void storedTreeEqualsTheDevicesTreeAndThePageIsInstallable() {
+    assertThat(browser.evaluateScript(COMPARE_TREES)).isInstanceOfSatisfying(Long.class, entryCount -> assertThat(entryCount).isGreaterThan(3 * FILE_COUNT));
+    assertThat((List<?>) browser.sendDevToolsCommand("Page.getInstallabilityErrors", Map.of()).get("installabilityErrors")).isEmpty();
+  }
+
+  @Test
+  void browsesAndEditsOfflineAcrossRestartsOfTheBrowser() throws IOException {
+    browser.openPath("/Trip");
+    browser.clickElement(".details button", "Keep offline");
+    browser.openPage("pins");
+    browser.waitForText("#readiness", "Ready for your trip");
+    boolean isPersistent = browser.evaluateScript("return navigator.storage.persisted()").equals(true);
+    browser.waitForText("#phone-storage", isPersistent ? "promised to keep" : "may delete");
+    laptop.stop();
+    restartBrowser();
+
+    browser.openPath("/Trip");
+    browser.waitForExpression("document.querySelector('.entry img')?.naturalWidth > 0");
+    openEntry("map.jpg");
+    browser.waitForExpression("document.querySelector('img.viewer')?.naturalWidth > 0");
+    browser.closePreview();
+    openEntry("ticket.txt");
+    browser.waitForText(".text-viewer", "text of trip/ticket.txt");
+    browser.closePreview();
+    browser.clickElement(".details button", "Download");
+    browser.waitUntil("the download", () -> Files.exists(phone.homeDirectory().resolve("ticket.txt")));
+    browser.openPage("files?rule=BRULEE+crème");
+    openEntry("Crème brûlée.txt");
+    browser.waitForText(".preview-failure", "This file needs nas", "not pinned on this phone");
+    browser.closePreview();
+
+    browser.typeKeys("#new-tag", "dessert", Keys.ENTER);
+    browser.typeKeys("#note", "from the phone", Keys.TAB);
+    browser.clickElement(".details button", "Add to folder");
+    browser.typeKeys("#folder-path", "Recipes/Sweet", Keys.ENTER);
+    browser.waitForText(".toast", "Added");
+    browser.openPath(VOLUME + "/work");
+    selectEntry("draft.txt");
+    browser.typeKeys("#note", "keep this text", Keys.TAB);
+    browser.waitForText("#banner", "5 edits are pending");
+    restartBrowser();
+    browser.openPath("/Recipes/Sweet");
+    browser.waitForText(".entry", "Crème brûlée.txt", "Pending", "dessert");
+    selectEntry("Crème brûlée.txt");
+    browser.waitForExactTexts("#note", "from the phone");
+    browser.saveScreenshot("offline-pending");
+
+    ApiClient client = nas.getClient();
+    String id = client.getFileId(VOLUME + "/work/Crème brûlée.txt");
+    client.applyEdit(Edit.setField(id, "note", "from the NAS"));
+    Files.delete(disk.resolve("work/draft.txt"));
+    browser.blockUrls("*/v1/*");
+    laptop.start();
+    rescanDisk();
+    browser.blockUrls();
+    browser.waitForText("#banner", "refused 1 edit");
+    browser.openPage("pins");
+    browser.waitForText(".queued-edit", "draft.txt", "keep this text", "Discard");
+    browser.saveScreenshot("offline-page");
+    browser.clickElement(".queued-edit button");
+    browser.waitForAbsence(".queued-edit");
+    waitUntilReplicated();
+    JsonNode details = client.statId(id);
+    assertThat(details.path("tags").toString()).isEqualTo("[\"dessert\"]");
+    assertThat(details.at("/links/0").asText()).isEqualTo("/Recipes/Sweet");
+    assertThat(details.at("/attributes/note").asText()).isEqualTo("from the phone");
+    assertThat(details.path("conflicts").findValuesAsText("value")).containsExactly("from the NAS");
+  }
+
+  @Test
+  void keepsWhatItHasShownWhenTheStoredTreeIsOlder() throws IOException {
+    browser.blockUrls("*/v1/offline/chunk*");
+    Files.delete(disk.resolve("inbox/old.txt"));
+    Files.writeString(disk.resolve("inbox/new.txt"), "new");
+    rescanDisk();
+    browser.openPath(VOLUME + "/inbox");
+    selectEntry("new.txt");
+    browser.typeKeys("#note", "seen online", Keys.TAB);
+    browser.waitForText(".toast", "Note saved");
+
+    browser.blockUrls("*/v1/*");
+    browser.getDriver().navigate().refresh();
+    browser.waitForText("#banner", "Offline");
+    browser.waitForExactTexts(".entry-name", "new.txt");
+    selectEntry("new.txt");
+    browser.waitForExactTexts("#note", "seen online");
+  }
+
+  @Test
+  void pairingPageOffersTheCertificateToABrowserThatLacksIt(@TempDir Path homeDirectory) {
+    try (Browser untrusting = new Phone(laptop, homeDirectory).startBrowser()) {
+      untrusting.getDriver().executeScript("location.assign(arguments[0])", phone.pairClient("/"));
+      untrusting.clickElement("#details-button");
+      untrusting.clickElement("#proceed-link");
+      untrusting.clickElement("#certificate a", "Download the certificate");
+      untrusting.waitUntil("the download", () -> Files.exists(homeDirectory.resolve("authority.crt")));
+      untrusting.clickElement("#continue");
+      untrusting.clickElement(".sidebar a", "Offline");
+      untrusting.waitForText("#phone-storage", "cannot start without a network");
+    }
+  }
+
+  @Test
+  void startsWhileTheDeviceHangs() {
+    browser.openPath("/Trip");
+    laptop.freeze();
+    try {
+      browser.getDriver().navigate().refresh();
+      browser.waitForExactTexts(".entry-name", "map.jpg", "ticket.txt");
+    } finally {
+      laptop.unfreeze();
+    }
+  }
+
+  @Test
+  void forgetsWhatItMayNoLongerSee() {
+    phone.pairClient("/Trip");
+    browser.waitForExpression(
+        "import(new URL('offline/tree-sync.js', location)).then(async (sync) => (await sync.loadManifest()).isScoped)");
+    browser.blockUrls("*/v1/*");
+    browser.getDriver().navigate().refresh();
+    browser.waitForText("#banner", "Offline");
+    browser.waitForExactTexts(".entry-name", "Trip");
+    browser.openPage("files?rule=txt");
+    browser.waitForExactTexts(".entry-name", "ticket.txt");
+
+    laptop.getClient().sendRequest("DELETE", "/v1/lan/clients?name=phone", null).requireSuccess();
+    browser.blockUrls();
+    browser.waitForExpression(
+        "import(new URL('offline/database.js', location)).then(async (database) => (await database.readKeys('chunks')).size === 0)");
+  }
+
+  private void rescanDisk() {
+    nas.getClient().rescanVolumes();
+    waitUntilReplicated();
+  }
+
+  private void waitUntilReplicated() {
+    LocalHousehold.waitUntilReplicated(household.getDevices(), LocalHousehold.CONVERGENCE_TIMEOUT);
+  }
+
+  private void restartBrowser() {
+    String url = browser.evaluateScript("return location.origin + location.pathname").toString();
+    checkScriptErrors();
+    browser.close();
+    browser = phone.startBrowser();
+    browser.openSignInLink(url);
+    browser.waitForText("#banner", "Offline", "laptop");
+  }
+
+  private void selectEntry(String name) {
+    browser.clickElement(".entry", name);
+    browser.waitForText(".details-content:not([inert]) h2", name);
+  }
+
+  private void openEntry(String name) {
+    selectEntry(name);
+    browser.typeKeys("#entries", Keys.ENTER);
+  }
+}

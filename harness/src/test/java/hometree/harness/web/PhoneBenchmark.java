@@ -1,0 +1,140 @@
+package hometree.harness.web;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Files;
+import hometree.harness.client.PageQuery;
+import hometree.harness.process.DeviceProcess;
+import hometree.harness.process.DeviceSpec;
+import hometree.harness.process.LocalHousehold;
+import hometree.harness.workload.StandardFolders;
+import hometree.harness.workload.SyntheticVolume;
+import hometree.harness.workload.VolumeSpec;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Prints the figures of {@code docs/phones.md}, which has the command. Not part of the suite. */
+class PhoneBenchmark {
+  private static final int FILE_COUNT = Integer.getInteger("phone.files", 3_000_000);
+  private static final int CPU_SLOWDOWN = 4;
+  private static final int BYTES_PER_SECOND = 20_000_000 / Byte.SIZE;
+  private static final Duration TIMEOUT = Duration.ofMinutes(10);
+
+  @Test
+  @Timeout(1800)
+  void measurePhone(@TempDir Path directory) throws Exception {
+    DeviceSpec spec = DeviceSpec.ofName("nas").withJavaOptions(List.of("-Xmx1g")).withSyntheticVolumes();
+    try (LocalHousehold household = LocalHousehold.start(directory, List.of(spec))) {
+      DeviceProcess device = household.getDevice("nas");
+      SyntheticVolume volume = SyntheticVolume.openOrCreate(directory.resolve("files"), VolumeSpec.ofSize(1, FILE_COUNT));
+      device.getClient().addVolume(volume.getDirectory(), "files");
+      device.waitUntilScanned(TIMEOUT);
+      StandardFolders.createFolders(device.getClient());
+      Phone phone = Phone.enableListener(device, directory.resolve("phone"));
+      phone.installAuthority();
+      String url;
+      try (ChromiumBrowser browser = startThrottled(phone)) {
+        measureSync("first sync", phone, browser, () -> browser.openSignInLink(phone.pairClient("/")));
+        url = browser.evaluateScript("return location.origin + location.pathname").toString();
+        for (int changeCount : List.of(10, FILE_COUNT / 10)) {
+          browser.blockUrls("*/v1/*");
+          volume.applyChurn(changeCount);
+          device.getClient().withTimeout(TIMEOUT).rescanVolumes();
+          device.waitUntilScanned(TIMEOUT);
+          browser.getDriver().get("about:blank");
+          browser.blockUrls();
+          measureSync(changeCount + " changes", phone, browser, () -> browser.openSignInLink(url));
+        }
+      }
+      long photoCount = device.getClient().getPage(PageQuery.ofPath(StandardFolders.ALL_PHOTOS)).totalCount();
+      device.stop();
+      for (int run = 0; run < 3; run++) {
+        measureOfflineReads(phone, url, photoCount);
+      }
+    }
+  }
+
+  private static ChromiumBrowser startThrottled(Phone phone) {
+    ChromiumBrowser browser = phone.startBrowser();
+    browser.setViewport(400, 800);
+    browser.blockUrls();
+    browser.sendDevToolsCommand("Emulation.setCPUThrottlingRate", Map.of("rate", CPU_SLOWDOWN));
+    browser.sendDevToolsCommand(
+        "Network.emulateNetworkConditions",
+        Map.of("offline", false, "latency", 10, "downloadThroughput", BYTES_PER_SECOND, "uploadThroughput", BYTES_PER_SECOND));
+    String script =
+        """
+        performance.setResourceTimingBufferSize(100000);
+        new MutationObserver(() => {
+          if (document.querySelector(".entry-name")) window.firstPageMillis ??= performance.now();
+        }).observe(document, { childList: true, subtree: true });
+        """;
+    browser.sendDevToolsCommand("Page.addScriptToEvaluateOnNewDocument", Map.of("source", script));
+    return browser;
+  }
+
+  private static void measureSync(String label, Phone phone, Browser browser, Runnable openPage) throws Exception {
+    long startMillis = System.currentTimeMillis();
+    openPage.run();
+    while (!phone.isSynced(browser, startMillis)) {
+      Thread.sleep(500);
+    }
+    double seconds = (System.currentTimeMillis() - startMillis) / 1e3;
+    Object transfer =
+        browser.evaluateScript(
+            """
+            const listRequests = (name) => performance.getEntriesByType("resource").filter((e) => e.name.includes(`v1/offline/${name}`));
+            const chunks = listRequests("chunk");
+            return navigator.storage.estimate().then(({ usage }) =>
+              `manifest ${listRequests("manifest").map((e) => Math.round(e.duration))} ms, ${chunks.length} chunks, ` +
+              `${chunks.reduce((sum, e) => sum + e.encodedBodySize, 0) / 1e6} MB, stored ${usage / 1e6} MB`);
+            """);
+    System.out.printf("%s: %.1f s, %s, peak memory %d MB%n", label, seconds, transfer, readPeakMegabytes());
+  }
+
+  private static void measureOfflineReads(Phone phone, String url, long photoCount) throws Exception {
+    try (ChromiumBrowser browser = startThrottled(phone)) {
+      browser.getDriver().get(url + "#/files?path=" + StandardFolders.ALL_PHOTOS);
+      Thread.sleep(3000); // Polling would take the throttled CPU from the page.
+      browser.waitForExpression("window.firstPageMillis > 0");
+      assertThat(browser.getTexts("#entry-count").getFirst().replaceAll("\\D", "")).isEqualTo(Long.toString(photoCount));
+      System.out.printf(
+          "first page of %d entries: %s ms, search: %s ms, sort by date: %s ms, peak memory %d MB%n",
+          photoCount,
+          browser.evaluateScript("return Math.round(firstPageMillis)"),
+          measureRequest(browser, "search", Map.of("rule", "img_1234")),
+          measureRequest(browser, "list", Map.of("path", StandardFolders.ALL_PHOTOS, "sort", "taken")),
+          readPeakMegabytes());
+    }
+  }
+
+  private static Object measureRequest(Browser browser, String operation, Map<String, String> query) {
+    return browser.evaluateScript(
+        """
+        const startMillis = performance.now();
+        return import(new URL("core/api.js", location))
+          .then((api) => api.getJson(...arguments))
+          .then(() => Math.round(performance.now() - startMillis));
+        """,
+        operation,
+        query);
+  }
+
+  /** Returns the greatest peak resident size of the browser's renderers, shared libraries included. */
+  private static long readPeakMegabytes() throws Exception {
+    long peakKibibytes = 0;
+    for (ProcessHandle process : ProcessHandle.current().descendants().toList()) {
+      Path directory = Path.of("/proc", Long.toString(process.pid()));
+      if (process.isAlive() && Files.readString(directory.resolve("cmdline")).contains("--type=renderer")) {
+        String status = Files.readString(directory.resolve("status"));
+        peakKibibytes = Math.max(peakKibibytes, Long.parseLong(status.replaceAll("(?s).*VmHWM:\\s*(\\d+).*", "$1")));
+      }
+    }
+    return peakKibibytes * 1024 / 1_000_000;
+  }
+}

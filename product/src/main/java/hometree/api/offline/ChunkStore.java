@@ -1,0 +1,81 @@
+package hometree.api.offline;
+
+import hometree.model.ErrorCode;
+import hometree.model.HometreeException;
+import hometree.model.Sha256;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HexFormat;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.zip.GZIPOutputStream;
+
+/**
+ * Compressed chunks on disk, named by the digest of their content. Writes are not synced, so only
+ * those of this process are trusted. Thread-safe.
+ */
+final class ChunkStore {
+  private static final int HASH_BYTES = 16;
+  private static final String SUFFIX = ".chunk";
+
+  private final Path directory;
+  private final Set<String> storedHashes = ConcurrentHashMap.newKeySet();
+
+  ChunkStore(Path directory) {
+    this.directory = directory;
+  }
+
+  /** Returns the hash of {@code content}. */
+  String putChunk(byte[] content) {
+    String hash = HexFormat.of().formatHex(Sha256.computeDigest(content), 0, HASH_BYTES);
+    if (!storedHashes.contains(hash)) {
+      try {
+        ByteArrayOutputStream compressed = new ByteArrayOutputStream();
+        try (OutputStream output = new GZIPOutputStream(compressed)) {
+          output.write(content);
+        }
+        Files.write(Files.createDirectories(directory).resolve(hash + SUFFIX), compressed.toByteArray());
+      } catch (IOException e) {
+        throw createError(e);
+      }
+      storedHashes.add(hash);
+    }
+    return hash;
+  }
+
+  boolean containsChunks(Set<String> hashes) {
+    return storedHashes.containsAll(hashes);
+  }
+
+  byte[] readCompressedChunk(String hash) {
+    try {
+      return Files.readAllBytes(directory.resolve(hash + SUFFIX));
+    } catch (IOException e) {
+      storedHashes.clear(); // The next export writes its chunks again.
+      throw createError(e);
+    }
+  }
+
+  /** Deletes all other chunks. Must not overlap with {@link #putChunk}. */
+  void retainChunks(Set<String> hashes) {
+    storedHashes.retainAll(hashes);
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, "*" + SUFFIX)) {
+      for (Path file : files) {
+        if (!hashes.contains(file.getFileName().toString().replace(SUFFIX, ""))) {
+          Files.delete(file);
+        }
+      }
+    } catch (IOException e) {
+      throw createError(e);
+    }
+  }
+
+  private static HometreeException createError(IOException cause) {
+    return new HometreeException(
+        ErrorCode.STORAGE_FAILURE, "cannot use the chunks for phones: " + cause.getMessage(), cause);
+  }
+}

@@ -1,0 +1,107 @@
+package hometree.api.offline;
+
+import hometree.api.endpoint.EditEndpoints;
+import hometree.http.Endpoints;
+import hometree.http.Exchange;
+import hometree.http.JsonObject;
+import hometree.http.Route;
+import hometree.model.ErrorCode;
+import hometree.model.HometreeException;
+import hometree.model.Id;
+import hometree.tree.Delivery;
+import hometree.tree.Edit;
+import hometree.tree.Tree;
+import hometree.tree.TreeEditor;
+import hometree.tree.TreeReader;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+
+/** Applies the edits that a client has queued while it was offline, each at most once. */
+public final class DeliveryEndpoints implements Endpoints {
+  private static final Pattern DELIVERY_ID =
+      Pattern.compile("(\\p{XDigit}{8}(?:-\\p{XDigit}{4}){3}-\\p{XDigit}{12})/([1-9][0-9]{0,14})");
+
+  private final Tree tree;
+
+  public DeliveryEndpoints(Tree tree) {
+    this.tree = tree;
+  }
+
+  @Override
+  public List<Route> getRoutes() {
+    return List.of(Route.of("POST", "/v1/offline/edits", this::deliverEdit));
+  }
+
+  private void deliverEdit(Exchange exchange) throws IOException {
+    JsonObject body =
+        exchange.readJson("delivery_id", "base_revisions", "action", "id", "set", "add_tags", "remove_tags", "folder", "folder_id");
+    boolean isNew = tree.getEditor().deliverEdit(parseDelivery(body), editor -> applyAction(exchange, body, editor));
+    exchange.sendJson(json -> json.writeBooleanField("duplicate", !isNew));
+  }
+
+  private void applyAction(Exchange exchange, JsonObject body, TreeEditor editor) {
+    TreeReader view = exchange.openTree(tree);
+    String action = body.requireString("action");
+    switch (action) {
+      case "annotate" ->
+          editor.applyEdits(
+              List.of(
+                  new Edit(
+                      authorizeEntry(view, body),
+                      body.getScalars("set"),
+                      body.getStrings("add_tags", EditEndpoints.MAX_TAGS_PER_EDIT),
+                      body.getStrings("remove_tags", EditEndpoints.MAX_TAGS_PER_EDIT),
+                      Map.of())));
+      case "link" -> editor.addLinks(authorizeFolder(view, body), List.of(authorizeEntry(view, body)));
+      case "unlink" -> editor.removeLinks(authorizeFolder(view, body), List.of(authorizeEntry(view, body)));
+      case "create_folder" -> {
+        String path = body.requireString("folder");
+        if (exchange.getGrant().isScoped()) {
+          throw new HometreeException(
+              ErrorCode.FORBIDDEN, "this client is limited to chosen folders and cannot create " + path);
+        }
+        if (view.find(path) == null) {
+          editor.createFolder(path, "", List.of());
+        }
+      }
+      default ->
+          throw new HometreeException(
+              ErrorCode.INVALID_REQUEST,
+              "\"action\" is \"" + action + "\": expected annotate, link, unlink or create_folder");
+    }
+  }
+
+  private static Id authorizeEntry(TreeReader view, JsonObject body) {
+    Id id = Id.parse(body.requireString("id"));
+    view.authorizeEdit(id);
+    return id;
+  }
+
+  /** Returns the folder's current path. One that was created offline has no ID on the client. */
+  private static String authorizeFolder(TreeReader view, JsonObject body) {
+    String id = body.findString("folder_id");
+    String path = id == null ? body.requireString("folder") : Objects.requireNonNull(view.resolveId(id).path());
+    view.authorizeLinks(path);
+    return path;
+  }
+
+  private static Delivery parseDelivery(JsonObject body) {
+    String text = body.requireString("delivery_id");
+    Matcher matcher = DELIVERY_ID.matcher(text);
+    if (!matcher.matches()) {
+      throw new HometreeException(
+          ErrorCode.INVALID_REQUEST,
+          "\"delivery_id\" is \"" + text + "\": expected a UUID, \"/\" and a positive number");
+    }
+    return new Delivery(
+        UUID.fromString(matcher.group(1)),
+        Long.parseLong(matcher.group(2)),
+        body.getStrings("base_revisions", TreeEditor.MAX_EDITS).stream().map(Id::parse).collect(Collectors.toSet()));
+  }
+}

@@ -1,0 +1,76 @@
+package hometree.api.offline;
+
+import hometree.api.offline.TreeExporter.Export;
+import hometree.http.Endpoints;
+import hometree.http.Exchange;
+import hometree.http.Route;
+import hometree.model.ErrorCode;
+import hometree.model.HometreeException;
+import hometree.node.Node;
+import hometree.store.index.ReplicaSnapshot;
+import hometree.tree.Tree;
+import hometree.tree.TreeReader;
+import java.io.IOException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+
+/** Serves the tree that a client may see as a manifest and content-addressed chunks. */
+public final class ExportEndpoints implements Endpoints {
+  private static final String DIRECTORY_NAME = "phone-chunks";
+
+  /** {@code readableHashes} includes the previous export's, which a client may be downloading. */
+  private record CachedExport(String version, Export export, Set<String> readableHashes) {}
+
+  private final Tree tree;
+  private final ChunkStore store;
+  private final Map<List<String>, CachedExport> exportsByFolderIds = new ConcurrentHashMap<>();
+
+  public ExportEndpoints(Node node) {
+    tree = node.getTree();
+    store = new ChunkStore(node.getStateDirectory().getPath().resolve(DIRECTORY_NAME));
+  }
+
+  @Override
+  public List<Route> getRoutes() {
+    return List.of(
+        Route.of(
+            "GET",
+            "/v1/offline/manifest",
+            exchange -> exchange.sendBytes("application/json", loadExport(exchange).manifest())),
+        Route.of("GET", "/v1/offline/chunk", this::sendChunk).withParameters("hash").withoutSessionCheck());
+  }
+
+  private synchronized Export loadExport(Exchange exchange) {
+    List<String> folderIds = exchange.getGrant().folderIds();
+    TreeReader view = exchange.openTree(tree);
+    ReplicaSnapshot snapshot = view.getSnapshot();
+    String version = snapshot.getDigest() + " " + snapshot.getHousehold().referenceDate();
+    CachedExport cached = exportsByFolderIds.get(folderIds);
+    if (cached != null && cached.version().equals(version) && store.containsChunks(cached.export().hashes())) {
+      return cached.export();
+    }
+    Export export = TreeExporter.exportTree(view.createWalker(), store);
+    Set<String> readableHashes = new HashSet<>(export.hashes());
+    if (cached != null) {
+      readableHashes.addAll(cached.export().hashes());
+    }
+    exportsByFolderIds.put(folderIds, new CachedExport(version, export, readableHashes));
+    store.retainChunks(
+        exportsByFolderIds.values().stream().flatMap(other -> other.readableHashes().stream()).collect(Collectors.toSet()));
+    return export;
+  }
+
+  private void sendChunk(Exchange exchange) throws IOException {
+    String hash = exchange.getQuery().requireString("hash");
+    CachedExport cached = exportsByFolderIds.get(exchange.getGrant().folderIds());
+    if (cached == null || !cached.readableHashes().contains(hash)) {
+      throw new HometreeException(
+          ErrorCode.NOT_FOUND, "chunk \"" + hash + "\" is in no recent manifest: get the manifest again");
+    }
+    exchange.sendBytes("application/gzip", store.readCompressedChunk(hash));
+  }
+}

@@ -1,0 +1,72 @@
+package hometree.api.offline;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import hometree.http.Endpoints;
+import hometree.http.Exchange;
+import hometree.http.Json;
+import hometree.http.MediaTypes;
+import hometree.http.Route;
+import hometree.model.Sha256;
+import java.io.IOException;
+import java.net.URL;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.MessageDigest;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.eclipse.jetty.util.resource.ResourceFactory;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Serves the service worker with the names and the digest of the page's files, so that browsers
+ * install each release as a whole.
+ */
+public final class ServiceWorkerEndpoints implements Endpoints {
+  private static final String FILE_NAME = "service-worker.js";
+  private static final String PLACEHOLDER = "{ version: \"\", files: [\"\"] }";
+
+  private byte @Nullable [] script;
+
+  @Override
+  public List<Route> getRoutes() {
+    return List.of(
+        Route.of("GET", "/" + FILE_NAME, this::sendScript).withRequiredRole(Route.Role.ANONYMOUS).withoutSessionCheck());
+  }
+
+  private void sendScript(Exchange exchange) throws IOException {
+    exchange.getResponseHeaders().put("Content-Security-Policy", "default-src 'none'; connect-src 'self'");
+    exchange.sendBytes(MediaTypes.getMediaType(FILE_NAME), loadScript());
+  }
+
+  private synchronized byte[] loadScript() throws IOException {
+    if (script == null) {
+      URL url = Objects.requireNonNull(getClass().getResource("/hometree/web/" + FILE_NAME));
+      try (ResourceFactory.Closeable resources = ResourceFactory.closeable()) {
+        script = expandScript(resources.newResource(url).getPath());
+      }
+    }
+    return script;
+  }
+
+  private static byte[] expandScript(Path template) throws IOException {
+    Path directory = Objects.requireNonNull(template.getParent());
+    MessageDigest digest = Sha256.createDigest();
+    List<String> names = new ArrayList<>();
+    try (Stream<Path> paths = Files.walk(directory)) {
+      for (Path file : paths.filter(Files::isRegularFile).sorted().toList()) {
+        names.add(directory.relativize(file).toString().replace('\\', '/'));
+        digest.update(Files.readAllBytes(file));
+      }
+    }
+    byte[] release =
+        Json.encodeObject(json -> {
+          json.writeStringField("version", HexFormat.of().formatHex(digest.digest()));
+          Json.writeStrings(json, "files", names);
+        });
+    return Files.readString(template).replace(PLACEHOLDER, new String(release, UTF_8)).getBytes(UTF_8);
+  }
+}

@@ -1,0 +1,24 @@
+/**
+ * @param {StoredEntry[]} entries
+ * @returns {EntryRows}
+ */
+export function wrapEntries(entries) {
+  return {
+    count: entries.length,
+    readEntries: async (start, end) => entries.slice(start, end),
+    findIndex: async (id) => entries.findIndex((entry) => entry.id === id),
+  };
+}
+
+/**
+ * Resolves to the distance that the first of `anchors` has moved.
+ * @param {EntryRows} rows
+ * @param {string} anchors
+ */
+export async function findAnchorShift(rows, anchors) {
+  const [, digits, id] = /^(\d+):(.+?)(?:,\d+:|$)/s.exec(anchors) ?? [];
+  const expectedIndex = Number(digits);
+  if (!id || (await rows.readEntries(expectedIndex, expectedIndex + 1))[0]?.id === id) return 0;
+  const index = await rows.findIndex(id);
+  return index < 0 ? 0 : index - expectedIndex;
+}

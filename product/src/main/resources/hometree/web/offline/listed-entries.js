@@ -1,0 +1,19 @@
+const MAX_LISTED_ENTRIES = 30_000;
+
+/**
+ * The page asks by ID only for entries that it has listed, so the chunks need no index of IDs.
+ * @type {Map<string, StoredEntry>}
+ */
+export const listedEntries = new Map();
+
+/** @param {StoredEntry[]} entries */
+export function rememberEntries(entries) {
+  for (const entry of entries) {
+    listedEntries.delete(entry.id);
+    listedEntries.set(entry.id, entry);
+  }
+  for (const id of listedEntries.keys()) {
+    if (listedEntries.size <= MAX_LISTED_ENTRIES) break;
+    listedEntries.delete(id);
+  }
+}

@@ -1,0 +1,99 @@
+// What a paired phone has stored, whether the browser may delete it, and the edits that are not delivered.
+import { formatAge, formatBytes } from "../core/format.js";
+import { liveState, notifyChange } from "../core/live.js";
+import { describeField } from "../details/fields.js";
+import { phoneState } from "../offline/background.js";
+import { deleteValues, readValues } from "../offline/database.js";
+import { loadManifest, syncProgress } from "../offline/tree-sync.js";
+import {
+  createBadge,
+  createButton,
+  createErrorText,
+  createHint,
+  createProgressBar,
+} from "../ui/controls.js";
+import { createBox, createElement, createKeyedBox, createUserText } from "../ui/dom.js";
+import { createSectionHeader } from "./report-page.js";
+
+export async function loadPhoneSections() {
+  const [manifest, edits, registration, isPersistent, { usage = 0 }] = await Promise.all([
+    loadManifest(),
+    readValues("outbox"),
+    navigator.serviceWorker?.getRegistration(),
+    navigator.storage.persisted(),
+    navigator.storage.estimate(),
+  ]);
+  const { storedCount, totalCount } = syncProgress;
+  const undelivered = edits.filter((edit) => edit.deliveredMillis === undefined);
+  return [
+    createSectionHeader("On this phone"),
+    createElement(
+      "div",
+      { id: "phone-storage", class: "card stack" },
+      createElement(
+        "strong",
+        {},
+        manifest
+          ? `The list of files was saved ${formatAge(new Date(manifest.syncMillis).toISOString())}`
+          : "The list of files is not saved yet",
+      ),
+      storedCount < totalCount &&
+        createProgressBar("Saving the list of files", storedCount, totalCount),
+      !liveState.errorCode && [...phoneState.errors.values()].map(createErrorText),
+      registration?.active
+        ? createHint(
+            `This page opens without a network. It uses ${formatBytes(usage)}, and syncs only while it is open.`,
+          )
+        : createHint(
+            "This page cannot start without a network until the phone trusts the ",
+            createElement("a", { href: "v1/lan/authority.crt" }, "household's certificate"),
+            ".",
+          ),
+      createHint(
+        isPersistent
+          ? "The browser has promised to keep this data until you clear it."
+          : "The browser may delete this data, with any pending edits, when space is low or the page is unused for a long time. Adding the page to the home screen makes that less likely.",
+      ),
+    ),
+    undelivered.length > 0 && [
+      createSectionHeader("Edits that are not delivered"),
+      createBox("card rows", undelivered.map(createEditRow)),
+    ],
+  ];
+}
+
+/** @param {QueuedEdit} edit */
+function createEditRow({ sequence, name, request, error }) {
+  return createKeyedBox(
+    String(sequence),
+    "row queued-edit",
+    createBox(
+      "grow",
+      createUserText(name, "strong"),
+      createHint(createUserText(describeRequest(request))),
+      error && createErrorText(error),
+    ),
+    error
+      ? createButton("Discard", () => deleteValues("outbox", [sequence]).then(notifyChange))
+      : createBadge("warning", "Pending"),
+  );
+}
+
+/** @param {QueuedEdit["request"]} request */
+function describeRequest({
+  action,
+  folder,
+  set = {},
+  add_tags: added = [],
+  remove_tags: removed = [],
+}) {
+  if (action === "create_folder") return "New folder";
+  if (action !== "annotate") return `${action === "link" ? "Add to" : "Remove from"} ${folder}`;
+  return [
+    ...Object.entries(set).map(
+      ([field, value]) => `${describeField(field)}: ${value || "removed"}`,
+    ),
+    ...added.map((tag) => `Tag: ${tag}`),
+    ...removed.map((tag) => `Tag: ${tag} removed`),
+  ].join(", ");
+}

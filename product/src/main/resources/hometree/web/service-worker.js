@@ -1,0 +1,34 @@
+// Serves the page's own files, and pinned content for elements such as <video>, without a network.
+import { findStoredFile } from "./offline/stored-files.js";
+
+/** The device fills this in. */
+const RELEASE = { version: "", files: [""] };
+
+const worker = /** @type {WorkerScope} */ (/** @type {unknown} */ (self));
+const { scope } = worker.registration;
+const cacheName = `${scope} ${RELEASE.version}`;
+
+worker.addEventListener("install", (event) => event.waitUntil(installRelease()));
+worker.addEventListener("activate", (event) => event.waitUntil(activateRelease()));
+worker.addEventListener("fetch", (event) => {
+  const { origin, pathname, searchParams } = new URL(event.request.url);
+  const name = (origin + pathname).replace(scope, "") || "index.html";
+  const id = searchParams.get("id");
+  const revision = searchParams.get("revision");
+  const respond = (/** @type {Promise<Response | null | undefined>} */ stored) =>
+    event.respondWith(stored.then((response) => response ?? fetch(event.request)));
+  // The cache comes first, because on a foreign network a connection hangs instead of failing.
+  if (RELEASE.files.includes(name)) respond(caches.match(name, { cacheName }));
+  else if (name === "v1/content" && id && revision && !searchParams.has("download"))
+    respond(findStoredFile("content", { id, revision }, event.request.headers.get("Range")));
+});
+
+async function installRelease() {
+  await (await caches.open(cacheName)).addAll(RELEASE.files);
+  await worker.skipWaiting();
+}
+
+async function activateRelease() {
+  for (const name of await caches.keys()) if (name !== cacheName) await caches.delete(name);
+  await worker.clients.claim();
+}

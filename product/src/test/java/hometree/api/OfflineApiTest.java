@@ -1,0 +1,93 @@
+package hometree.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.zip.GZIPInputStream;
+import org.junit.jupiter.api.Test;
+
+/** The chunks that a phone stores, and the delivery of its queued edits. */
+class OfflineApiTest extends PairedClientFixture {
+  private final UUID queueId = UUID.randomUUID();
+
+  @Test
+  void chunksHoldOnlyTheClientsFolders() throws IOException {
+    TestClient tablet = pairTablet(CHILD_FOLDERS);
+    assertThat(readChunks(owner)).contains("secret-return.jpg", "secret-gifts");
+    assertThat(readChunks(tablet)).contains("story.txt", "cat.jpg", "song.mp3").doesNotContain("secret");
+    String hash = owner.get("/v1/offline/manifest").requireJson().at("/entry_chunks/0/hash").asText();
+    tablet.get("/v1/offline/chunk?hash=" + hash).assertProblem(404, "not_found");
+  }
+
+  @Test
+  void repeatedDeliveryChangesNothingEvenAfterARestart() {
+    TestClient tablet = pairTablet(CHILD_FOLDERS);
+    assertThat(deliverEdit(tablet, 1, "'action':'annotate','set':{'note':'offline'}")).isTrue();
+    setNote(owner, STORY_FILE, "later").requireJson();
+    restartDevice();
+    assertThat(deliverEdit(tablet, 1, "'action':'annotate','set':{'note':'offline'}")).isFalse();
+    assertNote("later");
+  }
+
+  @Test
+  void queuedEditsSupersedeTheirBaseAndEachOtherButNoConcurrentEdit() {
+    TestClient tablet = pairTablet(CHILD_FOLDERS);
+    setNote(owner, STORY_FILE, "base").requireJson();
+    String edit =
+        "'action':'annotate','base_revisions':['" + getDetails(STORY_FILE).at("/attribute_revisions/note").asText() + "'],'set':{'note':'%s'}";
+    deliverEdit(tablet, 1, edit.formatted("first"));
+    setNote(owner, SECRET_FILE, "unrelated").requireJson();
+    deliverEdit(tablet, 2, edit.formatted("second"));
+    assertNote("second");
+
+    setNote(owner, STORY_FILE, "concurrent").requireJson();
+    deliverEdit(tablet, 3, edit.formatted("third"));
+    deliverEdit(tablet, 4, edit.formatted("fourth"));
+    assertNote("fourth", "concurrent");
+    assertThat(owner.get("/v1/conflicts").requireJson().path("total_count").asInt()).isOne();
+  }
+
+  @Test
+  void queuedLinkFollowsARenamedFolder() {
+    String folder = "'folder':'/Shared/Songs','folder_id':'" + getId("/Shared/Songs") + "'";
+    TestClient tablet = pairTablet(CHILD_FOLDERS);
+    owner.sendJson("POST", "/v1/folders/move", "{'from':'/Shared/Songs','to':'/Music'}").requireJson();
+    deliverEdit(tablet, 1, "'action':'link'," + folder);
+    assertThat(getDetails(STORY_FILE).path("links").toString()).contains("/Music");
+    deliverEdit(tablet, 2, "'action':'unlink'," + folder);
+    assertThat(getDetails(STORY_FILE).path("links").toString()).doesNotContain("/Music");
+  }
+
+  private void assertNote(String expected, String... expectedLosers) {
+    JsonNode details = getDetails(STORY_FILE);
+    assertThat(details.at("/attributes/note").asText()).isEqualTo(expected);
+    assertThat(details.path("conflicts").findValuesAsText("value")).containsExactly(expectedLosers);
+  }
+
+  /** Returns whether the edit of the story was new to the device. */
+  private boolean deliverEdit(TestClient client, int sequence, String members) {
+    String body = "{'delivery_id':'%s/%d','id':'%s',%s}".formatted(queueId, sequence, getId(STORY_FILE), members);
+    return !client.sendJson("POST", "/v1/offline/edits", body).requireJson().path("duplicate").asBoolean();
+  }
+
+  private static String readChunks(TestClient client) throws IOException {
+    JsonNode manifest = client.get("/v1/offline/manifest").requireJson();
+    List<String> hashes = new ArrayList<>(manifest.findValuesAsText("hash"));
+    manifest.path("path_chunks").forEach(hash -> hashes.add(hash.asText()));
+    StringBuilder text = new StringBuilder();
+    for (String hash : hashes) {
+      byte[] compressed = client.get("/v1/offline/chunk?hash=" + hash).response().body();
+      try (InputStream input = new GZIPInputStream(new ByteArrayInputStream(compressed))) {
+        text.append(new String(input.readAllBytes(), UTF_8));
+      }
+    }
+    return text.toString();
+  }
+}

@@ -1,0 +1,118 @@
+// The types of what a paired phone stores.
+
+/** The type of the values of each object store. */
+interface Stores {
+  state: string | number;
+  /** Compressed JSON, by hash. */
+  chunks: ArrayBuffer;
+  seen: SeenResponse;
+  outbox: QueuedEdit;
+  pins: Pin & { queuedCount: number };
+  /** Null records that a picture has no thumbnail. */
+  files: { blob: Blob; headers: [string, string][] } | null;
+}
+
+/** The device's manifest, and in camel case the circumstances of its sync. */
+interface Manifest {
+  entry_chunks: ChunkReference[];
+  /** By the first ID of a range of containers, the chunk that maps their IDs to paths. */
+  path_chunks: Record<string, string>;
+  sequences_per_path_chunk: number;
+  folding_chunk: string;
+  /** The snapshot is at least as new as this token, and as the device was at `syncMillis`. */
+  sessionToken: string | null;
+  syncMillis: number;
+  deviceName: string;
+  isReadOnly: boolean;
+  isScoped: boolean;
+}
+
+/** `path` and `offset` locate the chunk's first entry; `canonical` is true if any of its runs is. */
+type ChunkReference = { hash: string; path: string; offset: number; canonical?: boolean };
+type DictionaryColumn = { values: string[]; indexes: number[] };
+type IdColumn = { streams: DictionaryColumn; sequences: number[] };
+
+/** Consecutive entries of one listing, from `offset`. */
+interface Run {
+  path: string;
+  offset: number;
+  total_count: number;
+  directory_count: number;
+  canonical: boolean;
+}
+
+interface EntryChunk {
+  runs: Run[];
+  names: string[];
+  folded_names: Record<number, string>;
+  types: DictionaryColumn;
+  devices: DictionaryColumn;
+  ids: IdColumn;
+  revisions: IdColumn;
+  containers: IdColumn;
+  sizes: number[];
+  copy_counts: number[];
+  modified: number[];
+  taken_offsets: number[];
+  details: Record<number, Partial<Details>>;
+  isExpanded?: boolean;
+}
+
+interface StoredEntry extends Entry {
+  parentPath: string;
+  /** The directory of an entry of a virtual folder. Absent if the device listed the entry. */
+  containerId?: string | null;
+  details?: Partial<Details>;
+}
+
+/** A listing in one order. */
+interface EntryRows {
+  count: number;
+  readEntries(start: number, end: number): Promise<StoredEntry[]>;
+  findIndex(id: string): Promise<number>;
+}
+
+/** Has either `details`, or `path` and `page`. */
+interface SeenResponse {
+  query: Query;
+  sentMillis: number;
+  receivedMillis: number;
+  details?: Details;
+  path?: string;
+  page?: EntryPage;
+}
+
+interface QueuedEdit {
+  sequence: number;
+  name: string;
+  request: Changes & {
+    action: "annotate" | "link" | "unlink" | "create_folder";
+    id?: string;
+    folder?: string;
+  };
+  /** What the folder of a link shows until the next sync. */
+  entry?: StoredEntry;
+  deliveredMillis?: number;
+  /** Why the device refused it. */
+  error?: string;
+}
+
+/** TypeScript's libraries for windows and for workers exclude each other. */
+interface WorkerScope {
+  registration: ServiceWorkerRegistration;
+  clients: { claim(): Promise<void> };
+  skipWaiting(): Promise<void>;
+  addEventListener(type: string, listener: (event: WorkerEvent) => void): void;
+}
+
+interface WorkerEvent {
+  request: Request;
+  waitUntil(promise: Promise<unknown>): void;
+  respondWith(response: Promise<Response>): void;
+}
+
+type ScriptUrlPolicy = { createScriptURL(text: string): string };
+
+interface Window {
+  trustedTypes?: { createPolicy(name: string, policy: ScriptUrlPolicy): ScriptUrlPolicy };
+}
