@@ -28,21 +28,22 @@ interface Manifest {
 }
 
 /** `path` and `offset` locate the chunk's first entry; `canonical` is true if any of its runs is. */
-type ChunkReference = { hash: string; path: string; offset: number; canonical?: boolean };
+type ChunkReference = { hashes: string[]; path: string; offset: number; canonical?: boolean };
 type DictionaryColumn = { values: string[]; indexes: number[] };
 type IdColumn = { streams: DictionaryColumn; sequences: number[] };
 
-/** Consecutive entries of one listing, from `offset`. */
+/** Consecutive entries of one listing. `count` may reach into the following chunks. */
 interface Run {
   path: string;
-  offset: number;
-  total_count: number;
-  directory_count: number;
+  count: number;
+  directory_count?: number;
   canonical: boolean;
 }
 
-interface EntryChunk {
+interface ChunkColumns {
   runs: Run[];
+  /** In a patch: triples of a part, the entries to skip in it, and the entries to take from it. */
+  copies?: number[];
   names: string[];
   folded_names: Record<number, string>;
   types: DictionaryColumn;
@@ -64,6 +65,13 @@ interface StoredEntry extends Entry {
   containerId?: string | null;
   details?: Partial<Details>;
 }
+
+/** Yields the matching entries of a chunk, or some entries or all sort values of one of its runs. */
+type ScanTask = { hashes: string[] } & (
+  | { words: string[]; includesFolders: boolean }
+  | { path: string; indexes: number[] }
+  | { path: string; sort: string }
+);
 
 /** A listing in one order. */
 interface EntryRows {

@@ -2,9 +2,6 @@ package hometree.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import hometree.api.offline.ServiceWorkerEndpoints;
-import hometree.api.offline.DeliveryEndpoints;
-import hometree.api.offline.ExportEndpoints;
 import hometree.api.access.Credential;
 import hometree.api.access.HostPolicy;
 import hometree.api.access.LoginCodes;
@@ -32,6 +29,9 @@ import hometree.api.endpoint.TreeEndpoints;
 import hometree.api.endpoint.VolumeEndpoints;
 import hometree.api.lan.LanAccess;
 import hometree.api.lan.LanEndpoints;
+import hometree.api.offline.DeliveryEndpoints;
+import hometree.api.offline.ExportEndpoints;
+import hometree.api.offline.ServiceWorkerEndpoints;
 import hometree.http.Endpoints;
 import hometree.http.HttpListener;
 import hometree.http.Json;
@@ -100,9 +100,9 @@ public final class ApiServer implements AutoCloseable {
                 new MetricsEndpoints(node, metrics),
                 new LoginEndpoints(loginCodes, owner, url),
                 new LanEndpoints(node.getTree(), lan, loginCodes),
-new ExportEndpoints(node),
-new DeliveryEndpoints(node.getTree()),
-new ServiceWorkerEndpoints(),
+                new ExportEndpoints(node),
+                new DeliveryEndpoints(node.getTree()),
+                new ServiceWorkerEndpoints(),
                 new WebDavEndpoints(node),
                 new ResourceEndpoints())
             .flatMap(endpoints -> endpoints.getRoutes().stream())

@@ -1,11 +1,10 @@
 package hometree.replication;
 
-import hometree.model.Fields;
-import java.util.function.Predicate;
 import hometree.model.Body;
 import hometree.model.Change;
 import hometree.model.DeviceId;
 import hometree.model.ErrorCode;
+import hometree.model.Fields;
 import hometree.model.HometreeException;
 import hometree.model.Id;
 import hometree.model.RecordKey;
@@ -24,6 +23,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -100,7 +100,9 @@ public final class Transaction {
   /** Returns those of {@code leaves}, winner first, that an edit to {@code body} supersedes. */
   public List<Id> selectParents(List<Revision> leaves, Body body) {
     Predicate<Id> isBase = baseTest;
-    if (isBase != null && !leaves.isEmpty() && Fields.isAnnotation(leaves.getFirst().key().field())) {
+    if (isBase != null
+        && !leaves.isEmpty()
+        && Fields.isAnnotation(leaves.getFirst().key().field())) {
       return leaves.stream()
           .filter(leaf -> isBase.test(leaf.id()) || leaf.body().equals(body))
           .map(Revision::id)
@@ -119,8 +121,8 @@ public final class Transaction {
   }
 
   /**
-   * Runs {@code function} for a client that had seen only the revisions that {@code isBase} accepts.
-   * Its edits of annotations are concurrent with all other leaves.
+   * Runs {@code function} for a client that had seen only the revisions that {@code isBase}
+   * accepts. Its edits of annotations are concurrent with all other leaves.
    */
   public <T> T runWithBase(Predicate<Id> isBase, Function<Transaction, T> function) {
     baseTest = isBase;

@@ -1,9 +1,9 @@
 package hometree.tree;
 
-import hometree.store.ByteReader;
-import hometree.store.ByteWriter;
 import hometree.model.Id;
 import hometree.replication.Transaction;
+import hometree.store.ByteReader;
+import hometree.store.ByteWriter;
 import hometree.store.KeySpace;
 import hometree.store.KeyValueStore;
 import java.util.ArrayList;
@@ -31,7 +31,12 @@ final class DeliveryReceipt {
 
   DeliveryReceipt(KeyValueStore store, Delivery delivery) {
     this.delivery = delivery;
-    key = KeySpace.NODE.startKey().writeByte('q').writeString(delivery.queueId().toString()).toByteArray();
+    key =
+        KeySpace.NODE
+            .startKey()
+            .writeByte('q')
+            .writeString(delivery.queueId().toString())
+            .toByteArray();
     byte[] stored = store.get(key);
     if (stored != null) {
       ByteReader reader = new ByteReader(stored);
@@ -49,8 +54,9 @@ final class DeliveryReceipt {
     Id first = transaction.getNextId();
     T result =
         transaction.runWithBase(
-            id -> delivery.baseRevisions().contains(id)
-                || writtenRanges.stream().anyMatch(range -> range.containsRevision(id)),
+            id ->
+                delivery.baseRevisions().contains(id)
+                    || writtenRanges.stream().anyMatch(range -> range.containsRevision(id)),
             edit);
     Id previous = new Id(first.stream(), first.sequence() - 1);
     if (!writtenRanges.isEmpty() && writtenRanges.getLast().containsRevision(previous)) {
@@ -62,7 +68,9 @@ final class DeliveryReceipt {
     ByteWriter value =
         new ByteWriter()
             .writeVarint(delivery.sequence())
-            .writeList(writtenRanges, (item, range) -> item.writeId(range.first()).writeVarint(range.endSequence()));
+            .writeList(
+                writtenRanges,
+                (item, range) -> item.writeId(range.first()).writeVarint(range.endSequence()));
     transaction.putLocal(new KeyValueStore.Mutation(key, value.toByteArray()));
     return result;
   }

@@ -16,13 +16,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The entries of a directory or search in one order: subfolders by name, then disk entries. */
 final class EntrySource implements PageSource<Entry> {
-  private static final int ITERATION_BATCH_ROWS = 1024;
+  static final int ITERATION_BATCH_ROWS = 1024;
   private static final long BYTES_PER_SUBFOLDER = 200;
 
   private final TreeState state;
@@ -145,9 +146,14 @@ final class EntrySource implements PageSource<Entry> {
 
   /** Returns the entries from {@code offset} lazily. The order must be ascending by name. */
   Iterator<Entry> iterate(int offset) {
+    return streamBatches(offset).map(Supplier::get).flatMap(List::stream).iterator();
+  }
+
+  /** As {@link #iterate}, in batches that any threads may read concurrently. */
+  Stream<Supplier<List<Entry>>> streamBatches(int offset) {
     EntryFactory factory = new EntryFactory(state);
-    Stream<List<Entry>> batches =
-        Stream.of(subfolders.stream().skip(offset).map(factory::createEntry).toList());
+    Stream<Supplier<List<Entry>>> batches =
+        Stream.of(() -> subfolders.stream().skip(offset).map(factory::createEntry).toList());
     Listing listing = contents.listing();
     if (listing != null) {
       SortedRows sorted = listing.sortRows(RowOrder.NAME);
@@ -158,9 +164,9 @@ final class EntrySource implements PageSource<Entry> {
               batches,
               IntStream.iterate(
                       start, from -> from < sorted.getSize(), from -> from + ITERATION_BATCH_ROWS)
-                  .mapToObj(from -> readBatch(sorted, names, from)));
+                  .mapToObj(from -> () -> readBatch(sorted, names, from)));
     }
-    return batches.flatMap(List::stream).iterator();
+    return batches;
   }
 
   private List<Entry> readBatch(SortedRows sorted, ListingNames names, int from) {

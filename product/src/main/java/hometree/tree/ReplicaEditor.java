@@ -37,7 +37,8 @@ final class ReplicaEditor implements TreeEditor {
     this(replica, getState, null);
   }
 
-  private ReplicaEditor(Replica replica, Supplier<TreeState> getState, @Nullable DeliveryReceipt receipt) {
+  private ReplicaEditor(
+      Replica replica, Supplier<TreeState> getState, @Nullable DeliveryReceipt receipt) {
     this.receipt = receipt;
     this.replica = replica;
     this.getState = getState;
@@ -180,7 +181,8 @@ final class ReplicaEditor implements TreeEditor {
   }
 
   private <T> T runTransaction(Function<Transaction, T> function) {
-    return replica.write(transaction -> receipt == null ? function.apply(transaction) : receipt.applyEdit(transaction, function));
+    return replica.write(transaction ->
+        receipt == null ? function.apply(transaction) : receipt.applyEdit(transaction, function));
   }
 
   private void write(Consumer<Transaction> action) {

@@ -159,7 +159,9 @@ final class ScopedView implements TreeReader {
   }
 
   private @Nullable Contents findContents(Location location) {
-    return scope.containsLocation(location) ? navigator.findContents(location) : listAncestor(location);
+    return scope.containsLocation(location)
+        ? navigator.findContents(location)
+        : listAncestor(location);
   }
 
   private Contents listAncestor(Location ancestor) {

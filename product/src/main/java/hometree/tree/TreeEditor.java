@@ -1,12 +1,12 @@
 package hometree.tree;
 
-import java.util.function.Consumer;
 import hometree.model.Id;
 import hometree.tree.clutter.ClutterPattern;
 import hometree.tree.identity.Detachment;
 import hometree.tree.identity.Side;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**

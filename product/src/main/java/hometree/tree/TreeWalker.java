@@ -7,34 +7,34 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
 /** Visits every listing of a {@link TreeReader} without resolving paths. Thread-safe. */
 public final class TreeWalker {
-  /** A larger listing is read twice instead: for its directories, and for its files. */
-  private static final int MAX_BUFFERED_ENTRIES = 16_384;
-
   private static final PageRequest BY_NAME =
       PageRequest.ofFirst(SortKey.NAME, false, PageRequest.MAX_LIMIT);
 
   /**
-   * Describes the entries that follow.
+   * Describes one listing.
    *
    * @param isCanonical whether each entry's canonical path is {@code path} and its name
    */
   public record Header(String path, int totalCount, int directoryCount, boolean isCanonical) {}
 
-  /** Receives each listing's header, then its directories by name, then its files by name. */
-  public interface Visitor {
-    void visitHeader(Header header);
-
-    void visitEntry(Entry entry);
-  }
+  /**
+   * Consecutive entries of one listing, which has its directories by name and then its files by
+   * name.
+   *
+   * @param cost about the number of entries that {@code reader} creates
+   * @param reader may be called on any thread
+   */
+  public record Segment(Header header, int cost, Supplier<List<Entry>> reader) {}
 
   private record PendingListing(String path, Location location) {}
 
@@ -61,7 +61,7 @@ public final class TreeWalker {
    * Visits the listings in the order of their paths, compared segment by segment in UTF-16. A
    * linked directory is visited only at its canonical path.
    */
-  public void visitListings(Visitor visitor) {
+  public void visitListings(Consumer<Segment> visitor) {
     Deque<PendingListing> stack = new ArrayDeque<>();
     stack.push(new PendingListing(TreePaths.ROOT, new Location.OfFolder(state.folders.root)));
     while (!stack.isEmpty()) {
@@ -113,40 +113,50 @@ public final class TreeWalker {
   }
 
   /** Returns the children that have listings of their own. */
-  private List<Location> visitListing(PendingListing pending, Visitor visitor) {
+  private List<Location> visitListing(PendingListing pending, Consumer<Segment> visitor) {
     Contents contents = Objects.requireNonNull(findContents.apply(pending.location()));
     Listing listing = contents.listing();
     List<Location> children = new ArrayList<>(contents.subfolders());
-    int subfolderCount = children.size();
-    int directoryCount =
-        subfolderCount + (listing == null ? 0 : listing.getDirectoryRows().getCardinality());
-    boolean isCanonical = listing == null || listing.isDirectory();
-    visitor.visitHeader(new Header(pending.path(), contents.getSize(), directoryCount, isCanonical));
-
-    EntrySource source = new EntrySource(state, contents, BY_NAME, false);
-    List<Entry> files = new ArrayList<>();
-    Iterator<Entry> entries = source.iterate(0);
-    for (int visitedCount = 0; visitedCount < directoryCount; ) {
-      Entry entry = entries.next();
-      if (entry.isDirectory()) {
-        visitor.visitEntry(entry);
-        if (++visitedCount > subfolderCount && isCanonical) {
-          children.add(new Location.OfRow(entry.name(), findDiskRow(entry.recordId()), false));
-        }
-      } else if (files.size() < MAX_BUFFERED_ENTRIES) {
-        files.add(entry);
+    int[] directoryRows = listing == null ? new int[0] : listing.getDirectoryRows().toArray();
+    Header header =
+        new Header(
+            pending.path(),
+            contents.getSize(),
+            children.size() + directoryRows.length,
+            listing == null || listing.isDirectory());
+    if (listing != null && header.isCanonical() && directoryRows.length > 0) {
+      String[] names = contents.getNames(listing).getUniqueNames(directoryRows);
+      for (int index = 0; index < names.length; index++) {
+        children.add(new Location.OfRow(names[index], directoryRows[index], false));
       }
     }
-    if (files.size() < MAX_BUFFERED_ENTRIES) {
-      files.forEach(visitor::visitEntry);
-    } else {
-      entries = source.iterate(0);
-    }
-    entries.forEachRemaining(entry -> {
-      if (!entry.isDirectory()) {
-        visitor.visitEntry(entry);
-      }
-    });
+    visitEntries(header, new EntrySource(state, contents, BY_NAME, false), visitor);
     return children;
+  }
+
+  private static void visitEntries(Header header, EntrySource source, Consumer<Segment> visitor) {
+    if (header.totalCount() <= EntrySource.ITERATION_BATCH_ROWS) {
+      Supplier<List<Entry>> reader =
+          () ->
+              source
+                  .streamBatches(0)
+                  .flatMap(batch -> batch.get().stream())
+                  .sorted(Comparator.comparing(entry -> !entry.isDirectory()))
+                  .toList();
+      visitor.accept(new Segment(header, header.totalCount(), reader));
+      return;
+    }
+    List<Supplier<List<Entry>>> batches = source.streamBatches(0).toList();
+    for (boolean selectsDirectories :
+        header.directoryCount() > 0 ? List.of(true, false) : List.of(false)) {
+      for (Supplier<List<Entry>> batch : batches) {
+        Supplier<List<Entry>> reader =
+            () ->
+                batch.get().stream()
+                    .filter(entry -> entry.isDirectory() == selectsDirectories)
+                    .toList();
+        visitor.accept(new Segment(header, EntrySource.ITERATION_BATCH_ROWS, reader));
+      }
+    }
   }
 }

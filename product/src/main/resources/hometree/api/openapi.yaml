@@ -849,13 +849,13 @@ paths:
       responses:
         "200": { description: The manifest of one snapshot, content: { application/json: { schema: { type: object } } } }
         default: { $ref: "#/components/responses/Problem" }
-  /v1/offline/chunk:
+  /v1/offline/chunks:
     get:
-      summary: One chunk of the client's last two manifests
+      summary: Chunks of the client's last two manifests
       x-always-answers: true
-      parameters: [{ name: hash, in: query, required: true, schema: { type: string } }]
+      parameters: [{ name: hashes, in: query, required: true, description: Separated by commas, schema: { type: string } }]
       responses:
-        "200": { description: Compressed JSON, content: { application/gzip: {} } }
+        "200": { description: "For each, its length in 4 big-endian bytes and its JSON in gzip", content: { application/octet-stream: {} } }
         default: { $ref: "#/components/responses/Problem" }
   /v1/offline/edits:
     post:

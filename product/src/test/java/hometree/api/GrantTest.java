@@ -2,7 +2,6 @@ package hometree.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.UUID;
 import hometree.api.TestClient.Reply;
 import hometree.http.Route;
 import java.util.ArrayList;
@@ -10,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
 
 /** Clients that are limited to chosen folders or to reading. */
@@ -49,7 +49,12 @@ class GrantTest extends PairedClientFixture {
     Map<String, String> bodies =
         Map.of(
             "/v1/edits", "{'edits':[{'id':'" + id + "','add_tags':['x']}]}",
-            "/v1/offline/edits", "{'delivery_id':'" + UUID.randomUUID() + "/1','action':'link','folder':'/Shared/Songs','id':'" + id + "'}",
+            "/v1/offline/edits",
+                "{'delivery_id':'"
+                    + UUID.randomUUID()
+                    + "/1','action':'link','folder':'/Shared/Songs','id':'"
+                    + id
+                    + "'}",
             "/v1/folders/link", "{'folder':'/Shared/Songs'," + ids + "}",
             "/v1/folders/unlink", "{'folder':'/secret-gifts','ids':['" + getId(STORY_FILE) + "']}",
             "/v1/archive/selections", "{" + ids + "}");
@@ -97,7 +102,7 @@ class GrantTest extends PairedClientFixture {
             "/v1/content",
             "/v1/events",
             "/v1/list",
-"/v1/offline/manifest",
+            "/v1/offline/manifest",
             "/v1/search",
             "/v1/stat",
             "/v1/status");

@@ -44,7 +44,14 @@ class GuardTest {
 
   @Test
   void everyRouteButThePublicOnesNeedsTheToken() {
-    List<String> publicPaths = List.of("/*", "/login/*", "/v1/login", "/v1/openapi.yaml");
+    List<String> publicPaths =
+        List.of(
+            "/*",
+            "/login/*",
+            "/v1/login",
+            "/v1/openapi.yaml",
+            "/service-worker.js",
+            "/v1/lan/authority.crt");
     TestClient anonymous = device.getAnonymousClient();
     String token = device.server().getToken();
     for (Route route : device.server().getRoutes()) {

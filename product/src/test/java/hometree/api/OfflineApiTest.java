@@ -21,9 +21,12 @@ class OfflineApiTest extends PairedClientFixture {
   void chunksHoldOnlyTheClientsFolders() throws IOException {
     TestClient tablet = pairTablet(CHILD_FOLDERS);
     assertThat(readChunks(owner)).contains("secret-return.jpg", "secret-gifts");
-    assertThat(readChunks(tablet)).contains("story.txt", "cat.jpg", "song.mp3").doesNotContain("secret");
-    String hash = owner.get("/v1/offline/manifest").requireJson().at("/entry_chunks/0/hash").asText();
-    tablet.get("/v1/offline/chunk?hash=" + hash).assertProblem(404, "not_found");
+    assertThat(readChunks(tablet))
+        .contains("story.txt", "cat.jpg", "song.mp3")
+        .doesNotContain("secret");
+    String hash =
+        owner.get("/v1/offline/manifest").requireJson().at("/entry_chunks/0/hashes/0").asText();
+    tablet.get("/v1/offline/chunks?hashes=" + hash).assertProblem(404, "not_found");
   }
 
   @Test
@@ -41,7 +44,9 @@ class OfflineApiTest extends PairedClientFixture {
     TestClient tablet = pairTablet(CHILD_FOLDERS);
     setNote(owner, STORY_FILE, "base").requireJson();
     String edit =
-        "'action':'annotate','base_revisions':['" + getDetails(STORY_FILE).at("/attribute_revisions/note").asText() + "'],'set':{'note':'%s'}";
+        "'action':'annotate','base_revisions':['"
+            + getDetails(STORY_FILE).at("/attribute_revisions/note").asText()
+            + "'],'set':{'note':'%s'}";
     deliverEdit(tablet, 1, edit.formatted("first"));
     setNote(owner, SECRET_FILE, "unrelated").requireJson();
     deliverEdit(tablet, 2, edit.formatted("second"));
@@ -58,7 +63,9 @@ class OfflineApiTest extends PairedClientFixture {
   void queuedLinkFollowsARenamedFolder() {
     String folder = "'folder':'/Shared/Songs','folder_id':'" + getId("/Shared/Songs") + "'";
     TestClient tablet = pairTablet(CHILD_FOLDERS);
-    owner.sendJson("POST", "/v1/folders/move", "{'from':'/Shared/Songs','to':'/Music'}").requireJson();
+    owner
+        .sendJson("POST", "/v1/folders/move", "{'from':'/Shared/Songs','to':'/Music'}")
+        .requireJson();
     deliverEdit(tablet, 1, "'action':'link'," + folder);
     assertThat(getDetails(STORY_FILE).path("links").toString()).contains("/Music");
     deliverEdit(tablet, 2, "'action':'unlink'," + folder);
@@ -73,18 +80,29 @@ class OfflineApiTest extends PairedClientFixture {
 
   /** Returns whether the edit of the story was new to the device. */
   private boolean deliverEdit(TestClient client, int sequence, String members) {
-    String body = "{'delivery_id':'%s/%d','id':'%s',%s}".formatted(queueId, sequence, getId(STORY_FILE), members);
-    return !client.sendJson("POST", "/v1/offline/edits", body).requireJson().path("duplicate").asBoolean();
+    String body =
+        "{'delivery_id':'%s/%d','id':'%s',%s}"
+            .formatted(queueId, sequence, getId(STORY_FILE), members);
+    return !client
+        .sendJson("POST", "/v1/offline/edits", body)
+        .requireJson()
+        .path("duplicate")
+        .asBoolean();
   }
 
   private static String readChunks(TestClient client) throws IOException {
     JsonNode manifest = client.get("/v1/offline/manifest").requireJson();
-    List<String> hashes = new ArrayList<>(manifest.findValuesAsText("hash"));
+    List<String> hashes = new ArrayList<>();
+    manifest
+        .findValues("hashes")
+        .forEach(parts -> parts.forEach(hash -> hashes.add(hash.asText())));
     manifest.path("path_chunks").forEach(hash -> hashes.add(hash.asText()));
     StringBuilder text = new StringBuilder();
     for (String hash : hashes) {
-      byte[] compressed = client.get("/v1/offline/chunk?hash=" + hash).response().body();
-      try (InputStream input = new GZIPInputStream(new ByteArrayInputStream(compressed))) {
+      byte[] compressed = client.get("/v1/offline/chunks?hashes=" + hash).response().body();
+      try (InputStream input =
+          new GZIPInputStream(
+              new ByteArrayInputStream(compressed, Integer.BYTES, compressed.length))) {
         text.append(new String(input.readAllBytes(), UTF_8));
       }
     }

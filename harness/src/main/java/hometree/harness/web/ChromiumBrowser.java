@@ -18,7 +18,8 @@ public final class ChromiumBrowser extends Browser {
     this(downloadDirectory, List.of(), Map.of());
   }
 
-  private ChromiumBrowser(Path downloadDirectory, List<String> arguments, Map<String, String> environment) {
+  private ChromiumBrowser(
+      Path downloadDirectory, List<String> arguments, Map<String, String> environment) {
     super(startDriver(downloadDirectory, arguments, environment));
   }
 
@@ -28,8 +29,11 @@ public final class ChromiumBrowser extends Browser {
    */
   static ChromiumBrowser startInHome(Path homeDirectory, String hostName) {
     return new ChromiumBrowser(
-        homeDirectory,
-        List.of("--user-data-dir=" + homeDirectory.resolve("profile"), "--host-resolver-rules=MAP " + hostName + " 127.0.0.1, MAP * ~NOTFOUND", "--no-proxy-server"),
+        homeDirectory.resolve("Downloads"),
+        List.of(
+            "--user-data-dir=" + homeDirectory.resolve("profile"),
+            "--host-resolver-rules=MAP " + hostName + " 127.0.0.1, MAP * ~NOTFOUND",
+            "--no-proxy-server"),
         Map.of("HOME", homeDirectory.toString()));
   }
 
@@ -46,8 +50,8 @@ public final class ChromiumBrowser extends Browser {
   @Override
   void setViewport(int width, int height) {
     sendDevToolsCommand(
-            "Emulation.setDeviceMetricsOverride",
-            Map.of("width", width, "height", height, "deviceScaleFactor", 1, "mobile", false));
+        "Emulation.setDeviceMetricsOverride",
+        Map.of("width", width, "height", height, "deviceScaleFactor", 1, "mobile", false));
   }
 
   /** Emulates {@code scheme}, or ends the emulation if it is empty. */
@@ -64,7 +68,8 @@ public final class ChromiumBrowser extends Browser {
         .toList();
   }
 
-  private static ChromeDriver startDriver(Path downloadDirectory, List<String> arguments, Map<String, String> environment) {
+  private static ChromeDriver startDriver(
+      Path downloadDirectory, List<String> arguments, Map<String, String> environment) {
     ChromeOptions options = new ChromeOptions().setBinary(findProgram("chromium"));
     options.addArguments(
         "--headless",

@@ -2,15 +2,13 @@ package hometree.harness.web;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.io.RandomAccessFile;
 import com.fasterxml.jackson.databind.JsonNode;
 import hometree.harness.client.ApiClient;
 import hometree.harness.client.Edit;
 import hometree.harness.process.DeviceProcess;
-import hometree.harness.process.DeviceSpec;
 import hometree.harness.process.LocalHousehold;
-import hometree.harness.workload.StandardFolders;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -80,14 +78,18 @@ class OfflinePhoneIT {
     laptop = household.getDevice("laptop");
     nas = household.getDevice("nas");
     disk = directory.resolve("disk");
-    for (String name : List.of("trip/ticket.txt", "work/Crème brûlée.txt", "work/draft.txt", "inbox/old.txt")) {
+    for (String name :
+        List.of("trip/ticket.txt", "work/Crème brûlée.txt", "work/draft.txt", "inbox/old.txt")) {
       Files.createDirectories(disk.resolve(name).getParent());
       Files.writeString(disk.resolve(name), "text of " + name);
     }
     // Some names clash, and no two files have the same size.
     for (int index = 0; index < FILE_COUNT; index++) {
-      Path parent = Files.createDirectories(disk.resolve(List.of("a", "a b", "a/b", "É", "a-").get(index % 5)));
-      try (RandomAccessFile file = new RandomAccessFile(parent.resolve("Scan " + index % 8001 + ".dat").toFile(), "rw")) {
+      Path parent =
+          Files.createDirectories(
+              disk.resolve(List.of("a", "a b", "a/b", "É", "a-").get(index % 5)));
+      try (RandomAccessFile file =
+          new RandomAccessFile(parent.resolve("Scan " + index % 8001 + ".dat").toFile(), "rw")) {
         file.setLength(100 + index * 7L % FILE_COUNT);
       }
     }
@@ -122,9 +124,28 @@ class OfflinePhoneIT {
   }
 
   @Test
-  void storedTreeEqualsTheDevicesTreeAndThePageIsInstallable() {
-    assertThat(browser.evaluateScript(COMPARE_TREES)).isInstanceOfSatisfying(Long.class, entryCount -> assertThat(entryCount).isGreaterThan(3 * FILE_COUNT));
-    assertThat((List<?>) browser.sendDevToolsCommand("Page.getInstallabilityErrors", Map.of()).get("installabilityErrors")).isEmpty();
+  void patchedTreeEqualsTheDevicesTreeAndThePageIsInstallable() throws IOException {
+    for (int index = 0; index < 8000; index += 400) {
+      Files.delete(disk.resolve("a/Scan " + index + ".dat"));
+      Files.move(
+          disk.resolve("a b/Scan " + (index + 1) + ".dat"),
+          disk.resolve("a-/Scan " + index + "x.dat"));
+    }
+    nas.getClient()
+        .applyEdit(Edit.addTag(nas.getClient().getFileId(VOLUME + "/a/Scan 5.dat"), "tax"));
+    rescanDisk();
+    phone.pairAndSync(browser);
+    assertThat(laptop.getClient().sendGet("/v1/offline/manifest").parseJson().findValues("hashes"))
+        .anyMatch(hashes -> hashes.size() > 1);
+    assertThat(browser.evaluateScript(COMPARE_TREES))
+        .isInstanceOfSatisfying(
+            Long.class, entryCount -> assertThat(entryCount).isGreaterThan(2 * FILE_COUNT));
+    assertThat(
+            (List<?>)
+                browser
+                    .sendDevToolsCommand("Page.getInstallabilityErrors", Map.of())
+                    .get("installabilityErrors"))
+        .isEmpty();
   }
 
   @Test
@@ -133,7 +154,8 @@ class OfflinePhoneIT {
     browser.clickElement(".details button", "Keep offline");
     browser.openPage("pins");
     browser.waitForText("#readiness", "Ready for your trip");
-    boolean isPersistent = browser.evaluateScript("return navigator.storage.persisted()").equals(true);
+    boolean isPersistent =
+        browser.evaluateScript("return navigator.storage.persisted()").equals(true);
     browser.waitForText("#phone-storage", isPersistent ? "promised to keep" : "may delete");
     laptop.stop();
     restartBrowser();
@@ -147,7 +169,8 @@ class OfflinePhoneIT {
     browser.waitForText(".text-viewer", "text of trip/ticket.txt");
     browser.closePreview();
     browser.clickElement(".details button", "Download");
-    browser.waitUntil("the download", () -> Files.exists(phone.homeDirectory().resolve("ticket.txt")));
+    browser.waitUntil(
+        "the download", () -> Files.exists(phone.homeDirectory().resolve("Downloads/ticket.txt")));
     browser.openPage("files?rule=BRULEE+crème");
     openEntry("Crème brûlée.txt");
     browser.waitForText(".preview-failure", "This file needs nas", "not pinned on this phone");
@@ -217,7 +240,8 @@ class OfflinePhoneIT {
       untrusting.clickElement("#details-button");
       untrusting.clickElement("#proceed-link");
       untrusting.clickElement("#certificate a", "Download the certificate");
-      untrusting.waitUntil("the download", () -> Files.exists(homeDirectory.resolve("authority.crt")));
+      untrusting.waitUntil(
+          "the download", () -> Files.exists(homeDirectory.resolve("Downloads/authority.crt")));
       untrusting.clickElement("#continue");
       untrusting.clickElement(".sidebar a", "Offline");
       untrusting.waitForText("#phone-storage", "cannot start without a network");

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import hometree.harness.process.DeviceProcess;
 import java.io.IOException;
-import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -15,16 +14,32 @@ record Phone(DeviceProcess device, Path homeDirectory) {
   private static final String HOST_NAME = "hometree.lan";
 
   static Phone enableListener(DeviceProcess device, Path homeDirectory) {
-    device.getClient().sendRequest("PUT", "/v1/lan", Map.of("listen", "127.0.0.1:0", "names", List.of(HOST_NAME))).requireSuccess();
+    device
+        .getClient()
+        .sendRequest("PUT", "/v1/lan", Map.of("listen", "127.0.0.1:0", "names", List.of(HOST_NAME)))
+        .requireSuccess();
     return new Phone(device, homeDirectory);
   }
 
   void installAuthority() throws IOException, InterruptedException {
     Path database = Files.createDirectories(homeDirectory.resolve(".pki/nssdb"));
     Path certificate =
-        Files.write(homeDirectory.resolve("authority.crt"), device.getClient().sendGet("/v1/lan/authority.crt").requireSuccess().getBody());
+        Files.write(
+            homeDirectory.resolve("authority.crt"),
+            device.getClient().sendGet("/v1/lan/authority.crt").requireSuccess().getBody());
     Process process =
-        new ProcessBuilder("certutil", "-A", "-d", "sql:" + database, "-n", "hometree", "-t", "C,,", "-i", certificate.toString()).start();
+        new ProcessBuilder(
+                "certutil",
+                "-A",
+                "-d",
+                "sql:" + database,
+                "-n",
+                "hometree",
+                "-t",
+                "C,,",
+                "-i",
+                certificate.toString())
+            .start();
     assertThat(process.waitFor()).as("the exit status of certutil").isZero();
   }
 
@@ -36,7 +51,14 @@ record Phone(DeviceProcess device, Path homeDirectory) {
 
   /** Returns the sign-in link. */
   String pairClient(String folderPath) {
-    return device.getClient().sendRequest("POST", "/v1/lan/clients", Map.of("name", "phone", "folders", List.of(folderPath))).requireSuccess().parseJson().path("url").asText();
+    return device
+        .getClient()
+        .sendRequest(
+            "POST", "/v1/lan/clients", Map.of("name", "phone", "folders", List.of(folderPath)))
+        .requireSuccess()
+        .parseJson()
+        .path("url")
+        .asText();
   }
 
   /** Returns whether the stored tree is at least as new as the device's was at {@code millis}. */
@@ -46,7 +68,8 @@ record Phone(DeviceProcess device, Path homeDirectory) {
             """
             return import(new URL("offline/tree-sync.js", location))
               .then(async (sync) => (await sync.loadManifest())?.syncMillis >= arguments[0]);
-            """, millis)
+            """,
+            millis)
         .equals(true);
   }
 

@@ -2,7 +2,6 @@ package hometree.harness.web;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.nio.file.Files;
 import hometree.harness.client.PageQuery;
 import hometree.harness.process.DeviceProcess;
 import hometree.harness.process.DeviceSpec;
@@ -10,6 +9,7 @@ import hometree.harness.process.LocalHousehold;
 import hometree.harness.workload.StandardFolders;
 import hometree.harness.workload.SyntheticVolume;
 import hometree.harness.workload.VolumeSpec;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -28,10 +28,13 @@ class PhoneBenchmark {
   @Test
   @Timeout(1800)
   void measurePhone(@TempDir Path directory) throws Exception {
-    DeviceSpec spec = DeviceSpec.ofName("nas").withJavaOptions(List.of("-Xmx1g")).withSyntheticVolumes();
+    DeviceSpec spec =
+        DeviceSpec.ofName("nas").withJavaOptions(List.of("-Xmx1g")).withSyntheticVolumes();
     try (LocalHousehold household = LocalHousehold.start(directory, List.of(spec))) {
       DeviceProcess device = household.getDevice("nas");
-      SyntheticVolume volume = SyntheticVolume.openOrCreate(directory.resolve("files"), VolumeSpec.ofSize(1, FILE_COUNT));
+      SyntheticVolume volume =
+          SyntheticVolume.openOrCreate(
+              directory.resolve("files"), VolumeSpec.ofSize(1, FILE_COUNT));
       device.getClient().addVolume(volume.getDirectory(), "files");
       device.waitUntilScanned(TIMEOUT);
       StandardFolders.createFolders(device.getClient());
@@ -39,7 +42,8 @@ class PhoneBenchmark {
       phone.installAuthority();
       String url;
       try (ChromiumBrowser browser = startThrottled(phone)) {
-        measureSync("first sync", phone, browser, () -> browser.openSignInLink(phone.pairClient("/")));
+        measureSync(
+            "first sync", phone, browser, () -> browser.openSignInLink(phone.pairClient("/")));
         url = browser.evaluateScript("return location.origin + location.pathname").toString();
         for (int changeCount : List.of(10, FILE_COUNT / 10)) {
           browser.blockUrls("*/v1/*");
@@ -51,7 +55,8 @@ class PhoneBenchmark {
           measureSync(changeCount + " changes", phone, browser, () -> browser.openSignInLink(url));
         }
       }
-      long photoCount = device.getClient().getPage(PageQuery.ofPath(StandardFolders.ALL_PHOTOS)).totalCount();
+      long photoCount =
+          device.getClient().getPage(PageQuery.ofPath(StandardFolders.ALL_PHOTOS)).totalCount();
       device.stop();
       for (int run = 0; run < 3; run++) {
         measureOfflineReads(phone, url, photoCount);
@@ -66,7 +71,15 @@ class PhoneBenchmark {
     browser.sendDevToolsCommand("Emulation.setCPUThrottlingRate", Map.of("rate", CPU_SLOWDOWN));
     browser.sendDevToolsCommand(
         "Network.emulateNetworkConditions",
-        Map.of("offline", false, "latency", 10, "downloadThroughput", BYTES_PER_SECOND, "uploadThroughput", BYTES_PER_SECOND));
+        Map.of(
+            "offline",
+            false,
+            "latency",
+            10,
+            "downloadThroughput",
+            BYTES_PER_SECOND,
+            "uploadThroughput",
+            BYTES_PER_SECOND));
     String script =
         """
         performance.setResourceTimingBufferSize(100000);
@@ -78,7 +91,8 @@ class PhoneBenchmark {
     return browser;
   }
 
-  private static void measureSync(String label, Phone phone, Browser browser, Runnable openPage) throws Exception {
+  private static void measureSync(String label, Phone phone, Browser browser, Runnable openPage)
+      throws Exception {
     long startMillis = System.currentTimeMillis();
     openPage.run();
     while (!phone.isSynced(browser, startMillis)) {
@@ -94,26 +108,33 @@ class PhoneBenchmark {
               `manifest ${listRequests("manifest").map((e) => Math.round(e.duration))} ms, ${chunks.length} chunks, ` +
               `${chunks.reduce((sum, e) => sum + e.encodedBodySize, 0) / 1e6} MB, stored ${usage / 1e6} MB`);
             """);
-    System.out.printf("%s: %.1f s, %s, peak memory %d MB%n", label, seconds, transfer, readPeakMegabytes());
+    System.out.printf(
+        "%s: %.1f s, %s, peak memory %d MB%n", label, seconds, transfer, readPeakMegabytes());
   }
 
-  private static void measureOfflineReads(Phone phone, String url, long photoCount) throws Exception {
+  private static void measureOfflineReads(Phone phone, String url, long photoCount)
+      throws Exception {
     try (ChromiumBrowser browser = startThrottled(phone)) {
       browser.getDriver().get(url + "#/files?path=" + StandardFolders.ALL_PHOTOS);
       Thread.sleep(3000); // Polling would take the throttled CPU from the page.
       browser.waitForExpression("window.firstPageMillis > 0");
-      assertThat(browser.getTexts("#entry-count").getFirst().replaceAll("\\D", "")).isEqualTo(Long.toString(photoCount));
+      assertThat(browser.getTexts("#entry-count").getFirst().replaceAll("\\D", ""))
+          .isEqualTo(Long.toString(photoCount));
       System.out.printf(
-          "first page of %d entries: %s ms, search: %s ms, sort by date: %s ms, peak memory %d MB%n",
+          "first page of %d entries: %s ms (modules loaded at %s ms), search: %s ms, sort by date: %s ms, peak memory %d MB%n",
           photoCount,
           browser.evaluateScript("return Math.round(firstPageMillis)"),
+          browser.evaluateScript(
+              "return Math.round(performance.getEntriesByType('navigation')[0].domContentLoadedEventStart)"),
           measureRequest(browser, "search", Map.of("rule", "img_1234")),
-          measureRequest(browser, "list", Map.of("path", StandardFolders.ALL_PHOTOS, "sort", "taken")),
+          measureRequest(
+              browser, "list", Map.of("path", StandardFolders.ALL_PHOTOS, "sort", "taken")),
           readPeakMegabytes());
     }
   }
 
-  private static Object measureRequest(Browser browser, String operation, Map<String, String> query) {
+  private static Object measureRequest(
+      Browser browser, String operation, Map<String, String> query) {
     return browser.evaluateScript(
         """
         const startMillis = performance.now();
@@ -125,14 +146,19 @@ class PhoneBenchmark {
         query);
   }
 
-  /** Returns the greatest peak resident size of the browser's renderers, shared libraries included. */
+  /**
+   * Returns the greatest peak resident size of the browser's renderers, shared libraries included.
+   */
   private static long readPeakMegabytes() throws Exception {
     long peakKibibytes = 0;
     for (ProcessHandle process : ProcessHandle.current().descendants().toList()) {
       Path directory = Path.of("/proc", Long.toString(process.pid()));
-      if (process.isAlive() && Files.readString(directory.resolve("cmdline")).contains("--type=renderer")) {
+      if (process.isAlive()
+          && Files.readString(directory.resolve("cmdline")).contains("--type=renderer")) {
         String status = Files.readString(directory.resolve("status"));
-        peakKibibytes = Math.max(peakKibibytes, Long.parseLong(status.replaceAll("(?s).*VmHWM:\\s*(\\d+).*", "$1")));
+        peakKibibytes =
+            Math.max(
+                peakKibibytes, Long.parseLong(status.replaceAll("(?s).*VmHWM:\\s*(\\d+).*", "$1")));
       }
     }
     return peakKibibytes * 1024 / 1_000_000;

@@ -1,18 +1,18 @@
 package hometree.api.endpoint;
 
-import hometree.tree.EntryDetails;
-import hometree.model.Folder;
-import java.util.Map;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.io.SerializedString;
 import hometree.content.ContentService;
 import hometree.http.Json;
 import hometree.http.Timestamps;
 import hometree.model.Body;
+import hometree.model.Folder;
 import hometree.tree.Entry;
+import hometree.tree.EntryDetails;
 import hometree.tree.Page;
 import hometree.tree.RevisionInfo;
 import java.io.IOException;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Writes entries as JSON. Member names are encoded once: this is the list path. */
@@ -45,28 +45,28 @@ public final class EntryWriter implements Json.ItemWriter<Entry> {
 
   /** Writes the members that {@code details} has in addition to its entry and path. */
   public static void writeAnnotations(JsonGenerator json, EntryDetails details) throws IOException {
-      writeTextMap(json, "attributes", details.attributes());
-      writeTextMap(json, "attribute_revisions", details.revisions());
-      Json.writeStrings(json, "tags", details.tags());
-      Json.writeStrings(json, "links", details.links());
-      Json.writeObjects(json, "conflicts", details.conflicts(), EntryWriter::writeRevision);
-      Json.writeObjects(json, "history", details.history(), EntryWriter::writeRevision);
-      Json.writeObjects(
-          json,
-          "annotated_copies",
-          details.annotatedCopies(),
-          (item, copy) -> {
-            item.writeStringField("id", copy.entry().id());
-            item.writeStringField("path", copy.path());
-            writeTextMap(item, "attributes", copy.attributes());
-            Json.writeStrings(item, "tags", copy.tags());
-          });
-      Folder folder = details.folder();
-      if (folder != null) {
-        json.writeStringField("rule", folder.rule());
-        Json.writeStrings(json, "group_by", folder.groupBy());
-      }
-}
+    writeTextMap(json, "attributes", details.attributes());
+    writeTextMap(json, "attribute_revisions", details.revisions());
+    Json.writeStrings(json, "tags", details.tags());
+    Json.writeStrings(json, "links", details.links());
+    Json.writeObjects(json, "conflicts", details.conflicts(), EntryWriter::writeRevision);
+    Json.writeObjects(json, "history", details.history(), EntryWriter::writeRevision);
+    Json.writeObjects(
+        json,
+        "annotated_copies",
+        details.annotatedCopies(),
+        (item, copy) -> {
+          item.writeStringField("id", copy.entry().id());
+          item.writeStringField("path", copy.path());
+          writeTextMap(item, "attributes", copy.attributes());
+          Json.writeStrings(item, "tags", copy.tags());
+        });
+    Folder folder = details.folder();
+    if (folder != null) {
+      json.writeStringField("rule", folder.rule());
+      Json.writeStrings(json, "group_by", folder.groupBy());
+    }
+  }
 
   static void writeRevision(JsonGenerator json, RevisionInfo revision) throws IOException {
     json.writeStringField("field", revision.field());

@@ -9,7 +9,6 @@ import hometree.http.Query;
 import hometree.http.Route;
 import hometree.model.ErrorCode;
 import hometree.model.Fields;
-import hometree.model.Folder;
 import hometree.model.HometreeException;
 import hometree.model.Id;
 import hometree.node.Node;
@@ -24,7 +23,6 @@ import hometree.tree.column.TakenSources;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -208,5 +206,4 @@ public final class TreeEndpoints implements Endpoints {
     }
     return id;
   }
-
 }

@@ -6,9 +6,12 @@ import hometree.model.Sha256;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.nio.LongBuffer;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.HexFormat;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -21,6 +24,7 @@ import java.util.zip.GZIPOutputStream;
 final class ChunkStore {
   private static final int HASH_BYTES = 16;
   private static final String SUFFIX = ".chunk";
+  private static final String FINGERPRINTS_SUFFIX = ".fingerprints" + SUFFIX;
 
   private final Path directory;
   private final Set<String> storedHashes = ConcurrentHashMap.newKeySet();
@@ -38,7 +42,8 @@ final class ChunkStore {
         try (OutputStream output = new GZIPOutputStream(compressed)) {
           output.write(content);
         }
-        Files.write(Files.createDirectories(directory).resolve(hash + SUFFIX), compressed.toByteArray());
+        Files.write(
+            Files.createDirectories(directory).resolve(hash + SUFFIX), compressed.toByteArray());
       } catch (IOException e) {
         throw createError(e);
       }
@@ -47,13 +52,34 @@ final class ChunkStore {
     return hash;
   }
 
+  /** Stores the fingerprint of each entry of the chunk {@code hash}. */
+  void putFingerprints(String hash, long[] fingerprints) {
+    ByteBuffer buffer = ByteBuffer.allocate(fingerprints.length * Long.BYTES);
+    buffer.asLongBuffer().put(fingerprints);
+    try {
+      // Without truncation, because another thread may be reading the same content.
+      Files.write(
+          directory.resolve(hash + FINGERPRINTS_SUFFIX), buffer.array(), StandardOpenOption.CREATE);
+    } catch (IOException e) {
+      throw createError(e);
+    }
+  }
+
+  LongBuffer readFingerprints(String hash) {
+    return ByteBuffer.wrap(readFile(hash + FINGERPRINTS_SUFFIX)).asLongBuffer();
+  }
+
   boolean containsChunks(Set<String> hashes) {
     return storedHashes.containsAll(hashes);
   }
 
   byte[] readCompressedChunk(String hash) {
+    return readFile(hash + SUFFIX);
+  }
+
+  private byte[] readFile(String name) {
     try {
-      return Files.readAllBytes(directory.resolve(hash + SUFFIX));
+      return Files.readAllBytes(directory.resolve(name));
     } catch (IOException e) {
       storedHashes.clear(); // The next export writes its chunks again.
       throw createError(e);
@@ -65,7 +91,7 @@ final class ChunkStore {
     storedHashes.retainAll(hashes);
     try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, "*" + SUFFIX)) {
       for (Path file : files) {
-        if (!hashes.contains(file.getFileName().toString().replace(SUFFIX, ""))) {
+        if (!hashes.contains(file.getFileName().toString().split("\\.", 2)[0])) {
           Files.delete(file);
         }
       }
@@ -76,6 +102,8 @@ final class ChunkStore {
 
   private static HometreeException createError(IOException cause) {
     return new HometreeException(
-        ErrorCode.STORAGE_FAILURE, "cannot use the chunks for phones: " + cause.getMessage(), cause);
+        ErrorCode.STORAGE_FAILURE,
+        "cannot use the chunks for phones: " + cause.getMessage(),
+        cause);
   }
 }

@@ -40,8 +40,19 @@ public final class DeliveryEndpoints implements Endpoints {
 
   private void deliverEdit(Exchange exchange) throws IOException {
     JsonObject body =
-        exchange.readJson("delivery_id", "base_revisions", "action", "id", "set", "add_tags", "remove_tags", "folder", "folder_id");
-    boolean isNew = tree.getEditor().deliverEdit(parseDelivery(body), editor -> applyAction(exchange, body, editor));
+        exchange.readJson(
+            "delivery_id",
+            "base_revisions",
+            "action",
+            "id",
+            "set",
+            "add_tags",
+            "remove_tags",
+            "folder",
+            "folder_id");
+    boolean isNew =
+        tree.getEditor()
+            .deliverEdit(parseDelivery(body), editor -> applyAction(exchange, body, editor));
     exchange.sendJson(json -> json.writeBooleanField("duplicate", !isNew));
   }
 
@@ -58,13 +69,16 @@ public final class DeliveryEndpoints implements Endpoints {
                       body.getStrings("add_tags", EditEndpoints.MAX_TAGS_PER_EDIT),
                       body.getStrings("remove_tags", EditEndpoints.MAX_TAGS_PER_EDIT),
                       Map.of())));
-      case "link" -> editor.addLinks(authorizeFolder(view, body), List.of(authorizeEntry(view, body)));
-      case "unlink" -> editor.removeLinks(authorizeFolder(view, body), List.of(authorizeEntry(view, body)));
+      case "link" ->
+          editor.addLinks(authorizeFolder(view, body), List.of(authorizeEntry(view, body)));
+      case "unlink" ->
+          editor.removeLinks(authorizeFolder(view, body), List.of(authorizeEntry(view, body)));
       case "create_folder" -> {
         String path = body.requireString("folder");
         if (exchange.getGrant().isScoped()) {
           throw new HometreeException(
-              ErrorCode.FORBIDDEN, "this client is limited to chosen folders and cannot create " + path);
+              ErrorCode.FORBIDDEN,
+              "this client is limited to chosen folders and cannot create " + path);
         }
         if (view.find(path) == null) {
           editor.createFolder(path, "", List.of());
@@ -86,7 +100,10 @@ public final class DeliveryEndpoints implements Endpoints {
   /** Returns the folder's current path. One that was created offline has no ID on the client. */
   private static String authorizeFolder(TreeReader view, JsonObject body) {
     String id = body.findString("folder_id");
-    String path = id == null ? body.requireString("folder") : Objects.requireNonNull(view.resolveId(id).path());
+    String path =
+        id == null
+            ? body.requireString("folder")
+            : Objects.requireNonNull(view.resolveId(id).path());
     view.authorizeLinks(path);
     return path;
   }
@@ -102,6 +119,8 @@ public final class DeliveryEndpoints implements Endpoints {
     return new Delivery(
         UUID.fromString(matcher.group(1)),
         Long.parseLong(matcher.group(2)),
-        body.getStrings("base_revisions", TreeEditor.MAX_EDITS).stream().map(Id::parse).collect(Collectors.toSet()));
+        body.getStrings("base_revisions", TreeEditor.MAX_EDITS).stream()
+            .map(Id::parse)
+            .collect(Collectors.toSet()));
   }
 }

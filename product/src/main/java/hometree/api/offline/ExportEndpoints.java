@@ -11,12 +11,15 @@ import hometree.store.index.ReplicaSnapshot;
 import hometree.tree.Tree;
 import hometree.tree.TreeReader;
 import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.ByteBuffer;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
+import org.eclipse.jetty.http.HttpStatus;
 
 /** Serves the tree that a client may see as a manifest and content-addressed chunks. */
 public final class ExportEndpoints implements Endpoints {
@@ -41,7 +44,9 @@ public final class ExportEndpoints implements Endpoints {
             "GET",
             "/v1/offline/manifest",
             exchange -> exchange.sendBytes("application/json", loadExport(exchange).manifest())),
-        Route.of("GET", "/v1/offline/chunk", this::sendChunk).withParameters("hash").withoutSessionCheck());
+        Route.of("GET", "/v1/offline/chunks", this::sendChunks)
+            .withParameters("hashes")
+            .withoutSessionCheck());
   }
 
   private synchronized Export loadExport(Exchange exchange) {
@@ -50,27 +55,43 @@ public final class ExportEndpoints implements Endpoints {
     ReplicaSnapshot snapshot = view.getSnapshot();
     String version = snapshot.getDigest() + " " + snapshot.getHousehold().referenceDate();
     CachedExport cached = exportsByFolderIds.get(folderIds);
-    if (cached != null && cached.version().equals(version) && store.containsChunks(cached.export().hashes())) {
-      return cached.export();
+    List<StoredChunk> previousChunks = List.of();
+    if (cached != null && store.containsChunks(cached.export().hashes())) {
+      if (cached.version().equals(version)) {
+        return cached.export();
+      }
+      // The base of a patch could hold entries that have left a client's folders.
+      previousChunks = folderIds.isEmpty() ? cached.export().entryChunks() : List.of();
     }
-    Export export = TreeExporter.exportTree(view.createWalker(), store);
+    Export export = TreeExporter.exportTree(view.createWalker(), store, previousChunks);
     Set<String> readableHashes = new HashSet<>(export.hashes());
     if (cached != null) {
       readableHashes.addAll(cached.export().hashes());
     }
     exportsByFolderIds.put(folderIds, new CachedExport(version, export, readableHashes));
     store.retainChunks(
-        exportsByFolderIds.values().stream().flatMap(other -> other.readableHashes().stream()).collect(Collectors.toSet()));
+        exportsByFolderIds.values().stream()
+            .flatMap(other -> other.readableHashes().stream())
+            .collect(Collectors.toSet()));
     return export;
   }
 
-  private void sendChunk(Exchange exchange) throws IOException {
-    String hash = exchange.getQuery().requireString("hash");
+  private void sendChunks(Exchange exchange) throws IOException {
+    List<String> hashes = List.of(exchange.getQuery().requireString("hashes").split(",", -1));
     CachedExport cached = exportsByFolderIds.get(exchange.getGrant().folderIds());
-    if (cached == null || !cached.readableHashes().contains(hash)) {
+    if (cached == null || !cached.readableHashes().containsAll(hashes)) {
       throw new HometreeException(
-          ErrorCode.NOT_FOUND, "chunk \"" + hash + "\" is in no recent manifest: get the manifest again");
+          ErrorCode.NOT_FOUND,
+          "one of \"hashes\" is in no recent manifest: get the manifest again");
     }
-    exchange.sendBytes("application/gzip", store.readCompressedChunk(hash));
+    OutputStream body = exchange.openBody(HttpStatus.OK_200, "application/octet-stream");
+    for (String hash : hashes) {
+      byte[] chunk = store.readCompressedChunk(hash);
+      body.write(
+          ByteBuffer.allocate(Integer.BYTES + chunk.length)
+              .putInt(chunk.length)
+              .put(chunk)
+              .array());
+    }
   }
 }

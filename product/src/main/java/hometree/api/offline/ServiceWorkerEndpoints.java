@@ -34,11 +34,15 @@ public final class ServiceWorkerEndpoints implements Endpoints {
   @Override
   public List<Route> getRoutes() {
     return List.of(
-        Route.of("GET", "/" + FILE_NAME, this::sendScript).withRequiredRole(Route.Role.ANONYMOUS).withoutSessionCheck());
+        Route.of("GET", "/" + FILE_NAME, this::sendScript)
+            .withRequiredRole(Route.Role.ANONYMOUS)
+            .withoutSessionCheck());
   }
 
   private void sendScript(Exchange exchange) throws IOException {
-    exchange.getResponseHeaders().put("Content-Security-Policy", "default-src 'none'; connect-src 'self'");
+    exchange
+        .getResponseHeaders()
+        .put("Content-Security-Policy", "default-src 'none'; connect-src 'self'");
     exchange.sendBytes(MediaTypes.getMediaType(FILE_NAME), loadScript());
   }
 
@@ -67,6 +71,8 @@ public final class ServiceWorkerEndpoints implements Endpoints {
           json.writeStringField("version", HexFormat.of().formatHex(digest.digest()));
           Json.writeStrings(json, "files", names);
         });
-    return Files.readString(template).replace(PLACEHOLDER, new String(release, UTF_8)).getBytes(UTF_8);
+    return Files.readString(template)
+        .replace(PLACEHOLDER, new String(release, UTF_8))
+        .getBytes(UTF_8);
   }
 }

@@ -1,11 +1,9 @@
 // Searches the stored names for words. Rules are evaluated only by devices.
 import { ApiError } from "../core/api.js";
-import { joinPath } from "../core/paths.js";
-import { mapConcurrently } from "../core/tasks.js";
-import { decodeEntry, expandColumns, listRuns, readChunk, readChunkText } from "./chunks.js";
+import { scanChunks } from "./chunk-scan.js";
+import { readChunk } from "./chunks.js";
 
 const MAX_MATCHES = 5000;
-const CONCURRENT_READS = 4;
 const RULE_SYNTAX = /[:*?]|(^|\s)([-!#]\S|(OR|AND|NOT)\s)/;
 
 let recentSearch = { key: "", entries: /** @type {StoredEntry[]} */ ([]), isTruncated: false };
@@ -31,17 +29,16 @@ export async function searchNames(manifest, text, signal) {
     .join("");
   const words = [...folded.matchAll(/"([^"]*)"|[^\s"]+/g)].map(([word, phrase]) => phrase ?? word);
   let matchCount = 0;
-  const matches = await mapConcurrently(
-    manifest.entry_chunks,
-    CONCURRENT_READS,
-    async ({ hash, canonical }) => {
-      signal?.throwIfAborted();
-      if (matchCount > MAX_MATCHES || !(canonical || manifest.isScoped)) return [];
-      const entries = searchChunk(await readChunkText(hash), words, manifest.isScoped);
-      matchCount += entries.length;
-      return entries;
-    },
-  );
+  const matches = /** @type {StoredEntry[][]} */ ([]);
+  const tasks = manifest.entry_chunks
+    .filter(({ canonical }) => canonical || manifest.isScoped)
+    .map(({ hashes }) => ({ hashes, words, includesFolders: manifest.isScoped }));
+  await scanChunks(tasks, (/** @type {StoredEntry[]} */ result, index) => {
+    signal?.throwIfAborted();
+    matches[index] = result;
+    matchCount += result.length;
+    return matchCount <= MAX_MATCHES;
+  });
   const entries = [...new Map(matches.flat().map((entry) => [entry.id, entry])).values()];
   recentSearch = {
     key,
@@ -49,28 +46,4 @@ export async function searchNames(manifest, text, signal) {
     isTruncated: matchCount > MAX_MATCHES,
   };
   return recentSearch;
-}
-
-/**
- * @param {string} json
- * @param {string[]} words
- * @param {boolean} includesFolders a limited client may have a file only in a virtual folder
- */
-function searchChunk(json, words, includesFolders) {
-  const lowerJson = json.toLowerCase();
-  const entries = /** @type {StoredEntry[]} */ ([]);
-  if (!words.every((word) => /[^ -[\]-~]/.test(word) || lowerJson.includes(word))) return entries;
-  const chunk = expandColumns(JSON.parse(json));
-  for (const { path, canonical, start, end } of listRuns(chunk)) {
-    for (let index = start; index < end && (canonical || includesFolders); index++) {
-      const name = chunk.names[index] ?? "";
-      const foldedName = chunk.folded_names[index] ?? name.toLowerCase();
-      if (words.every((word) => foldedName.includes(word)))
-        entries.push({
-          ...decodeEntry(chunk, index, path),
-          path: canonical ? joinPath(path, name) : undefined,
-        });
-    }
-  }
-  return entries;
 }

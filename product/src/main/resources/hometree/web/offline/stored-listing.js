@@ -1,14 +1,11 @@
 // Reads listings from the stored chunks. The device has chosen, named and ordered their entries.
 import { ApiError } from "../core/api.js";
 import { getBaseName, getParentPath, joinPath } from "../core/paths.js";
-import {
-  decodeEntry,
-  expandColumns,
-  getEntryId,
-  getSortValue,
-  listRuns,
-  readChunk,
-} from "./chunks.js";
+import { scanChunks } from "./chunk-scan.js";
+import { readChunk } from "./chunks.js";
+import { EntryChunk } from "./entry-chunk.js";
+
+const MAX_CHUNKS_WITHOUT_WORKERS = 2;
 
 /** Sorting by size or date reads every chunk of a listing, so the last such order is kept. */
 let recentOrder = { key: "", positions: new Uint32Array() };
@@ -21,20 +18,20 @@ class StoredListing {
   /**
    * @param {string} path
    * @param {ChunkReference[]} references each with the position of its first entry of this listing
-   * @param {Pick<Run, "total_count" | "directory_count">} run
+   * @param {Pick<Run, "count" | "directory_count">} run
    */
   constructor(path, references, run) {
     this.path = path;
-    this.count = run.total_count;
+    this.count = run.count;
     this.#references = references;
-    this.#directoryCount = run.directory_count;
+    this.#directoryCount = run.directory_count ?? 0;
   }
 
   /** Yields every entry. */
   async *iterateEntries() {
     for (const reference of this.#references) {
       const { chunk, start, end } = await this.#readSlice(reference);
-      for (let index = start; index < end; index++) yield decodeEntry(chunk, index, this.path);
+      for (let index = start; index < end; index++) yield chunk.decodeEntry(index, this.path);
     }
   }
 
@@ -45,7 +42,7 @@ class StoredListing {
       for (let index = start; index < end; index++) {
         if (isMatch(chunk, index))
           return {
-            entry: decodeEntry(chunk, index, this.path),
+            entry: chunk.decodeEntry(index, this.path),
             position: reference.offset + index - start,
           };
       }
@@ -55,7 +52,7 @@ class StoredListing {
 
   /** @param {string} id */
   findById(id) {
-    return this.findEntry((chunk, index) => getEntryId(chunk, index) === id);
+    return this.findEntry((chunk, index) => chunk.getEntryId(index) === id);
   }
 
   /**
@@ -64,25 +61,27 @@ class StoredListing {
    * @returns {Promise<EntryRows>}
    */
   async sortRows(sort, isDescending) {
-    const positions =
-      sort === "name" ? this.#listPositions() : (await this.#sortPositions(sort)).slice();
-    if (isDescending) this.#splitByType(positions).forEach((part) => part.reverse());
+    const sorted = sort === "name" ? null : await this.#sortPositions(sort);
+    // Directories and files are reversed separately. The function is its own inverse.
+    const orientIndex = (/** @type {number} */ index) =>
+      isDescending
+        ? this.#directoryCount + (index < this.#directoryCount ? 0 : this.count) - 1 - index
+        : index;
+    const getPosition = (/** @type {number} */ index) =>
+      sorted?.[orientIndex(index)] ?? orientIndex(index);
     return {
       count: this.count,
-      readEntries: (start, end) => this.#readPositions([...positions.subarray(start, end)]),
-      findIndex: async (id) => positions.indexOf((await this.findById(id))?.position ?? -1),
+      readEntries: (start, end) =>
+        this.#readPositions(
+          Array.from({ length: Math.min(end, this.count) - start }, (_, index) =>
+            getPosition(start + index),
+          ),
+        ),
+      findIndex: async (id) => {
+        const match = await this.findById(id);
+        return match ? orientIndex(sorted?.indexOf(match.position) ?? match.position) : -1;
+      },
     };
-  }
-
-  #listPositions() {
-    const positions = new Uint32Array(this.count);
-    for (let position = 0; position < positions.length; position++) positions[position] = position;
-    return positions;
-  }
-
-  /** @param {Uint32Array} positions */
-  #splitByType(positions) {
-    return [positions.subarray(0, this.#directoryCount), positions.subarray(this.#directoryCount)];
   }
 
   /** @param {string} sort */
@@ -90,13 +89,15 @@ class StoredListing {
     const key = JSON.stringify([sort, this.#references]);
     if (recentOrder.key === key) return recentOrder.positions;
     const values = new Float64Array(this.count);
-    for (const reference of this.#references) {
-      const { chunk, start, end } = await this.#readSlice(reference);
-      for (let index = start; index < end; index++)
-        values[reference.offset + index - start] = getSortValue(chunk, index, sort);
-    }
-    const positions = this.#listPositions();
-    for (const part of this.#splitByType(positions))
+    await scanChunks(
+      this.#references.map((reference) => ({ ...reference, sort })),
+      (result, index) => values.set(result, this.#references[index]?.offset),
+    );
+    const positions = new Uint32Array(this.count).map((_, position) => position);
+    for (const part of [
+      positions.subarray(0, this.#directoryCount),
+      positions.subarray(this.#directoryCount),
+    ])
       part.sort((left, right) => (values[left] ?? 0) - (values[right] ?? 0));
     recentOrder = { key, positions };
     return positions;
@@ -104,27 +105,44 @@ class StoredListing {
 
   /** @param {number[]} positions */
   async #readPositions(positions) {
-    const entries = /** @type {StoredEntry[]} */ ([]);
-    const references = positions.map((position) =>
-      this.#references.findLast(({ offset }) => offset <= position),
-    );
-    for (const reference of new Set(references)) {
-      if (!reference) continue;
-      const { chunk, start } = await this.#readSlice(reference);
-      positions.forEach((position, index) => {
-        if (references[index] === reference)
-          entries[index] = decodeEntry(chunk, start + position - reference.offset, this.path);
-      });
+    const entries = new Map();
+    const tasks = this.#references
+      .map((reference, index) => {
+        const end = this.#references[index + 1]?.offset ?? this.count;
+        const contained = positions.filter(
+          (position) => position >= reference.offset && position < end,
+        );
+        return { ...reference, indexes: contained.map((position) => position - reference.offset) };
+      })
+      .filter(({ indexes }) => indexes.length > 0);
+    const addEntries = (/** @type {StoredEntry[]} */ result, /** @type {number} */ taskIndex) => {
+      const { offset = 0, indexes = [] } = tasks[taskIndex] ?? {};
+      indexes.forEach((index, resultIndex) => entries.set(offset + index, result[resultIndex]));
+    };
+    if (tasks.length > MAX_CHUNKS_WITHOUT_WORKERS) await scanChunks(tasks, addEntries);
+    else {
+      for (const [taskIndex, task] of tasks.entries()) {
+        const { chunk, start } = await this.#readSlice(task);
+        addEntries(
+          task.indexes.map((index) => chunk.decodeEntry(start + index, this.path)),
+          taskIndex,
+        );
+      }
     }
-    return entries;
+    return positions.map((position) => entries.get(position));
   }
 
   /** @param {ChunkReference} reference */
-  async #readSlice({ hash }) {
-    const chunk = expandColumns(await readChunk(hash));
-    const { start = 0, end = 0 } = listRuns(chunk).find(({ path }) => path === this.path) ?? {};
+  async #readSlice(reference) {
+    const chunk = await loadChunk(reference);
+    const { start, end } = chunk.getRange(this.path);
     return { chunk, start, end };
   }
+}
+
+/** @param {ChunkReference} reference */
+async function loadChunk({ hashes }) {
+  return new EntryChunk(await Promise.all(hashes.map(readChunk)));
 }
 
 /**
@@ -139,10 +157,10 @@ async function findListing({ entry_chunks: references }, path) {
   const first = references.findLast((other) =>
     other.path === path ? other.offset === 0 : toKey(other.path) < key,
   );
-  const run = first && listRuns(await readChunk(first.hash)).find((other) => other.path === path);
+  const run = first && (await loadChunk(first)).runs.find((other) => other.path === path);
   if (!run) return null;
   const others = references.filter((other) => other.path === path && other.offset > 0);
-  return new StoredListing(path, [{ hash: first.hash, path, offset: 0 }, ...others], run);
+  return new StoredListing(path, [{ hashes: first.hashes, path, offset: 0 }, ...others], run);
 }
 
 /**
@@ -157,7 +175,7 @@ export async function openListing(manifest, path) {
     path === "/" ? path : await loadCanonicalPath(manifest, await resolvePath(manifest, path));
   return (
     (await findListing(manifest, canonicalPath)) ??
-    new StoredListing(canonicalPath, [], { total_count: 0, directory_count: 0 })
+    new StoredListing(canonicalPath, [], { count: 0 })
   );
 }
 
@@ -169,7 +187,7 @@ export async function resolvePath(manifest, path) {
   const parent = await openListing(manifest, getParentPath(path));
   const name = getBaseName(path).toLowerCase();
   const match = await parent.findEntry(
-    (chunk, index) => chunk.names[index]?.toLowerCase() === name,
+    (chunk, index) => chunk.getName(index).toLowerCase() === name,
   );
   if (!match) throw new ApiError("not_found", `this phone's copy of the tree has no entry ${path}`);
   return match.entry;

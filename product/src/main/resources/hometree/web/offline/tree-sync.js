@@ -2,12 +2,13 @@
 // the manifest is replaced last, so the stored tree is always one complete snapshot.
 import { getSessionToken, sendToDevice } from "../core/api.js";
 import { mapConcurrently } from "../core/tasks.js";
-import { deleteValues, readKeys, readValues, runTransaction, writeValue } from "./database.js";
+import { deleteValues, readKeys, readValues, runTransaction } from "./database.js";
 import { deleteSyncedEdits } from "./outbox.js";
 import { deleteSeenResponses } from "./seen-responses.js";
 
 /** Half of the browser's six connections stay free for browsing. */
 const CONCURRENT_DOWNLOADS = 3;
+const CHUNKS_PER_DOWNLOAD = 32;
 
 export const syncProgress = { storedCount: 0, totalCount: 0 };
 
@@ -42,7 +43,7 @@ export async function syncTree(status) {
   };
   const derivationMillis = Date.now() - syncMillis;
   const hashes = new Set([
-    ...manifest.entry_chunks.map(({ hash }) => hash),
+    ...manifest.entry_chunks.flatMap(({ hashes }) => hashes),
     ...Object.values(manifest.path_chunks),
     manifest.folding_chunk,
   ]);
@@ -50,11 +51,9 @@ export async function syncTree(status) {
   const missingHashes = [...hashes].filter((hash) => !storedHashes.has(hash));
   syncProgress.totalCount = hashes.size;
   syncProgress.storedCount = hashes.size - missingHashes.length;
-  await mapConcurrently(missingHashes, CONCURRENT_DOWNLOADS, async (hash) => {
-    const response = await sendToDevice("GET", "offline/chunk", { query: { hash } });
-    await writeValue("chunks", await response.arrayBuffer(), hash);
-    syncProgress.storedCount++;
-  });
+  const batches = [];
+  while (missingHashes.length > 0) batches.push(missingHashes.splice(0, CHUNKS_PER_DOWNLOAD));
+  await mapConcurrently(batches, CONCURRENT_DOWNLOADS, downloadChunks);
   await runTransaction("state", "readwrite", (store) => {
     store.put(JSON.stringify(manifest), "manifest");
     store.put(syncMillis, "sync-millis");
@@ -66,4 +65,21 @@ export async function syncTree(status) {
     [...storedHashes].filter((hash) => !hashes.has(hash)),
   );
   return derivationMillis;
+}
+
+/** @param {string[]} hashes */
+async function downloadChunks(hashes) {
+  const response = await sendToDevice("GET", "offline/chunks", {
+    query: { hashes: hashes.join() },
+  });
+  const bytes = await response.arrayBuffer();
+  await runTransaction("chunks", "readwrite", (store) => {
+    let end = 0;
+    for (const hash of hashes) {
+      const start = end + Uint32Array.BYTES_PER_ELEMENT;
+      end = start + new DataView(bytes).getUint32(end);
+      store.put(bytes.slice(start, end), hash);
+    }
+  });
+  syncProgress.storedCount += hashes.length;
 }

@@ -1,0 +1,74 @@
+package hometree.api.offline;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import hometree.api.endpoint.EntryWriter;
+import hometree.http.Json;
+import hometree.model.Id;
+import hometree.tree.Entry;
+import hometree.tree.EntryDetails;
+import hometree.tree.TreeWalker;
+import hometree.tree.column.Names;
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.List;
+
+/**
+ * What a phone stores of one entry of one listing.
+ *
+ * @param containerId the directory of a disk entry of a virtual folder; else {@link Id#NONE}
+ * @param detailsJson empty for a disk entry without annotations
+ * @param folderPath empty in a canonical listing, whose entries stay equal when it is renamed
+ */
+record ExportedEntry(Entry entry, Id containerId, String detailsJson, String folderPath) {
+  static ExportedEntry of(TreeWalker walker, TreeWalker.Header header, Entry entry) {
+    boolean hasContainer = !header.isCanonical() && walker.isDiskEntry(entry);
+    return new ExportedEntry(
+        entry,
+        hasContainer ? walker.getContainerId(entry) : Id.NONE,
+        encodeDetails(walker, entry),
+        header.isCanonical() ? "" : header.path());
+  }
+
+  /** Returns a hash of everything that {@link EntryColumns} writes. */
+  long computeFingerprint() {
+    long[] values = {
+      entry.recordId().stream(), entry.recordId().sequence(),
+      entry.revision().stream(), entry.revision().sequence(),
+      containerId.stream(), containerId.sequence(),
+      entry.takenSeconds(), entry.copyCount(),
+      hashText(entry.name()), hashText(entry.device()),
+      hashText(detailsJson), folderPath.hashCode()
+    };
+    return combineHashes(0, values); // The revision determines the type, size and mtime.
+  }
+
+  static long combineHashes(long seed, long[] values) {
+    long hash = seed;
+    for (long value : values) {
+      hash = HashCommon.murmurHash3(hash ^ value) + 1;
+    }
+    return hash;
+  }
+
+  private static long hashText(String text) {
+    byte[] bytes = text.getBytes(UTF_8);
+    return Names.computeLongHash(bytes, 0, bytes.length);
+  }
+
+  private static String encodeDetails(TreeWalker walker, Entry entry) {
+    EntryDetails details = walker.findAnnotations(entry);
+    if (details == null && !entry.recordId().isNone()) {
+      return "";
+    }
+    byte[] encoded =
+        Json.encodeObject(json -> {
+          if (details != null) {
+            EntryWriter.writeAnnotations(json, details);
+          } else {
+            json.writeStringField("id", entry.id());
+            Json.writeStrings(json, "history", List.of());
+          }
+        });
+    return new String(encoded, UTF_8);
+  }
+}

@@ -1,0 +1,28 @@
+// Reads many chunks on other threads, so that a search or sort does not freeze the page.
+import { getScriptUrl } from "./registration.js";
+
+const WORKER_COUNT = Math.min(3, navigator.hardwareConcurrency);
+
+/**
+ * @param {ScanTask[]} tasks
+ * @param {(result: any, taskIndex: number) => boolean | void} handleResult false ends the scan
+ */
+export async function scanChunks(tasks, handleResult) {
+  const remaining = tasks.entries();
+  async function runWorker() {
+    const worker = new Worker(getScriptUrl("scan-worker.js"), { type: "module" });
+    try {
+      for (const [index, task] of remaining) {
+        const result = await new Promise((resolve, reject) => {
+          worker.onmessage = ({ data }) => (data.error ? reject(data.error) : resolve(data.result));
+          worker.onerror = () => reject(new Error("The browser could not start a worker."));
+          worker.postMessage(task);
+        });
+        if (handleResult(result, index) === false) return;
+      }
+    } finally {
+      worker.terminate();
+    }
+  }
+  await Promise.all(tasks.slice(0, WORKER_COUNT).map(runWorker));
+}
