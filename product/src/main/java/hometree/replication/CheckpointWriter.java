@@ -15,11 +15,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 
 /** Stores the chunks of one checkpoint. It encodes <i>segments</i> of rows in parallel. */
 final class CheckpointWriter {
   /** The chunks of the first rows of a segment. */
-  private record Prefix(List<ChunkEncoder.Chunk> chunks, IntList remainingRows) {}
+  private record Prefix(List<ChunkEncoder.Chunk> chunks, int rowCount, IntList remainingRows) {}
 
   /** Bounds a segment's chunks on the heap. Only rows with large values reach it. */
   private static final int MAX_PREFIX_BYTES = 2 << 20;
@@ -37,9 +38,18 @@ final class CheckpointWriter {
   private final StreamTable streams;
   private final List<ChunkSummary> summaries = new ArrayList<>();
   private final AtomicLong leafHashSum = new AtomicLong();
+  private final Consumer<Manifest> onProgress;
+  private long writtenRowCount;
+  private long writtenByteCount;
 
+  /** {@code onProgress} receives an incomplete manifest whenever more chunks are stored. */
   CheckpointWriter(
-      KeyValueStore store, ReplicaSnapshot snapshot, long checkpointId, int chunkRevisions) {
+      KeyValueStore store,
+      ReplicaSnapshot snapshot,
+      long checkpointId,
+      int chunkRevisions,
+      Consumer<Manifest> onProgress) {
+    this.onProgress = onProgress;
     this.store = store;
     this.snapshot = snapshot;
     this.checkpointId = checkpointId;
@@ -90,6 +100,12 @@ final class CheckpointWriter {
         checkCancelled.run();
         writeChunk(chunk);
       }
+      writtenRowCount += next.rowCount;
+      long unwrittenByteCount =
+          writtenByteCount * (snapshot.getRecordCount() - writtenRowCount) / writtenRowCount;
+      onProgress.accept(
+          new Manifest(
+              checkpointId, streams, List.copyOf(summaries), Math.max(1, unwrittenByteCount)));
     }
   }
 
@@ -104,13 +120,14 @@ final class CheckpointWriter {
     }
     leafHashSum.addAndGet(hashSum);
     return new Prefix(
-        encoder.finishChunks(), new IntArrayList(rows.subList(rowCount, rows.size())));
+        encoder.finishChunks(), rowCount, new IntArrayList(rows.subList(rowCount, rows.size())));
   }
 
   private void writeChunk(ChunkEncoder.Chunk chunk) {
     int index = summaries.size();
     byte[] bytes = chunk.encodeAt(checkpointId, index);
     store.write(List.of(CheckpointStore.createChunkInsertion(checkpointId, index, bytes)), false);
+    writtenByteCount += bytes.length;
     summaries.add(chunk.createSummary(bytes.length));
   }
 }

@@ -15,11 +15,10 @@ import org.slf4j.LoggerFactory;
 final class IndexPreloader {
   private static final Logger LOG = LoggerFactory.getLogger(IndexPreloader.class);
 
-  final Manifest manifest;
-
   private final Replica replica;
   private final Runnable onIdle;
   private final IndexWriter index;
+  private volatile Manifest manifest;
   private int storedChunkCount;
   private int loadedChunkCount;
   private boolean isBusy;
@@ -36,12 +35,17 @@ final class IndexPreloader {
     manifest.streams().forEach(index::addStream);
   }
 
+  long getCheckpointId() {
+    return manifest.checkpointId();
+  }
+
   boolean isBusy() {
     return isBusy;
   }
 
-  /** Loads the first {@code chunkCount} chunks, which must be stored. */
-  void loadChunks(int chunkCount) {
+  /** Loads the first {@code chunkCount} chunks of {@code latestManifest}, which must be stored. */
+  void loadChunks(Manifest latestManifest, int chunkCount) {
+    manifest = latestManifest;
     storedChunkCount = chunkCount;
     if (isBusy || isAbandoned || loadedChunkCount == chunkCount) {
       return;
@@ -90,7 +94,7 @@ final class IndexPreloader {
   private void finishJob(int chunkCount) {
     isBusy = false;
     loadedChunkCount = chunkCount;
-    loadChunks(storedChunkCount);
+    loadChunks(manifest, storedChunkCount);
     if (!isBusy) {
       onIdle.run();
     }

@@ -95,8 +95,14 @@ sealed interface Message {
   record Push(Batch batch) implements Message {}
 
   /** Asks for the manifest of a checkpoint that covers {@code required} and has enough changes. */
-  record ManifestRequest(VersionVector required, long minChangeCount) implements Message {}
+  record ManifestRequest(VersionVector required, long minChangeCount) implements Message {
+    boolean isSatisfiedBy(Manifest manifest) {
+      return manifest.vector().covers(required)
+          && manifest.vector().countChanges() >= minChangeCount;
+    }
+  }
 
+  /** While {@code manifest} is incomplete, repeating the request returns more of its chunks. */
   record ManifestResponse(Manifest manifest) implements Message {}
 
   /**
@@ -111,6 +117,6 @@ sealed interface Message {
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
   record ChunkResponse(ChunkRequest request, byte[] bytes) implements Message {}
 
-  /** The requested checkpoint is being written or was replaced; ask for a manifest again later. */
+  /** The requested checkpoint is not started or was replaced; ask for a manifest again later. */
   record CheckpointUnavailable() implements Message {}
 }

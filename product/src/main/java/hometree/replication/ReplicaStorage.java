@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -48,6 +49,7 @@ final class ReplicaStorage {
   private boolean wasDamagedAtStart;
   private long batchCountAtStart;
   private volatile VersionVector trimmedVector = VersionVector.EMPTY;
+  private volatile @Nullable Manifest incompleteManifest;
 
   ReplicaStorage(KeyValueStore store, Environment environment) {
     this.store = store;
@@ -81,6 +83,11 @@ final class ReplicaStorage {
   /** Returns the changes before the start of the log, as of the latest {@link #trimLog}. */
   VersionVector getTrimmedVector() {
     return trimmedVector;
+  }
+
+  /** Returns the stored chunks of the checkpoint that is being written, until it is committed. */
+  @Nullable Manifest findIncompleteManifest() {
+    return incompleteManifest;
   }
 
   /** Loads everything that is intact. What is damaged is left for peers to supply again. */
@@ -151,10 +158,20 @@ final class ReplicaStorage {
   synchronized Manifest writeCheckpoint(
       ReplicaSnapshot snapshot, long checkpointId, Executor helpers, Runnable checkCancelled) {
     checkpoints.deleteUnreferenced();
-    Manifest manifest =
-        new CheckpointWriter(store, snapshot, checkpointId, environment.limits().chunkRevisions())
-            .writeChunks(helpers, checkCancelled);
-    checkpoints.save(Installation.ofWholeCheckpoint(manifest), List.of());
+    Manifest manifest;
+    try {
+      manifest =
+          new CheckpointWriter(
+                  store,
+                  snapshot,
+                  checkpointId,
+                  environment.limits().chunkRevisions(),
+                  written -> incompleteManifest = written)
+              .writeChunks(helpers, checkCancelled);
+      checkpoints.save(Installation.ofWholeCheckpoint(manifest), List.of());
+    } finally {
+      incompleteManifest = null;
+    }
     checkpoints.removeIf(item ->
         item.isCommitted()
             && item.id() != checkpointId

@@ -3,6 +3,7 @@ package hometree.replication;
 import hometree.model.Id;
 import hometree.model.VersionVector;
 import hometree.replication.Message.ChunkRequest;
+import hometree.store.KeyValueStore.Mutation;
 import hometree.store.index.ReplicaSnapshot;
 import hometree.store.log.CheckpointStore;
 import hometree.store.log.Installation;
@@ -57,6 +58,24 @@ final class StagedTransfer {
         : VersionVector.EMPTY;
   }
 
+  /** Returns whether {@code manifest} is of the checkpoint of the last stage. */
+  boolean isFetching(Manifest manifest) {
+    Installation staged = findInstallation();
+    return staged != null && staged.getLastManifest().checkpointId() == manifest.checkpointId();
+  }
+
+  /**
+   * Returns whether {@code manifest} may be passed to {@link #resumeOn}. An incomplete checkpoint
+   * may be abandoned, so it does not continue other stages, and it never replaces a committed
+   * manifest.
+   */
+  boolean canResumeOn(Manifest manifest) {
+    return manifest.isComplete()
+        || isFetching(manifest)
+        || (getResumeVector().getEntries().isEmpty()
+            && !replica.getSnapshot().covers(manifest.vector()));
+  }
+
   /** Returns the transfer with {@code manifest} as its last stage. */
   Installation resumeOn(Manifest manifest) {
     heldVectors.clear();
@@ -64,7 +83,7 @@ final class StagedTransfer {
     Installation staged = findInstallation();
     if (staged != null) {
       if (staged.getLastManifest().checkpointId() == manifest.checkpointId()) {
-        return staged;
+        return extendManifest(staged, manifest);
       }
       if (isWorthResuming(staged) && manifest.vector().covers(staged.getLastManifest().vector())) {
         stages.addAll(staged.stages());
@@ -115,15 +134,11 @@ final class StagedTransfer {
   Installation addChunk(Installation staged, int index, byte[] bytes) {
     BitSet stored = (BitSet) staged.stages().getLast().storedChunks().clone();
     stored.set(index);
-    List<Stage> stages = new ArrayList<>(staged.stages());
-    stages.set(stages.size() - 1, new Stage(staged.getLastManifest(), index + 1, stored));
-    Installation updated = new Installation(staged.id(), false, staged.dependencies(), stages);
-    checkpoints.save(
-        updated,
-        List.of(
-            CheckpointStore.createChunkInsertion(
-                staged.getLastManifest().checkpointId(), index, bytes)));
-    return updated;
+    Manifest manifest = staged.getLastManifest();
+    return saveLastStage(
+        staged,
+        new Stage(manifest, index + 1, stored),
+        List.of(CheckpointStore.createChunkInsertion(manifest.checkpointId(), index, bytes)));
   }
 
   /** Counts a chunk at its stored size on the source, also if it was filtered or not needed. */
@@ -144,9 +159,29 @@ final class StagedTransfer {
     checkpoints.removeIf(installation -> !installation.isCommitted());
   }
 
+  private Installation extendManifest(Installation staged, Manifest manifest) {
+    Stage stage = staged.stages().getLast();
+    if (stage.manifest().isComplete()
+        || manifest.chunks().size() < stage.manifest().chunks().size()) {
+      return staged;
+    }
+    return saveLastStage(
+        staged, new Stage(manifest, stage.nextChunk(), stage.storedChunks()), List.of());
+  }
+
+  private Installation saveLastStage(Installation staged, Stage stage, List<Mutation> chunks) {
+    List<Stage> stages = new ArrayList<>(staged.stages());
+    stages.set(stages.size() - 1, stage);
+    Installation updated = new Installation(staged.id(), false, staged.dependencies(), stages);
+    checkpoints.save(updated, chunks);
+    return updated;
+  }
+
+  /** The chunks of an incomplete checkpoint may come from a damaged index. */
   private static boolean isWorthResuming(Installation staged) {
     Stage first = staged.stages().getFirst();
-    return first.nextChunk() * MIN_RESUMED_CHUNKS_DIVISOR > first.manifest().chunks().size();
+    return first.manifest().isComplete()
+        && first.nextChunk() * MIN_RESUMED_CHUNKS_DIVISOR > first.manifest().chunks().size();
   }
 
   /** Returns the vector of the last earlier stage that has passed {@code subject}. */

@@ -27,10 +27,14 @@ import org.slf4j.LoggerFactory;
  * resumes, from any peer, on the same checkpoint or on one that covers it; in the second case it
  * also fetches the records of the copied range that have changed. A slow source keeps sending until
  * a <i>candidate</i> to replace it has answered with a manifest.
+ *
+ * <p>Chunks are fetched while the source still writes later ones. Such a transfer is published, or
+ * resumed on another checkpoint, only after the complete manifest has arrived.
  */
 final class StateTransfer {
   private static final Logger LOG = LoggerFactory.getLogger(StateTransfer.class);
   private static final long RETRY_MILLIS = 100;
+  private static final long MANIFEST_REFRESH_MILLIS = 1000;
   private static final long STALL_TIMEOUT_MILLIS = 2000;
 
   /** A shorter log is replayed in less time than a peer needs to write a checkpoint. */
@@ -127,18 +131,27 @@ final class StateTransfer {
     if (peer != candidate) {
       return;
     }
+    if (!staging.canResumeOn(manifest)) {
+      handleSourceLoss(peer);
+      return;
+    }
     candidate = null;
+    if (peer == source && staging.isFetching(manifest)) {
+      runOrStop(() -> requestChunks(peer, staging.resumeOn(manifest)));
+      return;
+    }
     source = peer;
     requestedChunks.clear();
     runOrStop(() -> {
       Installation staged = staging.resumeOn(manifest);
       nextChunkToRequest = staged.stages().getLast().nextChunk();
       LOG.info(
-          "state transfer from {}: stage {}, from chunk {} of {}",
+          "state transfer from {}: stage {}, from chunk {} of {}{}",
           replica.getSnapshot().getHousehold().getDeviceName(peer.device),
           staged.stages().size(),
           nextChunkToRequest,
-          manifest.chunks().size());
+          manifest.chunks().size(),
+          manifest.isComplete() ? "" : " written so far");
       sources.startInterval(
           replica.environment.getMonotonicMillis(), requireNonNull(staging.getProgress()));
       requestChunks(peer, staged);
@@ -171,6 +184,7 @@ final class StateTransfer {
     if (source != null) {
       sources.measureRate(source, nowMillis, requireNonNull(staging.getProgress()));
       replaceIfSlow(source);
+      refreshIfIncomplete(source, requireNonNull(staged).getLastManifest());
     } else if (staged != null && replica.getSnapshot().covers(staged.getLastManifest().vector())) {
       discardTransfer();
     }
@@ -193,6 +207,16 @@ final class StateTransfer {
         new ManifestRequest(
             peer.vector.covers(resumeVector) ? required.join(resumeVector) : required,
             requirement.minChangeCount()));
+  }
+
+  private void refreshIfIncomplete(PeerSession current, Manifest manifest) {
+    if (!manifest.isComplete()
+        && mayRequestManifest()
+        && (nextChunkToRequest == manifest.chunks().size()
+            || replica.environment.getMonotonicMillis() - manifestRequestedAtMillis
+                >= MANIFEST_REFRESH_MILLIS)) {
+      requestManifest(current);
+    }
   }
 
   private void dropIfStalled(@Nullable PeerSession peer, long askedAtMillis, long nowMillis) {
@@ -230,7 +254,7 @@ final class StateTransfer {
       }
     }
     preloadChunks(staged);
-    if (requestedChunks.isEmpty()) {
+    if (requestedChunks.isEmpty() && staged.getLastManifest().isComplete()) {
       source = null;
       candidate = null;
       peer.hasServedCheckpoint = true;
@@ -242,15 +266,14 @@ final class StateTransfer {
   private void preloadChunks(Installation staged) {
     Manifest manifest = staged.getLastManifest();
     if (preloader != null
-        && !(staged.isWholeSoFar()
-            && preloader.manifest.checkpointId() == manifest.checkpointId())) {
+        && !(staged.isWholeSoFar() && preloader.getCheckpointId() == manifest.checkpointId())) {
       abandonPreloader();
     }
     if (staged.isWholeSoFar()) {
       if (preloader == null) {
         preloader = new IndexPreloader(replica, manifest, () -> runOrStop(this::publishIfReady));
       }
-      preloader.loadChunks(staged.stages().getLast().nextChunk());
+      preloader.loadChunks(manifest, staged.stages().getLast().nextChunk());
     }
   }
 

@@ -104,8 +104,10 @@ final class Uploader {
   }
 
   Message answer(ManifestRequest request) {
+    // This is read first, so that a checkpoint that is committed meanwhile is not missed.
+    Manifest incomplete = replica.storage.findIncompleteManifest();
     Manifest manifest = replica.storage.checkpoints.findWholeCheckpoint(request.required());
-    if (manifest != null && manifest.vector().countChanges() >= request.minChangeCount()) {
+    if (manifest != null && request.isSatisfiedBy(manifest)) {
       return new ManifestResponse(manifest);
     }
     ReplicaSnapshot snapshot = replica.getSnapshot();
@@ -113,7 +115,9 @@ final class Uploader {
         && snapshot.getChangeCount() >= request.minChangeCount()) {
       compactor.requestCheckpoint();
     }
-    return new CheckpointUnavailable();
+    return incomplete != null && request.isSatisfiedBy(incomplete)
+        ? new ManifestResponse(incomplete)
+        : new CheckpointUnavailable();
   }
 
   Message answer(PeerSession peer, ChunkRequest request) {
@@ -124,7 +128,11 @@ final class Uploader {
     backlogMonitor.recordActivity();
     try {
       CheckpointStore checkpoints = replica.storage.checkpoints;
-      Manifest manifest = checkpoints.findWholeCheckpoint(request.checkpointId());
+      Manifest incomplete = replica.storage.findIncompleteManifest();
+      Manifest manifest =
+          incomplete != null && incomplete.checkpointId() == request.checkpointId()
+              ? incomplete
+              : checkpoints.findWholeCheckpoint(request.checkpointId());
       byte[] bytes = checkpoints.readChunk(request.checkpointId(), request.index());
       if (manifest != null && bytes != null) {
         return new ChunkResponse(

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hometree.model.Body;
+import hometree.model.ErrorCode;
+import hometree.model.HometreeException;
 import hometree.model.Id;
 import hometree.model.RecordKey;
 import hometree.model.RecordType;
@@ -12,14 +14,20 @@ import hometree.replication.TestNetwork.Device;
 import hometree.replication.TestNetwork.Link;
 import hometree.store.KeySpace;
 import hometree.store.KeyValueStore;
+import hometree.store.KeyValueStore.Mutation;
 import hometree.store.MemoryKeyValueStore;
 import hometree.store.log.Manifest;
 import java.util.Base64;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Transfers from peers that have trimmed their whole log. */
 class StateTransferTest {
@@ -32,8 +40,35 @@ class StateTransferTest {
 
   private final TestNetwork network = new TestNetwork(LIMITS);
   private final Random random = new Random(1);
-  private final Device owner = network.start(1);
+  private Consumer<List<Mutation>> onOwnerWrite = _ -> {};
+  private final Device owner = network.start(1, new ObservedStore());
   private List<Id> files;
+
+  private final class ObservedStore implements KeyValueStore {
+    private final KeyValueStore store = new MemoryKeyValueStore();
+
+    @Override
+    public byte[] get(byte[] key) {
+      return store.get(key);
+    }
+
+    @Override
+    public void scan(byte[] prefix, byte[] startKey, Visitor visitor) {
+      store.scan(prefix, startKey, visitor);
+    }
+
+    @Override
+    public void write(List<Mutation> mutations, boolean sync) {
+      onOwnerWrite.accept(mutations);
+      store.write(mutations, sync);
+    }
+
+    @Override
+    public void reclaimSpace() {}
+
+    @Override
+    public void close() {}
+  }
 
   @BeforeEach
   void createCheckpoint() {
@@ -233,6 +268,86 @@ class StateTransferTest {
     replaceLogByCheckpoint(owner);
 
     assertSameRecords(startCopy(1, owner), owner);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void chunksArriveWhileTheCheckpointIsWritten(boolean isRestored) {
+    Device phone = isRestored ? startCopy(2, owner) : startNewDevice(2);
+    Id edit = editFiles(owner, 2).getLast();
+
+    Manifest checkpoint = writeOnlyCheckpointSlowly(phone, _ -> {});
+    long earlyBytes = owner.sentBytes;
+    assertThat(phone.replica.getSnapshot().covers(edit)).isFalse();
+    network.runFor(1000);
+
+    assertSameRecords(phone, owner);
+    assertThat(owner.sentBytes - earlyBytes).isLessThan(checkpoint.getByteCount() / 4);
+    assertSameRecords(startCopy(2, phone), owner);
+  }
+
+  @Test
+  void restartedDeviceKeepsTheChunksOfACheckpointThatWasThenCompleted() {
+    Device phone = startNewDevice(2);
+    Manifest checkpoint = writeOnlyCheckpointSlowly(phone, step -> phone.isRunning = step < 70);
+    long earlyBytes = owner.sentBytes;
+    Device restarted = startCopy(2, phone);
+
+    network.connect(restarted, owner);
+    network.runFor(1000);
+
+    assertSameRecords(restarted, owner);
+    assertThat(owner.sentBytes - earlyBytes).isLessThan(checkpoint.getByteCount() / 2);
+  }
+
+  @Test
+  void chunksOfAnAbandonedCheckpointAreNotUsed() {
+    Device other = startCopy(3, owner);
+    Device phone = startNewDevice(2);
+    Manifest checkpoint =
+        writeOnlyCheckpointSlowly(
+            phone,
+            step -> {
+              if (step == 70) {
+                throw new HometreeException(ErrorCode.STORAGE_FAILURE, "the disk is full");
+              }
+            });
+    assertThat(checkpoint).isNull();
+    assertThat(owner.sentBytes).isGreaterThan(findCheckpoint(other).getByteCount() / 2);
+    owner.isRunning = false;
+
+    network.connect(phone, other);
+    network.runFor(5000);
+
+    assertSameRecords(phone, other);
+    assertThat(other.sentBytes).isGreaterThan(findCheckpoint(other).getByteCount());
+  }
+
+  /**
+   * Replaces the owner's checkpoint in steps of 20 ms, about one per chunk, while it serves {@code
+   * receiver}.
+   */
+  private Manifest writeOnlyCheckpointSlowly(Device receiver, IntConsumer onStep) {
+    replaceLogByCheckpoint(owner);
+    owner.replica.storage.checkpoints.removeIf(_ -> true);
+    AtomicInteger step = new AtomicInteger();
+    onOwnerWrite =
+        mutations -> {
+          if (mutations.size() == 1
+              && mutations.getFirst().value() != null
+              && KeyValueStore.hasPrefix(
+                  mutations.getFirst().key(), KeySpace.CHUNK.startKey().toByteArray())) {
+            onStep.accept(step.getAndIncrement());
+            network.runFor(20);
+          }
+        };
+    network.connect(receiver, owner);
+    for (int millis = 0; step.get() == 0; millis++) {
+      assertThat(millis).isLessThan(5000);
+      network.runFor(1);
+    }
+    onOwnerWrite = _ -> {};
+    return findCheckpoint(owner);
   }
 
   private void writeLargeValues(int count) {

@@ -19,6 +19,7 @@ final class EventQueue {
   private final PriorityQueue<Event> events = new PriorityQueue<>();
   private long nowMicros;
   private long eventCount;
+  private int depth;
 
   long getNowMicros() {
     return nowMicros;
@@ -26,6 +27,11 @@ final class EventQueue {
 
   long getEventCount() {
     return eventCount;
+  }
+
+  /** Returns the number of events that are running, one inside the other. */
+  int getDepth() {
+    return depth;
   }
 
   void schedule(long delayMicros, Runnable action) {
@@ -46,7 +52,12 @@ final class EventQueue {
       }
       Event event = events.remove();
       nowMicros = event.timeMicros();
-      event.action().run();
+      depth++;
+      try {
+        event.action().run();
+      } finally {
+        depth--;
+      }
     }
     return true;
   }

@@ -20,6 +20,7 @@ final class SimulatedDisk implements KeyValueStore {
   }
 
   private static final byte[] LOG_PREFIX = KeySpace.LOG.startKey().toByteArray();
+  private static final byte[] CHUNK_PREFIX = KeySpace.CHUNK.startKey().toByteArray();
 
   private final RandomGenerator random;
   private final Consumer<byte[]> batchObserver;
@@ -27,6 +28,7 @@ final class SimulatedDisk implements KeyValueStore {
   private final List<List<Mutation>> unsyncedWrites = new ArrayList<>();
   private KeyValueStore current = new MemoryKeyValueStore();
   private int writesUntilPowerLoss = -1;
+  private Runnable beforeChunkWrite = () -> {};
   private boolean isFull;
   private boolean hasLostPower;
 
@@ -34,6 +36,11 @@ final class SimulatedDisk implements KeyValueStore {
   SimulatedDisk(RandomGenerator random, Consumer<byte[]> batchObserver) {
     this.random = random;
     this.batchObserver = batchObserver;
+  }
+
+  /** Runs {@code action} before each write of a chunk of the machine's own checkpoint. */
+  void setBeforeChunkWrite(Runnable action) {
+    beforeChunkWrite = action;
   }
 
   void setFull(boolean full) {
@@ -101,6 +108,11 @@ final class SimulatedDisk implements KeyValueStore {
   @Override
   public void write(List<Mutation> mutations, boolean sync) {
     requirePower();
+    if (mutations.size() == 1
+        && mutations.getFirst().value() != null
+        && KeyValueStore.hasPrefix(mutations.getFirst().key(), CHUNK_PREFIX)) {
+      beforeChunkWrite.run();
+    }
     // A refused write may still have reached the disk.
     if (!isFull || random.nextInt(4) == 0) {
       for (Mutation mutation : mutations) {

@@ -31,6 +31,7 @@ final class SimulatedProcess {
   private boolean isAlive = true;
   private boolean isInBlockingTask;
   private boolean isApplying;
+  private boolean isCheckpointSuspended;
   private @Nullable Error applyThreadError;
   private long frozenUntilMicros;
 
@@ -43,10 +44,11 @@ final class SimulatedProcess {
             world::getMonotonicNanos,
             new SplittableRandom(world.random.nextLong()),
             this::executeOnApplyThread,
-            task -> schedule(world.random.nextLong(300 * MILLISECOND), task),
+            this::executeInBackground,
             machine.imageStore,
             world.limits,
             machine.index % 2 == 0 ? 8 : 2);
+    machine.disk.setBeforeChunkWrite(this::delayCheckpoint);
     replica = Replica.open(machine.disk, machine.device, environment);
     engine = new SyncEngine(replica);
     updateKnownMembers();
@@ -108,6 +110,39 @@ final class SimulatedProcess {
     }
     isInBlockingTask = true;
     runApplyTasks(Integer.MAX_VALUE);
+  }
+
+  /**
+   * A suspended checkpoint holds the storage's monitor, which does not exclude this same thread.
+   */
+  private void executeInBackground(Runnable task) {
+    schedule(
+        world.random.nextLong(300 * MILLISECOND),
+        () -> {
+          if (isCheckpointSuspended) {
+            executeInBackground(task);
+          } else {
+            task.run();
+          }
+        });
+  }
+
+  /**
+   * Sometimes runs the world in the middle of a checkpoint, so that peers fetch its first chunks.
+   */
+  private void delayCheckpoint() {
+    if (world.events.getDepth() == 1
+        && !isInBlockingTask
+        && !isApplying
+        && world.random.nextInt(8) == 0) {
+      isCheckpointSuspended = true;
+      world.events.runFor(world.random.nextLong(800 * MILLISECOND));
+      isCheckpointSuspended = false;
+      world.countIncompleteTransfers();
+      if (!isAlive) {
+        throw new SimulatedDisk.PowerLoss();
+      }
+    }
   }
 
   private void runTask(Runnable task) {

@@ -161,6 +161,15 @@ final class World {
     }
   }
 
+  void countIncompleteTransfers() {
+    for (Machine machine : machines) {
+      Installation staged = new CheckpointStore(machine.disk, _ -> {}).findTransferInProgress();
+      if (staged != null && !staged.getLastManifest().isComplete()) {
+        counters.increment("transfers of an incomplete checkpoint");
+      }
+    }
+  }
+
   private void countTransfers(SimulatedProcess process, ReplicaSnapshot snapshot) {
     Machine machine = process.machine;
     for (Installation installation : new CheckpointStore(machine.disk, _ -> {}).getCommitted()) {

@@ -93,8 +93,8 @@ public final class CheckpointStore {
     List<Mutation> mutations = new ArrayList<>(pendingDeletions);
     mutations.addAll(chunks);
     Installation previous = installations.get(installation.id());
-    if (previous == null || previous.stages().size() != installation.stages().size()) {
-      Manifest manifest = installation.getLastManifest();
+    Manifest manifest = installation.getLastManifest();
+    if (previous == null || !previous.getLastManifest().equals(manifest)) {
       mutations.add(
           new Mutation(createKey(KeySpace.MANIFEST, manifest.checkpointId()), manifest.encode()));
     }

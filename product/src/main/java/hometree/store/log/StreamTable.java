@@ -86,7 +86,7 @@ public final class StreamTable {
   }
 
   /** Writes the headers, then each stream's changes beyond its successor and its base timestamp. */
-  ByteWriter writeTo(ByteWriter output) {
+  synchronized ByteWriter writeTo(ByteWriter output) {
     StreamChains.writeHeaders(output, headers);
     long previous = 0;
     for (int index = 0; index < streams.length; index++) {
