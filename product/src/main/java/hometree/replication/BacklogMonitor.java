@@ -5,8 +5,8 @@ final class BacklogMonitor {
   /** Bridges the time between two requests on a saturated link. */
   private static final long ACTIVITY_MILLIS = 500;
 
-  /** The least credit of a recovering peer, whose backlog may be a few large changes. */
-  private static final int MIN_BACKLOG_BYTES = 64 << 10;
+  /** About one commit of ordinary changes; a backlog may also be a few large ones. */
+  private static final int MIN_BACKLOG_BYTES = 256 << 10;
 
   private final Environment environment;
   private volatile long activeUntilMillis = Long.MIN_VALUE;
@@ -23,8 +23,8 @@ final class BacklogMonitor {
     }
   }
 
-  /** Notes a response of {@code byteCount} bytes that did not reach the end of its stream. */
-  void recordPartialResponse(long byteCount) {
+  /** Notes a response for a stream with about {@code byteCount} bytes to go. */
+  void recordRemainingBytes(long byteCount) {
     if (byteCount >= MIN_BACKLOG_BYTES) {
       recordActivity();
     }

@@ -1,37 +1,43 @@
 package hometree.replication;
 
-import static java.util.Objects.requireNonNull;
-
 import hometree.model.Body;
 import hometree.model.Id;
 import hometree.model.RecordKey;
 import hometree.model.StreamHeader;
 import hometree.replication.Message.BatchRequest;
 import hometree.replication.Message.BatchResponse;
+import hometree.replication.StreamDownload.Delivery;
+import hometree.replication.StreamDownload.Range;
 import hometree.store.log.Batch;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Queue;
 import java.util.SequencedMap;
 import java.util.Set;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Pulls the batches that peers hold and this replica lacks. Each stream has one request outstanding
- * at one peer. Small backlogs are requested at once; bulk ones take turns.
+ * Pulls the batches that peers hold and this replica lacks. A backlog is divided into ranges, and
+ * each is requested from the holder that would deliver it first. Small backlogs are requested at
+ * once; bulk ones take turns. See {@code journal/striped-transfer.md}.
  */
 final class Downloader {
-  private record Request(
-      PeerSession peer, Id first, boolean isBulk, long maxResponseBytes, long sentAtNanos) {}
-
-  /** A stream of which some peer holds more. */
-  private static final class Download {
-    @Nullable Request request;
-    @Nullable PeerSession lastSource;
+  /** An unanswered request. Its download may have dropped its range meanwhile. */
+  record Request(
+      BatchRequest message,
+      StreamDownload download,
+      Range range,
+      long expectedBytes,
+      long sentAtNanos) {
+    long getMaxResponseBytes() {
+      return Math.min(
+          message.creditBytes() + MAX_BATCH_BYTES, message.changeCount() * MAX_CHANGE_BYTES);
+    }
   }
 
   private static final int MAX_REQUESTS = 64;
@@ -39,9 +45,17 @@ final class Downloader {
   /** A new device lacks thousands of streams, and must not visit them all for every message. */
   private static final int MAX_STREAMS_PER_EVENT = 2 * MAX_REQUESTS;
 
-  private static final int MAX_BULK_REQUESTS = 2;
+  /**
+   * Up to this many requests may exceed their peers' windows. Under loss one TCP connection fills
+   * only a part of a link, and a peer's rate is unknown until it is asked.
+   */
+  private static final int MIN_PARALLEL_REQUESTS = 6;
+
+  /** With this many relays, a stream's origin is not asked: the first copy needs its uplink. */
+  private static final int SUFFICIENT_RELAY_COUNT = 2;
+
+  private static final long MIN_HEDGE_DELAY_NANOS = 50_000_000;
   private static final int MAX_QUEUED_COMMITS_PER_STREAM = 4;
-  private static final int MAX_RELAY_LAG_COMMITS = 2;
 
   /** A block is closed at 512 KB, and one change adds at most {@link #MAX_CHANGE_BYTES}. */
   private static final long MAX_BATCH_BYTES = 550 << 10;
@@ -49,12 +63,6 @@ final class Downloader {
   private static final long MAX_CHANGE_BYTES = Body.MAX_DATA_BYTES + 2 * RecordKey.MAX_FIELD_BYTES;
   private static final long BUSY_RETRY_MILLIS = 40;
   private static final long STORAGE_RETRY_MILLIS = 1000;
-
-  /**
-   * A recovering device shows nothing, so no small change is waiting behind a response. Larger ones
-   * keep the link busy when other traffic lengthens the round trip.
-   */
-  private static final int RECOVERY_CREDIT_FACTOR = 4;
 
   private final Replica replica;
   private final Environment environment;
@@ -65,7 +73,7 @@ final class Downloader {
   private final BacklogMonitor backlogMonitor;
 
   /** By stream, in the order of their turns. */
-  private final SequencedMap<Long, Download> downloads = new LinkedHashMap<>();
+  private final SequencedMap<Long, StreamDownload> downloads = new LinkedHashMap<>();
 
   /**
    * The streams that have no turns until the state transfer ends: it supplies them, or they are
@@ -73,8 +81,8 @@ final class Downloader {
    */
   private final Set<Long> deferredStreams = new LinkedHashSet<>();
 
-  /** The downloads whose request may be pending. */
-  private final Set<Download> requested = new LinkedHashSet<>();
+  /** The downloads that may hold batches which arrived out of order. */
+  private final Set<StreamDownload> bufferingDownloads = new LinkedHashSet<>();
 
   private long nextStorageRetryMillis = Long.MIN_VALUE;
 
@@ -97,48 +105,64 @@ final class Downloader {
   /** Notes that a peer holds {@code entry}. A new stream's turn is next, so predecessors lead. */
   void addAvailable(Id entry) {
     if (!replica.getSnapshot().covers(entry) && !downloads.containsKey(entry.stream())) {
-      downloads.putFirst(entry.stream(), new Download());
+      downloads.putFirst(entry.stream(), new StreamDownload(environment.limits()));
     }
   }
 
   /** Queues {@code batch} if it continues what this replica has of its stream. */
   void acceptBatch(PeerSession peer, Batch batch) {
     if (batch.getFirst().equals(findFirstMissing(batch.getFirst().stream()))) {
-      downloads.computeIfAbsent(batch.getFirst().stream(), _ -> new Download()).lastSource = peer;
+      downloads.computeIfAbsent(
+                  batch.getFirst().stream(), _ -> new StreamDownload(environment.limits()))
+              .lastSource =
+          peer;
       replica.receive(batch);
     }
   }
 
   void handleResponse(PeerSession peer, BatchResponse response, long receivedAtNanos) {
     Id first = response.first();
-    Download download = downloads.get(first.stream());
-    Request request = download == null ? null : download.request;
-    if (download != null
-        && request != null
-        && request.peer() == peer
-        && request.first().equals(first)) {
-      download.request = null;
-      long byteCount = response.batches().stream().mapToLong(batch -> batch.getByteCount()).sum();
-      peer.estimate.recordResponse(byteCount, receivedAtNanos - request.sentAtNanos());
+    Request request = peer.batchRequests.peek();
+    if (request == null || !request.message().first().equals(first)) {
+      peer.abort("invalid response: " + first + " is not the oldest unanswered request");
+      return;
     }
+    peer.batchRequests.remove();
+    StreamDownload download = request.download();
+    Delivery delivery = new Delivery(peer, response.batches());
+    peer.channel.recordResponse(
+        delivery.countBytes(), request.sentAtNanos(), receivedAtNanos, getNanos());
     switch (response.outcome()) {
-      case SERVED -> response.batches().forEach(batch -> acceptBatch(peer, batch));
+      case SERVED -> {
+        peer.busyUntilMillis.remove(first.stream());
+        download.recordDelivery(request.range(), delivery);
+        bufferingDownloads.add(download);
+        // The range is gone if the peer had stalled, but its batches may still be the next ones.
+        response.batches().forEach(batch -> acceptBatch(peer, batch));
+        acceptDeliveries(first.stream(), download);
+      }
       case BUSY ->
           peer.busyUntilMillis.put(
               first.stream(), environment.getMonotonicMillis() + BUSY_RETRY_MILLIS);
       case TRIMMED -> {
         peer.trimmedSequences.merge(first.stream(), first.sequence(), Math::max);
-        if (download != null) {
+        if (downloads.get(first.stream()) == download) {
           // A state transfer starts once every holder has answered for one stream, which must not
           // wait for the turns of thousands of others.
           downloads.putFirst(first.stream(), download);
         }
       }
     }
+    download.removeSource(request.range(), peer);
+  }
+
+  /** Makes the ranges that {@code peer} has not delivered available to other holders. */
+  void releaseRanges(PeerSession peer) {
+    peer.batchRequests.forEach(request -> request.download().removeSource(request.range(), peer));
   }
 
   @Nullable PeerSession findLastSource(long stream) {
-    Download download = downloads.get(stream);
+    StreamDownload download = downloads.get(stream);
     return download != null ? download.lastSource : null;
   }
 
@@ -161,30 +185,52 @@ final class Downloader {
         || (recovery.isRecovering() && transfer.startIfFarBehind())) {
       return;
     }
-    requested.removeIf(download -> download.request == null || !isPending(download.request));
-    int bulkCount = 0;
-    long requestedBytes = 0;
-    for (Download download : requested) {
-      Request request = requireNonNull(download.request);
-      bulkCount += request.isBulk() ? 1 : 0;
-      requestedBytes += request.maxResponseBytes();
-    }
+    sessions.forEach(this::detectStall);
     boolean rotates = downloads.size() > maxStreamCount;
-    for (Long stream : downloads.keySet().stream().limit(maxStreamCount).toList()) {
-      if (requested.size() >= MAX_REQUESTS || requestedBytes >= MemoryLimits.MAX_REQUESTED_BYTES) {
-        return;
+    Queue<Long> turns =
+        new ArrayDeque<>(downloads.keySet().stream().limit(maxStreamCount).toList());
+    for (int requestCount = countRequests(); !turns.isEmpty() && requestCount < MAX_REQUESTS; ) {
+      Long stream = turns.remove();
+      boolean hasSent = sendRequest(stream, requestCount);
+      if (hasSent) {
+        turns.add(stream);
+        requestCount = countRequests();
       }
-      Request request = sendRequest(stream, bulkCount < MAX_BULK_REQUESTS);
-      bulkCount += request != null && request.isBulk() ? 1 : 0;
-      requestedBytes += request == null ? 0 : request.maxResponseBytes();
-      Download download = downloads.get(stream);
-      if (rotates && download != null) {
+      StreamDownload download = downloads.get(stream);
+      if ((rotates || hasSent) && download != null) {
         downloads.putLast(stream, download);
       }
     }
   }
 
-  private void deferStream(Long stream) {
+  /** Returns {@link #MAX_REQUESTS} if the responses could exceed their share of the heap. */
+  private int countRequests() {
+    int requestCount = 0;
+    long byteCount = 0;
+    for (PeerSession peer : sessions) {
+      if (!peer.isStalled) {
+        for (Request request : peer.batchRequests) {
+          requestCount++;
+          byteCount += request.getMaxResponseBytes();
+        }
+      }
+    }
+    return byteCount < MemoryLimits.MAX_REQUESTED_BYTES ? requestCount : MAX_REQUESTS;
+  }
+
+  /** Queues the batches of {@code download} that no longer wait for an earlier range. */
+  private void acceptDeliveries(long stream, StreamDownload download) {
+    Delivery delivery;
+    while ((delivery = download.pollDelivery(findFirstMissing(stream).sequence())) != null) {
+      for (Batch batch : delivery.batches()) {
+        acceptBatch(delivery.source(), batch);
+      }
+    }
+    bufferingDownloads.removeIf(other -> other.getRanges().isEmpty());
+  }
+
+  private void deferStream(Long stream, StreamDownload download) {
+    download.getRanges().clear();
     downloads.remove(stream);
     deferredStreams.add(stream);
   }
@@ -195,7 +241,7 @@ final class Downloader {
       Id first = new Id(stream, replica.getSnapshot().getSequence(stream) + 1);
       for (PeerSession peer : sessions) {
         if (peer.covers(first)) {
-          downloads.putIfAbsent(stream, new Download());
+          downloads.putIfAbsent(stream, new StreamDownload(environment.limits()));
           break;
         }
       }
@@ -203,103 +249,202 @@ final class Downloader {
     deferredStreams.clear();
   }
 
-  private @Nullable Request sendRequest(Long stream, boolean allowsBulk) {
-    Download download = downloads.get(stream);
-    if (download == null || (download.request != null && isPending(download.request))) {
-      return null;
+  /** Sends at most one request for {@code stream}, and returns whether it did. */
+  private boolean sendRequest(Long stream, int requestCount) {
+    StreamDownload download = downloads.get(stream);
+    if (download == null) {
+      return false;
     }
-    Id first = findFirstMissing(stream);
-    if (transfer.willSupply(first)) {
-      deferStream(stream);
-      return null;
+    acceptDeliveries(stream, download);
+    Id firstMissing = findFirstMissing(stream);
+    if (transfer.willSupply(firstMissing)) {
+      deferStream(stream, download);
+      return false;
     }
-    long queuedCount = first.sequence() - 1 - replica.getSnapshot().getSequence(stream);
+    long queuedCount = firstMissing.sequence() - 1 - replica.getSnapshot().getSequence(stream);
     List<PeerSession> holders = new ArrayList<>();
-    long backlog = 0;
+    long lastSequence = 0;
     for (PeerSession peer : sessions) {
-      if (peer.covers(first)) {
+      if (peer.covers(firstMissing)) {
         holders.add(peer);
-        backlog = Math.max(backlog, peer.getSequence(stream) - first.sequence());
+        lastSequence = Math.max(lastSequence, peer.getSequence(stream));
       }
     }
-    if (holders.isEmpty() && queuedCount == 0) {
-      downloads.remove(stream);
-    } else if (holders.isEmpty() && transfer.isRunning()) {
-      deferStream(stream);
+    if (holders.isEmpty()) {
+      download.getRanges().clear();
+      if (queuedCount == 0) {
+        downloads.remove(stream);
+      } else if (transfer.isRunning()) {
+        deferStream(stream, download);
+      }
+      return false;
     }
-    boolean isBulk = backlog >= environment.limits().bulkChanges();
-    if ((isBulk && !allowsBulk) || !hasQueueSpace(stream, queuedCount)) {
-      return null;
+    if (!hasQueueSpace(stream, queuedCount)) {
+      return false;
     }
-    PeerSession source = chooseSource(download, first, holders);
+    List<PeerSession> sources = listSources(firstMissing, holders);
+    boolean isBulk = lastSequence - firstMissing.sequence() >= environment.limits().bulkChanges();
+    if (isBulk) {
+      sources.forEach(peer -> peer.measureRoundTrip(getNanos()));
+    }
+    long first = download.findUnrequested(firstMissing.sequence());
+    if (sendHedgedRequest(download, firstMissing, sources, first > lastSequence)) {
+      return true;
+    }
+    boolean isNext = first == firstMissing.sequence();
+    if (first > lastSequence || !(isNext || hasBufferSpace())) {
+      return false;
+    }
+    sources.removeIf(peer -> peer.getSequence(stream) < first);
+    if (isBulk || !isNext) {
+      sources.removeIf(peer -> !hasWindowSpace(peer, stream, requestCount));
+    }
+    PeerSession source = findFastest(download, sources);
     if (source == null) {
-      return null;
+      return false;
     }
-
-    downloads.putLast(stream, download);
-    requested.add(download);
-    backlogMonitor.recordBatchRequest(backlog);
-    int creditBytes =
-        recovery.isRecovering()
-            ? source.estimate.getCreditBytes() * RECOVERY_CREDIT_FACTOR
-            : source.estimate.getLowLatencyCreditBytes();
-    download.request =
-        new Request(
-            source,
-            first,
-            isBulk,
-            Math.min(creditBytes + MAX_BATCH_BYTES, (backlog + 1) * MAX_CHANGE_BYTES),
-            environment.monotonicNanos().getAsLong());
-    source.send(new BatchRequest(first, creditBytes, source.estimate.isFast()));
-    return download.request;
+    backlogMonitor.recordBatchRequest(lastSequence - first);
+    Range range =
+        download.addRange(first, source.getSequence(stream), source.channel.getRangeBytes());
+    requestRange(source, download, range, firstMissing);
+    return true;
   }
 
-  /** Returns the best holder to ask now, if any; starts a state transfer if no log can help. */
-  private @Nullable PeerSession chooseSource(
-      Download download, Id first, List<PeerSession> holders) {
+  /**
+   * Repeats an overdue request at another peer, and returns whether it did. A range is overdue
+   * after three times the other peer's delivery time, or after once that time if {@code
+   * isAllRequested}, because the link is then becoming idle.
+   */
+  private boolean sendHedgedRequest(
+      StreamDownload download, Id firstMissing, List<PeerSession> sources, boolean isAllRequested) {
+    for (Range range : download.getRanges()) {
+      long waitNanos = getNanos() - range.requestedAtNanos - MIN_HEDGE_DELAY_NANOS;
+      if (!range.isDelivered() && waitNanos > 0) {
+        List<PeerSession> others = new ArrayList<>(sources);
+        others.removeIf(peer -> peer.getSequence(firstMissing.stream()) < range.last);
+        others.removeAll(range.sources);
+        PeerSession other = findFastest(download, others);
+        if (other != null
+            && waitNanos > (isAllRequested ? 1 : 3) * estimateDeliveryNanos(download, other)) {
+          requestRange(other, download, range, firstMissing);
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  private void requestRange(
+      PeerSession source, StreamDownload download, Range range, Id firstMissing) {
+    int changeCount = (int) (range.last - range.first + 1);
+    long expectedBytes = download.estimateBytes(changeCount);
+    BatchRequest message =
+        new BatchRequest(
+            new Id(firstMissing.stream(), range.first),
+            changeCount,
+            Math.clamp(
+                2 * expectedBytes, source.channel.getRangeBytes(), PeerChannel.MAX_CREDIT_BYTES),
+            firstMissing.sequence() - 1,
+            source.channel.isFast());
+    range.sources.add(source);
+    range.requestedAtNanos = getNanos();
+    source.batchRequests.add(
+        new Request(message, download, range, expectedBytes, range.requestedAtNanos));
+    source.send(message);
+  }
+
+  /**
+   * Returns the {@code holders} that may be asked now; starts a state transfer if no log can help.
+   */
+  private List<PeerSession> listSources(Id first, List<PeerSession> holders) {
     holders.removeIf(peer -> peer.isStalled);
-    List<PeerSession> candidates = new ArrayList<>(holders);
-    candidates.removeIf(
+    List<PeerSession> sources = new ArrayList<>(holders);
+    sources.removeIf(
         peer -> peer.trimmedSequences.getOrDefault(first.stream(), 0L) >= first.sequence());
-    if (candidates.isEmpty() && !holders.isEmpty()) {
+    if (sources.isEmpty() && !holders.isEmpty() && !isAwaitingHello()) {
       transfer.start(first, holders);
     }
     long now = environment.getMonotonicMillis();
-    candidates.removeIf(peer -> peer.busyUntilMillis.getOrDefault(first.stream(), now) > now);
+    sources.removeIf(peer -> peer.busyUntilMillis.getOrDefault(first.stream(), now) > now);
+    // Streams wait for each other, so one large batch from a slow peer would leave the link idle.
+    if (recovery.isRecovering() && sources.stream().anyMatch(peer -> peer.hasServedCheckpoint)) {
+      sources.removeIf(peer -> !peer.hasServedCheckpoint);
+    }
     StreamHeader header = directory.find(first.stream());
-    Predicate<PeerSession> isRelay = peer -> header != null && !peer.device.equals(header.device());
-    // Behind a slow link every holder measures as slow. A relay that lags is still downloading, and
-    // would pass on its own delay: see journal/separate-machines.md.
-    long minSequence =
-        candidates.stream()
-                .filter(isRelay)
-                .mapToLong(peer -> peer.getSequence(first.stream()))
-                .max()
-                .orElse(0)
-            - (long) MAX_RELAY_LAG_COMMITS * environment.limits().commitChanges();
-    // The origin comes last, because its uplink is the only one that the first copy can use.
-    return candidates.stream()
-        .max(
-            // Streams wait for each other, so one slow holder would leave this device's link idle.
-            Comparator.<PeerSession, Boolean>comparing(
-                    peer -> peer.hasServedCheckpoint && recovery.isRecovering())
-                .thenComparingInt(peer -> peer.estimate.getRank())
-                .thenComparing(peer -> peer.getSequence(first.stream()) >= minSequence)
-                // An origin that was tried and is no faster than a relay is spared a second copy.
-                .thenComparing(peer -> peer.estimate.getRank() == 0 && isRelay.test(peer))
-                .thenComparing(peer -> peer == download.lastSource)
-                .thenComparing(isRelay::test))
+    if (header != null && sources.size() > SUFFICIENT_RELAY_COUNT) {
+      sources.stream()
+          .filter(peer -> peer.device.equals(header.device()))
+          .findFirst()
+          .ifPresent(sources::remove);
+    }
+    return sources;
+  }
+
+  /** Returns whether a peer that has just connected may turn out to be a better source. */
+  private boolean isAwaitingHello() {
+    long now = environment.getMonotonicMillis();
+    return sessions.stream()
+        .anyMatch(peer ->
+            !peer.hasReceivedHello
+                && now - peer.receivedAtMillis < peer.channel.getStallTimeoutMillis());
+  }
+
+  private static boolean hasWindowSpace(PeerSession peer, long stream, int requestCount) {
+    int peerRequestCount = peer.batchRequests.size();
+    if (peerRequestCount == 0) {
+      return requestCount < MIN_PARALLEL_REQUESTS;
+    }
+    // A peer whose last answer was BUSY gets one request at a time.
+    return !peer.busyUntilMillis.containsKey(stream)
+        && (countExpectedBytes(peer) < peer.channel.getWindowBytes()
+            || (peerRequestCount == 1 && requestCount < MIN_PARALLEL_REQUESTS));
+  }
+
+  private static @Nullable PeerSession findFastest(
+      StreamDownload download, List<PeerSession> sources) {
+    return sources.stream()
+        .min(Comparator.comparingLong(peer -> estimateDeliveryNanos(download, peer)))
         .orElse(null);
   }
 
-  /** Returns whether a response is still expected, and marks a peer that is overdue as stalled. */
-  private boolean isPending(Request request) {
-    PeerSession peer = request.peer();
-    long silentSince = Math.max(request.sentAtNanos() / 1_000_000, peer.receivedAtMillis);
-    if (environment.getMonotonicMillis() - silentSince > peer.estimate.getStallTimeoutMillis()) {
-      peer.isStalled = true;
+  /** Returns when {@code peer} would have delivered one more batch of {@code download}. */
+  private static long estimateDeliveryNanos(StreamDownload download, PeerSession peer) {
+    return peer.channel.estimateDeliveryNanos(
+        countExpectedBytes(peer)
+            + download.estimateBytes(download.countChanges(PeerChannel.MIN_RANGE_BYTES)));
+  }
+
+  private static long countExpectedBytes(PeerSession peer) {
+    long byteCount = 0;
+    for (Request request : peer.batchRequests) {
+      byteCount += request.expectedBytes();
     }
-    return peer.isOpen && !peer.isStalled;
+    return byteCount;
+  }
+
+  /** Marks {@code peer} as stalled if it is silent although a response is overdue. */
+  private void detectStall(PeerSession peer) {
+    Request oldest = peer.batchRequests.peek();
+    if (oldest != null) {
+      long silentSince = Math.max(oldest.sentAtNanos() / 1_000_000, peer.receivedAtMillis);
+      peer.isStalled |=
+          environment.getMonotonicMillis() - silentSince > peer.channel.getStallTimeoutMillis();
+      if (peer.isStalled) {
+        releaseRanges(peer);
+      }
+    }
+  }
+
+  private boolean hasBufferSpace() {
+    long byteCount = replica.receivedBatches.getByteCount();
+    for (StreamDownload download : bufferingDownloads) {
+      byteCount += download.countBufferedBytes();
+    }
+    return byteCount < MemoryLimits.MAX_QUEUED_BYTES / 2;
+  }
+
+  private long getNanos() {
+    return environment.monotonicNanos().getAsLong();
   }
 
   /**

@@ -70,12 +70,16 @@ sealed interface Message {
   record Headers(List<StreamHeader> headers) implements Message {}
 
   /**
-   * Asks for the batches from {@code first}, up to about {@code creditBytes}.
+   * Asks for the batches that start within {@code changeCount} changes from {@code first}, up to
+   * about {@code creditBytes}.
    *
+   * @param heldSequence the end of the stream's prefix that the requester has received
    * @param isLinkFast whether the latest responses arrived so quickly that the sender's uplink can
    *     serve several peers at once
    */
-  record BatchRequest(Id first, int creditBytes, boolean isLinkFast) implements Message {}
+  record BatchRequest(
+      Id first, int changeCount, int creditBytes, long heldSequence, boolean isLinkFast)
+      implements Message {}
 
   /** Answers a {@link BatchRequest}; {@code batches} is empty unless it was {@code SERVED}. */
   record BatchResponse(Id first, Outcome outcome, List<Batch> batches) implements Message {}
@@ -90,6 +94,12 @@ sealed interface Message {
     /** The sender's log lacks the batch, so only its checkpoint can supply the change. */
     TRIMMED
   }
+
+  /** Measures the round trip. It is answered without waiting for the apply thread. */
+  record Ping(long sentAtNanos) implements Message {}
+
+  /** Repeats the time of a {@link Ping}, and adds that of its arrival by the receiver's clock. */
+  record Pong(long sentAtNanos, long receivedAtNanos) implements Message {}
 
   /** A small new batch of the sender's own, which saves the round trip of a request. */
   record Push(Batch batch) implements Message {}

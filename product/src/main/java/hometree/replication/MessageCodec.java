@@ -16,6 +16,8 @@ import hometree.replication.Message.Hello;
 import hometree.replication.Message.ManifestRequest;
 import hometree.replication.Message.ManifestResponse;
 import hometree.replication.Message.Outcome;
+import hometree.replication.Message.Ping;
+import hometree.replication.Message.Pong;
 import hometree.replication.Message.Probe;
 import hometree.replication.Message.Push;
 import hometree.replication.Message.RecordRequest;
@@ -47,6 +49,8 @@ final class MessageCodec {
   private static final int CHECKPOINT_UNAVAILABLE = 13;
   private static final int RECORD_REQUEST = 14;
   private static final int RECORD_RESPONSE = 15;
+  private static final int PING = 16;
+  private static final int PONG = 17;
 
   private MessageCodec() {}
 
@@ -67,13 +71,17 @@ final class MessageCodec {
       case BatchRequest m ->
           out.writeByte(BATCH_REQUEST)
               .writeId(m.first())
+              .writeVarint(m.changeCount())
               .writeVarint(m.creditBytes())
+              .writeVarint(m.heldSequence())
               .writeBoolean(m.isLinkFast());
       case BatchResponse m ->
           out.writeByte(BATCH_RESPONSE)
               .writeId(m.first())
               .writeVarint(m.outcome().ordinal())
               .writeList(m.batches(), (writer, batch) -> writer.writeBytes(batch.getBytes()));
+      case Ping m -> out.writeByte(PING).writeLong(m.sentAtNanos());
+      case Pong m -> out.writeByte(PONG).writeLong(m.sentAtNanos()).writeLong(m.receivedAtNanos());
       case Push m -> out.writeByte(PUSH).writeBytes(m.batch().getBytes());
       case ManifestRequest m ->
           out.writeByte(MANIFEST_REQUEST).writeVector(m.required()).writeVarint(m.minChangeCount());
@@ -109,12 +117,19 @@ final class MessageCodec {
                   in.readList(ByteReader::readLong), in.readCount(HeaderRequest.MAX_DEPTH));
           case HEADERS -> new Headers(StreamChains.readHeaders(in));
           case BATCH_REQUEST ->
-              new BatchRequest(in.readId(), in.readCount(Integer.MAX_VALUE), in.readBoolean());
+              new BatchRequest(
+                  in.readId(),
+                  in.readCount(Integer.MAX_VALUE),
+                  in.readCount(Integer.MAX_VALUE),
+                  in.readVarint(),
+                  in.readBoolean());
           case BATCH_RESPONSE ->
               new BatchResponse(
                   in.readId(),
                   Outcome.values()[in.readCount(Outcome.values().length - 1)],
                   in.readList(reader -> new Batch(reader.readBytes())));
+          case PING -> new Ping(in.readLong());
+          case PONG -> new Pong(in.readLong(), in.readLong());
           case PUSH -> new Push(new Batch(in.readBytes()));
           case MANIFEST_REQUEST -> new ManifestRequest(in.readVector(), in.readVarint());
           case MANIFEST_RESPONSE -> new ManifestResponse(Manifest.decode(in.readBytes()));

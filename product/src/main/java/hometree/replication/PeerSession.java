@@ -17,7 +17,7 @@ import java.util.concurrent.CompletableFuture;
  */
 public final class PeerSession {
   final DeviceId device;
-  final LinkEstimate estimate = new LinkEstimate();
+  final PeerChannel channel = new PeerChannel();
 
   final PeerVector vector;
 
@@ -32,6 +32,9 @@ public final class PeerSession {
 
   /** Per stream: when the peer may be asked again after it answered that it is busy. */
   final Map<Long, Long> busyUntilMillis = new HashMap<>();
+
+  /** The unanswered batch requests, oldest first. */
+  final Queue<Downloader.Request> batchRequests = new ArrayDeque<>();
 
   /** The compressed vector last announced to the peer. */
   VersionVector announced = VersionVector.EMPTY;
@@ -99,6 +102,13 @@ public final class PeerSession {
 
   void send(Message message) {
     link.send(MessageCodec.encode(message));
+  }
+
+  /** Sends a ping, unless one was sent a moment ago. Thread-safe. */
+  void measureRoundTrip(long nowNanos) {
+    if (channel.claimPing(nowNanos)) {
+      send(new Message.Ping(nowNanos));
+    }
   }
 
   long getUnsentBytes() {

@@ -15,6 +15,8 @@ import hometree.replication.Message.Headers;
 import hometree.replication.Message.Hello;
 import hometree.replication.Message.ManifestRequest;
 import hometree.replication.Message.ManifestResponse;
+import hometree.replication.Message.Ping;
+import hometree.replication.Message.Pong;
 import hometree.replication.Message.Probe;
 import hometree.replication.Message.Push;
 import hometree.replication.Message.RecordRequest;
@@ -245,6 +247,8 @@ public final class SyncEngine {
       return;
     }
     switch (message) {
+      case Ping ping -> peer.send(new Pong(ping.sentAtNanos(), receivedAtNanos));
+      case Pong pong -> peer.channel.recordPong(pong, receivedAtNanos);
       case HeaderRequest request -> peer.send(uploader.answer(request));
       case BatchRequest request -> peer.send(uploader.answer(peer, request));
       case ManifestRequest request -> peer.send(uploader.answer(request));
@@ -289,6 +293,7 @@ public final class SyncEngine {
           sessions.remove(peer);
           statusPublisher.markOutdated();
           transfer.handleSourceLoss(peer);
+          downloader.releaseRanges(peer);
           downloader.sendRequests();
           peer.pendingProbes.forEach(reply -> reply.complete(null));
         });
@@ -300,6 +305,7 @@ public final class SyncEngine {
     // Only what this replica holds counts: the peer's other changes may be lost permanently.
     VersionVector confirmed = confirmations.get(peer.device).intersect(replica.getSnapshot());
     peer.send(new Hello(peer.announced, confirmed, createStatus(Probe.NONE)));
+    peer.measureRoundTrip(environment.monotonicNanos().getAsLong());
   }
 
   private void handle(PeerSession peer, Message message, long receivedAtNanos) {
@@ -327,7 +333,7 @@ public final class SyncEngine {
       case CheckpointUnavailable _ -> transfer.handleSourceLoss(peer);
       case RecordRequest request -> divergenceRepair.handleRequest(peer, request);
       case RecordResponse response -> divergenceRepair.handleResponse(peer, response);
-      case HeaderRequest _, BatchRequest _, ManifestRequest _, ChunkRequest _ ->
+      case Ping _, Pong _, HeaderRequest _, BatchRequest _, ManifestRequest _, ChunkRequest _ ->
           throw new AssertionError(message);
     }
     if (!(isLagging && message instanceof Have)) {
@@ -517,7 +523,7 @@ public final class SyncEngine {
     return new Status(
         environment.wallClockMillis().getAsLong(),
         recovery.isRecovering(),
-        uploader.wasUplinkFast() || sessions.stream().anyMatch(peer -> peer.estimate.isFast()),
+        uploader.wasUplinkFast() || sessions.stream().anyMatch(peer -> peer.channel.isFast()),
         environment.processorCount(),
         snapshot.getLeafHashSum(),
         snapshot.getChangeCount(),

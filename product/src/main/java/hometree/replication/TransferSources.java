@@ -50,8 +50,8 @@ final class TransferSources {
                 // The checkpoint of a recovering peer may end before every log begins.
                 .thenComparing(holder -> !holder.isRecovering)
                 .thenComparing(holder -> holder.processorCount > MAX_PHONE_PROCESSORS)
-                .thenComparing(holder -> holder.hasFastLink || holder.estimate.isFast())
-                .thenComparingInt(holder -> holder.estimate.getRank())
+                .thenComparing(holder -> holder.hasFastLink || holder.channel.isFast())
+                .thenComparingInt(holder -> holder.channel.getRank())
                 .thenComparingInt(this::computeTieBreaker))
         .orElse(null);
   }

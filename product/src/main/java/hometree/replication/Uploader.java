@@ -15,14 +15,13 @@ import hometree.replication.Message.ManifestResponse;
 import hometree.replication.Message.Outcome;
 import hometree.store.index.ReplicaSnapshot;
 import hometree.store.log.Batch;
+import hometree.store.log.ChangeLog;
 import hometree.store.log.CheckpointStore;
 import hometree.store.log.ChunkCodec;
 import hometree.store.log.Manifest;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,24 +29,16 @@ import org.slf4j.LoggerFactory;
 /**
  * Answers peers' requests from the published snapshot and the store. Thread-safe: it runs on the
  * connections' threads, so a request never waits for a commit.
- *
- * <p>Until a receiver reports that this device's uplink is fast, each stream's backlog is leased to
- * one peer at a time. The others then get it from that peer, and the uplink carries one copy.
  */
 final class Uploader {
-  private record Lease(PeerSession holder, long expiresAtMillis) {}
-
   private static final Logger LOG = LoggerFactory.getLogger(Uploader.class);
-  private static final long LEASE_MILLIS = 300;
-  private static final long FAST_UPLINK_MILLIS = 500;
   private static final int COMMITS_PER_RESPONSE = 4;
 
   private final Replica replica;
   private final Collection<PeerSession> sessions;
   private final Compactor compactor;
   private final BacklogMonitor backlogMonitor;
-  private final Map<Long, Lease> leases = new HashMap<>();
-  private long fastUntilMillis = Long.MIN_VALUE;
+  private final UploadLeases leases;
 
   /** {@code sessions} must be thread-safe. */
   Uploader(
@@ -56,6 +47,7 @@ final class Uploader {
       Compactor compactor,
       BacklogMonitor backlogMonitor) {
     this.sessions = sessions;
+    leases = new UploadLeases(replica.environment, sessions);
     this.replica = replica;
     this.compactor = compactor;
     this.backlogMonitor = backlogMonitor;
@@ -81,24 +73,41 @@ final class Uploader {
     Limits limits = replica.environment.limits();
     // The store may already hold later batches whose sync has not finished.
     long lastSequence = replica.getSnapshot().getSequence(first.stream());
-    if (lastSequence - first.sequence() < limits.bulkChanges()) {
-      recordRelay(peer, first);
-    } else if (!acquireLease(peer, request)) {
-      return new BatchResponse(first, Outcome.BUSY, List.of());
+    StreamHeader header = replica.getSnapshot().findStreamHeader(first.stream());
+    boolean isOrigin = header == null || header.device().equals(replica.getDeviceId());
+    if (lastSequence - request.heldSequence() > limits.bulkChanges()) {
+      long nowNanos = replica.environment.monotonicNanos().getAsLong();
+      sessions.forEach(session -> session.measureRoundTrip(nowNanos));
+      if (!leases.admitRequest(peer, request, lastSequence, isOrigin)) {
+        return new BatchResponse(first, Outcome.BUSY, List.of());
+      }
+    } else if (!isOrigin) {
+      peer.relayedAtMillis = replica.environment.getMonotonicMillis();
     }
     backlogMonitor.recordBatchRequest(lastSequence - first.sequence());
     List<Batch> batches = List.of();
     try {
-      int maxBytes = Math.min(request.creditBytes(), LinkEstimate.MAX_CREDIT_BYTES);
+      ChangeLog log = replica.storage.log;
+      Id start =
+          first.sequence() == request.heldSequence() + 1 ? first : log.findBatchBoundary(first);
+      long changeCount = request.changeCount() - (start.sequence() - first.sequence());
+      if (changeCount <= 0) {
+        return new BatchResponse(first, Outcome.SERVED, List.of());
+      }
       batches =
-          replica.storage.log.readBatches(
-              first, lastSequence, maxBytes, COMMITS_PER_RESPONSE * limits.commitChanges());
+          log.readBatches(
+              start,
+              lastSequence,
+              Math.min(request.creditBytes(), PeerChannel.MAX_CREDIT_BYTES),
+              (int) Math.min(changeCount, (long) COMMITS_PER_RESPONSE * limits.commitChanges()));
     } catch (HometreeException e) {
       reportDamage(e);
     }
-    if (!batches.isEmpty() && batches.getLast().getLast().sequence() < lastSequence) {
-      backlogMonitor.recordPartialResponse(
-          batches.stream().mapToLong(batch -> batch.getByteCount()).sum());
+    if (!batches.isEmpty()) {
+      long byteCount = batches.stream().mapToLong(Batch::getByteCount).sum();
+      long changeCount = batches.stream().mapToLong(Batch::getChangeCount).sum();
+      backlogMonitor.recordRemainingBytes(
+          (lastSequence - batches.getLast().getLast().sequence()) * byteCount / changeCount);
     }
     return new BatchResponse(first, batches.isEmpty() ? Outcome.TRIMMED : Outcome.SERVED, batches);
   }
@@ -145,8 +154,8 @@ final class Uploader {
   }
 
   /** Returns whether a receiver has ever reported this device's uplink as fast. */
-  synchronized boolean wasUplinkFast() {
-    return fastUntilMillis != Long.MIN_VALUE;
+  boolean wasUplinkFast() {
+    return leases.wasUplinkFast();
   }
 
   /** Returns whether {@code peer} has more than its part of too many unsent responses. */
@@ -154,27 +163,6 @@ final class Uploader {
     return peer.getUnsentBytes() * sessions.size() > MemoryLimits.MAX_UNSENT_BYTES
         && sessions.stream().mapToLong(PeerSession::getUnsentBytes).sum()
             > MemoryLimits.MAX_UNSENT_BYTES;
-  }
-
-  private void recordRelay(PeerSession peer, Id first) {
-    StreamHeader header = replica.getSnapshot().findStreamHeader(first.stream());
-    if (header != null && !header.device().equals(replica.getDeviceId())) {
-      peer.relayedAtMillis = replica.environment.getMonotonicMillis();
-    }
-  }
-
-  private synchronized boolean acquireLease(PeerSession peer, BatchRequest request) {
-    long now = replica.environment.getMonotonicMillis();
-    if (request.isLinkFast()) {
-      fastUntilMillis = now + FAST_UPLINK_MILLIS;
-    }
-    leases.values().removeIf(lease -> lease.expiresAtMillis() <= now);
-    Lease lease = leases.get(request.first().stream());
-    if (lease == null || lease.holder() == peer) {
-      leases.put(request.first().stream(), new Lease(peer, now + LEASE_MILLIS));
-      return true;
-    }
-    return now < fastUntilMillis;
   }
 
   /** The index still holds every record, so a new checkpoint replaces what is damaged. */

@@ -7,8 +7,8 @@ import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 
 /**
- * Notices that disconnected members may have become reachable: after a wake, a change of addresses
- * or routes, or with no local event at all. See {@code journal/reconnection.md}. Thread-safe.
+ * Notices that disconnected members may have become reachable: after a wake, a change of routes, or
+ * with no local event at all. See {@code journal/reconnection.md}. Thread-safe.
  */
 final class ReachabilityMonitor {
   /** One probe per tick costs 0.54 MB of IP packets an hour. */
@@ -29,9 +29,6 @@ final class ReachabilityMonitor {
 
     /** Returns the addresses of {@code device}, the one that last worked first. */
     List<Address> getAddresses(DeviceId device);
-
-    /** Calls {@link #reconnectAll} if this device's addresses have changed. */
-    void refreshHosts();
 
     /** Tests every link and dials every member that has none. */
     void reconnectAll();
@@ -68,9 +65,6 @@ final class ReachabilityMonitor {
     }
     lastTickMillis = nowMillis;
     long groupSize = 1L + network.countConnectedPeers();
-    if (groupSize == 1) {
-      network.refreshHosts();
-    }
     // A group of n connected devices together searches at 1/n of an isolated device's rate, so the
     // smaller side of a partition, which is usually the one that moved, does most of the work.
     if (tickCount % (groupSize * groupSize) == 0) {

@@ -510,13 +510,9 @@ public final class Transport implements ContentPeers, AutoCloseable {
     }
 
     @Override
-    public void refreshHosts() {
-      Transport.this.refreshHosts();
-    }
-
-    @Override
     public void reconnectAll() {
       Transport.this.reconnectAll();
+      refreshHosts();
     }
 
     /**

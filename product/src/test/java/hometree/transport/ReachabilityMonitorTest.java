@@ -83,9 +83,6 @@ class ReachabilityMonitorTest implements ReachabilityMonitor.Network {
   }
 
   @Override
-  public void refreshHosts() {}
-
-  @Override
   public void reconnectAll() {
     reconnectCount++;
   }

@@ -59,6 +59,23 @@ public final class ChangeLog {
     return batches;
   }
 
+  /**
+   * Returns the change after the batch that holds {@code id} and starts before it, or else {@code
+   * id}.
+   */
+  public Id findBatchBoundary(Id id) {
+    Id[] boundary = {id};
+    store.scan(
+        KeySpace.LOG.startKey().writeLong(id.stream()).toByteArray(),
+        createKey(id),
+        (key, value) -> {
+          Batch batch = new Batch(value);
+          boundary[0] = batch.getFirst().sequence() < id.sequence() ? batch.getLast().next() : id;
+          return false;
+        });
+    return boundary[0];
+  }
+
   /** Visits the ID of the last change and the unverified bytes of every batch. */
   public void forEachEntry(BiConsumer<Id, byte[]> action) {
     store.scan(
