@@ -30,7 +30,7 @@ public final class MachineRun {
   private static final Duration CONTENT_TIME = OBSERVATION_TIME.plusSeconds(20);
 
   /** The slower devices are still reading from this one after it has finished. */
-  private static final Duration EXIT_TIME = CONTENT_TIME.plusSeconds(30);
+  private static final Duration EXIT_TIME = CONTENT_TIME.plusSeconds(75);
 
   private static final Duration SCAN_TIMEOUT = Duration.ofMinutes(5);
   private static final Duration FREEZE_DELAY = Duration.ofMillis(100);

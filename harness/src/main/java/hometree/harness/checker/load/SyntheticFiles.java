@@ -69,7 +69,7 @@ public final class SyntheticFiles {
     LongAdder fileCount = new LongAdder();
     LongAdder listedHash = new LongAdder();
     LongAdder identityHash = new LongAdder();
-    Listings.ofSearch(device.getProcess().getTimingClient(), "size:>=0")
+    Listings.ofSearch(device.getProcess().getTimingClient(), "size:>=0 show:copies")
         .forEachFile(file -> {
           onFile.run();
           if (file.path().contains("/" + Plan.SYNTHETIC_VOLUME_NAME + "/")) {
