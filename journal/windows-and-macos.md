@@ -23,3 +23,8 @@ differed, the one that depends least on untestable behaviour won.
 
 Found by reading: a `RandomAccessFile` cannot be renamed while open (the content cache); a mapped file cannot be deleted and keeps its name (index pages);
 `java.exe` converts arguments to the ANSI code page; and after a rename that changes only case, a lookup of the old name still succeeds.
+
+## The container
+
+Built from the portable archive and Debian 13's JRE, so that one file serves every architecture. With the three decoders it takes 1.16 GB, of which the `debootstrap` base is 214 MB.
+In `buildah run --isolation chroot`, as user 1000, it joined a household, served a file and a HEIC thumbnail, and passed `doctor`.

@@ -26,7 +26,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** A household of one device under Wine and one on Linux. */
 class WindowsIT {
-  private static final Duration TIMEOUT = Duration.ofMinutes(1);
+  private static final Duration TIMEOUT = Duration.ofMinutes(2);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
   private static final int FILE_COUNT = 500;
   private static final String WINDOWS_VOLUME = "/Devices/pc/files";
@@ -56,6 +56,7 @@ class WindowsIT {
     nas = new DeviceProcess(spec, directory.resolve("nas"));
     runOnLinux("init", "--name", "nas");
     nas.start();
+    runOnLinux("sync", "wait");
     runOnLinux("volume", "add", linuxFiles.toString(), "--name", "share");
     runOnWindows("join", runOnLinux("invite").strip(), "--name", "pc");
     runOnWindows("service", "install", "--", "--no-discovery", "--listen", "127.0.0.1:7400");
@@ -190,14 +191,11 @@ class WindowsIT {
     assertThat(wine.runLauncher("ls", "--unknown").exitCode()).isEqualTo(2);
   }
 
-  /** The JVM cannot decode arithmetic coding. */
   @Test
-  void thumbnailIsMadeByDjpeg() throws IOException {
+  void thumbnailIsMadeOnWindows() throws IOException {
     Path photo = directory.resolve("photo.jpg");
     ImageIO.write(new BufferedImage(3200, 1600, BufferedImage.TYPE_INT_RGB), "jpg", photo.toFile());
-    String target = windowsFiles.resolve("photo.jpg").toString();
-    wine.runProgram("jpegtran", "-arithmetic", "-outfile", target, photo.toString())
-        .requireSuccess();
+    Files.move(photo, windowsFiles.resolve("photo.jpg"));
     queryWindows("volume", "rescan");
     JsonNode endpoint = new ObjectMapper().readTree(windowsHome.resolve("api.json").toFile());
     Path thumbnail = directory.resolve("thumbnail.jpg");

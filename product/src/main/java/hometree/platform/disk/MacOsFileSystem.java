@@ -1,9 +1,12 @@
 package hometree.platform.disk;
 
+import hometree.model.RecordType;
+import hometree.scan.disk.FileStatus;
 import hometree.scan.disk.VolumeMount;
 import hometree.scan.disk.VolumePath;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +26,23 @@ public final class MacOsFileSystem extends NioFileSystem {
   public MacOsFileSystem(Path root) {
     super(root, /* hasBirthTimes= */ true);
     this.root = root;
+  }
+
+  /** A name that differs from the one on the disk only in case would be recorded as a hard link. */
+  @Override
+  public @Nullable FileStatus readStatus(VolumePath path) throws IOException {
+    FileStatus status = super.readStatus(path);
+    if (status == null || path.isRoot() || status.type() == RecordType.SYMLINK) {
+      return status;
+    }
+    try {
+      String name = path.getName().toString();
+      String storedName =
+          String.valueOf(NativePaths.resolve(root, path.getNames()).toRealPath().getFileName());
+      return storedName.equalsIgnoreCase(name) && !storedName.equals(name) ? null : status;
+    } catch (NoSuchFileException e) {
+      return null;
+    }
   }
 
   @Override

@@ -33,6 +33,8 @@ final class WindowsFile implements VolumeFileSystem.OpenFile {
   private static final int ID_BOTH_DIRECTORY_INFO = 10;
   private static final int NAME_LENGTH_OFFSET = 60;
   private static final int NAME_OFFSET = 104;
+  private static final int FIND_DATA_BYTES = 592;
+  private static final int FIND_DATA_NAME_OFFSET = 44;
   private static final int LISTING_BUFFER_BYTES = 64 << 10;
   private static final int MAX_READ_BYTES = 1 << 20;
   private static final int ERROR_FILE_NOT_FOUND = 2;
@@ -78,6 +80,19 @@ final class WindowsFile implements VolumeFileSystem.OpenFile {
   /** Opens a directory for asynchronous calls on {@link #getHandle}. */
   static WindowsFile openOverlapped(String path) throws IOException {
     return new WindowsFile(path, READ_DATA, OVERLAPPED);
+  }
+
+  /**
+   * Returns the name on the disk of an entry that {@code path} finds in any case or by its alias.
+   */
+  static String readStoredName(String path) throws IOException {
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment data = arena.allocate(FIND_DATA_BYTES, Integer.BYTES);
+      Win32.FindClose.invoke(
+          Win32.FindFirstFileW.invoke(Win32.allocateString(arena, path), data.address())
+              .requireHandle(path));
+      return Win32.readString(data.address() + FIND_DATA_NAME_OFFSET);
+    }
   }
 
   synchronized long getHandle() {

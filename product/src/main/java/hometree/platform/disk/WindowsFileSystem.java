@@ -33,11 +33,16 @@ public final class WindowsFileSystem extends DirectoryFileSystem {
 
   @Override
   public @Nullable FileStatus readStatus(VolumePath path) throws IOException {
-    try (WindowsFile file =
-        path.isRoot()
-            ? WindowsFile.openData(rootPrefix)
-            : WindowsFile.openAttributes(resolveEntry(path))) {
-      return file.readStatus();
+    try {
+      if (path.isRoot()) {
+        try (WindowsFile directory = WindowsFile.openData(rootPrefix)) {
+          return directory.readStatus();
+        }
+      }
+      String absolutePath = resolveEntry(path);
+      // Another spelling of a name would be recorded as a hard link.
+      FileName storedName = WindowsNames.encodeName(WindowsFile.readStoredName(absolutePath));
+      return storedName.equals(path.getName()) ? findStatus(absolutePath) : null;
     } catch (NoSuchFileException e) {
       return null;
     }

@@ -15,7 +15,6 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
-import java.util.regex.Pattern;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -35,9 +34,6 @@ final class WindowsWatcher implements VolumeFileSystem.Watcher {
   private static final int ACTION_RENAMED_OLD_NAME = 4;
   private static final int ERROR_NOTIFY_ENUM_DIR = 1022;
   private static final int DRIVE_REMOVABLE = 2;
-
-  /** A notification has the 8.3 alias of a name if the program that made the change used that. */
-  private static final Pattern SHORT_NAME = Pattern.compile("[^.]{1,6}~\\d{1,6}(\\.[^.]{1,3})?");
 
   private final String rootPrefix;
   private final ChangeListener listener;
@@ -163,29 +159,29 @@ final class WindowsWatcher implements VolumeFileSystem.Watcher {
 
   private void forwardNotification(int action, String relativePath) {
     VolumePath path = VolumePath.ROOT;
+    VolumePath notifiedPath = path;
+    StringBuilder absolutePath = new StringBuilder(rootPrefix);
     for (String name : relativePath.split("\\\\", -1)) {
-      if (SHORT_NAME.matcher(name).matches()) {
-        rescanSubtree(path);
+      notifiedPath = path.resolve(WindowsNames.encodeName(name));
+      try {
+        String storedName = WindowsFile.readStoredName(absolutePath.append(name).toString());
+        path = path.resolve(WindowsNames.encodeName(storedName));
+      } catch (IOException e) {
+        // A notification spells a name as the program did, so only a listing shows what is gone.
+        listener.onDirectoryOverflow(path);
+        listener.onEntryMovedAway(notifiedPath);
         return;
       }
-      path = path.resolve(WindowsNames.encodeName(name));
+      absolutePath.append('\\');
     }
     switch (action) {
-      case ACTION_REMOVED, ACTION_RENAMED_OLD_NAME -> listener.onEntryMovedAway(path);
+      case ACTION_REMOVED, ACTION_RENAMED_OLD_NAME -> listener.onEntryMovedAway(notifiedPath);
       case ACTION_MODIFIED -> {
         if (!isDirectory(relativePath)) {
           listener.onFileWritten(path);
         }
       }
       default -> listener.onEntryChanged(path);
-    }
-  }
-
-  private void rescanSubtree(VolumePath directory) {
-    if (directory.isRoot()) {
-      listener.onVolumeOverflow();
-    } else {
-      listener.onEntryChanged(directory);
     }
   }
 

@@ -34,6 +34,8 @@ public enum Win32 {
   CreateEventW,
   CreateFileW,
   CreateJobObjectW,
+  FindClose,
+  FindFirstFileW,
   GetCommandLineW,
   GetConsoleOutputCP,
   GetDriveTypeW,
@@ -133,7 +135,7 @@ public enum Win32 {
     return arena.allocateFrom(JAVA_CHAR, (text + '\0').toCharArray()).address();
   }
 
-  static String readString(long address) {
+  public static String readString(long address) {
     MemorySegment characters = MemorySegment.ofAddress(address).reinterpret(Long.MAX_VALUE);
     StringBuilder text = new StringBuilder();
     while (characters.getAtIndex(JAVA_CHAR, text.length()) != 0) {
