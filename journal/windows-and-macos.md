@@ -28,3 +28,8 @@ Found by reading: a `RandomAccessFile` cannot be renamed while open (the content
 
 Built from the portable archive and Debian 13's JRE, so that one file serves every architecture. With the three decoders it takes 1.16 GB, of which the `debootstrap` base is 214 MB.
 In `buildah run --isolation chroot`, as user 1000, it joined a household, served a file and a HEIC thumbnail, and passed `doctor`.
+
+## The test's duration
+
+`WindowsIT` took 110, 112, 114 and 117 s on 2 cores of a busy machine. It does not show that `djpeg.exe` made its thumbnail, because the JVM's decoder takes over after a failure.
+An arithmetic-coded JPEG was tried for that, but is sent to `vips`. The runner was therefore called once by hand, and wrote its bitmap.
