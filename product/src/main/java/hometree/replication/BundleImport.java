@@ -109,7 +109,7 @@ final class BundleImport implements PeerLink {
   private @Nullable Message createReply(Message message) {
     Manifest checkpoint = bundle.checkpoint();
     return switch (message) {
-      case Hello _ -> new Hello(bundle.vector(), VersionVector.EMPTY, createStatus(Probe.NONE));
+      case Hello _ -> new Hello(bundle.vector(), VersionVector.EMPTY, 0, createStatus(Probe.NONE));
       case Status status -> status.probe() == Probe.REQUEST ? createStatus(Probe.REPLY) : null;
       case HeaderRequest _ -> new Headers(bundle.streams());
       case BatchRequest request -> readBatches(request);

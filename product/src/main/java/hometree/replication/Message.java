@@ -16,8 +16,9 @@ sealed interface Message {
    * @param vector the sender's compressed vector
    * @param confirmed what the receiver once confirmed and the sender holds; a receiver that lacks
    *     any of it was rolled back
+   * @param runId random per process, so that nothing known of one run is applied to a restored or cloned disk
    */
-  record Hello(VersionVector vector, VersionVector confirmed, Status status) implements Message {}
+  record Hello(VersionVector vector, VersionVector confirmed, long runId, Status status) implements Message {}
 
   /**
    * Keeps a link alive, and tells when the sender has finished recovering.
@@ -103,6 +104,9 @@ sealed interface Message {
 
   /** A small new batch of the sender's own, which saves the round trip of a request. */
   record Push(Batch batch) implements Message {}
+
+  /** Names the runs that have announced the sender's change {@code last} to it. */
+  record Holders(Id last, List<Long> runIds) implements Message {}
 
   /** Asks for the manifest of a checkpoint that covers {@code required} and has enough changes. */
   record ManifestRequest(VersionVector required, long minChangeCount) implements Message {

@@ -13,6 +13,7 @@ import hometree.replication.Message.Have;
 import hometree.replication.Message.HeaderRequest;
 import hometree.replication.Message.Headers;
 import hometree.replication.Message.Hello;
+import hometree.replication.Message.Holders;
 import hometree.replication.Message.ManifestRequest;
 import hometree.replication.Message.ManifestResponse;
 import hometree.replication.Message.Outcome;
@@ -51,6 +52,7 @@ final class MessageCodec {
   private static final int RECORD_RESPONSE = 15;
   private static final int PING = 16;
   private static final int PONG = 17;
+  private static final int HOLDERS = 18;
 
   private MessageCodec() {}
 
@@ -59,7 +61,7 @@ final class MessageCodec {
     switch (message) {
       case Hello m ->
           writeStatus(
-              out.writeByte(HELLO).writeVector(m.vector()).writeVector(m.confirmed()), m.status());
+              out.writeByte(HELLO).writeVector(m.vector()).writeVector(m.confirmed()).writeLong(m.runId()), m.status());
       case Status m -> writeStatus(out.writeByte(STATUS), m);
       case Have m -> out.writeByte(HAVE).writeVector(m.entries());
       case HeaderRequest m ->
@@ -82,6 +84,7 @@ final class MessageCodec {
               .writeList(m.batches(), (writer, batch) -> writer.writeBytes(batch.getBytes()));
       case Ping m -> out.writeByte(PING).writeLong(m.sentAtNanos());
       case Pong m -> out.writeByte(PONG).writeLong(m.sentAtNanos()).writeLong(m.receivedAtNanos());
+      case Holders m -> out.writeByte(HOLDERS).writeId(m.last()).writeList(m.runIds(), ByteWriter::writeLong);
       case Push m -> out.writeByte(PUSH).writeBytes(m.batch().getBytes());
       case ManifestRequest m ->
           out.writeByte(MANIFEST_REQUEST).writeVector(m.required()).writeVarint(m.minChangeCount());
@@ -109,7 +112,7 @@ final class MessageCodec {
     int type = in.readByte();
     Message message =
         switch (type) {
-          case HELLO -> new Hello(in.readVector(), in.readVector(), readStatus(in));
+          case HELLO -> new Hello(in.readVector(), in.readVector(), in.readLong(), readStatus(in));
           case STATUS -> readStatus(in);
           case HAVE -> new Have(in.readVector());
           case HEADER_REQUEST ->
@@ -130,6 +133,7 @@ final class MessageCodec {
                   in.readList(reader -> new Batch(reader.readBytes())));
           case PING -> new Ping(in.readLong());
           case PONG -> new Pong(in.readLong(), in.readLong());
+          case HOLDERS -> new Holders(in.readId(), in.readList(ByteReader::readLong));
           case PUSH -> new Push(new Batch(in.readBytes()));
           case MANIFEST_REQUEST -> new ManifestRequest(in.readVector(), in.readVarint());
           case MANIFEST_RESPONSE -> new ManifestResponse(Manifest.decode(in.readBytes()));

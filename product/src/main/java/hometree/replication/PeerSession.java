@@ -40,7 +40,16 @@ public final class PeerSession {
   VersionVector announced = VersionVector.EMPTY;
 
   long announcedAtMillis;
+  boolean isAnnouncementDue;
+
+  /** From the peer's hello; 0 before that, and for a bundle. */
+  long runId;
+
   Id lastPushed = Id.NONE;
+
+  /** The last change that the peer has pushed to this device. */
+  Id lastReceivedPush = Id.NONE;
+
   boolean hasReceivedHello;
   boolean isOpen = true;
 

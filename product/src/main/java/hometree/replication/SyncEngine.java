@@ -13,6 +13,7 @@ import hometree.replication.Message.Have;
 import hometree.replication.Message.HeaderRequest;
 import hometree.replication.Message.Headers;
 import hometree.replication.Message.Hello;
+import hometree.replication.Message.Holders;
 import hometree.replication.Message.ManifestRequest;
 import hometree.replication.Message.ManifestResponse;
 import hometree.replication.Message.Ping;
@@ -304,7 +305,7 @@ public final class SyncEngine {
     peer.announced = replica.getSnapshot().getVector();
     // Only what this replica holds counts: the peer's other changes may be lost permanently.
     VersionVector confirmed = confirmations.get(peer.device).intersect(replica.getSnapshot());
-    peer.send(new Hello(peer.announced, confirmed, createStatus(Probe.NONE)));
+    peer.send(new Hello(peer.announced, confirmed, announcer.getRunId(), createStatus(Probe.NONE)));
     peer.measureRoundTrip(environment.monotonicNanos().getAsLong());
   }
 
@@ -324,6 +325,7 @@ public final class SyncEngine {
       case Have have -> addPeerEntries(peer, have.entries().getEntries());
       case Headers headers -> handleHeaders(peer, headers.headers());
       case BatchResponse response -> downloader.handleResponse(peer, response, receivedAtNanos);
+      case Holders holders -> announcer.handleHolders(holders).forEach(holder -> addPeerEntries(holder, List.of(holders.last())));
       case Push push -> handlePush(peer, push.batch());
       case ManifestResponse response -> transfer.handleManifest(peer, response.manifest());
       case ChunkResponse response -> {
@@ -340,10 +342,12 @@ public final class SyncEngine {
       downloader.sendRequests();
     }
     pacer.releaseIfCaughtUp();
+    announcer.sendHoldersIfDue(environment.getMonotonicMillis());
   }
 
   private void handleHello(PeerSession peer, Hello hello) {
     peer.hasReceivedHello = true;
+    peer.runId = hello.runId();
     statusPublisher.markOutdated();
     if (!replica.getSnapshot().covers(hello.confirmed())) {
       recovery.handleRollback(hello.confirmed(), hello.vector());
@@ -369,6 +373,7 @@ public final class SyncEngine {
   }
 
   private void handlePush(PeerSession peer, Batch batch) {
+    peer.lastReceivedPush = batch.getLast();
     StreamHeader header = batch.getStreamHeader();
     if (header != null) {
       directory.add(header);

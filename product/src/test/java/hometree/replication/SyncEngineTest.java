@@ -84,6 +84,36 @@ class SyncEngineTest {
   }
 
   @Test
+  void oneEditCostsFourMessagesPerPeerAndEveryDeviceLearnsItsHolders() {
+    List<Device> mesh = network.startMesh(31);
+    Device observer = network.start(0);
+    List<PeerSession> sessions =
+        mesh.stream().map(peer -> network.connect(peer, observer).receiverSession).toList();
+    mesh.add(observer);
+    network.runFor(1000);
+    mesh.forEach(device -> device.sentFrameCount = 0);
+
+    Id edit = network.setNote(mesh.getFirst(), "n", "text");
+    network.runFor(2500);
+
+    assertThat(mesh).allMatch(device -> device.replica.getSnapshot().covers(edit));
+    assertThat(sessions).allMatch(session -> session.covers(edit));
+    assertThat(mesh.stream().mapToInt(device -> device.sentFrameCount).sum()).isEqualTo(4 * 31);
+  }
+
+  @Test
+  void pushedEditIsRelayedAlthoughItsOriginStops() {
+    List<Device> mesh = network.startMesh(2);
+    Device remote = network.start(0);
+    network.connect(remote, mesh.getLast());
+    network.runFor(1000);
+    Id edit = network.setNote(mesh.getFirst(), "n", "text");
+    mesh.getFirst().isRunning = false;
+    network.runFor(1200);
+    assertThat(remote.replica.getSnapshot().covers(edit)).isTrue();
+  }
+
+  @Test
   void relayForwardsAtOnceToAPeerThatDependsOnIt() {
     List<Device> mesh = network.startMesh(2);
     Device remote = network.start(0);
@@ -198,7 +228,7 @@ class SyncEngineTest {
     for (int i = 0; i < frameCount; i++) {
       byte[] frame = new byte[1 + random.nextInt(40)];
       random.nextBytes(frame);
-      frame[0] = (byte) random.nextInt(16);
+      frame[0] = (byte) random.nextInt(20);
       List<String> closeReasons = new ArrayList<>();
       PeerSession session =
           device.engine.connect(

@@ -74,6 +74,10 @@ final class TestNetwork {
 
     final List<String> closeReasons = new ArrayList<>();
     long nanosPerByte = 400;
+
+    /** Added to every frame that this device sends or receives. */
+    long delayMillis;
+
     long sentBytes;
     int sentFrameCount;
     long clockOffsetMillis;
@@ -115,7 +119,7 @@ final class TestNetwork {
             Math.max(nowNanos, sender.uplinkFreeAtNanos) + frame.length * sender.nanosPerByte;
         deliveries.add(
             new Delivery(
-                sender.uplinkFreeAtNanos,
+                sender.uplinkFreeAtNanos + (sender.delayMillis + receiver.delayMillis) * 1_000_000,
                 deliveryCount++,
                 () -> {
                   if (receiver.isRunning) {
