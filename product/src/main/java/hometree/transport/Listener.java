@@ -21,7 +21,6 @@ import org.slf4j.LoggerFactory;
 final class Listener implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Listener.class);
   private static final int BACKLOG = 256;
-  private static final int MAX_BIND_ATTEMPT_COUNT = 8;
   private static final Duration ACCEPT_RETRY_DELAY = Duration.ofMillis(100);
 
   private static final class MeteredServerSocket extends ServerSocket {
@@ -55,19 +54,14 @@ final class Listener implements AutoCloseable {
         LOG.info("the previous peer port {} is unavailable: {}", preferredPort, e.getMessage());
       }
     }
-    for (int attemptCount = 1; ; attemptCount++) {
-      try {
-        return bind(options, listen.resolve());
-      } catch (IOException e) {
-        // A port that the system selects for TCP may be in use for UDP.
-        if (listen.port() != 0 || attemptCount == MAX_BIND_ATTEMPT_COUNT) {
-          throw new HometreeException(
-              ErrorCode.INVALID_REQUEST,
-              "cannot listen for peers on %s (%s): choose another --listen address"
-                  .formatted(listen, e.getMessage()),
-              e);
-        }
-      }
+    try {
+      return bind(options, listen.resolve());
+    } catch (IOException e) {
+      throw new HometreeException(
+          ErrorCode.INVALID_REQUEST,
+          "cannot listen for peers on %s (%s): choose another --listen address"
+              .formatted(listen, e.getMessage()),
+          e);
     }
   }
 

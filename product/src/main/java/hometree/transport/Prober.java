@@ -1,6 +1,7 @@
 package hometree.transport;
 
 import java.io.IOException;
+import java.net.BindException;
 import java.net.DatagramPacket;
 import java.net.DatagramSocket;
 import java.net.InetAddress;
@@ -27,7 +28,17 @@ final class Prober implements AutoCloseable {
   private final Set<Address> unroutableAddresses = ConcurrentHashMap.newKeySet();
 
   Prober(InetSocketAddress localAddress) throws SocketException {
-    socket = new DatagramSocket(localAddress);
+    socket = bindSocket(localAddress);
+  }
+
+  /** From another port this device still gets replies, but no requests. */
+  private static DatagramSocket bindSocket(InetSocketAddress address) throws SocketException {
+    try {
+      return new DatagramSocket(address);
+    } catch (BindException e) {
+      LOG.info("UDP port {} is unavailable, so peers cannot probe this device: {}", address.getPort(), e.getMessage());
+      return new DatagramSocket(0, address.getAddress());
+    }
   }
 
   /**

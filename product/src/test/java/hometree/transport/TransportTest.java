@@ -181,6 +181,17 @@ class TransportTest {
   }
 
   @Test
+  void listensOnAPortThatIsInUseForUdp() throws IOException {
+    int port = first.transport.getAddresses().getFirst().port();
+    first.close();
+    try (var _ = new DatagramSocket(port, InetAddress.getLoopbackAddress())) {
+      TransportOptions options = TransportOptions.parse("127.0.0.1:" + port, List.of(), false);
+      TestEndpoint restarted = add(new TestEndpoint(first.key, TestEndpoint.HOUSEHOLD, first.store, options));
+      assertThat(restarted.transport.getAddresses()).containsExactly(new Address("127.0.0.1", port));
+    }
+  }
+
+  @Test
   void refusesUnknownKeyAndConnectsOnceItsRecordArrives() {
     first.setMembers(second);
     first.start();
