@@ -16,9 +16,9 @@ import org.jspecify.annotations.Nullable;
  * Tells peers what this replica has committed.
  *
  * <p>If every device echoed every small change to every other, an edit would cost a number of
- * messages that is quadratic in the devices. A pushed change is therefore announced to its origin alone,
- * which then tells everyone its {@link Holders}. Only the peers that it does not name, or that depend
- * on this device as a relay, are told directly.
+ * messages that is quadratic in the devices. A pushed change is therefore announced to its origin
+ * alone, which then tells everyone its {@link Holders}. Only the peers that it does not name, or
+ * that depend on this device as a relay, are told directly.
  */
 final class Announcer {
   private record PendingChange(Id last, long deadlineMillis) {}
@@ -137,7 +137,9 @@ final class Announcer {
             : new PendingChange(lastLocalChange, nowMillis + ACKNOWLEDGEMENT_TIMEOUT_MILLIS);
   }
 
-  /** Returns whether the origin of the committed change {@code last} has pushed it, or a later one. */
+  /**
+   * Returns whether the origin of the committed change {@code last} has pushed it, or a later one.
+   */
   private boolean awaitHoldersIfPushed(Id last, long nowMillis) {
     for (PeerSession peer : sessions) {
       Id pushed = peer.lastReceivedPush;

@@ -16,9 +16,11 @@ sealed interface Message {
    * @param vector the sender's compressed vector
    * @param confirmed what the receiver once confirmed and the sender holds; a receiver that lacks
    *     any of it was rolled back
-   * @param runId random per process, so that nothing known of one run is applied to a restored or cloned disk
+   * @param runId random per process, so that nothing known of one run is applied to a restored or
+   *     cloned disk
    */
-  record Hello(VersionVector vector, VersionVector confirmed, long runId, Status status) implements Message {}
+  record Hello(VersionVector vector, VersionVector confirmed, long runId, Status status)
+      implements Message {}
 
   /**
    * Keeps a link alive, and tells when the sender has finished recovering.

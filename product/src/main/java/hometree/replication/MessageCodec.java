@@ -61,7 +61,11 @@ final class MessageCodec {
     switch (message) {
       case Hello m ->
           writeStatus(
-              out.writeByte(HELLO).writeVector(m.vector()).writeVector(m.confirmed()).writeLong(m.runId()), m.status());
+              out.writeByte(HELLO)
+                  .writeVector(m.vector())
+                  .writeVector(m.confirmed())
+                  .writeLong(m.runId()),
+              m.status());
       case Status m -> writeStatus(out.writeByte(STATUS), m);
       case Have m -> out.writeByte(HAVE).writeVector(m.entries());
       case HeaderRequest m ->
@@ -84,7 +88,8 @@ final class MessageCodec {
               .writeList(m.batches(), (writer, batch) -> writer.writeBytes(batch.getBytes()));
       case Ping m -> out.writeByte(PING).writeLong(m.sentAtNanos());
       case Pong m -> out.writeByte(PONG).writeLong(m.sentAtNanos()).writeLong(m.receivedAtNanos());
-      case Holders m -> out.writeByte(HOLDERS).writeId(m.last()).writeList(m.runIds(), ByteWriter::writeLong);
+      case Holders m ->
+          out.writeByte(HOLDERS).writeId(m.last()).writeList(m.runIds(), ByteWriter::writeLong);
       case Push m -> out.writeByte(PUSH).writeBytes(m.batch().getBytes());
       case ManifestRequest m ->
           out.writeByte(MANIFEST_REQUEST).writeVector(m.required()).writeVarint(m.minChangeCount());

@@ -325,7 +325,10 @@ public final class SyncEngine {
       case Have have -> addPeerEntries(peer, have.entries().getEntries());
       case Headers headers -> handleHeaders(peer, headers.headers());
       case BatchResponse response -> downloader.handleResponse(peer, response, receivedAtNanos);
-      case Holders holders -> announcer.handleHolders(holders).forEach(holder -> addPeerEntries(holder, List.of(holders.last())));
+      case Holders holders ->
+          announcer
+              .handleHolders(holders)
+              .forEach(holder -> addPeerEntries(holder, List.of(holders.last())));
       case Push push -> handlePush(peer, push.batch());
       case ManifestResponse response -> transfer.handleManifest(peer, response.manifest());
       case ChunkResponse response -> {

@@ -36,7 +36,10 @@ final class Prober implements AutoCloseable {
     try {
       return new DatagramSocket(address);
     } catch (BindException e) {
-      LOG.info("UDP port {} is unavailable, so peers cannot probe this device: {}", address.getPort(), e.getMessage());
+      LOG.info(
+          "UDP port {} is unavailable, so peers cannot probe this device: {}",
+          address.getPort(),
+          e.getMessage());
       return new DatagramSocket(0, address.getAddress());
     }
   }

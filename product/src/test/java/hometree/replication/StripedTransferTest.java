@@ -91,12 +91,14 @@ class StripedTransferTest {
   /** Returns the milliseconds until all {@code receivers} hold the backlog. */
   private long runUntilComplete(List<Device> receivers) {
     long millis = 0;
-    while (millis < 4000 && receivers.stream().anyMatch(device -> countFiles(device) < FILE_COUNT)) {
+    while (millis < 4000
+        && receivers.stream().anyMatch(device -> countFiles(device) < FILE_COUNT)) {
       network.runFor(1);
       millis++;
     }
     String digest = laptop.replica.getSnapshot().getDigest();
-    assertThat(receivers).allMatch(device -> device.replica.getSnapshot().getDigest().equals(digest));
+    assertThat(receivers)
+        .allMatch(device -> device.replica.getSnapshot().getDigest().equals(digest));
     return millis;
   }
 }

@@ -186,8 +186,10 @@ class TransportTest {
     first.close();
     try (var _ = new DatagramSocket(port, InetAddress.getLoopbackAddress())) {
       TransportOptions options = TransportOptions.parse("127.0.0.1:" + port, List.of(), false);
-      TestEndpoint restarted = add(new TestEndpoint(first.key, TestEndpoint.HOUSEHOLD, first.store, options));
-      assertThat(restarted.transport.getAddresses()).containsExactly(new Address("127.0.0.1", port));
+      TestEndpoint restarted =
+          add(new TestEndpoint(first.key, TestEndpoint.HOUSEHOLD, first.store, options));
+      assertThat(restarted.transport.getAddresses())
+          .containsExactly(new Address("127.0.0.1", port));
     }
   }
 
