@@ -77,7 +77,9 @@ The last three runs used the same seeds, so fresh ones may fail more often.
 | 18935 | `verify` reports a problem after convergence. In earlier runs it was a damaged log entry that had not been trimmed |
 | `RECORDS` 71426 | After repeated damage to one store, the device starts without a record that its vector covers. Not diagnosed |
 
-One failing seed of an earlier run (35129) passed when it was replayed alone, with another collector and heap size. The cause is unknown.
+One failing seed of an earlier run (35129) passed when it was replayed alone, with another collector and heap size, and
+`aSeedReplaysExactly` failed once for `FILES`. Repeated replays, also with forced collections, did not reproduce it. The tree's caches still used the
+real clock and now use the simulated one, but that is not shown to be the cause.
 
 ## Planted faults
 

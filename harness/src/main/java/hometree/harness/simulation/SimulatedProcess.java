@@ -8,6 +8,7 @@ import hometree.replication.Replica;
 import hometree.replication.SyncEngine;
 import hometree.store.index.RecordTable;
 import hometree.tree.Tree;
+import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.SplittableRandom;
@@ -52,7 +53,8 @@ final class SimulatedProcess {
     replica = Replica.open(machine.disk, machine.device, environment);
     engine = new SyncEngine(replica);
     updateKnownMembers();
-    tree = new Tree(replica);
+    tree =
+        new Tree(replica, _ -> {}, () -> Instant.ofEpochMilli(world.getWallClockMillis(machine)));
     indexDamage = new DamagedIndexIsRepaired(replica, world.counters);
     schedule(world.random.nextLong(100 * MILLISECOND), this::tick);
     schedule(1000 * MILLISECOND, engine::endStartupGrace);
