@@ -103,18 +103,27 @@ final class VolumeCommand {
     }
   }
 
-  @Command(name = "edit", description = "Change what a volume of this device leaves out.")
+  @Command(name = "edit", description = "Change the settings of a volume of this device.")
   void editVolume(
       @Parameters(paramLabel = "NAME", description = VOLUME_DESCRIPTION) String name,
-      @Mixin InclusionOptions inclusions) {
+      @Mixin InclusionOptions inclusions,
+      @Option(
+              names = "--rescan-minutes",
+              paramLabel = "N",
+              description = "The time between full scans; 0 restores the default.")
+          @Nullable Integer rescanMinutes) {
     ObjectNode body = inclusions.addTo(Json.createObject());
-    if (body.isEmpty()) {
-      throw CommandException.ofUsage("give --[no-]include-clutter or --[no-]include-credentials");
+    if (body.isEmpty() && rescanMinutes == null) {
+      throw CommandException.ofUsage(
+          "give --[no-]include-clutter, --[no-]include-credentials or --rescan-minutes");
     }
     context
         .getClient()
         .sendRequest(
-            ApiRequest.post("/v1/volumes/settings").withParameter("volume", name).withBody(body));
+            ApiRequest.post("/v1/volumes/settings")
+                .withParameter("volume", name)
+                .withParameter("rescan_minutes", rescanMinutes)
+                .withBody(body));
     rescanVolumes(name);
   }
 
@@ -232,6 +241,13 @@ final class VolumeCommand {
     for (JsonNode volume : volumes) {
       for (JsonNode error : volume.path("errors")) {
         terminal.printLine("Warning: " + volume.path("name").asText() + ": " + error.asText());
+      }
+      if (volume.path("state").asText().equals("idle")
+          && !volume.path("fully_watched").asBoolean(true)) {
+        terminal.printLine(
+            "Warning: "
+                + volume.path("name").asText()
+                + ": some directories have no watch, so it is rescanned often; on Linux, run `sysctl fs.inotify.max_user_watches=1048576` as root, or else raise -Xmx, and restart hometree");
       }
     }
   }

@@ -11,13 +11,6 @@ final class ProbeSchedule {
   private static final Duration RECOVERY_PROBE_INTERVAL = Duration.ofMillis(50);
   private static final Duration RETRY_INTERVAL = Duration.ofSeconds(10);
 
-  /**
-   * Network file systems accept watches and report nothing, so even these volumes are rescanned.
-   */
-  private static final Duration WATCHED_RESCAN_INTERVAL = Duration.ofHours(1);
-
-  private static final Duration UNWATCHED_RESCAN_INTERVAL = Duration.ofMinutes(10);
-
   /** A longer gap between probes means that the device slept, and its drive may have travelled. */
   private static final Duration MIN_SLEEP_DURATION = Duration.ofSeconds(30);
 
@@ -33,9 +26,7 @@ final class ProbeSchedule {
     lastProbeMillis = environment.getWallClockMillis();
   }
 
-  boolean isRescanDue(ScanReport report) {
-    Duration interval =
-        report.isFullyWatched() ? WATCHED_RESCAN_INTERVAL : UNWATCHED_RESCAN_INTERVAL;
+  boolean isRescanDue(ScanReport report, Duration interval) {
     return Math.abs(environment.getWallClockMillis() - report.getLastScanMillis())
         > interval.toMillis();
   }

@@ -12,7 +12,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The operating system's clocks and threads. */
-public final class SystemEnvironment implements ScanEnvironment {
+public class SystemEnvironment implements ScanEnvironment {
   private static final Logger logger = LoggerFactory.getLogger(SystemEnvironment.class);
   private static final int WORKER_COUNT =
       Math.clamp(ResourceBudget.PROCESS.getProcessorCount(), 2, 8);

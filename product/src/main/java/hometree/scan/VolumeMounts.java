@@ -40,6 +40,16 @@ final class VolumeMounts {
     return deletions;
   }
 
+  /** Returns whether files can change without passing through the mount that the scanner reads. */
+  boolean hasIndirectStorage() {
+    VolumeMount root = mounts.get(VolumePath.ROOT);
+    return root == null
+        || root.kind() != VolumeMount.Kind.LOCAL
+        || mounts.values().stream()
+            .anyMatch(mount ->
+                mount.kind() == VolumeMount.Kind.POOL || mount.kind() == VolumeMount.Kind.FOREIGN);
+  }
+
   /** Returns where something was mounted or unmounted since the previous call. */
   List<VolumePath> pollChanges() {
     if (rootMountId == null) {

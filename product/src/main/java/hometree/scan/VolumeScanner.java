@@ -385,7 +385,7 @@ final class VolumeScanner implements AutoCloseable {
       scheduler.requestForkRepair();
     } else if (root == null
         || root.identity() != rootIdentity
-        || schedule.isRescanDue(context.report())) {
+        || schedule.isRescanDue(context.report(), RescanInterval.getInterval(context))) {
       var _ = scheduler.requestFullPass(Pass.Kind.FULL);
     } else if (schedule.takeDueRetry()) {
       context.report().listProblemPaths().forEach(dirtyPaths::onEntryChanged);

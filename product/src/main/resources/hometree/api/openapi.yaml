@@ -577,9 +577,11 @@ paths:
         default: { $ref: "#/components/responses/Problem" }
   /v1/volumes/settings:
     post:
-      summary: Change what a volume of this device leaves out; a scan starts in the background
+      summary: Change the settings of a volume of this device; a scan starts in the background
       x-owner-only: true
-      parameters: [{ name: volume, in: query, required: true, description: "A name, DEVICE/NAME or ID", schema: { type: string } }]
+      parameters:
+        - { name: volume, in: query, required: true, description: "A name, DEVICE/NAME or ID", schema: { type: string } }
+        - { name: rescan_minutes, in: query, description: The time between full scans; 0 restores the default, schema: { type: integer, minimum: 0 } }
       requestBody:
         required: true
         content: { application/json: { schema: { type: object, properties: { include_clutter: { type: boolean }, include_credentials: { type: boolean } } } } }

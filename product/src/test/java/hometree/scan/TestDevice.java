@@ -42,6 +42,7 @@ import java.util.function.Function;
 final class TestDevice implements AutoCloseable {
   final FaultyFileSystem.Faults faults = new FaultyFileSystem.Faults();
   volatile boolean isRecovering;
+  volatile Duration clockOffset = Duration.ZERO;
   Function<Path, VolumeFileSystem> fileSystems = Platform.detectPlatform()::openVolume;
   BiFunction<KeyValueStore, DeviceId, Replica> replicas = Replica::openStandalone;
   Duration startDelay = Duration.ZERO;
@@ -70,7 +71,12 @@ final class TestDevice implements AutoCloseable {
     volumes =
         new AttachedVolumes(
             replica,
-            new SystemEnvironment(),
+            new SystemEnvironment() {
+              @Override
+              public long getWallClockMillis() {
+                return super.getWallClockMillis() + clockOffset.toMillis();
+              }
+            },
             stateDirectory,
             () -> isRecovering,
             DriveBundles.NONE,

@@ -11,6 +11,7 @@ import hometree.scan.disk.VolumePath;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -126,6 +127,47 @@ class WatcherTest extends ScanTestBase {
 
     assertThat(saveCount).hasValueBetween(1, directoryCount / 2);
     assertMatchesDisk(laptop);
+  }
+
+  @Test
+  void fanotifyCoversDirectoriesBeyondInotifyBudget() throws IOException {
+    laptop.faults.isWatched = true;
+    Runnable restoreBudget = TestFileSystems.requireFanotify(disk);
+    try {
+      assertThat(attachFiles("a/b/moved", "a/b/deleted", "a/written").fullyWatched()).isTrue();
+      Id moved = laptop.getId("a/b/moved");
+      Files.move(disk.resolve("a/b"), disk.resolve("a/c"));
+      waitUntil("the directory has moved", () -> laptop.findEntry("a/c/moved") != null);
+      Files.move(disk.resolve("a/c/moved"), disk.resolve("moved"));
+      Files.delete(disk.resolve("a/c/deleted"));
+      writeFile("a/c/d/created", "");
+      writeFile("a/written", "0123456789abcdef");
+      waitUntil(
+          "every change is notified",
+          () ->
+              laptop.findEntry("moved") != null
+                  && laptop.findEntry("a/c/deleted") == null
+                  && laptop.findEntry("a/c/d/created") != null
+                  && laptop.findEntry("a/written").body().size() == 16);
+      assertThat(laptop.getId("moved")).isEqualTo(moved);
+    } finally {
+      restoreBudget.run();
+    }
+  }
+
+  @Test
+  void watchedVolumeIsRescannedOnlyAtItsInterval() throws Exception {
+    laptop.faults.isWatched = true;
+    VolumeStatus volume = attachFiles("a");
+    laptop.clockOffset = Duration.ofHours(7);
+    Thread.sleep(Duration.ofSeconds(3)); // Longer than the interval of the scanner's probes.
+    assertThat(laptop.volumes.listVolumes().getFirst().lastScanMillis())
+        .isEqualTo(volume.lastScanMillis());
+
+    RescanInterval.saveMinutes(laptop.replica.getStore(), volume.id(), 6 * 60);
+    waitUntil(
+        "the volume is rescanned",
+        () -> laptop.volumes.listVolumes().getFirst().lastScanMillis() > volume.lastScanMillis());
   }
 
   @Test

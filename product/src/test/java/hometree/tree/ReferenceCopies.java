@@ -42,9 +42,9 @@ final class ReferenceCopies {
         .filter(id -> getBody(id).type() == RecordType.FILE && !getFingerprint(id).isEmpty())
         .sorted(
             Comparator.comparing((Id id) -> !isActive(id))
-                .thenComparing(id -> -rankAnnotations.applyAsInt(id))
-                .thenComparing(id -> Math.floorDiv(getBody(id).modifiedMillis(), 2000))
-                .thenComparing(id -> getBody(id).data().length)
+                .thenComparingInt(id -> -rankAnnotations.applyAsInt(id))
+                .thenComparingLong(id -> Math.floorDiv(getBody(id).modifiedMillis(), 2000))
+                .thenComparingInt(id -> getBody(id).data().length)
                 .thenComparing(id -> id))
         .collect(
             Collectors.groupingBy(

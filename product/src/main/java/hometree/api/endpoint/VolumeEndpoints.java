@@ -13,6 +13,7 @@ import hometree.model.Id;
 import hometree.model.Member;
 import hometree.model.Volume;
 import hometree.node.Node;
+import hometree.scan.RescanInterval;
 import hometree.scan.ScanProgress;
 import hometree.scan.VolumeManager;
 import hometree.scan.VolumeStatus;
@@ -50,7 +51,7 @@ public final class VolumeEndpoints implements Endpoints {
             .withParameters("volume")
             .withRequiredRole(Route.Role.OWNER),
         Route.of("POST", "/v1/volumes/settings", this::updateSettings)
-            .withParameters("volume")
+            .withParameters("volume", "rescan_minutes")
             .withRequiredRole(Route.Role.OWNER),
         Route.of("POST", "/v1/volumes/rescan", this::rescanVolumes).withParameters("volume"),
         Route.of("POST", "/v1/volumes/accept", this::acceptVolume)
@@ -138,9 +139,13 @@ public final class VolumeEndpoints implements Endpoints {
 
   private void updateSettings(Exchange exchange) throws IOException {
     JsonObject body = exchange.readJson("include_clutter", "include_credentials");
+    int rescanMinutes = exchange.getQuery().getInt("rescan_minutes", 0, Integer.MAX_VALUE, -1);
     VolumeStatus volume =
         volumes.updateOptions(
             exchange.getQuery().requireString("volume"), options -> readOptions(body, options));
+    if (rescanMinutes >= 0) {
+      RescanInterval.saveMinutes(node.getReplica().getStore(), volume.id(), rescanMinutes);
+    }
     exchange.sendJson(json -> writeDetails(json, volume));
   }
 

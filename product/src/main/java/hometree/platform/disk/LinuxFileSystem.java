@@ -170,7 +170,7 @@ public final class LinuxFileSystem extends UnixFileSystem {
 
   @Override
   public Watcher startWatcher(ChangeListener listener) throws IOException {
-    return new InotifyWatcher(root, listener);
+    return new LinuxWatcher(root, listener);
   }
 
   @Override

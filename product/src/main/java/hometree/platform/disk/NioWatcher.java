@@ -27,7 +27,7 @@ final class NioWatcher implements VolumeFileSystem.Watcher {
   private final ChangeListener listener;
   private final OpenedPaths openedPaths;
   private final WatchService service;
-  private final WatchTable<WatchKey> watches = new WatchTable<>();
+  private final WatchTable<WatchKey> watches = new WatchTable<>(WatchBudget.PERMITS);
 
   NioWatcher(Path root, ChangeListener listener, OpenedPaths openedPaths) throws IOException {
     this.openedPaths = openedPaths;

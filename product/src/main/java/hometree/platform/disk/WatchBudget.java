@@ -8,21 +8,23 @@ import java.util.concurrent.Semaphore;
 
 /** Limits the directories that this process watches, on all volumes together. */
 final class WatchBudget {
-  /** One permit for each watch. */
-  static final Semaphore PERMITS = new Semaphore(computeLimit());
 
-  /** A watch retains about 250 bytes, so the watches take at most a sixteenth of the heap. */
-  private static final int HEAP_BYTES_PER_WATCH = 4096;
+  /** A watch retains about 250 bytes, so the watches take at most an eighth of the heap. */
+  private static final int HEAP_BYTES_PER_WATCH = 2048;
 
   private static final int DEFAULT_SYSTEM_LIMIT = 8192;
 
-  private WatchBudget() {}
+  private static final int HEAP_LIMIT =
+      Math.clamp(
+          ResourceBudget.PROCESS.getHeapBytes() / HEAP_BYTES_PER_WATCH, 0, Integer.MAX_VALUE);
 
-  /** Leaves half of the user's watches to other programs. */
-  private static int computeLimit() {
-    long heapLimit = ResourceBudget.PROCESS.getHeapBytes() / HEAP_BYTES_PER_WATCH;
-    return (int) Math.min(heapLimit, readSystemLimit() / 2);
-  }
+  /** One permit for each watch in the kernel. Half of the user's are left to other programs. */
+  static final Semaphore PERMITS = new Semaphore(Math.min(HEAP_LIMIT, readSystemLimit() / 2));
+
+  /** One permit for each further directory, which only fanotify can cover. */
+  static final Semaphore FANOTIFY_PERMITS = new Semaphore(HEAP_LIMIT - PERMITS.availablePermits());
+
+  private WatchBudget() {}
 
   private static int readSystemLimit() {
     try {

@@ -4,6 +4,7 @@ import hometree.scan.disk.VolumePath;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,7 +19,12 @@ final class WatchTable<K> {
   /** The watches in each of these subtrees, up to a sequence number, are expired. */
   private final Map<VolumePath, Long> expiredSubtrees = new HashMap<>();
 
+  private final Semaphore permits;
   private long lastSequence;
+
+  WatchTable(Semaphore permits) {
+    this.permits = permits;
+  }
 
   synchronized @Nullable VolumePath findDirectory(K key) {
     Watch watch = watches.get(key);
@@ -32,12 +38,12 @@ final class WatchTable<K> {
 
   synchronized void removeWatch(K key) {
     if (watches.remove(key) != null) {
-      WatchBudget.PERMITS.release();
+      permits.release();
     }
   }
 
   synchronized void removeAll() {
-    WatchBudget.PERMITS.release(watches.size());
+    permits.release(watches.size());
     watches.clear();
   }
 
