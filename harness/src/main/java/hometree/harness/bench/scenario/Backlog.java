@@ -18,6 +18,7 @@ final class Backlog {
 
   private final BenchHousehold household;
   private final String marker;
+  private final String tagPrefix;
   private final List<String> markerFileIds = new ArrayList<>();
   private final BacklogTarget target;
 
@@ -25,6 +26,7 @@ final class Backlog {
   Backlog(BenchHousehold household, int changeCount) {
     this.household = household;
     this.marker = household.createUniqueLabel("marker");
+    this.tagPrefix = household.createUniqueLabel("trip");
     BenchDevice laptop = household.getLaptop();
     List<String> ids = household.getStableFileIds();
     laptop.getClient().pauseSync();
@@ -37,8 +39,7 @@ final class Backlog {
         .getEdits()
         .applyEdits(
             laptop.getClient(),
-            BacklogEdits.createEdits(
-                ids, editCount, household.createUniqueLabel("trip"), model.getFileIndexLimit()));
+            BacklogEdits.createEdits(ids, editCount, tagPrefix, model.getFileIndexLimit()));
     writeMarker(laptop);
     target = BacklogTarget.ofLaptop(laptop.plan(), model, household.countExpectedFiles(), marker);
   }
@@ -50,6 +51,10 @@ final class Backlog {
             household.getStableFileIds(), household.getDevices().indexOf(device));
     household.getEdits().applyEdits(device.getClient(), List.of(Edit.setField(id, "note", marker)));
     markerFileIds.add(id);
+  }
+
+  String getTagPrefix() {
+    return tagPrefix;
   }
 
   long getExpectedFileCount() {

@@ -118,10 +118,9 @@ final class NewRuleScenario {
           new CheckedRule(digits + " size:>=0", (file, name) -> hasNumber(file, name, digits));
       case 3 ->
           new CheckedRule(
-              "(name:*" + word + "* OR kind:video) -" + digits,
+              "(name:*" + word + "* OR kind:audio) -" + digits,
               (file, name) ->
-                  (name.contains(word) || name.endsWith(".mp4") || name.endsWith(".mov"))
-                      && !hasNumber(file, name, digits));
+                  (name.contains(word) || name.endsWith(".mp3")) && !hasNumber(file, name, digits));
       default -> createCaptureDateRule(LocalDate.of(2010, 1, 1).plusMonths(random.nextInt(150)));
     };
   }

@@ -10,6 +10,8 @@ import hometree.harness.bench.household.BenchDevice;
 import hometree.harness.bench.household.BenchHousehold;
 import hometree.harness.bench.load.ListingWorkload;
 import hometree.harness.bench.load.OpenLoopLoad;
+import hometree.harness.client.ApiClient;
+import hometree.harness.client.PageQuery;
 import hometree.harness.process.DeviceProcess;
 import java.time.Duration;
 import java.util.List;
@@ -19,7 +21,7 @@ import java.util.stream.Collectors;
 
 /**
  * T13: a device is killed or frozen as soon as the first receiver shows part of the backlog. The
- * time ends when the others have the last tree that they agree on. They list but do not edit,
+ * time ends when the others first agree on their final files and tags. They list but do not edit,
  * because equal digests are the only sign that each has what any of them holds.
  */
 final class ReconnectionFaultScenario {
@@ -91,7 +93,7 @@ final class ReconnectionFaultScenario {
     List<BenchDevice> survivors = household.listDevicesExcept(faultyDevice);
     try (OpenLoopLoad load = new OpenLoopLoad(initialFileCount)) {
       listings.addClients(load, survivors, context.getSettings().listingsPerSecond);
-      figures.put(Rounds.SECONDS, measureUntilStable(survivors, stopwatch));
+      figures.put(Rounds.SECONDS, measureUntilStable(survivors, backlog, stopwatch));
     }
     long fileCount = survivors.getFirst().getClient().getStatus().fileCount();
     figures.put("survivors_have_all_files", fileCount == backlog.getExpectedFileCount());
@@ -116,22 +118,37 @@ final class ReconnectionFaultScenario {
     throw new HarnessException("no device received any of the backlog");
   }
 
-  private static double measureUntilStable(List<BenchDevice> survivors, Stopwatch stopwatch) {
+  private static double measureUntilStable(
+      List<BenchDevice> survivors, Backlog backlog, Stopwatch stopwatch) {
     Set<String> previousDigests = Set.of();
+    List<Long> previousCounts = List.of();
     double changedSeconds = 0;
     while (stopwatch.getSeconds() < BenchHousehold.TIMEOUT.toSeconds()) {
       Set<String> digests =
           survivors.stream()
               .map(device -> device.getClient().getStatus().treeDigest())
               .collect(Collectors.toSet());
-      if (!digests.equals(previousDigests)) {
-        previousDigests = digests;
-        changedSeconds = stopwatch.getSeconds();
-      } else if (digests.size() == 1 && stopwatch.getSeconds() > changedSeconds + STABLE_SECONDS) {
+      double seconds = stopwatch.getSeconds();
+      if (digests.size() == 1 && !digests.equals(previousDigests)) {
+        List<Long> counts = countFilesAndTags(survivors.getFirst().getClient(), backlog);
+        changedSeconds = counts.equals(previousCounts) ? changedSeconds : seconds;
+        previousCounts = counts;
+      }
+      if (digests.size() == 1 && seconds > changedSeconds + STABLE_SECONDS) {
         return changedSeconds;
       }
+      previousDigests = digests;
       Concurrency.sleep(POLL_INTERVAL);
     }
     throw new HarnessException("the surviving devices did not converge: " + previousDigests);
+  }
+
+  /** Unlike the digest, these counts do not change while an owner hashes the tagged files. */
+  private static List<Long> countFilesAndTags(ApiClient client, Backlog backlog) {
+    return List.of(
+        client.getStatus().fileCount(),
+        client
+            .getPage(PageQuery.ofRule("tag:" + backlog.getTagPrefix() + "-*").withLimit(1))
+            .totalCount());
   }
 }
