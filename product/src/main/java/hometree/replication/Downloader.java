@@ -121,6 +121,7 @@ final class Downloader {
   }
 
   void handleResponse(PeerSession peer, BatchResponse response, long receivedAtNanos) {
+    peer.unhandledResponseCount.decrementAndGet();
     Id first = response.first();
     Request request = peer.batchRequests.peek();
     if (request == null || !request.message().first().equals(first)) {
@@ -311,27 +312,39 @@ final class Downloader {
   }
 
   /**
-   * Repeats an overdue request at another peer, and returns whether it did. A range is overdue
-   * after three times the other peer's delivery time, or after once that time if {@code
-   * isAllRequested}, because the link is then becoming idle.
+   * Repeats an overdue request at another peer, and returns whether it did. A range is overdue once
+   * its sources have delivered nothing for three times the other peer's delivery time, or twice
+   * that time if {@code isAllRequested}, because the link is then becoming idle.
    */
   private boolean sendHedgedRequest(
       StreamDownload download, Id firstMissing, List<PeerSession> sources, boolean isAllRequested) {
     for (Range range : download.getRanges()) {
-      long waitNanos = getNanos() - range.requestedAtNanos - MIN_HEDGE_DELAY_NANOS;
+      long waitNanos = measureSilenceNanos(range) - MIN_HEDGE_DELAY_NANOS;
       if (!range.isDelivered() && waitNanos > 0) {
         List<PeerSession> others = new ArrayList<>(sources);
         others.removeIf(peer -> peer.getSequence(firstMissing.stream()) < range.last);
         others.removeAll(range.sources);
         PeerSession other = findFastest(download, others);
         if (other != null
-            && waitNanos > (isAllRequested ? 1 : 3) * estimateDeliveryNanos(download, other)) {
+            && waitNanos > (isAllRequested ? 2 : 3) * estimateDeliveryNanos(download, other)) {
           requestRange(other, download, range, firstMissing);
           return true;
         }
       }
     }
     return false;
+  }
+
+  /** Returns for how long no source of {@code range} has delivered a response. */
+  private long measureSilenceNanos(Range range) {
+    long sinceNanos = range.requestedAtNanos;
+    for (PeerSession source : range.sources) {
+      if (source.unhandledResponseCount.get() > 0) {
+        return 0;
+      }
+      sinceNanos = Math.max(sinceNanos, source.channel.getLastResponseNanos());
+    }
+    return getNanos() - sinceNanos;
   }
 
   private void requestRange(

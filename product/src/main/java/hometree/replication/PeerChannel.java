@@ -102,6 +102,10 @@ final class PeerChannel {
     lastResponseNanos = receivedAtNanos;
   }
 
+  synchronized long getLastResponseNanos() {
+    return lastResponseNanos;
+  }
+
   synchronized long getRoundTripNanos() {
     return minRoundTripNanos == Long.MAX_VALUE ? DEFAULT_ROUND_TRIP_NANOS : minRoundTripNanos;
   }

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * The receiving half of one connection, and what is known about the peer on it. The two public
@@ -35,6 +36,9 @@ public final class PeerSession {
 
   /** The unanswered batch requests, oldest first. */
   final Queue<Downloader.Request> batchRequests = new ArrayDeque<>();
+
+  /** The batch responses that have arrived and wait for the apply thread. */
+  final AtomicInteger unhandledResponseCount = new AtomicInteger();
 
   /** The compressed vector last announced to the peer. */
   VersionVector announced = VersionVector.EMPTY;

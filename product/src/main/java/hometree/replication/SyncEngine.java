@@ -254,6 +254,10 @@ public final class SyncEngine {
       case BatchRequest request -> peer.send(uploader.answer(peer, request));
       case ManifestRequest request -> peer.send(uploader.answer(request));
       case ChunkRequest request -> peer.send(uploader.answer(peer, request));
+      case BatchResponse _ -> {
+        peer.unhandledResponseCount.incrementAndGet();
+        queueMessage(peer, message, frame.length, receivedAtNanos);
+      }
       default -> queueMessage(peer, message, frame.length, receivedAtNanos);
     }
   }

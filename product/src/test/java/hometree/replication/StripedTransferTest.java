@@ -61,6 +61,20 @@ class StripedTransferTest {
   }
 
   @Test
+  void fullWindowAtAFrozenHolderDoesNotBlockTheOthers() {
+    List<Device> holders = startHolders(2);
+    holders.forEach(holder -> holder.nanosPerByte = 40);
+    Device receiver = startDevice(10, 10, 400);
+    network.connect(receiver, holders.getFirst());
+    while (countFiles(receiver) < FILE_COUNT / 5) {
+      network.runFor(1);
+    }
+    holders.getFirst().isRunning = false;
+    network.connect(receiver, holders.getLast());
+    assertThat(runUntilComplete(List.of(receiver))).isLessThan(600);
+  }
+
+  @Test
   void closestPeerRelaysAlthoughAPhoneConnectsFirst() {
     laptop.delayMillis = 2;
     List<Device> receivers =
