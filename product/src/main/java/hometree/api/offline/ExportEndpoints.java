@@ -1,5 +1,6 @@
 package hometree.api.offline;
 
+import java.nio.charset.StandardCharsets;
 import hometree.api.offline.TreeExporter.Export;
 import hometree.http.Endpoints;
 import hometree.http.Exchange;
@@ -43,7 +44,7 @@ public final class ExportEndpoints implements Endpoints {
         Route.of(
             "GET",
             "/v1/offline/manifest",
-            exchange -> exchange.sendBytes("application/json", loadExport(exchange).manifest())),
+            exchange -> exchange.sendBytes("application/json", loadExport(exchange).manifest().getBytes(StandardCharsets.UTF_8))),
         Route.of("GET", "/v1/offline/chunks", this::sendChunks)
             .withParameters("hashes")
             .withoutSessionCheck());

@@ -1,5 +1,6 @@
 package hometree.api.offline;
 
+import java.nio.charset.StandardCharsets;
 import hometree.http.Json;
 import hometree.model.Id;
 import hometree.runtime.ResourceBudget;
@@ -45,7 +46,7 @@ final class TreeExporter {
   private static final byte[] FOLDING_TABLE = encodeFoldingTable();
 
   /** The manifest as JSON, the hashes of all chunks that it names, and those that hold entries. */
-  record Export(byte[] manifest, Set<String> hashes, List<StoredChunk> entryChunks) {}
+  record Export(String manifest, Set<String> hashes, List<StoredChunk> entryChunks) {}
 
   private record ReadSegment(Header header, List<Entry> entries) {}
 
@@ -212,7 +213,7 @@ final class TreeExporter {
           json.writeStringField("folding_chunk", putChunk(FOLDING_TABLE));
         });
     return new Export(
-        manifest, hashes, references.stream().map(reference -> reference.stored().join()).toList());
+        new String(manifest, StandardCharsets.UTF_8), hashes, references.stream().map(reference -> reference.stored().join()).toList());
   }
 
   private static byte[] encodeFoldingTable() {

@@ -3,6 +3,7 @@
 import { ApiError, sendToDevice } from "../core/api.js";
 import { deleteValues, readValues, runTransaction, writeValue } from "./database.js";
 
+const DELIVERY_TIMEOUT_MILLIS = 30_000;
 /** After any other failure, the edit is sent again. */
 const FINAL_ERROR_CODES = [
   "already_exists",
@@ -34,7 +35,7 @@ export function deliverEdits() {
         delivery_id: `${await loadQueueId()}/${edit.sequence}`,
       });
       try {
-        await sendToDevice("POST", "offline/edits", { body });
+        await sendToDevice("POST", "offline/edits", { body, signal: AbortSignal.timeout(DELIVERY_TIMEOUT_MILLIS) });
         edit.deliveredMillis = Date.now();
       } catch (error) {
         if (!(error instanceof ApiError && FINAL_ERROR_CODES.includes(error.code))) throw error;

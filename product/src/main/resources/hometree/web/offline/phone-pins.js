@@ -47,8 +47,8 @@ export async function syncPins(manifest) {
     } catch (error) {
       pin.problem = formatError(error);
       pin.queuedCount = 0;
-      // The files of a folder that was renamed still open by their IDs.
-      if (hasErrorCode(error, "not_found")) unusedKeys.clear();
+      // The files of a renamed folder still open by their IDs. A limited phone may have lost access.
+      if (hasErrorCode(error, "not_found") && !manifest.isScoped) unusedKeys.clear();
     }
     await updatePin(pin);
   }
