@@ -48,4 +48,4 @@ installShortcuts();
 showRoute();
 startLiveUpdates();
 // Not on demand: a browser never retries a module that failed while the device was stopped.
-loadPages();
+if (!navigator.serviceWorker?.controller) loadPages();

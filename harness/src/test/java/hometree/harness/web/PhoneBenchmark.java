@@ -105,11 +105,10 @@ class PhoneBenchmark {
             const listRequests = (name) => performance.getEntriesByType("resource").filter((e) => e.name.includes(`v1/offline/${name}`));
             const chunks = listRequests("chunk");
             return navigator.storage.estimate().then(({ usage }) =>
-              `manifest ${listRequests("manifest").map((e) => Math.round(e.duration))} ms, ${chunks.length} chunks, ` +
+              `manifest ${listRequests("manifest").map((e) => Math.round(e.duration))} ms, ${chunks.length} requests, ` +
               `${chunks.reduce((sum, e) => sum + e.encodedBodySize, 0) / 1e6} MB, stored ${usage / 1e6} MB`);
             """);
-    System.out.printf(
-        "%s: %.1f s, %s, peak memory %d MB%n", label, seconds, transfer, readPeakMegabytes());
+    System.out.printf("%s: %.1f s, %s, %s%n", label, seconds, transfer, describeMemory());
   }
 
   private static void measureOfflineReads(Phone phone, String url, long photoCount)
@@ -121,7 +120,7 @@ class PhoneBenchmark {
       assertThat(browser.getTexts("#entry-count").getFirst().replaceAll("\\D", ""))
           .isEqualTo(Long.toString(photoCount));
       System.out.printf(
-          "first page of %d entries: %s ms (modules loaded at %s ms), search: %s ms, sort by date: %s ms, peak memory %d MB%n",
+          "first page of %d entries: %s ms (modules loaded at %s ms), search: %s ms, sort by date: %s ms, %s%n",
           photoCount,
           browser.evaluateScript("return Math.round(firstPageMillis)"),
           browser.evaluateScript(
@@ -129,7 +128,7 @@ class PhoneBenchmark {
           measureRequest(browser, "search", Map.of("rule", "img_1234")),
           measureRequest(
               browser, "list", Map.of("path", StandardFolders.ALL_PHOTOS, "sort", "taken")),
-          readPeakMegabytes());
+          describeMemory());
     }
   }
 
@@ -146,21 +145,25 @@ class PhoneBenchmark {
         query);
   }
 
-  /**
-   * Returns the greatest peak resident size of the browser's renderers, shared libraries included.
-   */
-  private static long readPeakMegabytes() throws Exception {
-    long peakKibibytes = 0;
+  /** Describes the renderer with the greatest peak resident size. */
+  private static String describeMemory() throws Exception {
+    String largest = "VmHWM: 0 RssFile: 0";
     for (ProcessHandle process : ProcessHandle.current().descendants().toList()) {
       Path directory = Path.of("/proc", Long.toString(process.pid()));
       if (process.isAlive()
           && Files.readString(directory.resolve("cmdline")).contains("--type=renderer")) {
         String status = Files.readString(directory.resolve("status"));
-        peakKibibytes =
-            Math.max(
-                peakKibibytes, Long.parseLong(status.replaceAll("(?s).*VmHWM:\\s*(\\d+).*", "$1")));
+        largest =
+            parseMegabytes(status, "VmHWM") > parseMegabytes(largest, "VmHWM") ? status : largest;
       }
     }
-    return peakKibibytes * 1024 / 1_000_000;
+    return "peak memory %d MB, of which %d MB mapped files"
+        .formatted(parseMegabytes(largest, "VmHWM"), parseMegabytes(largest, "RssFile"));
+  }
+
+  private static long parseMegabytes(String status, String field) {
+    return Long.parseLong(status.replaceAll("(?s).*" + field + ":\\s*(\\d+).*", "$1"))
+        * 1024
+        / 1_000_000;
   }
 }

@@ -1,6 +1,5 @@
 package hometree.api.offline;
 
-import java.nio.charset.StandardCharsets;
 import hometree.api.offline.TreeExporter.Export;
 import hometree.http.Endpoints;
 import hometree.http.Exchange;
@@ -14,6 +13,7 @@ import hometree.tree.TreeReader;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -44,7 +44,10 @@ public final class ExportEndpoints implements Endpoints {
         Route.of(
             "GET",
             "/v1/offline/manifest",
-            exchange -> exchange.sendBytes("application/json", loadExport(exchange).manifest().getBytes(StandardCharsets.UTF_8))),
+            exchange ->
+                exchange.sendBytes(
+                    "application/json",
+                    loadExport(exchange).manifest().getBytes(StandardCharsets.UTF_8))),
         Route.of("GET", "/v1/offline/chunks", this::sendChunks)
             .withParameters("hashes")
             .withoutSessionCheck());

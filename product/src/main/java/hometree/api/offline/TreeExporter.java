@@ -1,6 +1,5 @@
 package hometree.api.offline;
 
-import java.nio.charset.StandardCharsets;
 import hometree.http.Json;
 import hometree.model.Id;
 import hometree.runtime.ResourceBudget;
@@ -10,6 +9,7 @@ import hometree.tree.TreeWalker.Header;
 import hometree.tree.TreeWalker.Segment;
 import hometree.tree.column.SearchFolding;
 import it.unimi.dsi.fastutil.HashCommon;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -213,7 +213,9 @@ final class TreeExporter {
           json.writeStringField("folding_chunk", putChunk(FOLDING_TABLE));
         });
     return new Export(
-        new String(manifest, StandardCharsets.UTF_8), hashes, references.stream().map(reference -> reference.stored().join()).toList());
+        new String(manifest, StandardCharsets.UTF_8),
+        hashes,
+        references.stream().map(reference -> reference.stored().join()).toList());
   }
 
   private static byte[] encodeFoldingTable() {

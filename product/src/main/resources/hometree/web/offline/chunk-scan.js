@@ -1,7 +1,8 @@
 // Reads many chunks on other threads, so that a search or sort does not freeze the page.
 import { getScriptUrl } from "./registration.js";
 
-const WORKER_COUNT = Math.min(3, navigator.hardwareConcurrency);
+/** Each has a heap of its own. */
+const WORKER_COUNT = 2;
 
 /**
  * @param {ScanTask[]} tasks

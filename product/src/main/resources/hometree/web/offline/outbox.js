@@ -35,7 +35,10 @@ export function deliverEdits() {
         delivery_id: `${await loadQueueId()}/${edit.sequence}`,
       });
       try {
-        await sendToDevice("POST", "offline/edits", { body, signal: AbortSignal.timeout(DELIVERY_TIMEOUT_MILLIS) });
+        await sendToDevice("POST", "offline/edits", {
+          body,
+          signal: AbortSignal.timeout(DELIVERY_TIMEOUT_MILLIS),
+        });
         edit.deliveredMillis = Date.now();
       } catch (error) {
         if (!(error instanceof ApiError && FINAL_ERROR_CODES.includes(error.code))) throw error;

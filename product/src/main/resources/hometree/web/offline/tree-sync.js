@@ -12,16 +12,20 @@ const CHUNKS_PER_DOWNLOAD = 32;
 
 export const syncProgress = { storedCount: 0, totalCount: 0 };
 
-let cachedManifest = /** @type {Manifest | null} */ (null);
+/** @type {{syncMillis: unknown, manifest: Promise<Manifest | null>} | null} */
+let cached = null;
 
 /** Resolves to null until a sync has completed. Another tab may have replaced the manifest. */
 export async function loadManifest() {
   const [syncMillis] = await readValues("state", "sync-millis");
-  if (syncMillis !== cachedManifest?.syncMillis) {
-    const [text] = await readValues("state", "manifest");
-    cachedManifest = text ? JSON.parse(String(text)) : null;
+  if (!cached || cached.syncMillis !== syncMillis) {
+    const manifest = readValues("state", "manifest").then(([text]) =>
+      text ? JSON.parse(String(text)) : null,
+    );
+    cached = { syncMillis, manifest };
+    manifest.catch(() => (cached = null));
   }
-  return cachedManifest;
+  return cached.manifest;
 }
 
 /**

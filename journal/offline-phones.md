@@ -1,0 +1,61 @@
+# Phones without a network
+
+A paired phone showed a browser error as soon as it left the house. The goals at 3 million files were a first page in 1 s, a first sync in
+60 s, 300,000 changes in 10 s, and 300 MB of memory and of storage, with rules and naming written only in Java.
+
+## Two designs
+
+| Design | State |
+|---|---|
+| The device derives listings, and the browser stores them | Built and measured |
+| The Java core compiled to WebAssembly, as a full replica | **Not built here, and not measured against the goals.** One earlier trial with TeaVM 0.16 needed 49 edited files and 19 shims, gave 1.3 MB, replicated 300,000 records in 0.3 s, and miscounted one rule for an unknown reason |
+
+So the choice rests on reasoning. A replica holds every record, which a child's tablet must not, and the index depends on mapped files.
+The price: offline, a new rule cannot be evaluated, a pending tag does not move a file into a rule folder, and each rule folder repeats its entries.
+References in place of repeated entries were rejected without a trial, because one page would then read hundreds of chunks.
+
+## Measurements
+
+`PhoneBenchmark`: 3 million synthetic files, 1.97 million of them also in one rule folder, a 1 GB heap, 20 Mbit/s, 10 ms, and the page's main thread slowed four times.
+Each column is one run, with three browser starts for the offline rows. The machine's load average was 30 to 45 on 32 cores, and the runs did not alternate.
+The generator gained random names between A and B, so A's bytes are not comparable.
+
+| | A | B | C |
+|---|---|---|---|
+| First sync, and the device's part | 80 s, 16 s | 68 s, 27 s | 78 s, 34 s |
+| Its bytes | 67 MB | 98 MB | 101 MB |
+| 10 changes | 43 s, 28 MB | 4.4 s, 0.03 MB | 5.3 s, 0.03 MB |
+| 300,000 changes, and the device's part | 93 s, 15 s | 10.5 s, 3.3 s | 12.2 s, 4.8 s |
+| Their bytes | 73 MB | 14 MB | 15 MB |
+| First page | 2.3 to 4.2 s | 1.4 to 1.6 s | 1.3 to 1.7 s |
+| Name search | 24 to 31 s | 3.2 to 3.7 s | 5.1 to 6.3 s |
+| Sort by date | 30 to 38 s | 6.0 to 6.4 s | 8.8 to 10.0 s |
+| Peak resident size after those | 353 to 359 MB | 469 to 472 MB | 392 to 471 MB |
+
+**A** had content-defined chunks, one per request. Two guesses were wrong. Every chunk held its listing's size and offset, so one new photo replaced
+the whole folder. And content-defined boundaries do not help with scattered changes, which touch every chunk.
+
+**B** made five changes at once, which the rows separate only in part: the size only in a listing's first chunk; patches that copy entries from older chunks;
+32 chunks per request; entries created on several threads and compared by fingerprint before encoding; and three workers for searches and sorts.
+The slowdown does not apply to workers, so much of that last gain would not appear on a phone.
+
+**C** tried gzip level 4, which gained nothing and was reverted. It kept two workers instead of three, and less work at the page's start; neither gain is beyond the noise.
+
+Only the goal for storage is met. The link alone needs 39 s for the first sync, and the download does not overlap the derivation. Half of the
+first page is loading unbundled modules. A stored order by date would remove the sort.
+
+## Never going back
+
+The page is live while it is online, so it can have shown more than the last sync. Reading only from the stored tree would delay every change by a sync, and
+refusing an older tree would refuse nearly always. The page therefore stores each listing window and each file's details that it shows until a later sync covers them.
+The guarantee holds per folder and per file, not across folders.
+
+## Edits
+
+The device stores the number of a queue's last edit in the same write as the edit. A delivered edit supersedes only the revisions that the phone had seen and its own
+earlier ones, which the device remembers as ranges. The phone thus never rewrites its queue, and a concurrent edit stays a leaf.
+
+## The certificate authority
+
+One authority per device would keep each key in one place, but a phone would install one per device. The household's is replicated instead, so a stolen
+device holds it; name constraints bound the damage, and `--new-authority` ends it.
