@@ -96,11 +96,15 @@ final class Salvager {
     RecordKey key = new RecordKey(translate(revision.key().subject()), field);
     try {
       List<Id> parents = change.parents().stream().map(this::translate).toList();
+      // An absent peer may have the original. Its timestamp makes the copy lose to later edits.
       newIds.put(
           revision.id(),
-          revision.id().equals(key.subject())
-              ? transaction.create(body)
-              : transaction.put(key, body, parents));
+          transaction.runAtTime(
+              revision.timestamp(),
+              _ ->
+                  revision.id().equals(key.subject())
+                      ? transaction.create(body)
+                      : transaction.put(key, body, parents)));
     } catch (HometreeException e) {
       LOG.warn("cannot salvage the edit of {}: {}", key, e.getMessage());
     }

@@ -37,7 +37,7 @@ public final class Transaction {
   private final ReplicaSnapshot snapshot;
   private final StreamHeader stream;
   private final long firstSequence;
-  private final long wallClockMillis;
+  private long wallClockMillis;
   private final Runnable changeGuard;
   private final List<Change> changes = new ArrayList<>();
   private final List<Mutation> localMutations = new ArrayList<>();
@@ -130,6 +130,17 @@ public final class Transaction {
       return function.apply(this);
     } finally {
       baseTest = null;
+    }
+  }
+
+  /** Runs {@code function} as if the wall clock showed {@code timestamp}. */
+  <T> T runAtTime(long timestamp, Function<Transaction, T> function) {
+    long currentMillis = wallClockMillis;
+    wallClockMillis = timestamp;
+    try {
+      return function.apply(this);
+    } finally {
+      wallClockMillis = currentMillis;
     }
   }
 

@@ -7,12 +7,18 @@ import hometree.model.Fields;
 import hometree.model.Id;
 import hometree.model.Member;
 import hometree.model.RecordKey;
+import hometree.model.VersionVector;
 import hometree.replication.TestNetwork.Device;
 import hometree.replication.TestNetwork.Link;
 import hometree.store.BodyCodec;
+import hometree.store.KeySpace;
 import hometree.store.KeyValueStore;
 import hometree.store.MemoryKeyValueStore;
 import hometree.store.log.ChangeLog;
+import hometree.store.log.CheckpointStore;
+import hometree.store.log.Installation;
+import hometree.store.log.Manifest;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -131,6 +137,47 @@ class RecoveryTest {
     Device restarted = network.start(1, TestNetwork.copyStore(store));
     network.runFor(1);
     assertThat(restarted.engine.isRecovering()).isFalse();
+  }
+
+  @Test
+  void salvagedEditLosesToTheEditThatSupersededItsOriginal() {
+    Device device = network.start(1);
+    Device absent = network.start(3);
+    network.connect(device, absent);
+    Id damaged = network.setNote(device, "damaged", "1");
+    network.setNote(device, "note", "old");
+    network.runFor(1000);
+    KeyValueStore store = TestNetwork.copyStore(device.replica.getStore());
+    store.putDurably(ChangeLog.createDeletion(damaged).key(), new byte[] {1, 2, 3, 4, 5});
+    network.setNote(absent, "note", "new");
+    Device restarted = network.start(1, store);
+    Device peer = network.start(2);
+    network.connect(restarted, peer);
+    network.runFor(3000);
+    RecordKey note = RecordKey.ofHousehold("note");
+    assertThat(peer.replica.getSnapshot().findWinner(note).body().decodeText()).isEqualTo("old");
+
+    network.connect(absent, peer);
+    network.runFor(3000);
+    assertThat(peer.replica.getSnapshot().findWinner(note).body().decodeText()).isEqualTo("new");
+  }
+
+  @Test
+  void installationWithADamagedManifestIsNotRevivedByAnotherTransfer() {
+    Device device = network.start(1);
+    network.createFiles(device, 10);
+    Manifest manifest =
+        device.replica.storage.writeCheckpoint(
+            device.replica.getSnapshot(), 7, Runnable::run, () -> {});
+    KeyValueStore store = TestNetwork.copyStore(device.replica.getStore());
+    store.putDurably(
+        KeySpace.MANIFEST.startKey().writeLong(7).toByteArray(), new byte[] {1, 2, 3, 4, 5});
+
+    Installation.Stage stage = new Installation.Stage(manifest, 0, new BitSet());
+    new CheckpointStore(store, _ -> {})
+        .save(new Installation(8, false, VersionVector.EMPTY, List.of(stage)), List.of());
+
+    assertThat(new CheckpointStore(store, _ -> {}).getCommitted()).isEmpty();
   }
 
   @Test

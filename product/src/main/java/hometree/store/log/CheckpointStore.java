@@ -37,6 +37,9 @@ public final class CheckpointStore {
             Installation installation = decode(value);
             installations.put(installation.id(), installation);
           } catch (MalformedDataException e) {
+            // If only its manifest is damaged, a later transfer of the same checkpoint would make
+            // it readable again, with chunks that were filtered for another state.
+            pendingDeletions.add(new Mutation(key, null));
             damageHandler.accept(e);
           }
           return true;
