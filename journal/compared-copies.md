@@ -26,6 +26,7 @@ The last two are lower bounds: they leave out samples and storage, and only thei
 - **References** dangle when the first file changes, while the drives that hold the others may be in a drawer. For the common two copies they save less than shown.
 - **128 bits** leave a crafted collision at 2^64 hashes. A 64-bit hash keyed with a household secret would save about 10 bytes per file, but is no longer a comparison of SHA-256. Not built.
 - **Whole files up to 4 MiB** need one revision instead of two, and their sample hash is the start of their digest. The limit is an estimate of what a hard disk reads in three seeks.
+- The later [block encoding](block-encoding.md) lowered the cost of a compared file by a quarter.
 - Not tried: one digest per directory, since backups copy whole directories.
 
 ## Shared storage

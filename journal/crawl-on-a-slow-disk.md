@@ -18,3 +18,24 @@ The last run made 175 fsyncs of the log, 47 of the marker and its directory, and
 The run wrote 23 markers and listed about 40 directories: the scanner's thread took **one** finished listing from its queue, then handled the saves that were due, and waited for
 five fsyncs. Once that takes longer than the time between saves, the crawl advances by one directory per pass while the listing threads idle.
 With free flushes the passes were short enough, and the same load gave 603 against 1,191.
+
+## Changes and options
+
+The first and third rows are three alternating runs; the others are single. The last three each add to the third. The machine had a load of 25 to 60 on 32 cores.
+
+| | Files/s alone | Files/s in use | A save until a peer lists it: median, worst, s |
+|---|---|---|---|
+| Before | 903, 947, 922 | 25, 25, 24 | 0.6, 1.5 |
+| **Take every waiting listing before the next step** | 838 | 776 | 1.1, 2.2 |
+| **Also fill a batch 20 times as long as a commit takes**, from 0.1 to 2 s | 1,505, 1,496, 1,540 | 883, 863, 867 | 1.0, 2.0 |
+| Eight listing threads | | 1,317 | 2.3, 4.8 |
+| No marker after each save during a crawl | | 900 | 0.8, 1.7 |
+| Received batches wait up to 0.5 s for a local commit | | 958 | 0.7, 1.9 |
+
+The crawl's own commits, ten a second, had taken 40% of the disk. Neither change makes anything visible before it is durable.
+
+**Two parts of T5 are missed on this disk.** The rate in use is 58% of the new rate alone, not 80%, although twice the 420 that an hour needs. A save takes up to 2 s, not 1, and longer than before,
+because each write of an fsync now queues behind the crawl's reads. At about 45 ms per fsync, the load's six local writes a second would take 27% of the disk even with one fsync each.
+
+More threads only trade saves for the crawl. Without the marker, an old copy of the disk could delete a saved file. Delaying received batches delays every edit that the device relays.
+Not built: committing a save together with the crawl's pending edits, which would remove one of its five fsyncs.

@@ -72,9 +72,26 @@ The figures of 3.0 s and 5.2 s are from `6d61439`. The machine was not quiet aga
 
 **A new phone in under 6 s just after a crawl is therefore not shown.**
 
+## Sending a checkpoint while it is written
+
+The source answers with the manifest of the chunks that it has stored so far, and the receiver asks again until the manifest is complete. No message was added.
+The source checks its index only at the end, so the receiver never publishes or builds on chunks whose complete manifest it has not seen.
+
+Two processes that see 2 processors, a million generated files just after their crawl, 20 Mbit/s without delay, three simultaneous pairs of runs, timed from the phone's first answer.
+The link alone needs 4.6 s.
+
+| | First 100 KB, s | All files, s |
+|---|---|---|
+| Complete checkpoint first | 1.9, 2.0, 2.2 | 6.6, 6.8, 6.9 |
+| **Chunks as they are written** | 0.6, 0.6, 0.5 | 5.3, 5.4, 5.4 |
+
+It does not help the wiped phone with 105 MB of random notes, which is bound by its link.
+
+The simulator ran each background job as one event, so it could not reach this path. It now runs the world between some chunks. At first 2 of 200 seeds failed, one with a missing chunk,
+probably because, on the simulator's one thread, the storage's monitor does not keep a bundle export out of a suspended checkpoint. With background jobs waiting, as they do for the real monitor, 1,000 seeds pass.
+
 ## Not done
 
-- The manifest is sent only when the checkpoint is complete. Streaming chunks while they are written would hide the first phone's wait.
 - The link is idle while a filtered checkpoint is merged: 2.5 s in the check.
 - A wiped device that changes its source after a sixteenth of the chunks merges on the apply thread.
 - Compaction estimates the log at 12 bytes per change, so large values make the checkpoint older than intended.

@@ -25,15 +25,17 @@ class Device:
     def __init__(self, stack, launcher, home, enrolment, wrapper=()):
         subprocess.run([launcher, *enrolment, "--home", home, "--name", home.name], check=True, capture_output=True)
         command = [*wrapper, launcher, "serve", "--home", home, "--listen", "127.0.0.1:0", "--no-discovery"]
-        self.process = stack.enter_context(subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL))
+        self.process = stack.enter_context(
+            subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL))
         stack.callback(self.process.kill)
         wait_until((home / "api.json").exists)
         self.api = json.loads((home / "api.json").read_text())
 
     def call_api(self, route, body=None, **query):
-        request = urllib.request.Request(f"{self.api['url'].rstrip('/')}/v1/{route}?{urllib.parse.urlencode(query)}",
-                                         None if body is None else json.dumps(body).encode(),
-                                         {"Authorization": f"Bearer {self.api['token']}", "Content-Type": "application/json"})
+        request = urllib.request.Request(
+            f"{self.api['url'].rstrip('/')}/v1/{route}?{urllib.parse.urlencode(query)}",
+            None if body is None else json.dumps(body).encode(),
+            {"Authorization": f"Bearer {self.api['token']}", "Content-Type": "application/json"})
         try:
             with urllib.request.urlopen(request) as response:
                 return json.load(response)
@@ -53,7 +55,8 @@ def wait_until(predicate, timeout_s=60):
 
 
 def create_image(image):
-    subprocess.run(["mkfs.ext4", "-q", "-N", "200000", "-E", "lazy_itable_init=0,lazy_journal_init=0", image, "1G"], check=True)
+    options = "lazy_itable_init=0,lazy_journal_init=0"
+    subprocess.run(["mkfs.ext4", "-q", "-N", "200000", "-E", options, image, "1G"], check=True)
     with tempfile.TemporaryDirectory() as root, mount_image(image, root):
         for index in random.Random(1).sample(range(DIRECTORY_COUNT), DIRECTORY_COUNT):
             directory = Path(root, "files", f"group{index // 100}", f"directory{index}")
@@ -85,7 +88,8 @@ def run_at_rate(pool, rate, seconds, action):
 
 
 def measure_crawl(arguments, stack, root):
-    nas = Device(stack, arguments.launcher, root / "disk/nas", ["init"], ["env", "HOMETREE_JAVA_OPTS=-XX:ActiveProcessorCount=2"])
+    wrapper = ["env", "HOMETREE_JAVA_OPTS=-XX:ActiveProcessorCount=2"]
+    nas = Device(stack, arguments.launcher, root / "disk/nas", ["init"], wrapper)
     laptop = Device(stack, arguments.launcher, root / "laptop", ["join", nas.call_api("invitations", {})["code"]])
     (root / "notes").mkdir()
     (root / "notes/note.txt").touch()
@@ -116,7 +120,8 @@ def measure_crawl(arguments, stack, root):
         stack.callback(tracer.terminate)
     with concurrent.futures.ThreadPoolExecutor(200) as pool:
         initial_count = laptop.call_api("status")["file_count"]
-        futures = {name: pool.submit(run_at_rate, pool, rate, arguments.seconds, action) for name, (rate, action) in loads.items() if rate}
+        futures = {name: pool.submit(run_at_rate, pool, rate, arguments.seconds, action)
+                   for name, (rate, action) in loads.items() if rate}
         time.sleep(arguments.seconds)
         result = {"files_per_s": round((laptop.call_api("status")["file_count"] - initial_count) / arguments.seconds)}
         for name, future in futures.items():
@@ -131,7 +136,7 @@ def main():
     parser.add_argument("image", type=Path, help="the disk's initial content; created if it is missing")
     parser.add_argument("--seconds", type=float, default=20)
     parser.add_argument("--peer-edits", type=float, default=50, help="per second")
-    parser.add_argument("--nas-edits", type=float, default=1, help="per second, each way, timed until the other device shows them")
+    parser.add_argument("--nas-edits", type=float, default=1, help="per second, each way, timed until visible")
     parser.add_argument("--saves", type=float, default=5, help="per second, in the crawled volume")
     parser.add_argument("--trace", help="file for the NAS's fsync calls")
     arguments = parser.parse_args()
@@ -143,7 +148,8 @@ def main():
         (root / "slow").touch()
         (root / "disk").mkdir()
         server = stack.enter_context(subprocess.Popen(
-            [sys.executable, Path(__file__).with_name("serve_disk.py"), root / "image", root / "slow"], stdout=subprocess.PIPE))
+            [sys.executable, Path(__file__).with_name("serve_disk.py"), root / "image", root / "slow"],
+            stdout=subprocess.PIPE))
         server.stdout.readline()
         stack.callback(subprocess.run, ["umount", "--lazy", root / "slow"])
         stack.enter_context(mount_image(root / "slow", root / "disk"))

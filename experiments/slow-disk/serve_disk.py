@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Serves IMAGE at the regular file MOUNT_POINT through FUSE, as a disk with one head: 5 ms per seek, 15 per flush, 150 MB/s."""
+"""Serves IMAGE at the regular file MOUNT_POINT through FUSE, as a disk with one head."""
 import ctypes
 import errno
 import os
@@ -10,7 +10,8 @@ import time
 SEEK_SECONDS = 0.005
 FLUSH_SECONDS = 0.015
 BYTES_PER_SECOND = 150e6
-FORGET, GETATTR, OPEN, READ, WRITE, STATFS, RELEASE, FSYNC, FLUSH, INIT, INTERRUPT = 2, 3, 14, 15, 16, 17, 18, 20, 25, 26, 36
+FORGET, GETATTR, OPEN, READ, WRITE, STATFS = 2, 3, 14, 15, 16, 17
+RELEASE, FSYNC, FLUSH, INIT, INTERRUPT = 18, 20, 25, 26, 36
 
 
 def serve_requests(device, image):
@@ -22,7 +23,8 @@ def serve_requests(device, image):
         if opcode == INIT:
             reply = struct.pack("IIIIHHII", 7, 31, 0, 1 << 5, 16, 12, 128 << 10, 1).ljust(64, b"\0")
         elif opcode == GETATTR:
-            reply = struct.pack("QII6Q10I", 3600, 0, 0, 1, os.fstat(image).st_size, *[0] * 7, 0o100600, 1, 0, 0, 0, 4096, 0)
+            size = os.fstat(image).st_size
+            reply = struct.pack("QII6Q10I", 3600, 0, 0, 1, size, *[0] * 7, 0o100600, 1, 0, 0, 0, 4096, 0)
         elif opcode == OPEN:
             reply = struct.pack("QII", 0, 1, 0)  # FOPEN_DIRECT_IO
         elif opcode == STATFS:
@@ -31,7 +33,10 @@ def serve_requests(device, image):
             offset, size = struct.unpack_from("QI", request, 48)
             time.sleep((offset != head_offset) * SEEK_SECONDS + size / BYTES_PER_SECOND)
             head_offset = offset + size
-            reply = os.pread(image, size, offset) if opcode == READ else struct.pack("II", os.pwrite(image, request[80:], offset), 0)
+            if opcode == READ:
+                reply = os.pread(image, size, offset)
+            else:
+                reply = struct.pack("II", os.pwrite(image, request[80:], offset), 0)
         elif opcode == FSYNC:
             time.sleep(FLUSH_SECONDS)
         elif opcode in (FORGET, INTERRUPT):

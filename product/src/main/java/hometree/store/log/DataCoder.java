@@ -25,8 +25,10 @@ final class DataCoder {
   /** By the index of a literal; null until it is used as a template. */
   private final List<@Nullable NameTemplate> templates = new ArrayList<>();
 
+  @SuppressWarnings("UndefinedEquals") // The strategy compares the content.
   private final Object2IntOpenCustomHashMap<char[]> indexesByShape =
       new Object2IntOpenCustomHashMap<>(CharArrays.HASH_STRATEGY);
+
   private int lastIndex;
 
   /**

@@ -12,6 +12,7 @@ import hometree.model.RecordType;
 import hometree.model.Revision;
 import hometree.model.StreamHeader;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
 import java.util.Locale;
 import java.util.Random;
@@ -67,6 +68,31 @@ class DataCoderTest {
     assertThat(
             measureBits(index -> createUuid.apply(index / 2) + (index % 2 == 0 ? ".heic" : ".mov")))
         .isLessThan(61 + 3);
+  }
+
+  /** A change to the shapes of names would pass every round trip and misread stored blocks. */
+  @Example
+  void storedTemplatesKeepTheirMeaning() {
+    String stored =
+        """
+        AAAAAAAAAAcBAAAAAAAAAAcAAAAAAAAAAQAAAAAAAAACAAAAAAAAAAAAAQAAAAAAAAAHCAgcAMCELAHA
+        hGwAAQABAAESBgEEBAQEBAQEAAAAEAAAAAAAAAAAAAAIAAAAAAgAAAABCBMoEhPAATIwMTktMTItMzFf
+        MDk5OS5qcGczRjI1MDRFMC00Rjg5LTQxRDMtOUEwQy0wMzA1RTgyQzMzMDEuTU9WeC0wMTIzNDU2Nzg5
+        YWJjZGVmMTIzNDU2Nzg5MDEyMzQ1Njc4OQAAAAAAAETq8neZmopCi0R+X2Hwtf4VfWPqcvsQMlR2KsHH
+        oxM//nsAAAAACAACAgIMBBEVgIDwBCkdj6ANdA==
+        """;
+
+    assertThat(new Batch(Base64.getMimeDecoder().decode(stored)).decodeChanges())
+        .map(change -> change.revision().body().decodeText())
+        .containsExactly(
+            "2019-12-31_0999.jpg",
+            "2020-01-01_0001.jpg",
+            "3F2504E0-4F89-41D3-9A0C-0305E82C3301.MOV",
+            "C9BF9E57-1685-4C89-BAFB-FF5AF830BE8A.MOV",
+            "x-0123456789abcdef",
+            "x-fedcba9876543210",
+            "12345678901234567890",
+            "98765432109876543210");
   }
 
   static String generateName(Random random) {
