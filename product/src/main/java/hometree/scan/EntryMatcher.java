@@ -5,7 +5,6 @@ import hometree.model.RecordType;
 import hometree.model.Revision;
 import hometree.scan.disk.FileName;
 import hometree.scan.disk.FileStatus;
-import hometree.scan.identity.EntryHistory;
 import hometree.store.index.RecordTable;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -107,15 +106,19 @@ final class EntryMatcher {
     if (entry.status().type() != RecordType.FILE || !siblings.hasBackups()) {
       return false;
     }
-    long writeMillis =
-        Math.min(entry.status().modifiedMillis(), context.environment().getWallClockMillis());
-    Revision backup =
-        siblings.findRenamedBackup(entry.name(), writeMillis - EntryHistory.MOVE_WINDOW_MILLIS);
+    // The mtime dates a save that is scanned late, and the clock one that preserves the mtime.
+    Revision backup = siblings.findRenamedBackup(entry.name(), entry.status().modifiedMillis());
+    if (backup == null) {
+      backup = siblings.findRenamedBackup(entry.name(), context.environment().getWallClockMillis());
+    }
     if (backup == null
-        || !backup.equals(context.getSnapshot().findWinner(backup.key()))
-        || context.batch().isPending(backup.key().subject())
         || (source != null && !TemporaryFiles.isTemporaryFor(context, source, backup))) {
       return false;
+    }
+    if (context.batch().isPending(backup.key().subject())
+        || !backup.equals(context.getSnapshot().findWinner(backup.key()))) {
+      findings.addRecheck(entry);
+      return true;
     }
     recorder.recordEntry(entry, backup, true);
     findings.rechecks.add(

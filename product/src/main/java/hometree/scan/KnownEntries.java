@@ -80,15 +80,16 @@ final class KnownEntries {
   }
 
   /**
-   * Returns the file that was renamed from {@code name} to a backup name since {@code startMillis},
-   * or null.
+   * Returns the file that was renamed from {@code name} to a backup name at about {@code
+   * saveMillis}, or null.
    */
-  @Nullable Revision findRenamedBackup(FileName name, long startMillis) {
+  @Nullable Revision findRenamedBackup(FileName name, long saveMillis) {
     if (backupsByOriginalName == null) {
       backupsByOriginalName = indexBackups();
     }
     Backup backup = backupsByOriginalName.get(name);
-    return backup != null && backup.renameMillis() >= startMillis
+    return backup != null
+            && Math.abs(backup.renameMillis() - saveMillis) <= EntryHistory.MOVE_WINDOW_MILLIS
         ? table.readWinner(backup.row())
         : null;
   }

@@ -1,6 +1,7 @@
 package hometree.scan;
 
 import hometree.model.Id;
+import hometree.scan.disk.FileStatus;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
@@ -47,6 +48,9 @@ final class Pass {
   /** Ends the pass although a program keeps renaming; the next one takes over its rechecks. */
   private static final int MAX_RECHECK_ROUNDS = 16;
 
+  /** Ends the pass although a program keeps replacing a file. */
+  private static final int MAX_INODE_SEARCHES = 3;
+
   /** Time for a program that deletes a file to create it again. */
   private static final long DELETION_DELAY_NANOS = Duration.ofMillis(50).toNanos();
 
@@ -67,7 +71,7 @@ final class Pass {
   private final ReplacementResolver resolver;
   private final MissingEntries missingEntries;
   private @Nullable StampSweep sweep;
-  private boolean hasSearchedReplacedInodes;
+  private int inodeSearchCount;
   private int openListingCount;
   private int recheckRoundCount;
   private long lastSearchNanos;
@@ -133,6 +137,14 @@ final class Pass {
 
   void addRecord(Id id) {
     checker.checkRecord(id);
+  }
+
+  /** Ends the pass. A later sweep lists the directories whose replaced names it has not settled. */
+  void abandonFindings() {
+    for (Findings.Replacement found : findings.replacements) {
+      context.unlistedDirectories().add(found.entry().directory().getCommittedId());
+    }
+    completion.complete(false);
   }
 
   /** Returns whether the pass has finished or was abandoned. Thread-safe. */
@@ -261,7 +273,7 @@ final class Pass {
     if (!findings.replacements.isEmpty()) {
       boolean mayMissMoves =
           isFull ? !context.report().isFullyWatched() : pending.mayLackNotifications();
-      if (mayMissMoves && !hasSearchedReplacedInodes) {
+      if (mayMissMoves && (inodeSearchCount == 0 || isInodeSearchStale())) {
         searchReplacedInodes();
       } else {
         adoptMoveTargets(pending.getOpenPasses());
@@ -274,6 +286,23 @@ final class Pass {
       return true;
     }
     return false;
+  }
+
+  /** An inode that has left a replaced name may be in a directory that was searched before. */
+  private boolean isInodeSearchStale() {
+    return inodeSearchCount < MAX_INODE_SEARCHES
+        && hasReplacedMember()
+        && findings.replacements.stream()
+            .map(Findings.Replacement::entry)
+            .anyMatch(entry -> {
+              FileStatus current = context.tryReadStatus(entry.getPath());
+              return current == null || current.identity() != entry.status().identity();
+            });
+  }
+
+  private boolean hasReplacedMember() {
+    return findings.replacements.stream()
+        .anyMatch(found -> Records.isComponentMember(context.getSnapshot(), found.known()));
   }
 
   /** Copies the replacements in which other passes have found the inodes that this one lacks. */
@@ -300,12 +329,10 @@ final class Pass {
    * Notified saves are frequent, so only that of an annotated entry sweeps the whole volume.
    */
   private void searchReplacedInodes() {
-    hasSearchedReplacedInodes = true;
+    inodeSearchCount++;
     // A second listing of one Directory does not see the pending edits of the first as contested.
     context.batch().commit();
-    if (kind != Kind.NOTIFIED
-        || findings.replacements.stream()
-            .anyMatch(found -> Records.isComponentMember(context.getSnapshot(), found.known()))) {
+    if (kind != Kind.NOTIFIED || hasReplacedMember()) {
       sweep = new StampSweep(context, findings);
     }
 

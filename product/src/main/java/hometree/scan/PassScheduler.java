@@ -101,7 +101,7 @@ final class PassScheduler implements Pass.PendingChanges {
 
   /** Abandons every pass and request, and what they have not committed. */
   void abandonPasses() {
-    passes.forEach(pass -> pass.completion.complete(false));
+    passes.forEach(Pass::abandonFindings);
     passes.clear();
     unmatchedMoves.clear();
     requestedKind = null;

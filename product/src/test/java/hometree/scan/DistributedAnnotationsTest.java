@@ -68,6 +68,37 @@ class DistributedAnnotationsTest extends IdentityTestBase {
   }
 
   @Test
+  void outdatedSampleFromOfflineDeviceDoesNotHideAMove() throws Exception {
+    TestDevice phone = createSyncedDevice("phone");
+    runScript("rm a/trip/*; echo dunes > a/trip/third");
+    laptop.rescan();
+    setRecordAge(Duration.ofMinutes(1));
+    addTag(laptop, "a/trip", "kept");
+    setRecordAge(Duration.ZERO);
+    addTag(phone, "a/trip", "offline");
+    runScript("cp -a a/trip media; rm -r a/trip");
+    scanAndHash(laptop);
+    laptop.receiveFrom(phone);
+    scanAndSync();
+
+    assertThat(listTaggedPaths(laptop, "kept")).containsExactly("media/trip");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"photo~", ".photo.bak"})
+  void reinstalledDeviceCompletesASaveWithBackup(String backupName) throws Exception {
+    addTag(laptop, "a/trip/photo", "kept");
+    runScript("mv a/trip/photo a/trip/" + backupName);
+    scanAndHash(laptop);
+    TestDevice successor = createSyncedDevice("successor");
+    laptop.close();
+    runScript("echo saved > a/trip/photo");
+    addVolumes(successor, "a");
+
+    assertThat(listTaggedPaths(successor, "kept")).containsExactly("a/trip/photo");
+  }
+
+  @Test
   void replacementOfRetiredLaptopGetsItsAnnotations() throws Exception {
     addTag(laptop, "a/trip/photo", "file");
     addTag(laptop, "a/trip", "directory");

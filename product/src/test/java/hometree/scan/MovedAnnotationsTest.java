@@ -85,6 +85,20 @@ class MovedAnnotationsTest extends IdentityTestBase {
         .containsKey("a/trip/photo" + suffix);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"mv photo photo.bak", "rm photo"})
+  void pathVacatedBeforeTheClockWasSetBackIsNoEvidence(String step) throws Exception {
+    addTag(laptop, "a/trip/photo", "kept");
+    scanAndHash(laptop);
+    setRecordAge(Duration.ofDays(-2));
+    runScript("cd a/trip; " + step);
+    scanAndHash(laptop);
+    runScript("echo unrelated > a/trip/photo");
+    scanAndHash(laptop);
+
+    assertThat(laptop.listTags(getId(laptop, "a/trip/photo"))).isEmpty();
+  }
+
   @Test
   void branchSwitchesReviveTheSameIds() throws Exception {
     addTag(laptop, "a/trip/photo", "file");

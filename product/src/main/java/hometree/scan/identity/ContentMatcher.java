@@ -93,7 +93,9 @@ final class ContentMatcher {
     boolean isDecisive =
         body.size() == size
             && (mayBeMoved
-                || sourcesByNames.getOrDefault(List.of(candidate.getName()), List.of()).stream()
+                || candidate.history().listLiveRevisions().stream()
+                    .map(revision -> List.of(new FileName(revision.body().data())))
+                    .flatMap(key -> sourcesByNames.getOrDefault(key, List.of()).stream())
                     .anyMatch(source ->
                         source.isDigestCurrent()
                             && source.hasModifiedMillis(body.modifiedMillis())))

@@ -2,13 +2,19 @@ package hometree.scan.identity;
 
 import static hometree.store.index.RecordTable.NONE;
 
+import hometree.model.Id;
 import hometree.model.RecordType;
+import hometree.model.Volume;
 import hometree.scan.disk.FileName;
 import hometree.store.index.ReplicaSnapshot;
+import hometree.tree.identity.Anchor;
+import hometree.tree.identity.Component;
 import hometree.tree.identity.DirectorySample;
 import hometree.tree.identity.DirectorySample.SampledFile;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import org.roaringbitmap.RoaringBitmap;
 
 /** Finds the directories that hold most of the sample of a deleted one. */
@@ -27,7 +33,11 @@ final class DirectoryMatcher {
   }
 
   void matchDirectory(Source source, Matches matches) {
-    List<SampledFile> files = DirectorySample.readStored(snapshot, source.id()).files();
+    DirectorySample.listStored(snapshot, source.id())
+        .forEach(sample -> matchSample(source, sample.files(), matches));
+  }
+
+  private void matchSample(Source source, List<SampledFile> files, Matches matches) {
     RoaringBitmap visitedRows = new RoaringBitmap();
     for (SampledFile file : files) {
       for (int record : tracker.findCandidateRecords(snapshot, file.size())) {
@@ -55,7 +65,35 @@ final class DirectoryMatcher {
     return row;
   }
 
+  /**
+   * Returns whether a later member has had the path of {@code source}. The directory was not
+   * renamed then, and that member has the current sample.
+   */
+  private boolean isReplacedAtPath(Source source) {
+    Anchor anchor = Anchor.findLatest(snapshot, source.id());
+    long sourceMillis =
+        Objects.requireNonNull(context.roles().findDeletionMillis(snapshot, source.row()));
+    // A volume that is removed and added again gets a new ID, but an equal record.
+    Map<Id, Volume> volumes = snapshot.getHousehold().volumes();
+    return anchor != null
+        && Component.of(snapshot, source.id())
+            .streamMemberRows()
+            .anyMatch(row -> {
+              Long deletionMillis = context.roles().findDeletionMillis(snapshot, row);
+              Anchor other =
+                  Anchor.findLatest(
+                      snapshot,
+                      snapshot.getTable().getRecordId(snapshot.getTable().getRecord(row)));
+              return row != source.row()
+                  && (deletionMillis == null || deletionMillis > sourceMillis)
+                  && other != null
+                  && Arrays.equals(other.getPath(), anchor.getPath())
+                  && Objects.equals(volumes.get(other.getVolume()), volumes.get(source.volume()));
+            });
+  }
+
   private boolean isCopyOf(Source source, List<SampledFile> files, Candidate candidate) {
+    boolean hasSameName = candidate.getName().equals(source.path().getName());
     int presentCount = 0;
     int sameTimeCount = 0;
     int recentCount = 0;
@@ -65,24 +103,22 @@ final class DirectoryMatcher {
               candidate.row(), file.names().stream().map(FileName::new).toList());
       if (row != NONE && snapshot.getTable().getSize(row) == file.size()) {
         presentCount++;
-        recentCount +=
-            snapshot.getTable().getModifiedMillis(row)
-                    >= source.deletionMillis() - EntryHistory.MOVE_WINDOW_MILLIS
-                ? 1
-                : 0;
-        sameTimeCount +=
-            Source.isSameTime(snapshot.getTable().getModifiedMillis(row), file.modifiedMillis())
-                ? 1
-                : 0;
+        long millis = snapshot.getTable().getModifiedMillis(row);
+        recentCount += millis >= source.deletionMillis() - EntryHistory.MOVE_WINDOW_MILLIS ? 1 : 0;
+        // Under another name only a copy matches, and copying never adds a fraction of a second.
+        boolean mayMatch = hasSameName || millis == file.modifiedMillis() || millis % 1000 == 0;
+        sameTimeCount += mayMatch && Source.isSameTime(millis, file.modifiedMillis()) ? 1 : 0;
       }
     }
-    boolean hasSameName = candidate.getName().equals(source.path().getName());
     boolean hasSameTimes = sameTimeCount * 2 > files.size();
     if (presentCount * 2 <= files.size() || source.hasCoexistedWith(candidate)) {
       return hasSameName && hasSameTimes;
     }
     if (hasSameName) {
       return true;
+    }
+    if (isReplacedAtPath(source)) {
+      return false;
     }
     int candidateCount =
         DirectorySample.sampleDirectory(snapshot, candidate.getId()).files().size();

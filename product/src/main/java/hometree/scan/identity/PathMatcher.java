@@ -14,6 +14,7 @@ import hometree.tree.identity.Component;
 import hometree.tree.identity.DirectorySample;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the entry that has replaced a source at its path, whatever its content. */
@@ -29,13 +30,12 @@ final class PathMatcher {
   }
 
   /**
-   * Returns the replacement at the last path of {@code source}, or at the path that it had before
-   * it or an ancestor was renamed to a backup name. Returns null if its content has moved
+   * Returns the replacement at the path that {@code source} had before it or an ancestor was
+   * renamed to a backup name, or else at its last path. Returns null if its content has moved
    * elsewhere.
    */
   @Nullable Candidate findReplacement(Source source) {
-    Candidate replacement =
-        findReplacementAt(source, source.path().getNames(), source.getWinnerMillis());
+    Candidate replacement = null;
     RecordTable table = snapshot.getTable();
     int row = source.row();
     for (int index = source.path().getNames().size() - 1;
@@ -49,6 +49,9 @@ final class PathMatcher {
       }
       row = snapshot.findRow(table.getParentRecord(row));
     }
+    if (replacement == null) {
+      replacement = findReplacementAt(source, source.path().getNames(), source.getWinnerMillis());
+    }
     if (replacement == null
         || hadSuccessorAtPath(source, replacement)
         || Component.of(snapshot, source.id()).hasRejectedEdge()) {
@@ -57,9 +60,25 @@ final class PathMatcher {
     // The sample of an emptied directory may match where its files went, long before.
     boolean isInReplacedTree =
         source.type() == RecordType.DIRECTORY && !hasSameParent(source, replacement);
-    return isInReplacedTree || hasSampledName(source, replacement.row()) || !hasReappeared(source)
+    return isInReplacedTree
+            || hasSampledName(source, replacement.row())
+            || isKeptAsBackup(source, replacement)
+            || !hasReappeared(source)
         ? replacement
         : null;
+  }
+
+  /**
+   * Returns whether the inode is beside {@code replacement} as its backup, and so has not moved.
+   */
+  private boolean isKeptAsBackup(Source source, Candidate replacement) {
+    return context.disks().listEntries(source.identity()).stream()
+        .map(id -> context.findCandidate(snapshot.findRow(RecordKey.ofEntity(id)), RecordType.FILE))
+        .filter(Objects::nonNull)
+        .map(backup -> backup.getWinner().body())
+        .anyMatch(body ->
+            body.parent().equals(replacement.getWinner().body().parent())
+                && BackupNames.isBackupOf(body.data(), replacement.getName().bytes()));
   }
 
   /** Returns whether another member took the path first, and has since been renamed. */
@@ -96,7 +115,9 @@ final class PathMatcher {
       Source source, List<FileName> names, long vacatedMillis) {
     int row = children.findDescendant(snapshot.findRow(RecordKey.ofEntity(source.volume())), names);
     Candidate candidate = context.findCandidate(row, source.type());
+    // After the clock was set back, the timestamp of a deletion does not tell when it happened.
     if (candidate == null
+        || vacatedMillis > context.nowMillis() + MOVE_WINDOW_MILLIS
         || source.isPrecededBy(candidate)
         || isOlderRenamedFile(source, candidate, vacatedMillis)) {
       return null;

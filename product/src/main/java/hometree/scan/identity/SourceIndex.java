@@ -44,8 +44,8 @@ final class SourceIndex {
     if (rename != null) {
       records.addValue(computeKey(rename.originalName()), record);
     }
-    DirectorySample.readStored(snapshot, source.id())
-        .files()
+    DirectorySample.listStored(snapshot, source.id()).stream()
+        .flatMap(sample -> sample.files().stream())
         .forEach(file -> records.addValue(file.size(), record));
   }
 

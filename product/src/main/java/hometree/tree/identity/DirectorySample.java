@@ -46,12 +46,21 @@ public record DirectorySample(List<SampledFile> files) {
   /** Returns the stored sample of {@code directory}; empty if it has none or a malformed one. */
   public static DirectorySample readStored(ReplicaSnapshot snapshot, Id directory) {
     Revision winner = snapshot.findWinner(new RecordKey(directory, Fields.SAMPLE));
-    if (winner == null) {
-      return new DirectorySample(List.of());
-    }
+    return winner == null ? new DirectorySample(List.of()) : decodeSample(winner);
+  }
+
+  /** Also returns the conflicts: the winner may be from a device that had an outdated listing. */
+  public static List<DirectorySample> listStored(ReplicaSnapshot snapshot, Id directory) {
+    RecordState state = snapshot.findState(new RecordKey(directory, Fields.SAMPLE));
+    return state == null
+        ? List.of()
+        : state.leaves().stream().map(DirectorySample::decodeSample).toList();
+  }
+
+  private static DirectorySample decodeSample(Revision revision) {
     try {
       return new DirectorySample(
-          new ByteReader(winner.body().data())
+          new ByteReader(revision.body().data())
               .readList(reader ->
                   new SampledFile(
                       reader.readList(ByteReader::readBytes),
