@@ -33,16 +33,13 @@ final class ComparerThread implements AutoCloseable {
   /** The result of the last step; false if it failed. */
   private boolean hasWork;
 
-  /**
-   * Starts the thread, which leaves the processors to the first requests for {@code startDelay}.
-   */
+  /** Starts the thread. */
   @SuppressWarnings("ThreadPriorityCheck") // Only latency depends on the priority.
   ComparerThread(
       Replica replica,
       Tree tree,
       LocalFiles localFiles,
-      BooleanSupplier isPaused,
-      Duration startDelay) {
+      BooleanSupplier isPaused) {
     comparer =
         new CopyComparer(
             replica,
@@ -55,7 +52,7 @@ final class ComparerThread implements AutoCloseable {
             .name("comparer")
             .daemon()
             .priority(Thread.MIN_PRIORITY)
-            .start(() -> runSteps(replica.getJobMonitor(), startDelay));
+            .start(() -> runSteps(replica.getJobMonitor()));
     replica.addListener(_ -> signalWork());
   }
 
@@ -82,8 +79,7 @@ final class ComparerThread implements AutoCloseable {
     }
   }
 
-  private void runSteps(JobMonitor monitor, Duration startDelay) {
-    LockSupport.parkNanos(startDelay.toNanos());
+  private void runSteps(JobMonitor monitor) {
     Platform.detectPlatform().setIdleIoPriority();
     while (!isClosed) {
       Duration delay =

@@ -42,8 +42,6 @@ public final class Node implements AutoCloseable {
   private static final Duration STARTUP_GRACE = Duration.ofSeconds(1);
 
   private static final Duration MAINTENANCE_INTERVAL = Duration.ofSeconds(2);
-  private static final int MAX_CONTENDED_CORE_COUNT = 4;
-  private static final int FIRST_PAGE_ROWS_PER_MILLISECOND = 3000;
 
   /** What {@link #close} closes, the most recently opened first. */
   private final Deque<AutoCloseable> resources;
@@ -87,10 +85,7 @@ public final class Node implements AutoCloseable {
                 directory.getIndexPath(), new OffHeapPageAllocator(directory.getPath())));
     replica = Replica.open(store, Futures.awaitResult(key).getDeviceId(), environment);
     registerForClose(replica::closeIndexImage);
-    Duration firstPageTime = estimateFirstPageTime(replica.getSnapshot());
-    CompletableFuture.delayedExecutor(
-            firstPageTime.toNanos(), TimeUnit.NANOSECONDS, threads.getBackgroundExecutor())
-        .execute(ColumnCompression::warmUp);
+    threads.getBackgroundExecutor().execute(ColumnCompression::warmUp);
     engine = new SyncEngine(replica);
     gate = new SessionGate(replica, engine, identity.household(), SessionGate.DEFAULT_TIMEOUT);
     transport =
@@ -128,16 +123,14 @@ public final class Node implements AutoCloseable {
                 directory.getPath(),
                 engine::isRecovering,
                 drives,
-                Platform.detectPlatform()::openVolume,
-                firstPageTime));
+                Platform.detectPlatform()::openVolume));
     comparer =
         registerForClose(
             new ComparerThread(
                 replica,
                 tree,
                 volumes.getLocalFiles(),
-                () -> engine.isRecovering() || volumes.isScanning(),
-                firstPageTime));
+                () -> engine.isRecovering() || volumes.isScanning()));
     volumes.setDigestRequester(comparer::requestDigest);
     Path cacheDirectory = directory.getPath().resolve("cache");
     content =
@@ -292,19 +285,6 @@ public final class Node implements AutoCloseable {
   @Override
   public synchronized void close() {
     closeAll(resources);
-  }
-
-  /**
-   * Returns for how long work that the first page does not need would compete with it for the
-   * processors: see {@code journal/process-start-up.md}.
-   */
-  private static Duration estimateFirstPageTime(ReplicaSnapshot snapshot) {
-    return ResourceBudget.PROCESS.getProcessorCount() > MAX_CONTENDED_CORE_COUNT
-        ? Duration.ZERO
-        : Duration.ofMillis(
-            Math.min(
-                STARTUP_GRACE.toMillis(),
-                snapshot.getRowCount() / FIRST_PAGE_ROWS_PER_MILLISECOND));
   }
 
   /** The snapshot also counts retired volumes; only then is the tree, which may wait, asked. */

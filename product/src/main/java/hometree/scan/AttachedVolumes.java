@@ -50,8 +50,7 @@ final class AttachedVolumes implements VolumeManager {
       Path stateDirectory,
       BooleanSupplier isRecovering,
       DriveBundles bundles,
-      Function<Path, VolumeFileSystem> fileSystems,
-      Duration startDelay) {
+      Function<Path, VolumeFileSystem> fileSystems) {
     this.replica = replica;
     this.environment = environment;
     locatorThread = environment.createScheduler("drive-locator");
@@ -61,9 +60,9 @@ final class AttachedVolumes implements VolumeManager {
     this.fileSystems = fileSystems;
     identities = new IdentityService(replica, environment, scanners, isRecovering);
     for (Attachment attachment : Attachment.loadAll(replica.getStore())) {
-      startScanner(attachment, fileSystems.apply(attachment.root()), startDelay);
+      startScanner(attachment, fileSystems.apply(attachment.root()));
     }
-    identities.start(startDelay);
+    identities.start();
   }
 
   @Override
@@ -95,7 +94,7 @@ final class AttachedVolumes implements VolumeManager {
       }
       forgetRemovedVolumes(root);
       stopScanner(attachment.volume());
-      VolumeScanner scanner = startScanner(attachment, fileSystem, Duration.ZERO);
+      VolumeScanner scanner = startScanner(attachment, fileSystem);
 
       return scanner.getStatus();
     } catch (IOException e) {
@@ -244,7 +243,7 @@ final class AttachedVolumes implements VolumeManager {
   }
 
   private VolumeScanner startScanner(
-      Attachment attachment, VolumeFileSystem fileSystem, Duration startDelay) {
+      Attachment attachment, VolumeFileSystem fileSystem) {
     Path root = attachment.root();
     VolumePath excluded =
         stateDirectory.startsWith(root)
@@ -260,7 +259,6 @@ final class AttachedVolumes implements VolumeManager {
             excluded,
             isRecovering,
             bundles,
-            startDelay,
             () -> locatorThread.execute(this::followMovedDrives));
     scanners.put(attachment.volume(), scanner);
     scanner.start();
@@ -271,7 +269,7 @@ final class AttachedVolumes implements VolumeManager {
     replica.getStore().write(List.of(attachment.encodeInsertion()), true);
     // The volume stays listed meanwhile.
     requireNonNull(scanners.get(attachment.volume())).close();
-    return startScanner(attachment, fileSystems.apply(attachment.root()), Duration.ZERO);
+    return startScanner(attachment, fileSystems.apply(attachment.root()));
   }
 
   /** With {@code isRestorable}, a scanner without baselines waits for the volume's restoration. */
@@ -284,7 +282,7 @@ final class AttachedVolumes implements VolumeManager {
     }
     replica.getStore().write(deletions, true);
     if (isRestorable) {
-      startScanner(attachment, fileSystems.apply(attachment.root()), Duration.ZERO);
+      startScanner(attachment, fileSystems.apply(attachment.root()));
     }
   }
 

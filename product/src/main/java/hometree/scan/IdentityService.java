@@ -38,8 +38,8 @@ final class IdentityService implements AutoCloseable {
     listener = _ -> scheduleRound(DELAY);
   }
 
-  void start(Duration startDelay) {
-    scheduleRound(startDelay.plus(DELAY));
+  void start() {
+    scheduleRound(DELAY);
     replica.addListener(listener);
   }
 

@@ -28,7 +28,6 @@ public interface VolumeManager extends AutoCloseable {
    * @param isRecovering while it is true, nothing is scanned or written
    * @param bundles called for each portable volume, before it is scanned and while it is attached
    * @param diskOpener opens a volume that no {@link VolumeFileSystemProvider} accepts
-   * @param startDelay for which a fixed volume is left alone, unless a caller needs it
    */
   static VolumeManager open(
       Replica replica,
@@ -36,16 +35,14 @@ public interface VolumeManager extends AutoCloseable {
       Path stateDirectory,
       BooleanSupplier isRecovering,
       DriveBundles bundles,
-      Function<Path, VolumeFileSystem> diskOpener,
-      Duration startDelay) {
+      Function<Path, VolumeFileSystem> diskOpener) {
     return new AttachedVolumes(
         replica,
         environment,
         stateDirectory,
         isRecovering,
         bundles,
-        root -> VolumeFileSystemProvider.findVolume(root).orElseGet(() -> diskOpener.apply(root)),
-        startDelay);
+        root -> VolumeFileSystemProvider.findVolume(root).orElseGet(() -> diskOpener.apply(root)));
   }
 
   /**

@@ -53,7 +53,6 @@ final class VolumeScanner implements AutoCloseable {
   private final AtomicBoolean isIterationScheduled = new AtomicBoolean();
   private final Queue<Runnable> outcomes = new ArrayDeque<>();
   private final ScanEnvironment.Scheduler thread;
-  private final Duration startDelay;
   private final Runnable onUnavailable;
   private volatile Activity activity = new Activity(State.SCANNING, null);
   private volatile boolean isClosing;
@@ -70,11 +69,9 @@ final class VolumeScanner implements AutoCloseable {
       @Nullable VolumePath stateDirectory,
       BooleanSupplier isRecovering,
       DriveBundles bundles,
-      Duration startDelay,
       Runnable onUnavailable) {
     this.onUnavailable = onUnavailable;
     this.attachment = attachment;
-    this.startDelay = startDelay;
     thread = environment.createScheduler("scan-" + attachment.volume());
     dirtyPaths = new DirtyPaths(environment, () -> post(() -> {}));
     VolumeGuard guard = new VolumeGuard(replica, attachment, fileSystem, isRecovering, bundles);
@@ -101,10 +98,8 @@ final class VolumeScanner implements AutoCloseable {
     schedule = new ProbeSchedule(environment);
   }
 
-  /** Begins after the start delay or with the first command, whichever comes first. */
   void start() {
-    // A portable drive's bundle may show that this device was rolled back.
-    thread.schedule(context.isPortable() ? Duration.ZERO : startDelay, this::runIteration);
+    thread.schedule(Duration.ZERO, this::runIteration);
   }
 
   State getState() {

@@ -91,8 +91,7 @@ class ReleasedStateTest {
                 root.resolve("desktop"),
                 () -> false,
                 DriveBundles.NONE,
-                Platform.detectPlatform()::openVolume,
-                Duration.ZERO)) {
+                Platform.detectPlatform()::openVolume)) {
       volumes.addVolume(root.resolve("pictures"), "pictures", false, true);
       volumes.rescanAll();
     }

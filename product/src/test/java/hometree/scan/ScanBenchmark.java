@@ -80,8 +80,7 @@ final class ScanBenchmark {
         DriveBundles.NONE,
         implementation.equals("nio")
             ? TestFileSystems::openPortable
-            : Platform.detectPlatform()::openVolume,
-        Duration.ZERO);
+            : Platform.detectPlatform()::openVolume);
   }
 
   private void measureSaves(Replica replica, VolumeManager volumes) throws IOException {

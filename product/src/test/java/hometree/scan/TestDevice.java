@@ -45,7 +45,6 @@ final class TestDevice implements AutoCloseable {
   volatile Duration clockOffset = Duration.ZERO;
   Function<Path, VolumeFileSystem> fileSystems = Platform.detectPlatform()::openVolume;
   BiFunction<KeyValueStore, DeviceId, Replica> replicas = Replica::openStandalone;
-  Duration startDelay = Duration.ZERO;
   Replica replica;
   VolumeManager volumes;
 
@@ -80,8 +79,7 @@ final class TestDevice implements AutoCloseable {
             stateDirectory,
             () -> isRecovering,
             DriveBundles.NONE,
-            root -> new FaultyFileSystem(fileSystems.apply(root), faults),
-            startDelay);
+            root -> new FaultyFileSystem(fileSystems.apply(root), faults));
   }
 
   /** Starts from {@code backup}, or from the current store if that is passed. */

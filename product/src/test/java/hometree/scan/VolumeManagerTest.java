@@ -44,20 +44,6 @@ class VolumeManagerTest extends ScanTestBase {
   }
 
   @Test
-  void readEndsStartDelay() throws IOException {
-    attachFiles("file");
-    laptop.close();
-    writeFile("new", "new");
-    laptop.startDelay = Duration.ofDays(1);
-    laptop.start();
-
-    assertThat(laptop.volumes.isScanning()).isTrue();
-    assertThat(laptop.listIds()).containsOnlyKeys("file");
-    assertThat(laptop.readText("file")).isEqualTo("file");
-    Waiting.waitUntil("the scan", () -> laptop.listIds().containsKey("new"));
-  }
-
-  @Test
   void removalRetiresVolumeAndLeavesFiles() throws IOException {
     Id volume = attachFiles("file").id();
     laptop.volumes.removeVolume("Disk");
