@@ -15,6 +15,7 @@ if "%~3"=="serve" set "profile=server"
 
 :start_jvm
 set options="@%library%\jvm\common.options" "@%library%\jvm\%profile%.options" "@%library%\jvm\%profile%-gc.options"
+if "%profile%"=="server" set options=%options% "@%library%\jvm\device.options"
 if defined HOMETREE_SERVICE goto start_service
 "%java%.exe" %options% %HOMETREE_JAVA_OPTS% -cp "%library%\app\*" hometree.cli.Main %*
 exit /b %ERRORLEVEL%

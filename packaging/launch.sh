@@ -48,9 +48,9 @@ exec_jvm() {
   [[ $OSTYPE != linux-gnu* ]] || export ROCKSDB_MUSL_LIBC=false
 
   local options=("@$options_directory/common.options" "@$options_directory/$jvm_profile.options")
-  # With a heap of 256 MB or less, footprint matters more than throughput: see journal/phone-memory.md.
-  if [[ $jvm_profile == server ]] && has_small_heap; then
-    options+=("@$options_directory/small-heap.options" "-Xms$((heap_mebibytes * 5 / 8))m")
+  if [[ ${command_name:-} == serve ]]; then
+    options+=("@$options_directory/device.options")
+    ! has_small_heap || options+=("@$options_directory/small-heap.options" "-Xms$((heap_mebibytes * 5 / 8))m")
     export MALLOC_ARENA_MAX=${MALLOC_ARENA_MAX:-2} MALLOC_MMAP_THRESHOLD_=${MALLOC_MMAP_THRESHOLD_:-131072}
   fi
   [[ $jvm_profile != server || $OSTYPE != linux* ]] || options+=("@$options_directory/server-linux.options")
