@@ -57,8 +57,7 @@ final class SimulatedDevice implements DeviceClient {
                     disks.getFileSystem(root.getFileName().toString()),
                     disks,
                     process,
-                    world.random),
-            Duration.ofMillis(world.random.nextInt(2000)));
+                    world.random));
     comparer =
         new CopyComparer(
             process.replica,
