@@ -53,7 +53,7 @@ Each member links to the next more preferred one. A rule lists a match unless fo
 The wrong guess was that versions would share most pages. One version took 12 MB, but a batch of 4,096 scattered changes touches nearly every page, and each cursor retains a version.
 In the log a version is a length. That costs a new rule some speed: with 8 cores, `kind:photo` took 31 ms with pages and 72 ms with the log, while a search with few matches went from 27 to 54 ms under the higher load.
 
-The index image does not hold the groups, so the first rule folder after a start waits for them. Directories do not, which is why their entries have no `copy_count`.
+The first rule folder after a start waits for the groups, which the index image [has since come to hold](cold-start.md). Directories do not, which is why their entries have no `copy_count`.
 
 ## Annotations
 

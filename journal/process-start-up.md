@@ -26,3 +26,5 @@ What remains is about half compilation; the largest other parts are the link arr
 
 The final options, in a slower period of the same machine and without peers: 1.97, 1.98, 1.96 and 1.65 s against the release's 2.36, 2.63, 2.93 and 2.54, with 3.0 s of CPU time against 4.9.
 `bench t10 --enforce-phone-memory` on 14 devices and 6 cores gave the phone 1.95 and 1.56 s, and 1.53 and 1.60 s after a crash. With 3 devices while the machine was overloaded, it gave 1.7 to 3.8 s, and the laptop 1.7 to 3.0.
+
+The delay has since been removed: see [cold-start.md](cold-start.md).

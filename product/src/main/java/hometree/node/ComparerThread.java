@@ -35,11 +35,7 @@ final class ComparerThread implements AutoCloseable {
 
   /** Starts the thread. */
   @SuppressWarnings("ThreadPriorityCheck") // Only latency depends on the priority.
-  ComparerThread(
-      Replica replica,
-      Tree tree,
-      LocalFiles localFiles,
-      BooleanSupplier isPaused) {
+  ComparerThread(Replica replica, Tree tree, LocalFiles localFiles, BooleanSupplier isPaused) {
     comparer =
         new CopyComparer(
             replica,

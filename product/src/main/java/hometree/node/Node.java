@@ -10,7 +10,6 @@ import hometree.replication.Futures;
 import hometree.replication.Replica;
 import hometree.replication.SyncEngine;
 import hometree.replication.SyncStatus;
-import hometree.runtime.ResourceBudget;
 import hometree.scan.SystemEnvironment;
 import hometree.scan.VolumeManager;
 import hometree.store.KeyValueStore;

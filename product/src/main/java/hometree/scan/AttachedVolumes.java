@@ -22,7 +22,6 @@ import hometree.store.KeyValueStore.Mutation;
 import hometree.store.index.Household;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -242,8 +241,7 @@ final class AttachedVolumes implements VolumeManager {
     targets.stream().map(VolumeScanner::flushBundle).toList().forEach(environment::awaitResult);
   }
 
-  private VolumeScanner startScanner(
-      Attachment attachment, VolumeFileSystem fileSystem) {
+  private VolumeScanner startScanner(Attachment attachment, VolumeFileSystem fileSystem) {
     Path root = attachment.root();
     VolumePath excluded =
         stateDirectory.startsWith(root)

@@ -7,7 +7,6 @@ import hometree.scan.disk.VolumeFileSystem;
 import hometree.scan.disk.VolumeFileSystemProvider;
 import hometree.scan.ignore.IgnoreOptions;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;

@@ -16,7 +16,6 @@ import hometree.tree.TreeView;
 import hometree.tree.identity.Side;
 import hometree.tree.report.Copies;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
