@@ -161,6 +161,7 @@ final class StateTransfer {
   void handleChunk(PeerSession peer, ChunkResponse chunk) {
     Installation staged = staging.findInstallation();
     if (peer != source || staged == null || !chunk.request().equals(requestedChunks.peek())) {
+      sources.addDiscardedBytes(chunk.bytes().length);
       return;
     }
     requestedChunks.remove();

@@ -24,6 +24,9 @@ final class TransferSources {
   /** Each trial may make a peer write a checkpoint, and the slow link may be this device's own. */
   private static final int MAX_TRIED_SOURCES = 4;
 
+  /** A source's first interval includes slow start, and a chunk counts only once it is complete. */
+  private static final int FIRST_INTERVAL_DIVISOR = 4;
+
   private static final int MIN_SPEEDUP = 2;
   private static final int MAX_PHONE_PROCESSORS = 2;
 
@@ -35,6 +38,7 @@ final class TransferSources {
 
   private long intervalStartMillis;
   private long intervalStartBytes;
+  private boolean isFirstInterval;
 
   TransferSources(DeviceId deviceId, Limits limits) {
     this.deviceId = deviceId;
@@ -59,6 +63,12 @@ final class TransferSources {
   void startInterval(long nowMillis, SyncStatus.Transfer progress) {
     intervalStartMillis = nowMillis;
     intervalStartBytes = progress.receivedBytes();
+    isFirstInterval = true;
+  }
+
+  /** Credits the source with the part of this device's link that a replaced source still used. */
+  void addDiscardedBytes(int byteCount) {
+    intervalStartBytes -= byteCount;
   }
 
   /** Updates the rate of {@code source} once per interval. */
@@ -69,13 +79,14 @@ final class TransferSources {
     }
     long byteCount = progress.receivedBytes() - intervalStartBytes;
     long rate = byteCount * 1000 / elapsedMillis;
-    if (rate < SUFFICIENT_BYTES_PER_SECOND
+    if (rate < SUFFICIENT_BYTES_PER_SECOND / (isFirstInterval ? FIRST_INTERVAL_DIVISOR : 1)
         && progress.totalBytes() - progress.receivedBytes() > MAX_REMAINING_INTERVALS * byteCount) {
       slowRates.put(source.device, rate);
     } else {
       slowRates.remove(source.device);
     }
     startInterval(nowMillis, progress);
+    isFirstInterval = false;
   }
 
   boolean isSlow(PeerSession source) {
