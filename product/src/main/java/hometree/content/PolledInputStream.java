@@ -8,8 +8,9 @@ import org.jspecify.annotations.Nullable;
 /** The input of a client's content stream, whose reads wait for as long as the device is heard. */
 final class PolledInputStream extends FilterInputStream {
   /**
-   * About 1.8 s, or three consecutive retransmissions. A new stream is then faster than TCP's backoff,
-   * and a firewall may have dropped this one. It leaves time to report a change of the file within 3 s.
+   * About 1.8 s, or three consecutive retransmissions. A new stream is then faster than TCP's
+   * backoff, and a firewall may have dropped this one. It leaves time to report a change of the
+   * file within 3 s.
    */
   private static final int MAX_POLL_COUNT = 18;
 

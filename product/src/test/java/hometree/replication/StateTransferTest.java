@@ -16,6 +16,8 @@ import hometree.store.KeySpace;
 import hometree.store.KeyValueStore;
 import hometree.store.KeyValueStore.Mutation;
 import hometree.store.MemoryKeyValueStore;
+import hometree.store.log.CheckpointStore;
+import hometree.store.log.Installation;
 import hometree.store.log.Manifest;
 import java.util.Base64;
 import java.util.List;
@@ -183,6 +185,38 @@ class StateTransferTest {
     network.runFor(3000);
 
     assertSameRecords(phone, owner);
+  }
+
+  @Test
+  void sourceIsNotSlowForItsStartOrForTheBytesOfItsPredecessor() {
+    Device phone = network.start(2);
+    PeerSession source = network.connect(owner, phone).receiverSession;
+    TransferSources sources = new TransferSources(phone.replica.getDeviceId(), LIMITS);
+    long totalBytes = 100_000_000;
+    sources.startInterval(0, new SyncStatus.Transfer(0, totalBytes));
+    sources.measureRate(source, 2000, new SyncStatus.Transfer(1_000_000, totalBytes));
+    assertThat(sources.isSlow(source)).isFalse();
+
+    sources.addDiscardedBytes(3_000_000);
+    sources.measureRate(source, 4000, new SyncStatus.Transfer(2_000_000, totalBytes));
+    assertThat(sources.isSlow(source)).isFalse();
+
+    sources.measureRate(source, 6000, new SyncStatus.Transfer(3_000_000, totalBytes));
+    assertThat(sources.isSlow(source)).isTrue();
+  }
+
+  @Test
+  void transferDoesNotReviveACheckpointWhoseManifestWasDamaged() {
+    KeyValueStore store = TestNetwork.copyStore(owner.replica.getStore());
+    Manifest manifest = findCheckpoint(owner);
+    byte[] key = KeySpace.MANIFEST.startKey().writeLong(manifest.checkpointId()).toByteArray();
+    store.write(List.of(new Mutation(key, new byte[] {1, 2, 3, 4, 5})), true);
+    List<Installation.Stage> stages = Installation.ofWholeCheckpoint(manifest).stages();
+
+    new CheckpointStore(store, _ -> {})
+        .save(new Installation(1, false, manifest.vector(), stages), List.of());
+
+    assertThat(new CheckpointStore(store, _ -> {}).getCommitted()).isEmpty();
   }
 
   @Test
