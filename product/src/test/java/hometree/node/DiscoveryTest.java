@@ -11,6 +11,7 @@ import hometree.transport.TransportOptions;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -19,6 +20,9 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Two devices in two network namespaces, joined by a veth pair and nothing else. */
 class DiscoveryTest {
+  /** For how long a new JmDNS responder sends by itself. */
+  private static final Duration INITIAL_ANNOUNCEMENTS = Duration.ofSeconds(8);
+
   private final List<Process> processes = new ArrayList<>();
 
   @AfterEach
@@ -49,6 +53,32 @@ class DiscoveryTest {
     assignAddress(laptopHost, "198.51.100.8");
     startDevice(laptopHost, root.resolve("laptop"), "second", "ready");
     waitUntil("the second edit arrives", () -> Files.exists(root.resolve("nas-received-second")));
+  }
+
+  @Test
+  void devicesMeetWhenPacketsPassOnlyAfterTheirAnnouncements(@TempDir Path root) throws Exception {
+    Namespaces.assumeSupported();
+    try (TestHousehold household = new TestHousehold(root)) {
+      household.startMember(household.startFounder("nas"), "laptop");
+    }
+    Process nasHost = startHost(List.of("unshare", "-rn"));
+    Process laptopHost = startHost(enter(nasHost, "unshare", "-n"));
+    runScript(nasHost, "ip link add lan type veth peer name lan netns " + laptopHost.pid());
+    runScript(nasHost, "tc qdisc add dev lan root pfifo limit 0");
+    runScript(laptopHost, "tc qdisc add dev lan root pfifo limit 0");
+    assignAddress(nasHost, "192.0.2.1");
+    assignAddress(laptopHost, "192.0.2.2");
+    startDevice(nasHost, root.resolve("nas"), "ready", "ready", "first");
+    startDevice(laptopHost, root.resolve("laptop"), "first", "first");
+    waitUntil(
+        "both devices run",
+        () -> Files.exists(root.resolve("nas-received-ready")) && Files.exists(root.resolve("laptop-received-first")));
+    Thread.sleep(INITIAL_ANNOUNCEMENTS);
+    assertThat(root.resolve("nas-received-first")).doesNotExist();
+
+    runScript(nasHost, "tc qdisc del dev lan root");
+    runScript(laptopHost, "tc qdisc del dev lan root");
+    waitUntil("the edit arrives", () -> Files.exists(root.resolve("nas-received-first")));
   }
 
   /** Starts a process that holds a namespace, and returns once the namespace exists. */
