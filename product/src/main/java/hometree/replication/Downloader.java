@@ -45,12 +45,6 @@ final class Downloader {
   /** A new device lacks thousands of streams, and must not visit them all for every message. */
   private static final int MAX_STREAMS_PER_EVENT = 2 * MAX_REQUESTS;
 
-  /**
-   * Up to this many requests may exceed their peers' windows. Under loss one TCP connection fills
-   * only a part of a link, and a peer's rate is unknown until it is asked.
-   */
-  private static final int MIN_PARALLEL_REQUESTS = 6;
-
   /** With this many relays, a stream's origin is not asked: the first copy needs its uplink. */
   private static final int SUFFICIENT_RELAY_COUNT = 2;
 
@@ -402,15 +396,18 @@ final class Downloader {
                 && now - peer.receivedAtMillis < peer.channel.getStallTimeoutMillis());
   }
 
-  private static boolean hasWindowSpace(PeerSession peer, long stream, int requestCount) {
+  private boolean hasWindowSpace(PeerSession peer, long stream, int requestCount) {
     int peerRequestCount = peer.batchRequests.size();
     if (peerRequestCount == 0) {
-      return requestCount < MIN_PARALLEL_REQUESTS;
+      return sessions.stream()
+              .filter(other -> !other.isStalled && !other.batchRequests.isEmpty())
+              .count()
+          < peer.channel.getParallelRequestCount();
     }
     // A peer whose last answer was BUSY gets one request at a time.
     return !peer.busyUntilMillis.containsKey(stream)
         && (countExpectedBytes(peer) < peer.channel.getWindowBytes()
-            || (peerRequestCount == 1 && requestCount < MIN_PARALLEL_REQUESTS));
+            || (peerRequestCount == 1 && requestCount < peer.channel.getParallelRequestCount()));
   }
 
   private static @Nullable PeerSession findFastest(

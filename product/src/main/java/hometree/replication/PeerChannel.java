@@ -25,6 +25,8 @@ final class PeerChannel {
   /** The bytes over which a link is judged fast or slow: more than a traffic shaper's burst. */
   private static final int INTERVAL_BYTES = 128 << 10;
 
+  private static final long ROUND_TRIP_NANOS_PER_REQUEST = 4_000_000;
+  private static final int MAX_PARALLEL_REQUESTS = 6;
   private static final int SMOOTHING_SAMPLE_COUNT = 4;
 
   private long minRoundTripNanos = Long.MAX_VALUE;
@@ -123,6 +125,15 @@ final class PeerChannel {
   synchronized long getWindowBytes() {
     long delayNanos = 2 * getRoundTripNanos() + handlingDelayNanos + QUEUE_NANOS;
     return Math.min((long) (delayNanos / getNanosPerByte()), deliveredBytes);
+  }
+
+  /**
+   * Returns how many peers, this one included, may be asked at once. Under loss, the part of a link
+   * that one TCP connection fills shrinks with the round trip.
+   */
+  int getParallelRequestCount() {
+    return Math.clamp(
+        getRoundTripNanos() / ROUND_TRIP_NANOS_PER_REQUEST + 2, 2, MAX_PARALLEL_REQUESTS);
   }
 
   /** Returns the size at which a request should aim. */

@@ -72,7 +72,9 @@ class DiscoveryTest {
     startDevice(laptopHost, root.resolve("laptop"), "first", "first");
     waitUntil(
         "both devices run",
-        () -> Files.exists(root.resolve("nas-received-ready")) && Files.exists(root.resolve("laptop-received-first")));
+        () ->
+            Files.exists(root.resolve("nas-received-ready"))
+                && Files.exists(root.resolve("laptop-received-first")));
     Thread.sleep(INITIAL_ANNOUNCEMENTS);
     assertThat(root.resolve("nas-received-first")).doesNotExist();
 
