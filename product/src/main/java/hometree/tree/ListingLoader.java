@@ -56,6 +56,13 @@ final class ListingLoader {
     return loadMatches(new ListingKey.Matches(rule)).visible().getClutterCount();
   }
 
+  /** Returns the entries that {@code rule} would have if only {@code rows} existed. */
+  RoaringBitmap selectMatches(Rule rule, RoaringBitmap rows) {
+    RoaringBitmap matches =
+        RoaringBitmap.and(loadMatches(new ListingKey.Matches(rule)).visible().rows(), rows);
+    return rule.showsCopies() ? matches : state.getCopyGroups().selectPreferredRows(matches);
+  }
+
   private DistinctMatches loadMatches(ListingKey.Matches key) {
     return (DistinctMatches)
         loadMembership(

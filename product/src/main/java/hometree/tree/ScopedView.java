@@ -172,11 +172,11 @@ final class ScopedView implements TreeReader {
         null);
   }
 
-  private Contents getMatches(String rule) {
-    ListingKey key = new ListingKey.Matches(Rule.parseSearch(rule));
-    RoaringBitmap matches = new ListingLoader(state, true).loadListing(key).rows;
+  private Contents getMatches(String text) {
+    Rule rule = Rule.parseSearch(text);
+    RoaringBitmap matches = new ListingLoader(state, true).selectMatches(rule, scope.rows);
     return new Contents(
-        List.of(), new Listing(state, key, RoaringBitmap.and(matches, scope.rows), false));
+        List.of(), new Listing(state, new ListingKey.Matches(rule), matches, false));
   }
 
   private Page<Entry> readPage(Supplier<Contents> contents, PageRequest request, boolean isSearch) {

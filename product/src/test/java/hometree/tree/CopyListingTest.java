@@ -34,6 +34,22 @@ class CopyListingTest extends TreeFixture {
   }
 
   @Test
+  void scopedSearchListsThePreferredCopyInItsScope() {
+    Id directory = create(createBody(RecordType.DIRECTORY, drive, "kids"));
+    Id first = createComparedFile(directory, "IMG_1.JPG", "beach");
+    Id second = createComparedFile(directory, "IMG_1 (2).JPG", "beach");
+    TreeReader scoped = tree.getScopedView(List.of(directory.toString()));
+    PageRequest request = PageRequest.ofFirst(SortKey.NAME, false, 10);
+    assertThat(search("kind:photo")).extracting(Entry::recordId).containsExactly(original);
+    assertThat(scoped.search("kind:photo", request).entries())
+        .extracting(Entry::recordId)
+        .containsExactly(first);
+    assertThat(scoped.search("kind:photo show:copies", request).entries())
+        .extracting(Entry::recordId)
+        .containsExactlyInAnyOrder(first, second);
+  }
+
+  @Test
   void anAnchorFollowsTheListedCopy() {
     createComparedFile(volume, "IMG_0.JPG", "dog");
     List<PageRequest.Anchor> anchors = List.of(new PageRequest.Anchor(backup.toString(), 0));
