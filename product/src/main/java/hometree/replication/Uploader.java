@@ -2,6 +2,7 @@ package hometree.replication;
 
 import hometree.model.HometreeException;
 import hometree.model.Id;
+import hometree.store.MalformedDataException;
 import hometree.model.StreamHeader;
 import hometree.replication.Message.BatchRequest;
 import hometree.replication.Message.BatchResponse;
@@ -146,6 +147,13 @@ final class Uploader {
       if (manifest != null && bytes != null) {
         return new ChunkResponse(
             request, ChunkCodec.filterChunk(manifest, request.index(), bytes, request.held()));
+      }
+      // A manifest is removed before its chunks, so the second lookup excludes a replacement.
+      if (manifest != null
+          && request.index() >= 0
+          && request.index() < manifest.chunks().size()
+          && checkpoints.findWholeCheckpoint(request.checkpointId()) != null) {
+        reportDamage(new MalformedDataException("chunk " + request.index() + " is missing"));
       }
     } catch (HometreeException e) {
       reportDamage(e);

@@ -18,6 +18,7 @@ import hometree.store.KeyValueStore.Mutation;
 import hometree.store.MemoryKeyValueStore;
 import hometree.store.log.CheckpointStore;
 import hometree.store.log.Installation;
+import hometree.store.log.CheckpointStore;
 import hometree.store.log.Manifest;
 import java.util.Base64;
 import java.util.List;
@@ -92,6 +93,21 @@ class StateTransferTest {
     assertSameRecords(restored, owner);
     assertThat(owner.sentBytes).isLessThan(checkpoint.getByteCount() / 5);
     assertSameRecords(startCopy(2, restored), owner);
+  }
+
+  @Test
+  void sourceRewritesACheckpointThatLacksAChunk() {
+    byte[] key =
+        CheckpointStore.createChunkInsertion(findCheckpoint(owner).checkpointId(), 5, new byte[0])
+            .key();
+    owner.replica.getStore().write(List.of(new Mutation(key, null)), true);
+    Device phone = network.start(3);
+
+    network.connect(phone, owner);
+    network.runFor(10_000);
+
+    assertSameRecords(phone, owner);
+    assertThat(owner.replica.verify()).isEmpty();
   }
 
   @Test
