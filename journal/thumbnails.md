@@ -29,6 +29,7 @@ Seconds for 48 such photos through the API of a new process on 2 cores (`harness
 | With an EXIF preview of 512 pixels | | 1.3, 1.2 | 2.8, 2.4 |
 
 With only `--export-profile srgb`, libvips 8.14 shifted the colours of untagged images (green 60 to 44); `--import-profile srgb` fixes it.
+That option made every untagged greyscale PNG and TIFF fail, so a failed run is repeated without it, which turns grey 128 into 126, 127, 129.
 
 ## Input
 

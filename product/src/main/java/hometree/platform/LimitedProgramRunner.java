@@ -60,7 +60,7 @@ sealed class LimitedProgramRunner implements ProgramRunner permits WindowsProgra
         throw new IOException(name + " did not finish within " + timeout.toSeconds() + " s");
       }
       if (process.exitValue() != 0) {
-        throw new IOException(name + " exited with status " + process.exitValue());
+        throw new ExitStatusException(name + " exited with status " + process.exitValue());
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();

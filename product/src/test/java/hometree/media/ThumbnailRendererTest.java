@@ -67,6 +67,8 @@ class ThumbnailRendererTest {
           -execute '-ThumbnailImage<=small.jpg' embedded.jpg -execute '-ThumbnailImage<=bars.jpg' stale.jpg \\
           -common_args -q -overwrite_original
         vips copy 8.jpg preview.jpg[strip]; cat grey.tif preview.jpg a.bmp >a.nef
+        for format in png tif; do vips colourspace a.png scan.$format b-w; done
+        ffmpeg -v error -i a.png -pix_fmt gray16be scan16.png -pix_fmt ya8 scan-alpha.png
         head -c -2 1.jpg >unterminated.jpg
         video='-vf scale=480:720 -pix_fmt yuv420p -t 0.2'
         ffmpeg -v error -loop 1 -i a.png $video a.mp4 $video a.avi $video a.mkv $video a.mts \\
@@ -127,6 +129,14 @@ class ThumbnailRendererTest {
   @ValueSource(strings = {"6.jpg", "6.tif", "a.nef"})
   void previewIsLarger(String name) throws IOException {
     assertUpright(renderSample(withPrograms, name, ThumbnailSize.PREVIEW), 1600);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"scan.png", "scan.tif", "scan16.png", "scan-alpha.png"})
+  void greyscaleImageKeepsItsLevels(String name) throws IOException {
+    BufferedImage image = renderSample(withPrograms, name, ThumbnailSize.THUMBNAIL);
+    assertThat(new Color(image.getRGB(50, 240)).getGreen()).isCloseTo(90, within(12));
+    assertThat(new Color(image.getRGB(160, 240)).getGreen()).isCloseTo(205, within(12));
   }
 
   @Test

@@ -46,8 +46,14 @@ final class ProgramDecoder {
     String arguments =
         "thumbnail input output.jpg[Q=80,strip,background=255] "
             + (edgePixels - 1)
-            + " --size down --import-profile srgb --export-profile srgb";
-    return convert(MediaProgram.VIPS, arguments, image, image.getSize(), "output.jpg");
+            + " --size down --export-profile srgb";
+    try {
+      return convert(
+          MediaProgram.VIPS, arguments + " --import-profile srgb", image, image.getSize(), "output.jpg");
+    } catch (ProgramRunner.ExitStatusException _) {
+      // libvips 8.14 needs --import-profile for untagged RGB, and refuses it for greyscale.
+      return convert(MediaProgram.VIPS, arguments, image, image.getSize(), "output.jpg");
+    }
   }
 
   /** Returns an upright JPEG of the first frame of {@code video}, as {@link #scaleImage} does. */

@@ -6,6 +6,15 @@ import java.util.List;
 
 /** Runs decoders in processes of their own, with limits on time and memory. Thread-safe. */
 public interface ProgramRunner {
+  /** The program exited in time, with a status other than 0. */
+  final class ExitStatusException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    public ExitStatusException(String message) {
+      super(message);
+    }
+  }
+
   boolean isInstalled(MediaProgram program);
 
   /**
