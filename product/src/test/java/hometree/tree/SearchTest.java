@@ -86,6 +86,10 @@ class SearchTest extends TreeFixture {
         "Size: large.pdf",
         "DO NOT DELETE.txt",
         "!important.txt",
+        "-draft.pdf",
+        "- notes (1).txt",
+        "--help.txt",
+        "-5 degrees.jpg",
         "12\" single.mp3",
         "Or else.pdf",
         "Tom & Jerry",
@@ -160,6 +164,14 @@ class SearchTest extends TreeFixture {
     createPath("My trip/day 1.jpg");
     createPath("My trip/day 2.jpg");
     assertThat(searchPaths(text)).containsExactly("My trip/day 1.jpg");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"-\"draft.pdf\"", "-.pdf", "-*.pdf", "-name:draft.pdf", "-a.b -draft.pdf"})
+  void negationThatIsNoFileNameExcludes(String rule) {
+    createPath("draft.pdf");
+    createPath("final.txt");
+    assertThat(searchPaths(rule)).containsExactly("final.txt");
   }
 
   @Test

@@ -8,9 +8,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Recognizes a rule that is one file name or path, in which operators are ordinary text. */
 final class PastedName {
-  /** One line that ends with an extension, and starts with neither a negation nor a quote. */
+  /** One line that ends with an extension, and starts with neither "-." nor a quote. */
   private static final Pattern FILE_NAME =
-      compilePattern("[^-*\"\\p{Cntrl}][^*\\p{Cntrl}]{0,400}\\.\\d?[a-z][a-z0-9]{0,6}");
+      compilePattern("(?!-\\.)[^*\"\\p{Cntrl}][^*\\p{Cntrl}]{0,400}\\.\\d?[a-z][a-z0-9]{0,6}");
 
   /** As in "Note: call back.txt", which is no term. */
   private static final Pattern HEADING = Pattern.compile("\\p{Lu}\\p{Ll}+: ");
