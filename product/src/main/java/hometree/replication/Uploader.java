@@ -2,7 +2,6 @@ package hometree.replication;
 
 import hometree.model.HometreeException;
 import hometree.model.Id;
-import hometree.store.MalformedDataException;
 import hometree.model.StreamHeader;
 import hometree.replication.Message.BatchRequest;
 import hometree.replication.Message.BatchResponse;
@@ -14,6 +13,7 @@ import hometree.replication.Message.Headers;
 import hometree.replication.Message.ManifestRequest;
 import hometree.replication.Message.ManifestResponse;
 import hometree.replication.Message.Outcome;
+import hometree.store.MalformedDataException;
 import hometree.store.index.ReplicaSnapshot;
 import hometree.store.log.Batch;
 import hometree.store.log.ChangeLog;

@@ -77,13 +77,14 @@ final class CaptureDateJob {
       ReplicaSnapshot snapshot, Id directory, List<Revision> revisions) {
     Set<String> sidecarNames = new HashSet<>();
     revisions.forEach(revision -> sidecarNames.add(revision.body().decodeText()));
-    sidecarNames.removeIf(Kind::isMediaName);
+    sidecarNames.removeIf(name -> !Sidecars.isSidecarName(name));
     if (sidecarNames.isEmpty()) {
       return;
     }
     for (int row : Records.listChildRows(snapshot, directory)) {
       String name = new FileName(snapshot.getTable().readData(row)).toString();
-      if (Kind.isMediaName(name) && !Collections.disjoint(sidecarNames, Sidecars.listNames(name))) {
+      if (Kind.isMediaFile(name, snapshot.getTable().getSize(row))
+          && !Collections.disjoint(sidecarNames, Sidecars.listNames(name))) {
         describedFiles.add(Records.getId(snapshot.getTable(), row));
       }
     }
@@ -115,7 +116,7 @@ final class CaptureDateJob {
     if (status == null) {
       return null;
     }
-    if (status.placeholder() || !Kind.isMediaName(name.toString())) {
+    if (status.placeholder() || !Kind.isMediaFile(name.toString(), status.size())) {
       return new Reading(status, null);
     }
     try (OpenFile file = directory.openFile(name)) {

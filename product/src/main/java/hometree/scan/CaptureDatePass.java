@@ -50,8 +50,8 @@ final class CaptureDatePass implements AutoCloseable {
   }
 
   /** Returns whether the file {@code name} can hold its own capture date or another file's. */
-  static boolean mayHoldDate(String name) {
-    return Kind.isMediaName(name) || Sidecars.isSidecarName(name);
+  static boolean mayHoldDate(String name, long size) {
+    return Kind.isMediaFile(name, size) || Sidecars.isSidecarName(name);
   }
 
   boolean isIdle() {

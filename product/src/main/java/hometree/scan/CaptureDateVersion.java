@@ -60,7 +60,7 @@ final class CaptureDateVersion {
         if (table.getType(row) == RecordType.DIRECTORY) {
           directories.push(Records.getId(table, row));
         } else if (table.getType(row) == RecordType.FILE
-            && Kind.isMediaName(new FileName(table.readData(row)).toString())) {
+            && Kind.isMediaFile(new FileName(table.readData(row)).toString(), table.getSize(row))) {
           action.accept(Records.getId(table, row));
         }
       }

@@ -243,7 +243,7 @@ final class EntryRecorder {
         status.type() == RecordType.FILE
             && status.size() > 0
             && !status.placeholder()
-            && CaptureDatePass.mayHoldDate(entry.name().toString());
+            && CaptureDatePass.mayHoldDate(entry.name().toString(), status.size());
     return mayHaveDate ? NEEDS_CAPTURE_DATE : 0;
   }
 

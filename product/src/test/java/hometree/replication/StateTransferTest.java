@@ -18,7 +18,6 @@ import hometree.store.KeyValueStore.Mutation;
 import hometree.store.MemoryKeyValueStore;
 import hometree.store.log.CheckpointStore;
 import hometree.store.log.Installation;
-import hometree.store.log.CheckpointStore;
 import hometree.store.log.Manifest;
 import java.util.Base64;
 import java.util.List;

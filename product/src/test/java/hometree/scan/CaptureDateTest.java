@@ -79,6 +79,18 @@ class CaptureDateTest extends ScanTestBase {
   }
 
   @Test
+  void sharedExtensionIsDatedOnlyIfItIsAVideo() throws IOException {
+    Files.write(disk.resolve("news_20191231_233000.ts"), new byte[2_000_000]);
+    Files.write(disk.resolve("clip_20191231_233000.MOD"), new byte[2_000_000]);
+    attachFiles("migration_20191231_233000.ts", "migration_20191231_233000.mts");
+
+    assertThat(getSource("news_20191231_233000.ts")).isEqualTo("name");
+    assertThat(getSource("clip_20191231_233000.MOD")).isEqualTo("name");
+    assertThat(getSource("migration_20191231_233000.ts")).isEqualTo("modified");
+    assertThat(getSource("migration_20191231_233000.mts")).isEqualTo("modified");
+  }
+
+  @Test
   void volumeOfEarlierReaderOrZoneIsReadAgain() throws IOException {
     Files.write(disk.resolve("video.mp4"), createMp4(DATE, 10));
     Id volume = attachFiles().id();

@@ -167,7 +167,8 @@ class SearchTest extends TreeFixture {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"-\"draft.pdf\"", "-.pdf", "-*.pdf", "-name:draft.pdf", "-a.b -draft.pdf"})
+  @ValueSource(
+      strings = {"-\"draft.pdf\"", "-.pdf", "-*.pdf", "-name:draft.pdf", "-a.b -draft.pdf"})
   void negationThatIsNoFileNameExcludes(String rule) {
     createPath("draft.pdf");
     createPath("final.txt");

@@ -113,7 +113,8 @@ final class PinPlan {
         thumbnailsOnly ? new PinStore.Thumbnails(content) : new PinStore.Originals(content);
     Predicate<Entry> isCovered =
         entry ->
-            entry.type() == EntryType.FILE && (!thumbnailsOnly || Kind.isMediaName(entry.name()));
+            entry.type() == EntryType.FILE
+                && (!thumbnailsOnly || Kind.isMediaFile(entry.name(), entry.size()));
     Map<Id, PlannedFile> files = new LinkedHashMap<>();
     long localFileCount = 0;
     Deque<String> directories = new ArrayDeque<>();

@@ -49,7 +49,11 @@ final class ProgramDecoder {
             + " --size down --export-profile srgb";
     try {
       return convert(
-          MediaProgram.VIPS, arguments + " --import-profile srgb", image, image.getSize(), "output.jpg");
+          MediaProgram.VIPS,
+          arguments + " --import-profile srgb",
+          image,
+          image.getSize(),
+          "output.jpg");
     } catch (ProgramRunner.ExitStatusException _) {
       // libvips 8.14 needs --import-profile for untagged RGB, and refuses it for greyscale.
       return convert(MediaProgram.VIPS, arguments, image, image.getSize(), "output.jpg");

@@ -59,6 +59,15 @@ public final class ExtensionCodes {
     return isExact(code) ? KINDS.get(code) : Kind.OTHER;
   }
 
+  static Kind classifyFile(String name, long size) {
+    int code = encodeExtension(Names.getExtension(name));
+    Alternative alternative = ALTERNATIVES[code];
+    return getKind(
+        alternative != null && alternative.extension().hasAlternativeKind(() -> name, size)
+            ? alternative.code()
+            : code);
+  }
+
   /** Returns the code of {@code row}, whose folded name is in {@code folded}. */
   static int encodeRow(RecordTable table, int row, byte[] folded, int length) {
     int code = encodeName(folded, length);

@@ -2,9 +2,8 @@ package hometree.tree.column;
 
 import java.util.List;
 import java.util.Locale;
-import java.util.Set;
 
-/** The category of a file, decided by its extension alone. */
+/** The category of a file, decided by its extension unless that is a {@link SharedExtension}. */
 public enum Kind {
   PHOTO(
       "jpg jpeg jpe jfif png gif bmp tif tiff webp heic heif hif avif jxl jp2 svg psd xcf"
@@ -21,18 +20,16 @@ public enum Kind {
           + " zsh bat ps1 hs ml clj ex exs erl dart zig asm ipynb proto cmake"),
   OTHER("");
 
-  private static final Set<String> MEDIA_EXTENSIONS =
-      Set.of((PHOTO.extensions + " " + VIDEO.extensions).split(" "));
-
   private final String extensions;
 
   Kind(String extensions) {
     this.extensions = extensions;
   }
 
-  /** Returns whether {@code name} has the extension of a photo or video. */
-  public static boolean isMediaName(String name) {
-    return MEDIA_EXTENSIONS.contains(Names.getExtension(name));
+  /** Returns whether a file with {@code name} and {@code size} is a photo or video. */
+  public static boolean isMediaFile(String name, long size) {
+    Kind kind = ExtensionCodes.classifyFile(name, size);
+    return kind == PHOTO || kind == VIDEO;
   }
 
   /** Returns the name that rules use, such as {@code photo}. */
