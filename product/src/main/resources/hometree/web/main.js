@@ -9,6 +9,7 @@ import { createHeader } from "./shell/header.js";
 import { installShortcuts } from "./shell/shortcuts.js";
 import { createSidebar } from "./shell/sidebar.js";
 import { createElement } from "./ui/dom.js";
+import { showToast } from "./ui/toast.js";
 
 const main = createElement("main");
 let pageLifetime = new AbortController();
@@ -48,4 +49,6 @@ installShortcuts();
 showRoute();
 startLiveUpdates();
 // Not on demand: a browser never retries a module that failed while the device was stopped.
-if (!navigator.serviceWorker?.controller) loadPages();
+if (!navigator.serviceWorker?.controller) {
+  loadPages().catch(() => showToast("Part of this page did not load. Reload it.", "error"));
+}
