@@ -1,5 +1,7 @@
 # A slow sender uploads its backlog once
 
+[Striped transfer](striped-transfer.md) has since changed who gets the lease and when relays use one.
+
 When a laptop reconnects, 13 peers ask for the same range at once. At 20 Mbit/s, 13 copies of 3 MB
 take 16 s where one takes 1.2 s.
 
