@@ -157,6 +157,10 @@ class SearchTest extends TreeFixture {
       strings = {
         "/home/me/My trip/day 1.jpg",
         "C:\\Users\\me\\day 1.jpg",
+        "\"C:\\Users\\me\\day 1.jpg\"",
+        "'/home/me/My trip/day 1.jpg' ",
+        "/Users/me/My\\ trip/day\\ 1.jpg",
+        "file:///home/me/My%20trip/day%201.jpg",
         MEDIA + "/My trip/day 1.jpg",
         "day 1~at4i2v3gbv.jpg"
       })

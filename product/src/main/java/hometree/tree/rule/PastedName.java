@@ -1,8 +1,11 @@
 package hometree.tree.rule;
 
 import static hometree.tree.rule.RuleScanner.compilePattern;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.net.URLDecoder;
 import java.util.List;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -21,13 +24,19 @@ final class PastedName {
   private static final Pattern DECORATION =
       compilePattern("^(?:~?/(?!devices/).*/|[a-z]:(?=\\\\).*\\\\)|~[0-9a-z]{7,}(?=\\.\\w+$)");
 
+  /** An absolute path as "Copy as path" or a drop on a terminal quotes it. */
+  private static final Pattern QUOTED_PATH = compilePattern("([\"'])((?:/|[a-z]:\\\\)[^\"]*)\\1");
+
+  private static final Pattern FILE_URL =
+      compilePattern("file://(?!.*%(?![0-9a-f]{2}))(/\\S+)");
+
   private PastedName() {}
 
   /**
    * Returns the search for the name in {@code text}, or null if it is none or has a {@code term}.
    */
   static @Nullable Expression createExpression(String text, Pattern term) {
-    String name = text.strip();
+    String name = decodePath(text.strip());
     if (!FILE_NAME.matcher(name).matches()
         || UNKNOWN_KEY.matcher(name).find()
         || term.matcher(HEADING.matcher(name).replaceAll(" ")).find()) {
@@ -39,7 +48,20 @@ final class PastedName {
 
   /** Returns whether {@code text} has parts that the name on disk may lack. */
   static boolean isDecorated(String text) {
-    return DECORATION.matcher(text.strip()).find();
+    return DECORATION.matcher(decodePath(text.strip())).find();
+  }
+
+  /** Removes the quotes, shell escapes or URL encoding of an absolute path. */
+  private static String decodePath(String text) {
+    Matcher quoted = QUOTED_PATH.matcher(text);
+    if (quoted.matches()) {
+      return quoted.group(2);
+    }
+    Matcher url = FILE_URL.matcher(text);
+    if (url.matches()) {
+      return URLDecoder.decode(url.group(1).replace("+", "%2B"), UTF_8);
+    }
+    return text.startsWith("/") ? text.replaceAll("\\\\([ \\p{Punct}])", "$1") : text;
   }
 
   private static Expression createTerm(String name) {
