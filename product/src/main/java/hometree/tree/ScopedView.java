@@ -173,7 +173,8 @@ final class ScopedView implements TreeReader {
   }
 
   private Contents getMatches(String text) {
-    Rule rule = Rule.parseSearch(text);
+    // Otherwise a negated term would test the annotations of copies outside the scope.
+    Rule rule = Rule.parseSearch(text).withoutCopyAnnotations();
     RoaringBitmap matches = new ListingLoader(state, true).selectMatches(rule, scope.rows);
     return new Contents(
         List.of(), new Listing(state, new ListingKey.Matches(rule), matches, false));

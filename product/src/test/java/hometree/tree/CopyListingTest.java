@@ -50,6 +50,26 @@ class CopyListingTest extends TreeFixture {
   }
 
   @Test
+  void scopedSearchDoesNotTestTheAnnotationsOfOtherCopies() {
+    editor.applyEdits(
+        List.of(
+            createTagEdit(original, List.of("secret"), List.of()),
+            createTagEdit(backup, List.of("own"), List.of()),
+            createFieldEdit(original, Fields.NOTE, "private"),
+            createFieldEdit(original, Fields.RATING, "3")));
+    TreeReader scoped = tree.getScopedView(List.of(drive.toString()));
+    PageRequest request = PageRequest.ofFirst(SortKey.NAME, false, 10);
+    for (String rule : List.of("-tag:secret", "-note:priv", "-private", "rating:0")) {
+      assertThat(search(rule)).as(rule).isEmpty();
+      assertThat(scoped.search(rule, request).entries())
+          .as(rule)
+          .extracting(Entry::recordId)
+          .containsExactly(backup);
+    }
+    assertThat(scoped.search("-tag:own", request).entries()).isEmpty();
+  }
+
+  @Test
   void anAnchorFollowsTheListedCopy() {
     createComparedFile(volume, "IMG_0.JPG", "dog");
     List<PageRequest.Anchor> anchors = List.of(new PageRequest.Anchor(backup.toString(), 0));

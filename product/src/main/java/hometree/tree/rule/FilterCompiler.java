@@ -47,6 +47,7 @@ final class FilterCompiler {
   private final LocalTimes times;
   private final boolean isFullScan;
   private final boolean isExact;
+  private final boolean excludesByCopies;
   private final IdentityHashMap<RoaringBitmap, RowFilter> recordFilters = new IdentityHashMap<>();
   private final IdentityHashMap<RoaringBitmap, RowFilter> groupFilters = new IdentityHashMap<>();
   private final Map<Pattern, RowFilter> ancestorFilters = new HashMap<>();
@@ -69,6 +70,7 @@ final class FilterCompiler {
         new LocationFilters(snapshot, resolver, isFullScan ? snapshot.getRecordCount() : 0);
     this.isFullScan = isFullScan;
     this.isExact = rule.matchesExactly();
+    this.excludesByCopies = rule.excludesByCopies();
     this.times = new LocalTimes(snapshot.getHousehold().timeZone());
   }
 
@@ -222,7 +224,7 @@ final class FilterCompiler {
   private synchronized RowFilter restrictToRecords(
       RoaringBitmap records, boolean isExcluding, RowFilter filter) {
     RowFilter own = RowFilter.ofAll(getRecordFilter(records), filter);
-    if (!isExcluding || records.isEmpty()) {
+    if (!isExcluding || !excludesByCopies || records.isEmpty()) {
       return own;
     }
     CopyGroups groups = resolver.getCopyGroups();

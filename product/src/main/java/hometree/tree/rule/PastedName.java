@@ -27,8 +27,7 @@ final class PastedName {
   /** An absolute path as "Copy as path" or a drop on a terminal quotes it. */
   private static final Pattern QUOTED_PATH = compilePattern("([\"'])((?:/|[a-z]:\\\\)[^\"]*)\\1");
 
-  private static final Pattern FILE_URL =
-      compilePattern("file://(?!.*%(?![0-9a-f]{2}))(/\\S+)");
+  private static final Pattern FILE_URL = compilePattern("file://(?!.*%(?![0-9a-f]{2}))(/\\S+)");
 
   private PastedName() {}
 

@@ -28,9 +28,15 @@ public final class Rule {
 
   private final Expression expression;
   private final boolean listsDirectories;
+  private final boolean excludesByCopies;
   private final String canonicalText;
 
   private Rule(Expression expression, boolean listsDirectories) {
+    this(expression, listsDirectories, true);
+  }
+
+  private Rule(Expression expression, boolean listsDirectories, boolean excludesByCopies) {
+    this.excludesByCopies = excludesByCopies;
     this.listsDirectories = listsDirectories;
     this.expression = expression;
     this.canonicalText = requireLength(CanonicalForm.formatExpression(expression));
@@ -108,6 +114,15 @@ public final class Rule {
     return expression.containsTerm(new Expression.Literal(Key.SHOW, "copies")::equals);
   }
 
+  /** Returns this rule, except that the annotations of a file's copies do not exclude the file. */
+  public Rule withoutCopyAnnotations() {
+    return new Rule(expression, listsDirectories, false);
+  }
+
+  boolean excludesByCopies() {
+    return excludesByCopies;
+  }
+
   boolean matchesExactly() {
     return hasKey(Key.MATCH);
   }
@@ -128,7 +143,8 @@ public final class Rule {
   public boolean equals(Object other) {
     return other instanceof Rule rule
         && canonicalText.equals(rule.canonicalText)
-        && listsDirectories == rule.listsDirectories;
+        && listsDirectories == rule.listsDirectories
+        && excludesByCopies == rule.excludesByCopies;
   }
 
   @Override
