@@ -158,7 +158,10 @@ final class AttachedVolumes implements VolumeManager {
     Volume record = VolumeRegistrar.listActiveVolumes(getHousehold()).get(id);
     // Removing a second copy must not retire the volume that another device scans.
     boolean retires =
-        record != null && (scanner == null || record.host().equals(replica.getDeviceId()));
+        record != null
+            && (scanner == null
+                || record.host().equals(replica.getDeviceId())
+                || getHousehold().retiredDevices().contains(record.host()));
     if (retires) {
       VolumeRetirement.retireVolume(replica, id, true);
     }

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import hometree.model.Body;
 import hometree.model.Fields;
+import hometree.model.Id;
 import hometree.model.RecordKey;
+import hometree.scan.ignore.IgnoreOptions;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -68,6 +70,27 @@ class DistributedAnnotationsTest extends IdentityTestBase {
   }
 
   @Test
+  void olderVersionOnDeviceWhoseClockIsAheadIsNoMoveTarget() throws Exception {
+    addTag(laptop, "a/trip/photo", "kept");
+    scanAndSync();
+    setRecordAge(Duration.ofHours(-2));
+    runScript("cp -p a/trip/photo media");
+    scanAndHash(nas);
+    setRecordAge(Duration.ZERO);
+    for (String step :
+        List.of(
+            "cp -p a/trip/photo b; rm a/trip/photo",
+            "echo edited >> b/photo",
+            "rm b/photo",
+            "echo saved again > b/photo")) {
+      runScript(step);
+      scanAndSync();
+    }
+
+    assertThat(listTaggedPaths(laptop, "kept")).containsExactly("b/photo", "media/photo");
+  }
+
+  @Test
   void outdatedSampleFromOfflineDeviceDoesNotHideAMove() throws Exception {
     TestDevice phone = createSyncedDevice("phone");
     runScript("rm a/trip/*; echo dunes > a/trip/third");
@@ -96,6 +119,26 @@ class DistributedAnnotationsTest extends IdentityTestBase {
     addVolumes(successor, "a");
 
     assertThat(listTaggedPaths(successor, "kept")).containsExactly("a/trip/photo");
+  }
+
+  @Test
+  void volumeOfRetiredHostIsRemovedBeforeItsScannerClaimsIt() {
+    TestDevice successor = createSyncedDevice("successor");
+    laptop.close();
+    Id volume = successor.volumes.resolveVolume("a");
+    successor.close();
+    Attachment attachment =
+        new Attachment(volume, disk.resolveSibling("unplugged"), new IgnoreOptions(false, false));
+    successor.replica.write(transaction -> {
+      transaction.putLocal(attachment.encodeInsertion());
+      return transaction.put(
+          RecordKey.ofHousehold(Fields.RETIRED_PREFIX + laptop.replica.getDeviceId()),
+          Body.ofText(""));
+    });
+    successor.start();
+    successor.volumes.removeVolume("a");
+
+    assertThat(listPaths(successor)).isEmpty();
   }
 
   @Test

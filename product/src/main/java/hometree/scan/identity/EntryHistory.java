@@ -148,7 +148,7 @@ public record EntryHistory(List<Revision> revisions) {
             || previous.modifiedMillis() != body.modifiedMillis());
   }
 
-  private boolean isCreationRetained() {
+  boolean isCreationRetained() {
     return revisions.getLast().id().equals(revisions.getLast().key().subject());
   }
 }

@@ -155,6 +155,17 @@ final class PathMatcher {
         .anyMatch(row -> row != source.row() && isSuccessor(source, row));
   }
 
+  /** Unlike the timestamps of two devices, digests can be compared whatever the clock skew. */
+  private boolean isCopyOfOtherVersion(Source source, Candidate member) {
+    String digest = context.findDigest(member.getId(), member.getWinner().contentVersion());
+    return source.isDigestCurrent()
+        && digest != null
+        && !digest.equals(source.digest())
+        && !member.volume().equals(source.volume())
+        && member.history().isCreationRetained()
+        && !member.history().hasReappeared();
+  }
+
   /** Returns whether the member in {@code row} is where {@code source} moved, and no backup. */
   private boolean isSuccessor(Source source, int row) {
     RecordTable table = snapshot.getTable();
@@ -166,11 +177,13 @@ final class PathMatcher {
         source.deletionMillis() - (hasSameInode ? MOVE_WINDOW_MILLIS : SAVE_WINDOW_MILLIS);
     Candidate member = Candidate.readFrom(snapshot, row);
     // Within a volume, a short-lived member is a temporary copy. A moved inode keeps its ID there,
-    // so
-    // another entry with it is a hard link.
+    // so another entry with it is a hard link.
     if (!snapshot.isLive(row)
         && member.volume().equals(source.volume())
         && member.getWinner().timestamp() <= source.getWinnerMillis() + SAVE_WINDOW_MILLIS) {
+      return false;
+    }
+    if (!hasSameInode && isCopyOfOtherVersion(source, member)) {
       return false;
     }
     return !(hasSameInode && member.volume().equals(source.volume()))
