@@ -10,7 +10,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +24,15 @@ final class SimulatedImageStore implements ImageStore {
 
   private final RandomGenerator random;
   private final Counters counters;
-  private final Map<Long, byte[]> pages = new TreeMap<>();
+  private final Map<Long, byte[]> pages = new ConcurrentSkipListMap<>();
+
+  /**
+   * The pages of the image that is being loaded. Real threads read them in any order, and may
+   * continue after a checksum mismatch, so only {@link #retainPages} adds them to {@link
+   * #mappedPages}, in ID order.
+   */
+  private final Map<Long, byte[]> loadingPages = new ConcurrentSkipListMap<>();
+
   private final List<byte[]> mappedPages = new ArrayList<>();
   private byte @Nullable [] manifest;
   private Set<Long> imagePageIds = Set.of();
@@ -94,7 +102,8 @@ final class SimulatedImageStore implements ImageStore {
   @Override
   public Page readPage(long id, int byteCount) {
     byte[] bytes = Arrays.copyOf(pages.getOrDefault(id, new byte[0]), byteCount);
-    return new Page(id, mapPage(bytes), false);
+    loadingPages.put(id, bytes);
+    return new Page(id, ByteBuffer.wrap(bytes), false);
   }
 
   @Override
@@ -114,6 +123,12 @@ final class SimulatedImageStore implements ImageStore {
   public void retainPages(Set<Long> pageIds) {
     pages.keySet().retainAll(pageIds);
     imagePageIds = pageIds;
+    loadingPages.forEach((id, bytes) -> {
+      if (pageIds.contains(id)) {
+        mapPage(bytes);
+      }
+    });
+    loadingPages.clear();
   }
 
   @Override
