@@ -74,12 +74,24 @@ The last three runs used the same seeds, so fresh ones may fail more often.
 | 39090, 41642, 57400, 65083, 71762, 82112, 91412 | An annotation lands on an unrelated entry: four files after swaps, three directories by their contents. Not diagnosed |
 | 27091 | A superseded note returns as a conflict. After damage to the log, `Salvager` writes edits again without waiting for an absent peer that has the originals. In an earlier run such a copy also won over a later removal |
 | 23300 | A removed volume stays listed. Not diagnosed |
-| 18935 | `verify` reports a problem after convergence. In earlier runs it was a damaged log entry that had not been trimmed |
+| 18935 | Fixed since. A damaged log entry that a checkpoint covers was deleted only after 5 s without bulk traffic, which this run never had. A single checkpoint request at start did not help. Now a checkpoint stays urgent until the entry is trimmed, and the seed passes with that patch |
 | `RECORDS` 71426 | After repeated damage to one store, the device starts without a record that its vector covers. Not diagnosed |
 
-One failing seed of an earlier run (35129) passed when it was replayed alone, with another collector and heap size, and
-`aSeedReplaysExactly` failed once for `FILES`. Repeated replays, also with forced collections, did not reproduce it. The tree's caches still used the
-real clock and now use the simulated one, but that is not shown to be the cause.
+## A seed that did not replay
+
+`aSeedReplaysExactly` failed once, on `FILES` seed 1004. `ImageReader` reads pages on real threads, and `SimulatedImageStore.readPage` appended to an
+unsynchronized list. The race occasionally threw an exception, so the device rejected an intact image. The product's store has no such list.
+
+| Experiment | Result |
+|---|---|
+| Forced collections; the simulated clock for the tree's caches | Not reproduced |
+| About 1,800 replays of seeds 1004 and 3001 | Not reproduced |
+| Comparing the stack trace of every random draw, in about 500 pairs of runs | One pair diverged: one run loaded an image and the other did not |
+| Reading the pages in shuffled order on one thread | No divergence in 120 runs, so the order was not the cause |
+| Throwing an exception in the first image load of seed 1004 | All 37 counters equal those of the failed run |
+| 20,000 parallel loads of 48 pages | 1,020 exceptions before the fix, 0 after it |
+
+After the fix, 862 pairs of runs were equal. Seed 35129 of an earlier run also passed when it was replayed; it was not examined again.
 
 ## Planted faults
 

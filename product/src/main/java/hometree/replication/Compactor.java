@@ -16,8 +16,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Decides when to compact, scrub or rebuild the index, write an image or a checkpoint and trim the
  * log, and runs one such job at a time in the background. Jobs wait for bulk traffic to end and
- * give way to it, unless the log or the replaced rows have outgrown their caps or a peer needs the
- * checkpoint.
+ * give way to it, unless the log or the replaced rows have outgrown their caps, the log has a
+ * damaged entry, or a peer needs the checkpoint.
  */
 final class Compactor {
   private static final Logger LOG = LoggerFactory.getLogger(Compactor.class);
@@ -135,7 +135,9 @@ final class Compactor {
     boolean isFragmented =
         replica.storage.checkpoints.getCommitted().size() > (checkpoint == null ? 0 : 1);
     boolean isUrgent =
-        isCheckpointRequested || logBytes > 2 * Math.max(limits.maxLogBytes(), checkpointBytes);
+        isCheckpointRequested
+            || replica.storage.hasRedundantDamage()
+            || logBytes > 2 * Math.max(limits.maxLogBytes(), checkpointBytes);
     boolean isLogLong =
         logBytes
                 > Math.max(
@@ -165,7 +167,7 @@ final class Compactor {
         && checkpoint != null
         && nowMillis >= nextTrimAtMillis
         && !checkpointed.equals(replica.storage.getTrimmedVector())) {
-      // This is short, and also deletes damaged entries, so it does not wait for the long jobs.
+      // This is short, so it does not wait for the long jobs.
       nextTrimAtMillis = nowMillis + TRIM_INTERVAL_MILLIS;
       trimLog(heldByAll.apply(checkpointed));
     } else if (isQuiet()

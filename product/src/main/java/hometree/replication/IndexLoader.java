@@ -51,11 +51,15 @@ final class IndexLoader {
   private final ChangeLog log;
   private final CheckpointStore checkpoints;
   private final Executor executor;
+  private final Runnable onRedundantDamage;
 
-  IndexLoader(ChangeLog log, CheckpointStore checkpoints, Executor executor) {
+  /** {@code onRedundantDamage} runs for each damaged log entry whose changes an index has. */
+  IndexLoader(
+      ChangeLog log, CheckpointStore checkpoints, Executor executor, Runnable onRedundantDamage) {
     this.log = log;
     this.checkpoints = checkpoints;
     this.executor = executor;
+    this.onRedundantDamage = onRedundantDamage;
   }
 
   /**
@@ -123,6 +127,8 @@ final class IndexLoader {
               queue.getByteCount() < MemoryLimits.MAX_REPLAY_BYTES
                   ? batch
                   : log.createReference(batch));
+        } else if (index.covers(last) && !isIntact(bytes)) {
+          onRedundantDamage.run();
         }
       } catch (MalformedDataException e) {
         damageHandler.accept(last, e);
@@ -157,6 +163,15 @@ final class IndexLoader {
         consumer,
         isDone,
         executor);
+  }
+
+  static boolean isIntact(byte[] batch) {
+    try {
+      ByteReader.ofChecksummed(batch);
+      return true;
+    } catch (MalformedDataException e) {
+      return false;
+    }
   }
 
   static void applyBatch(IndexWriter index, Batch batch, RowBlock<Change> rows) {

@@ -5,7 +5,6 @@ import hometree.model.HometreeException;
 import hometree.model.Id;
 import hometree.model.RecordState;
 import hometree.model.VersionVector;
-import hometree.store.ByteReader;
 import hometree.store.KeyValueStore;
 import hometree.store.KeyValueStore.Mutation;
 import hometree.store.MalformedDataException;
@@ -48,6 +47,7 @@ final class ReplicaStorage {
   private List<Batch> orphanedBatches = List.of();
   private boolean wasDamagedAtStart;
   private long batchCountAtStart;
+  private volatile boolean hasRedundantDamage;
   private volatile VersionVector trimmedVector = VersionVector.EMPTY;
   private volatile @Nullable Manifest incompleteManifest;
 
@@ -56,13 +56,20 @@ final class ReplicaStorage {
     this.environment = environment;
     log = new ChangeLog(store);
     checkpoints = new CheckpointStore(store, this::reportDamage);
-    loader = new IndexLoader(log, checkpoints, environment.backgroundExecutor());
+    loader =
+        new IndexLoader(
+            log, checkpoints, environment.backgroundExecutor(), () -> hasRedundantDamage = true);
     images = new ImageKeeper(environment, checkpoints, loader);
   }
 
   /** Returns whether {@link #loadAtStart} had to leave out stored changes. */
   boolean wasDamagedAtStart() {
     return wasDamagedAtStart;
+  }
+
+  /** Returns whether a load has skipped a damaged log entry that is not yet trimmed. */
+  boolean hasRedundantDamage() {
+    return hasRedundantDamage;
   }
 
   /** Returns the intact batches that {@link #loadAtStart} could not apply. */
@@ -198,7 +205,7 @@ final class ReplicaStorage {
     Map<Long, Long> unconfirmedStreams = new HashMap<>();
     log.forEachEntry((last, bytes) -> {
       if (checkpoint != null && checkpoint.vector().covers(last)) {
-        boolean isConfirmed = heldByAll.covers(last) || !isIntact(bytes);
+        boolean isConfirmed = heldByAll.covers(last) || !IndexLoader.isIntact(bytes);
         (isConfirmed ? confirmed : unconfirmed).add(ChangeLog.createDeletion(last));
         byteCounts[isConfirmed ? 0 : 1] += bytes.length;
         if (!isConfirmed) {
@@ -219,6 +226,7 @@ final class ReplicaStorage {
     }
     store.write(confirmed, false);
     if (checkpoint != null) {
+      hasRedundantDamage = false;
       trimmedVector =
           unconfirmedStreams.isEmpty()
               ? checkpoint.vector()
@@ -260,15 +268,6 @@ final class ReplicaStorage {
     if (!live.getDigest().equals(stored.getDigest())) {
       throw table.reportDamage(
           "its digest is %s and the store's is %s".formatted(live.getDigest(), stored.getDigest()));
-    }
-  }
-
-  private static boolean isIntact(byte[] batch) {
-    try {
-      ByteReader.ofChecksummed(batch);
-      return true;
-    } catch (MalformedDataException e) {
-      return false;
     }
   }
 

@@ -5,9 +5,12 @@ import static hometree.replication.TestNetwork.createFileWriter;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hometree.model.Body;
+import hometree.model.Id;
 import hometree.model.RecordKey;
 import hometree.replication.TestNetwork.Device;
+import hometree.store.KeyValueStore;
 import hometree.store.index.RecordTable;
+import hometree.store.log.ChangeLog;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -36,6 +39,26 @@ class CompactorTest {
     assertThat(isPublishedAtAdoption).containsExactly(false);
     assertThat(device.replica.getGarbageRowCount()).isZero();
     assertThat(countFiles(device)).as("written during the preparation").isEqualTo(1);
+  }
+
+  @Test
+  void damagedLogEntryThatACheckpointCoversIsDeletedDuringBulkTraffic() {
+    Device device = network.start(0);
+    Id damaged = network.setNote(device, "n", "1");
+    device.replica.storage.writeCheckpoint(
+        device.replica.getSnapshot(), 1, Runnable::run, () -> {});
+    KeyValueStore store = TestNetwork.copyStore(device.replica.getStore());
+    store.putDurably(ChangeLog.createDeletion(damaged).key(), new byte[] {1, 2, 3, 4, 5});
+
+    Device restarted = network.start(0, store);
+    for (int second = 0; second < 3; second++) {
+      network.createFiles(restarted, Limits.DEFAULT.bulkChanges());
+      network.runFor(1000);
+    }
+
+    assertThat(restarted.replica.verify()).isEmpty();
+    assertThat(restarted.replica.getSnapshot().covers(damaged)).isTrue();
+    assertThat(restarted.replica.storage.hasRedundantDamage()).isFalse();
   }
 
   @Test
