@@ -23,8 +23,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One process's part of a run on separate machines: from its start to the end or a power loss. */
 public final class MachineRun {
-  /** The promised 60 s, and 15 s in case another machine was restarted after the load's end. */
-  private static final Duration OBSERVATION_TIME = Duration.ofSeconds(75);
+  /** The promised 60 s, and 40 s in case another machine was restarted after the load's end. */
+  private static final Duration OBSERVATION_TIME = Duration.ofSeconds(100);
 
   /** After every device's metadata: the first read after a wipe can make a new content version. */
   private static final Duration CONTENT_TIME = OBSERVATION_TIME.plusSeconds(20);
