@@ -66,16 +66,53 @@ The simulator ran on that commit plus `ScanEnvironment`, before the exceptions a
 Failing `FILES` seeds: 34 of 500 on the first complete build, then 135, 36 and 23 of 100,000. The steps include fixes and the oracle's exceptions.
 The last three runs used the same seeds, so fresh ones may fail more often.
 
-## Still failing on `4968949`
+## The failing seeds of `4968949`
 
-| Seeds | Failure |
-|---|---|
-| 2771, 5123, 24596, 24876, 33265, 45199, 55306, 63190, 87553, 87679, 92602, 98907, 99077 | An annotation does not follow. A1 holds up to that point. Of those examined, most are saves or moves just before a restore, reinstall or crash |
-| 39090, 41642, 57400, 65083, 71762, 82112, 91412 | An annotation lands on an unrelated entry: four files after swaps, three directories by their contents. Not diagnosed |
-| 27091 | A superseded note returns as a conflict. After damage to the log, `Salvager` writes edits again without waiting for an absent peer that has the originals. In an earlier run such a copy also won over a later removal |
-| 23300 | A removed volume stays listed. Not diagnosed |
-| 18935 | Fixed since. A damaged log entry that a checkpoint covers was deleted only after 5 s without bulk traffic, which this run never had. A single checkpoint request at start did not help. Now a checkpoint stays urgent until the entry is trimmed, and the seed passes with that patch |
-| `RECORDS` 71426 | After repeated damage to one store, the device starts without a record that its vector covers. Not diagnosed |
+They reproduce only on that commit. Each of these passes there with its fix applied as a patch:
+
+| Seeds | Fault | Fix |
+|---|---|---|
+| 41642 | A pass failed after it had listed a swap, so the next sweep skipped those directories | They count as unlisted again. A crash still forgets that |
+| 71762 | A rotation followed the search for replaced inodes | Up to three searches while a replaced name keeps changing |
+| 65083 | A candidate matched by an earlier name and was never hashed | Every retained name requests the digest |
+| 91412, and 721 on `85ca38b` | After a clock was set back, an old deletion or rename to a backup counted as recent | The time windows have both ends |
+| 82112 | The outdated sample of a replaced directory matched another directory | No match under another name once a later member has had the path |
+| 57400 | An mtime of 38.834 s passed for a copy of 39.000 s. The previous fix did not cover it | Under another name, only the copy's mtime may be rounded |
+| 2771, 63190 | The backup was listed first, and its pending edit prevented the ID's return to the name | The name is checked again |
+| 98907, 99077 | The copy of a backup matched at the last path, which hid the original path | The original path is tried first |
+| 87679, 92602 | A copy on a device whose clock is ahead looked like the target of a move | It is none if the inode is now an editor's backup, or if the digests differ |
+| 87553 | An offline device's outdated sample won a conflict | Every leaf is matched |
+| 23300 | `volume remove` only detached a volume that the reinstalled device had not claimed yet | A retired host does not prevent the removal |
+| 18935 | A damaged log entry that a checkpoint covers was deleted only after 5 s without bulk traffic, which this run never had. A single checkpoint request at start did not help | A checkpoint stays urgent until the entry is trimmed |
+| `RECORDS` 71426 | An installation with a damaged manifest stayed in the store, and a later transfer revived it | It is no longer revived |
+
+## Still failing
+
+With most of these fixes, 10,000 new `FILES` seeds had three failures: 100347, which has the symptom of 18935, and the last two rows.
+Those two ran just before `29c71e1`. The other rows are seeds of `4968949`.
+
+| Seed | Promise | Cause |
+|---|---|---|
+| 39090 | A3, unrelated | An emptied directory keeps its sample. Its only file later moved into another new directory, which matched |
+| 24876 | A3, follows | One half of a swap was outside the tree, so it counted as a save. `AssumedSaves` corrected that 55 s later, and moved the ID with the notes written since |
+| 24596 | A3, follows | A restored device deleted a directory under its earlier name, which changed the last path of a saved file in it |
+| 5123 | A3, follows | An empty directory was replaced. Probably its copy on a device whose clock is ahead looks like the target of a move |
+| 33265 | A3, follows | Without notifications or birth times, a directory was renamed and a file in it saved before the next scan |
+| 45199 | A3, follows | A directory existed for 115 ms and was annotated before its files were listed, so it has no sample |
+| 55306 | A3, follows | A restored device annotated an ID that had moved, unhashed, to another name and mtime. No evidence exists |
+| 27091 | A2 | After damage to the log, a salvaged edit returns as a losing conflict. Waiting for the absent peer that has the original would hide acknowledged edits |
+| 103037 | A3, follows | The damaged log entry was the anchor. `Salvager` wrote the note again without one, and the file moved to another device |
+| 104275 | A3, follows | An annotated directory was replaced by a copy that was 11 s old and lost a file meanwhile. Not diagnosed |
+
+## The exceptions are wider than their reasons
+
+| Exception | What it also excuses | Seeds of 1,500 that fail without that part |
+|---|---|---|
+| A lost inode in a swap | Hashed content, which should outrank the path. The two files also stay related for the whole run | 8 (the digest only) |
+| A clock jump | A save that never vacates the path, and after a backward jump every later round | 1 (the save only) |
+| A restored state directory | An annotation on any file that ever took over the path, even days later | Not measured |
+| A detached family | Every later move of every member, even a plain rename, and even if the request failed | Not measured |
+| A vacant path beside a new copy | Any related entry that changed in two rounds, whatever its content | Not measured |
 
 ## A seed that did not replay
 
