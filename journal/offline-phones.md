@@ -41,7 +41,11 @@ The slowdown does not apply to workers, so much of that last gain would not appe
 
 **C** tried gzip level 4, which gained nothing and was reverted. It kept two workers instead of three, and less work at the page's start; neither gain is beyond the noise.
 
-Only the goal for storage is met. The link alone needs 39 s for the first sync, and the download does not overlap the derivation. Half of the
+**D**, the current code: thread dumps showed that the first derivation was waiting for a lock, not compressing. Each batch scanned the whole folder for its Live Photos,
+because the order by name hash was not sorted yet. Sorting it first cut the device's part to 12.6 s and the first sync to 54.8 s. In that run, 300,000 changes
+took 10.7 s and the first page 1.2 to 1.5 s, and the peak resident size was 383 to 405 MB.
+
+The goals for storage and, in one run, for the first sync are met; the others are missed. The link alone needs 39 s for the first sync, and the download does not overlap the derivation. Half of the
 first page is loading unbundled modules. A stored order by date would remove the sort.
 
 ## Never going back

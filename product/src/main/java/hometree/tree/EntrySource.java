@@ -157,6 +157,10 @@ final class EntrySource implements PageSource<Entry> {
     Listing listing = contents.listing();
     if (listing != null) {
       SortedRows sorted = listing.sortRows(RowOrder.NAME);
+      if (!listing.isDirectory() && listing.canCache(RowOrder.NAME_HASH)) {
+        // Without this order, each batch scans the whole listing for its Live Photos.
+        listing.sortRows(RowOrder.NAME_HASH);
+      }
       ListingNames names = contents.getNames(listing);
       int start = Math.max(0, offset - subfolders.size());
       batches =
