@@ -41,6 +41,13 @@ overwrites x264's own user data instead.
 
 ## Sidecars
 
-A photo probes up to 9 sidecar names with `statx`; only the 3 XMP names if it has an embedded date. Listing the directory instead
-would be quadratic over the jobs of a large directory. A new sidecar flags the photos that it describes. Jobs are recorded in the
+A photo probes up to 9 sidecar names with `statx`; only the 3 XMP names if it has an embedded date. It probes nothing in a directory whose
+records include no sidecar, but that test would be quadratic over the jobs of a very large directory, which always probes.
+ A new sidecar flags the photos that it describes. Jobs are recorded in the
 order of their start, because otherwise a slow job that probed before the sidecar existed would clear the new flag.
+
+## What it costs
+
+With a warm cache the pass is slower than the 58 µs suggested. On 500,000 files it went from 1.8 s at `3b34ae3` to 7 to 9 s. The guess was that the probes
+caused most of that. Skipping them, for 100,000 media files in a new process on 4 busy cores, changed 6.7, 8.1 and 5.7 s to 5.1, 5.4 and 5.3 s. Only system
+time fell; the 13 s of user time remain and were not profiled.

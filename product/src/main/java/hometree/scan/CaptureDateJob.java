@@ -15,6 +15,7 @@ import hometree.scan.disk.VolumeFileSystem.OpenFile;
 import hometree.scan.disk.VolumePath;
 import hometree.store.index.ReplicaSnapshot;
 import hometree.tree.column.Kind;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -31,6 +32,11 @@ import org.slf4j.LoggerFactory;
 /** Reads the capture dates of some files on a worker thread, opening each directory once. */
 final class CaptureDateJob {
   private static final Logger logger = LoggerFactory.getLogger(CaptureDateJob.class);
+
+  /**
+   * In a larger directory, probing the disk for sidecars costs a job less than reading all names.
+   */
+  private static final int MAX_LISTED_ENTRIES = 16_384;
 
   /** A date, or null if the file has none; and the status that the file had after the read. */
   record Reading(FileStatus status, @Nullable CaptureDate date) {}
@@ -50,9 +56,12 @@ final class CaptureDateJob {
   boolean isFinished;
 
   private final ScanContext context;
+  private final Set<Id> largeDirectories;
 
-  CaptureDateJob(ScanContext context) {
+  /** All jobs share {@code largeDirectories}, so that only one of them lists each. */
+  CaptureDateJob(ScanContext context, Set<Id> largeDirectories) {
     this.context = context;
+    this.largeDirectories = largeDirectories;
   }
 
   /** Adds a result for each of {@code files} that is live, until the thread is interrupted. */
@@ -95,10 +104,11 @@ final class CaptureDateJob {
     if (path == null || Thread.currentThread().isInterrupted()) {
       return;
     }
+    boolean mayHaveSidecars = mayHaveSidecars(id);
     CaptureDateReader reader =
         new CaptureDateReader(
             context.getSnapshot().getHousehold().timeZone(),
-            name -> readSidecar(path.resolve(FileName.of(name))));
+            name -> mayHaveSidecars ? readSidecar(path.resolve(FileName.of(name))) : null);
     try (OpenDirectory directory = context.fileSystem().openDirectory(path)) {
       for (Revision revision : revisions) {
         results.add(new Result(revision, path, readFile(reader, path, directory, revision.body())));
@@ -107,6 +117,22 @@ final class CaptureDateJob {
       logger.debug("cannot read the capture dates in {}", path, e);
       revisions.forEach(revision -> results.add(new Result(revision, path, null)));
     }
+  }
+
+  /** A sidecar that is recorded in {@code directory} later requests its files' dates again. */
+  private boolean mayHaveSidecars(Id directory) {
+    if (largeDirectories.contains(directory)) {
+      return true;
+    }
+    ReplicaSnapshot snapshot = context.getSnapshot();
+    IntList rows = Records.listChildRows(snapshot, directory);
+    if (rows.size() > MAX_LISTED_ENTRIES) {
+      largeDirectories.add(directory);
+      return true;
+    }
+    return rows.intStream()
+        .mapToObj(row -> new FileName(snapshot.getTable().readData(row)).toString())
+        .anyMatch(Sidecars::isSidecarName);
   }
 
   private @Nullable Reading readFile(

@@ -19,6 +19,8 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +40,7 @@ final class CaptureDatePass implements AutoCloseable {
   private final Executor scannerThread;
   private final ScanEnvironment.WorkerPool workers;
   private final CaptureDateVersion version;
+  private final Set<Id> largeDirectories = ConcurrentHashMap.newKeySet();
 
   /** Recorded in this order, so that a reading never clears the flag that a later sidecar set. */
   private final Queue<CaptureDateJob> openJobs = new ArrayDeque<>();
@@ -66,7 +69,7 @@ final class CaptureDatePass implements AutoCloseable {
     version.requestOutdatedDates(this::requestDate);
     while (openJobs.size() < MAX_OPEN_JOBS && context.baselines().hasQueuedCaptureDates()) {
       List<Id> files = context.baselines().takeCaptureDateRequests(FILES_PER_JOB);
-      CaptureDateJob job = new CaptureDateJob(context);
+      CaptureDateJob job = new CaptureDateJob(context, largeDirectories);
       openJobs.add(job);
       workers.execute(() -> runJob(job, files));
     }
