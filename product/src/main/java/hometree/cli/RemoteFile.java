@@ -122,16 +122,27 @@ final class RemoteFile implements MountSource.OpenFile {
   private void requestRange(long position) {
     close();
     request.withHeader("Range", "bytes=" + position + "-").withHeader("If-Range", entityTag);
-    HttpURLConnection rangeResponse = client.openResponse(request);
+    // The entity tag is the content version, which the device can refuse without asking the owner.
+    request.withParameter("revision", entityTag.replace("\"", ""));
+    HttpURLConnection rangeResponse;
+    try {
+      rangeResponse = client.openResponse(request);
+    } catch (CommandException e) {
+      throw e.hasCode(ErrorCode.REVISION_CHANGED) ? createChangeError() : e;
+    }
     if (!entityTag.equals(rangeResponse.getHeaderField("ETag"))
         || rangeResponse.getContentLengthLong() != size - position) {
       rangeResponse.disconnect();
-      throw CommandException.ofProblem(
-          ErrorCode.REVISION_CHANGED.getWireName(),
-          "cannot read " + path + ": it changed during the transfer; try again");
+      throw createChangeError();
     }
     response = rangeResponse;
     responsePosition = position;
+  }
+
+  private CommandException createChangeError() {
+    return CommandException.ofProblem(
+        ErrorCode.REVISION_CHANGED.getWireName(),
+        "cannot read " + path + ": it changed during the transfer; try again");
   }
 
   @Override

@@ -101,7 +101,8 @@ final class FileOpener {
     Id version = known == null ? revision : known.contentVersion();
     Revision current = file.revision();
     // A revision that this replica has not yet received may be one that the owner has named.
-    if (version.equals(current.contentVersion()) || !snapshot.covers(revision)) {
+    if ((version.equals(current.contentVersion()) || !snapshot.covers(revision))
+        && !remoteFiles.wasJustReplaced(version)) {
       OpenedFile opened = openNewest(file, firstPosition, deadline);
       current = opened.revision();
       if (current.id().equals(revision) || current.contentVersion().equals(version)) {
@@ -118,8 +119,9 @@ final class FileOpener {
     }
     throw new HometreeException(
         ErrorCode.REVISION_CHANGED,
-        "revision %s is not the current revision %s; read it again without a revision"
-            .formatted(revision, current.id()));
+        "revision %s is not the current revision%s; read it again without a revision"
+            .formatted(
+                revision, version.equals(current.contentVersion()) ? "" : " " + current.id()));
   }
 
   private @Nullable Revision findRevision(ReplicaSnapshot snapshot, ListedFile file, Id revision) {

@@ -9,9 +9,9 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The files whose transfer has just failed for lack of a source. HTTP cannot report the cause in
- * the middle of a response, so the client asks for the rest, and that request must not wait for the
- * silent owner a second time. Thread-safe.
+ * The files or versions whose transfer has just failed. HTTP cannot report the cause in the middle
+ * of a response, so the client asks for the rest, and that request must not wait for the owner a
+ * second time. Thread-safe.
  */
 final class RecentRefusals {
   private static final Duration RETENTION = Duration.ofSeconds(1);
@@ -19,19 +19,23 @@ final class RecentRefusals {
   private record Refusal(HometreeException error, long refusedNanos) {}
 
   private final LongSupplier nanoClock;
-  private final Map<Id, Refusal> refusalsByFile = new ConcurrentHashMap<>();
+  private final Map<Id, Refusal> refusalsById = new ConcurrentHashMap<>();
 
   RecentRefusals(LongSupplier nanoClock) {
     this.nanoClock = nanoClock;
   }
 
-  void addRefusal(Id file, HometreeException error) {
-    refusalsByFile.values().removeIf(this::isExpired);
-    refusalsByFile.put(file, new Refusal(error, nanoClock.getAsLong()));
+  RecentRefusals createEmptyCopy() {
+    return new RecentRefusals(nanoClock);
   }
 
-  @Nullable HometreeException findRefusal(Id file) {
-    Refusal refusal = refusalsByFile.get(file);
+  void addRefusal(Id id, HometreeException error) {
+    refusalsById.values().removeIf(this::isExpired);
+    refusalsById.put(id, new Refusal(error, nanoClock.getAsLong()));
+  }
+
+  @Nullable HometreeException findRefusal(Id id) {
+    Refusal refusal = refusalsById.get(id);
     return refusal == null || isExpired(refusal) ? null : refusal.error();
   }
 

@@ -8,6 +8,7 @@ import hometree.content.cache.ContentKey;
 import hometree.model.DeviceId;
 import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
+import hometree.model.Id;
 import hometree.model.Revision;
 import hometree.store.ByteReader;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,9 @@ final class RemoteFiles {
   private final Reachability reachability;
   private final RecentRefusals recentRefusals;
 
+  /** By content version. */
+  private final RecentRefusals recentChanges;
+
   RemoteFiles(
       ConnectionPool pool,
       ContentCache cache,
@@ -31,6 +35,7 @@ final class RemoteFiles {
     this.cache = cache;
     this.reachability = reachability;
     this.recentRefusals = recentRefusals;
+    this.recentChanges = recentRefusals.createEmptyCopy();
   }
 
   /** Opens the owner's current revision or, if the owner is unreachable, the listed one. */
@@ -73,7 +78,14 @@ final class RemoteFiles {
   void recordFailure(ListedFile file, HometreeException error) {
     if (error.getCode() == ErrorCode.OWNER_UNREACHABLE) {
       recentRefusals.addRefusal(file.getKey().file(), error);
+    } else if (error.getCode() == ErrorCode.REVISION_CHANGED) {
+      recentChanges.addRefusal(file.revision().contentVersion(), error);
     }
+  }
+
+  /** Returns whether an owner has just ended a transfer because {@code version} was replaced. */
+  boolean wasJustReplaced(Id version) {
+    return recentChanges.findRefusal(version) != null;
   }
 
   /** Opens the revision that the owner has named, or from a holder the listed one. */

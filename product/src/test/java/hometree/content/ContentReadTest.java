@@ -158,6 +158,22 @@ class ContentReadTest extends ContentTestBase {
   }
 
   @Test
+  void changeDuringATransferIsRepeatedWithoutTheOwner() {
+    Id file = publishFile("a", OLD_BYTES);
+    ContentHandle handle = laptop.openFile(file);
+    Id version = handle.getRevision().contentVersion();
+    nas.closeStreams();
+    nas.volume.overwriteFile(file, NEW_BYTES);
+    assertFailure(() -> readAll(handle), REVISION_CHANGED, "/file");
+
+    nas.frozen = true;
+    assertFailure(
+        () -> laptop.content.open(new ReadRequest(file, "/file", version, 0)),
+        REVISION_CHANGED,
+        "/file");
+  }
+
+  @Test
   void refusalOfATransferIsRepeatedWithoutWaitingUntilTheOwnerIsHeard() {
     Id file = publishFile("a", OLD_BYTES);
     ContentHandle handle = laptop.openFile(file);
