@@ -48,6 +48,21 @@ class BrowsingIT extends WebPageFixture {
   }
 
   @Test
+  void previewsASharedExtensionByItsContent() throws IOException {
+    Path video = getDirectory("shared").resolve("2.webm");
+    SampleMedia.writeVideo(video);
+    Files.move(video, video.resolveSibling("2.ts"));
+    browser.openPath(addNasVolume("shared", Map.of("1.mts", "export {};")));
+    browser.waitForExactTexts(".entry-name", "1.mts", "2.ts");
+
+    browser.typeKeys("#entries", Keys.HOME, Keys.ENTER);
+    browser.waitForExactTexts(".text-viewer", "export {};");
+    browser.pressKeys(Keys.ARROW_RIGHT);
+    browser.waitForExpression(
+        "document.querySelector('video')?.videoWidth === " + SampleMedia.VIDEO_WIDTH);
+  }
+
+  @Test
   void previewsEachMediaType() throws IOException {
     Path media = getDirectory("media");
     SampleMedia.writePhoto(media.resolve("1.jpg"));
