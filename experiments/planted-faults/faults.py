@@ -105,7 +105,7 @@ IDENTITY_FAULTS = {
     "hash-no-annotated-file": Fault(
         "scan/ScannedDisks.java", "digestRequester.accept(file);", "", SIMULATE_FILES),
     "take-unnotified-rename-for-save": Fault(
-        "scan/Pass.java", "mayMissMoves && !hasSearchedReplacedInodes", "false", SIMULATE_FILES),
+        "scan/Pass.java", "if (mayMissMoves &&", "if (false &&", SIMULATE_FILES),
     "trust-reused-inode": Fault(
         "platform/disk/InodeAttributes.java", "if (!isDirectory && (birthNanos == 0 || !hasStableInode))",
         "if (!isDirectory) { identity = combine(inode, 1); } if (false)", SIMULATE_FILES),
