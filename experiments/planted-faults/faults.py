@@ -71,7 +71,8 @@ PROMISE_FAULTS = {
         "java.util.concurrent.locks.LockSupport.parkNanos(3_000_000_000L);"
         " throw reachability.createRefusal(file, ownerRefusal);", CHECK),
     "acknowledge-without-waiting": Fault(
-        "tree/ReplicaEditor.java", "replica.write(transaction -> {", "replica.submit(transaction -> {", CHECK),
+        "tree/ReplicaEditor.java", "runTransaction(transaction -> { action.accept(transaction);",
+        "replica.submit(transaction -> { action.accept(transaction);", CHECK),
     "ignore-session-token": Fault(
         "api/Dispatcher.java", "sessions.awaitReadable(requestToken, allowStale);",
         "sessions.awaitReadable(null, allowStale);", CHECK),
