@@ -73,3 +73,20 @@ used its own harness; the newer one adds about 0.5 ms less to a request.
 | A phone's peak resident memory, MiB | 1,483 (1,481–1,487) | **1,051** (1,049–1,073) |
 
 The one loss falls in the seconds after a backlog, when devices compact and store their index.
+
+## `bfc5489` against `9e3c914`
+
+One idle machine with 32 cores, alternating with release 0.1.0 (`9e3c914`), three runs each. The release's runs were not verified. Each commit used its own
+harness, and only the release's includes the harness's own collection pauses in its latencies.
+
+| Median (worst) | 0.1.0 | `bfc5489` |
+|---|---|---|
+| T1, s | 1.25 (1.74) | **1.05** (1.14) |
+| T4 on a fast link, s | **6.0** (7.2) | 6.4 (7.2) |
+| T4 at 20 Mbit/s, s | 16.6 (17.3) | **14.6** (15.1) |
+| T5, p99 of an edit: paced; at full speed, ms | **42** (56); 105 (122) | 128 (168); 97 (167) |
+| T6 during T1, p99 on computers; on phones, ms | 47 (79); 66 (81) | **29** (42); **28** (174) |
+| T6 during the full-speed crawl, the same | **29** (32); **54** (73) | 39 (43); 74 (75) |
+| T10 on a phone, s | 2.59 (2.84) | **1.82** (2.15) |
+
+![The three failures of scale against the targets of that time](scale.svg)
