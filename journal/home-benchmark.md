@@ -87,4 +87,6 @@ One machine with 8 cores per row, 4 devices, 3 million files; the builds ran one
 | T10, laptop; phone, s (only the newer run had `t7` before it) | 1.3 to 1.6; 2.1 to 2.5 | 2.3 to 2.7; 3.9 to 4.1 |
 | Copies that a laptop on Wi-Fi uploads, on separate machines | 1.0 to 1.9 | 1.7 to 2.5 |
 
+Repeated without `t7`, T10 took 1.8 to 2.0 s on the laptop and 2.8 to 4.0 s on the phone. At `45ff29c`, which probes for fewer sidecars, T9 with capture dates took 10.3 to 13.9 s.
+
 Not measured on home links: real files, discovery, changed addresses, shared Wi-Fi airtime, a slow NAS disk, the phones' memory cap, 32 devices and Syncthing.
