@@ -1,7 +1,66 @@
 # The final check
 
-Three independent rounds of the check of [P1 to P4](../docs/promises.md). No run showed a lost write, wrong bytes or a listing that went back.
-**The last three runs, on `bfc5489`, passed.** One did so by only 5 s, because its phones' links were full.
+Four independent rounds of the check of [the promises](../docs/promises.md). No run showed a lost write, wrong bytes or a listing that went back.
+**The last run, on `6db7cee`, missed two deadlines:** one error came after 3.16 s instead of 3, and the tree last changed after 81 s instead of 60.
+
+## Fourth round
+
+The household and the load are the third round's, with 12,000-byte notes. Links now had delay, jitter and loss, and the rules for failed reads are stricter.
+
+| Devices | Rate | Round trip, plus jitter | Loss each way |
+|---|---|---|---|
+| 4 wired | 1 Gbit/s | No added delay | None |
+| 4 on Wi-Fi | 150 Mbit/s each | 6 to 10 ms, plus up to 10 | 0.1 to 0.3% |
+| 6 phones | 20 Mbit/s each | 20 to 40 ms, plus up to 20 | 0.3 to 1% |
+
+Runs 2 to 4 share one seed and schedule: 23 power losses (once of all 14), 4 restores, 2 wipes, 3 freezes and 5 partitions. A power loss took about 6 s to apply,
+so the last restart came 20 to 22 s after the load. A phone was thus wiped within 7 s of the load's end, and another restored after it.
+
+| Promise | Checked by | On `6db7cee` |
+|---|---|---|
+| P1: a saved change is never lost; losers are kept | 23,297 writes in all 14 final states; one more was only on a destroyed disk | Held |
+| P2: a cut-off device lists everything; no wrong bytes | 12,214 reads of 1.29 GB, 4,853 of them through the mount | Held |
+| P2: a read fails only for a cause, and within 3 s | Every failure; at most 2.4 s for a disconnected owner | **One error after 3.16 s** |
+| P3: order, snapshots, no going back | 33,535 listings through the API, 5,200 through WebDAV, 6,948 through the mount | Held |
+| P4: all devices agree, and match the disks | 61,483 paths, and 3.1 million files by hash | Held |
+| P4: within 60 s | Status, digest and session token | **Changes after 61 and 81 s** |
+| A1 to A4 | `check files`, 14 seeds, each on one machine; 28 more on the code of run 3 | Held |
+
+| Run | Code | Writes; listings; reads | Last change after | Result |
+|---|---|---|---|---|
+| 1, without faults | `b5a2b1c` | 27,201; 53,136; 17,235 | 15.9 s | 8 final reads failed, because the checker had stopped their owners |
+| 2 | `5eafd4b` | 24,465; 47,063; 12,114 | At least 62.3 s | P4 failed; one error after 3.07 s |
+| 3 | `8c0b295` and the first two fixes | 23,237; 45,309; 11,204 | At least 56.1 s | P4 failed: the final readings began before that change. One error after 3.79 s |
+| 4 | `6db7cee` | 23,297; 45,683; 12,214 | 81.0 s | P4 failed; one error after 3.16 s |
+
+One further run ended before its load, because the harness held the UDP port that devices now need.
+
+### Findings
+
+| Run | Finding | State |
+|---|---|---|
+| 2 | Recovering phones changed their source three and four times, and started from the first chunk each time. A new source was measured during slow start, and beside its predecessor's responses | Improved: the first interval needs a quarter of the rate, and discarded responses count. At most one change since, which costs 4 s instead of 7 to 12. The two were not measured apart |
+| 2 | A stalled stream was replaced after 3 s, so a change of its file could not be reported within 3 s | Fixed: 1.8 s |
+| 3 | The device ended a response after 2.65 s. The mount's request for the rest took another 1.1 s, to learn the cause from the owner | Fixed: it names the content version, which the device refuses by itself |
+| 4 | `ESTALE` in a phone's mount 3.16 s after its last block, while its connections reopened after the total partition | **Open.** The device ended the response after at most 1.9 s; the rest was not traced. A client of the mount sees progress only per 128 KiB |
+| 4 | The wiped phone was ready 71 s after its wipe, and the restored one after 63 s. All 14 had one digest 53 s after the last restart. Two more changes followed, each of which reached all 14 within 0.3 s | **Open.** They look like new writes of a recovered phone's date pass or hashing, but were not identified. The rule was not relaxed |
+
+The simulator's `RECORDS` seed 71426 was a real loss: a transfer made a checkpoint with a damaged manifest readable again, with filtered chunks. `be87ec0` fixes it.
+
+### Changes to the checker
+
+| Change | Why | Strictness |
+|---|---|---|
+| Devices exit 75 s after the final reads begin, not 30 | Run 1 | No rule changed. Read by someone else |
+| The synthetic listing has `show:copies` | A search now lists copies once | As before |
+| Final states are observed for 100 s, not 75 | In run 3 the observation ended 54 s after the last restart | Stricter: the change after 81 s would have been missed. Not read by anyone else |
+| In the fault record, a power loss ends when the device listens again | At first it ended with the restart command, so in run 3 a slow read from a holder seemed to wait out a disconnection | It removes that one report. Not read by anyone else |
+
+### Not covered
+
+- Files were not moved, copied or trashed between separate machines, and the offline page was not under load.
+- Outages lasted seconds, not 10 minutes. Only BBR was used, Wi-Fi was not shared, the NAS had 8 cores and a fast disk, and most files were synthetic.
+- The limits of the third round still apply, apart from its last.
 
 ## Third round
 

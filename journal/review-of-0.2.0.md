@@ -43,6 +43,7 @@ The transitions now replicate, and a member with a newer database replaces them.
 | `ReferenceTree` | As strict, with the new rules derived independently. It has no `rule` property and no deletion that saw a link; only examples test those |
 | `MultipleHostsTest.ambiguousCopiesInheritNothing` | Removed, because both copies now share the annotations |
 | `ReleasedStateTest.scansTheSameDisksWithoutChanges` | **Narrower.** The scanner is held to the same result, but hashing is left out, and on a copied disk it writes a new content version |
+| `GuardTest` | Two more public routes: the service worker and the authority's certificate |
 | The simulator with a damaged index | A new fault. That device's own listings are exempt until its repair |
 
 The oracle of A1 to A4 is new. A1 has no exemption for lack of evidence. A3 requires an annotation to follow only if some evidence outlasted the round,
