@@ -39,11 +39,13 @@ final class EntryMatcher {
       return;
     }
     Revision winner = Records.findWinner(context.getSnapshot(), id);
+    // Without a baseline, only the other changed files of a crawl can reveal a swap.
+    boolean mayBeSwapped = recursive && status.type() == RecordType.FILE;
     if (winner == null || !winner.id().equals(revision) || context.batch().isPending(id)) {
       findings.addRecheck(entry);
     } else if ((baseline != null && baseline.identity() == status.identity())
         || (baseline == null
-            ? isCopyOf(winner, status) || !isKnownInode(status)
+            ? isCopyOf(winner, status) || !(mayBeSwapped || isKnownInode(status))
             : isCopyOf(winner, status) && !isKnownInode(status))) {
       recorder.recordEntry(entry, winner, recursive);
     } else {

@@ -212,7 +212,7 @@ final class MoveDetector {
     return !matches.isEmpty();
   }
 
-  private static boolean hasSizeAndTime(Body body, FileStatus status) {
+  static boolean hasSizeAndTime(Body body, FileStatus status) {
     return body.size() == status.size() && body.modifiedMillis() == status.modifiedMillis();
   }
 

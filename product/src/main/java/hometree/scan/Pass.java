@@ -107,6 +107,7 @@ final class Pass {
     this.isFull = kind == Kind.FULL || kind == Kind.ACCEPTING;
     lastSearchNanos = context.environment().getMonotonicNanos();
     firstChangeNanos = lastSearchNanos;
+    context.clockHistory().recordReading(context.environment());
     EntryRecorder recorder = new EntryRecorder(context, findings, kind == Kind.ACCEPTING);
     MoveDetector moves = new MoveDetector(context);
     matcher = new EntryMatcher(context, findings, recorder, moves);

@@ -1,12 +1,17 @@
 package hometree.scan;
 
+import hometree.model.Body;
 import hometree.model.Id;
 import hometree.model.Revision;
 import hometree.scan.Findings.Replacement;
 import hometree.scan.disk.FileName;
 import hometree.scan.disk.FileStatus;
 import hometree.scan.disk.VolumePath;
+import hometree.scan.identity.BackupNames;
+import hometree.scan.identity.EntryHistory;
 import hometree.store.index.RecordTable;
+import hometree.store.index.ReplicaSnapshot;
+import hometree.tree.column.Digests;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -17,6 +22,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /**
  * Settles the names that got another inode, once the pass has seen where the old inodes went. IDs
@@ -28,6 +34,7 @@ final class ReplacementResolver {
   private final Findings findings;
   private final MoveDetector moves;
   private final EntryRecorder recorder;
+  private final long passStartMillis;
 
   ReplacementResolver(
       ScanContext context, Findings findings, MoveDetector moves, EntryRecorder recorder) {
@@ -35,6 +42,7 @@ final class ReplacementResolver {
     this.findings = findings;
     this.moves = moves;
     this.recorder = recorder;
+    passStartMillis = context.environment().getWallClockMillis();
   }
 
   void resolveReplacements() {
@@ -64,7 +72,56 @@ final class ReplacementResolver {
         savedNames.add(replacement);
       }
     }
-    savedNames.forEach(this::keepName);
+    // Decided before any save is recorded, which would change the size and mtime of its record.
+    Map<Boolean, List<Replacement>> byContentMoved =
+        savedNames.stream()
+            .collect(Collectors.partitioningBy(saved -> mayHaveMovedContent(saved, replacements)));
+    byContentMoved.getOrDefault(true, List.of()).forEach(this::releaseName);
+    byContentMoved.getOrDefault(false, List.of()).forEach(this::keepName);
+  }
+
+  /**
+   * Returns whether a hashed file, whose inode is unknown or was replaced with its directory, has
+   * its size and mtime at another replaced name or at a new sibling.
+   */
+  private boolean mayHaveMovedContent(Replacement saved, List<Replacement> replacements) {
+    ReplicaSnapshot snapshot = context.getSnapshot();
+    Id id = saved.known();
+    Revision winner = Records.findLiveWinner(snapshot, id);
+    boolean hasBaseline = context.baselines().find(id) != null;
+    if (winner == null
+        || (hasBaseline && !saved.entry().directory().isCopy)
+        || !Records.isComponentMember(snapshot, id)
+        || Digests.findDigest(snapshot, id, winner.contentVersion()) == null
+        || context.batch().isPending(id)
+        || MoveDetector.hasSizeAndTime(winner.body(), saved.entry().status())) {
+      return false;
+    }
+    // Without a baseline, a file beside its new copy may have been overwritten in place.
+    return (hasBaseline && hasNewSiblingCopy(winner.body()))
+        || replacements.stream()
+            .map(Replacement::entry)
+            .anyMatch(other ->
+                MoveDetector.hasSizeAndTime(winner.body(), other.status())
+                    && !BackupNames.isBackupName(other.name().bytes()));
+  }
+
+  private boolean hasNewSiblingCopy(Body file) {
+    ReplicaSnapshot snapshot = context.getSnapshot();
+    RecordTable table = snapshot.getTable();
+    return Records.listChildRows(snapshot, file.parent())
+        .intStream()
+        .anyMatch(row ->
+            table.getSize(row) == file.size()
+                && table.getModifiedMillis(row) == file.modifiedMillis()
+                && !BackupNames.isBackupName(table.readData(row))
+                && EntryHistory.readFrom(table, row).hasAppearedSince(passStartMillis));
+  }
+
+  /** Deletes the record, so that its edge is matched by digest first and only then by path. */
+  private void releaseName(Replacement replacement) {
+    MissingEntries.deleteSubtree(context, replacement.known());
+    findings.addRecheck(replacement.entry());
   }
 
   /** Returns each name once, as the disk and the records have it now; a free name has no ID. */

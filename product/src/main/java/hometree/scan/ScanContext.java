@@ -30,6 +30,7 @@ record ScanContext(
     VolumeGuard guard,
     BaselineTable baselines,
     IdentityService identities,
+    WallClockHistory clockHistory,
     AssumedSaves assumedSaves,
     EditBatch batch,
     DirtyPaths dirtyPaths,

@@ -41,7 +41,7 @@ final class TemporaryFiles {
             || !history.isRecordedNoLaterThan(
                 EntryHistory.readFrom(table, snapshot.findRow(target.key()))))
         && history.hasAppearedSince(
-            context.environment().getWallClockMillis() - EntryHistory.MOVE_WINDOW_MILLIS);
+            context.clockHistory().computeMoveWindowStartMillis(context.environment()));
   }
 
   /** Returns whether a backup name of {@code original} has the inode {@code identity}. */

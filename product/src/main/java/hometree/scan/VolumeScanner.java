@@ -86,6 +86,7 @@ final class VolumeScanner implements AutoCloseable {
             guard,
             baselines,
             identities,
+            new WallClockHistory(),
             new AssumedSaves(),
             batch,
             dirtyPaths,

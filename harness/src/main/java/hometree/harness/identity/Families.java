@@ -14,6 +14,7 @@ final class Families {
   private final Map<LogicalEntry, LogicalEntry> parents = new HashMap<>();
   private final Set<LogicalEntry> changedRepresentatives = new HashSet<>();
   private final List<LogicalEntry> detachedEntries = new ArrayList<>();
+  private final List<LogicalEntry> newlyDetachedEntries = new ArrayList<>();
   private final List<LogicalEntry> linkedFiles = new ArrayList<>();
   private final Set<LogicalEntry> newlyLinkedFiles = new HashSet<>();
   private final Map<Integer, List<Pair>> pathPairsByDevice = new HashMap<>();
@@ -34,20 +35,15 @@ final class Families {
   /** Notes a path that passes from one to the other, which only their inodes tell from a save. */
   void addSharedPath(LogicalEntry first, LogicalEntry second) {
     pathPairs.add(new Pair(first, second));
-    addReusedPath(first, second);
-    mergeDuePairs();
-  }
-
-  /** Notes a path that passes from one to the other, which a scanner that saw both can tell. */
-  void addReusedPath(LogicalEntry first, LogicalEntry second) {
     pathPairsByDevice
         .computeIfAbsent(second.getRoot().device, _ -> new ArrayList<>())
         .add(new Pair(first, second));
+    mergeDuePairs();
   }
 
   /**
-   * Notes that {@code device} may see every path that has ever changed hands as saved, and every
-   * link as new.
+   * Notes that {@code device} may see every past swap and rotation as a save, and every link as
+   * new.
    */
   void reopenSharedPaths(int device) {
     linkedFiles.stream()
@@ -71,6 +67,12 @@ final class Families {
 
   void markDetached(LogicalEntry entry) {
     detachedEntries.add(entry);
+    newlyDetachedEntries.add(entry);
+  }
+
+  /** Returns whether a detachment in this round may have removed values from the family. */
+  boolean hasNewDetachment(LogicalEntry entry) {
+    return newlyDetachedEntries.stream().anyMatch(detached -> areRelated(detached, entry));
   }
 
   /** Returns whether a person has forbidden the scanners to connect some IDs of the family. */
@@ -84,9 +86,19 @@ final class Families {
 
   /** Returns whether a scanner may have given the ID of {@code entry} to another in this round. */
   boolean isAmbiguous(LogicalEntry entry) {
-    return listIndistinguishableEntries().contains(entry)
-        || (newlyLinkedFiles.contains(entry)
-            && !entry.evidence.containsAll(Set.of(Evidence.INODE, Evidence.PATH)));
+    return listIndistinguishableEntries().contains(entry) || isLinkAmbiguous(entry);
+  }
+
+  /** Returns whether {@link #isLinkAmbiguous} holds for a file in the family of {@code entry}. */
+  boolean hasAmbiguousLink(LogicalEntry entry) {
+    return newlyLinkedFiles.stream()
+        .anyMatch(file -> areRelated(file, entry) && isLinkAmbiguous(file));
+  }
+
+  /** Returns whether a new hard link to {@code entry} looks like the target of its rename. */
+  private boolean isLinkAmbiguous(LogicalEntry entry) {
+    return newlyLinkedFiles.contains(entry)
+        && !entry.evidence.containsAll(Set.of(Evidence.INODE, Evidence.PATH));
   }
 
   void finishRound() {
@@ -96,6 +108,7 @@ final class Families {
             .noneMatch(pair -> pair.first().equals(entry) || pair.second().equals(entry)));
     pathPairs.clear();
     newlyLinkedFiles.clear();
+    newlyDetachedEntries.clear();
   }
 
   /**

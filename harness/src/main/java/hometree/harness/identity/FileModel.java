@@ -4,9 +4,11 @@ import hometree.harness.identity.DeviceState.Metadata;
 import hometree.harness.identity.LogicalEntry.Storage;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -63,6 +65,9 @@ final class FileModel {
   void recordMetadata() {
     for (LogicalEntry entry : listExpectedEntries()) {
       entriesByMetadata.computeIfAbsent(entry.getMetadata(), _ -> new HashSet<>()).add(entry);
+      if (!entry.isDirectory()) {
+        entry.contents.add(HexFormat.of().formatHex(entry.getStorage().bytes));
+      }
     }
   }
 
@@ -96,16 +101,28 @@ final class FileModel {
   /** Returns the evidence of {@code entry} that a scanner can use. */
   Set<Evidence> getUsableEvidence(LogicalEntry entry) {
     Set<Evidence> usable = EnumSet.copyOf(entry.evidence);
-    if (families.isAmbiguous(entry) || families.hasDetachment(entry)) {
+    if (families.hasNewDetachment(entry)) {
       usable.clear();
-    } else if (entry.hasUnreliableTimes || jumpedClocks.get(entry.getRoot().device)) {
-      // A path, and content under another name, match only within a time window.
-      usable.retainAll(
-          entry.name.equals(entry.listedName)
-              ? Set.of(Evidence.INODE, Evidence.METADATA)
-              : Set.of(Evidence.INODE));
+    } else if (families.isAmbiguous(entry)) {
+      // A scanner decides between a save and a move from what its own volume holds.
+      boolean isDigestUsable =
+          entry.getRoot().equals(entry.listedRoot) && !families.hasAmbiguousLink(entry);
+      usable.retainAll(isDigestUsable ? Set.of(Evidence.DIGEST) : Set.of());
     }
-    if (entry.wasVacant && hasRecentCopy(entry)) {
+    boolean hasDetachment = families.hasDetachment(entry);
+    if (hasDetachment) {
+      // These need an edge, which the detachment may forbid.
+      usable.removeAll(EnumSet.of(Evidence.DIGEST, Evidence.METADATA));
+    }
+    // A vacant path, and content under another name, match only within a time window.
+    boolean hasClockJump = entry.hasUnreliableTimes || jumpedClocks.get(entry.getRoot().device);
+    if (hasClockJump) {
+      usable.remove(Evidence.DIGEST);
+      if (!entry.name.equals(entry.listedName)) {
+        usable.remove(Evidence.METADATA);
+      }
+    }
+    if (entry.wasVacant && (hasDetachment || hasClockJump || hasRecentCopy(entry))) {
       usable.removeAll(EnumSet.of(Evidence.PATH, Evidence.DIRECTORY_ENTRY));
     }
     return usable;
@@ -120,6 +137,7 @@ final class FileModel {
             !other.equals(entry)
                 && other.lastChangeRound >= round - 1
                 && families.areRelated(other, entry)
+                && (entry.isDirectory() || !Collections.disjoint(other.contents, entry.contents))
                 && !other.name.endsWith("~")
                 && !other.name.endsWith(".bak"));
   }
@@ -134,7 +152,8 @@ final class FileModel {
   /** Notes that every device has seen every listed entry as it is now. */
   void finishRound() {
     round++;
-    listEntries(families::isAmbiguous).forEach(entry -> entry.evidence.clear());
+    listEntries(entry -> families.isAmbiguous(entry) || families.hasNewDetachment(entry))
+        .forEach(entry -> entry.evidence.clear());
     families.finishRound();
     jumpedClocks.and(setBackClocks);
     listExpectedEntries().forEach(this::resetEvidence);
@@ -171,6 +190,7 @@ final class FileModel {
     entry.hasUnreliableTimes = false;
     entry.wasVacant = false;
     entry.listedName = entry.name;
+    entry.listedRoot = entry.getRoot();
     if (entry.isDirectory()) {
       entry.evidence.remove(Evidence.DIGEST);
       if (listChildren(entry).stream().allMatch(LogicalEntry::isDirectory)) {

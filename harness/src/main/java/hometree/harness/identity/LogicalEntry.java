@@ -3,6 +3,7 @@ package hometree.harness.identity;
 import hometree.harness.identity.DeviceState.Metadata;
 import java.util.EnumSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -27,6 +28,9 @@ final class LogicalEntry {
   /** For a directory, the entry that last had each name. */
   final Map<String, LogicalEntry> nameOwners = new HashMap<>();
 
+  /** For a file, each content that it has had, in hexadecimal. */
+  final Set<String> contents = new HashSet<>();
+
   @Nullable LogicalEntry parent;
   String name;
 
@@ -35,6 +39,9 @@ final class LogicalEntry {
 
   /** The name at the end of the last round in which the entry was listed. */
   String listedName = "";
+
+  /** The root at that time. */
+  @Nullable LogicalEntry listedRoot;
 
   /** Whether the clock of a device that had the entry has jumped since then. */
   boolean hasUnreliableTimes;

@@ -61,9 +61,7 @@ final class MoveActions {
         file -> {
           if (context.household().tryAdvanceClocks(LONG_VACANCY)) {
             context.logAction("reuse a path much later", file);
-            model.families.addReusedPath(
-                file,
-                operations.createFile(file.getParent(), file.name, operations.generateBytes()));
+            operations.createFile(file.getParent(), file.name, operations.generateBytes());
             operations.flushSteps();
           }
         });
