@@ -104,15 +104,38 @@ Those two ran just before `29c71e1`. The other rows are seeds of `4968949`.
 | 103037 | A3, follows | The damaged log entry was the anchor. `Salvager` wrote the note again without one, and the file moved to another device |
 | 104275 | A3, follows | An annotated directory was replaced by a copy that was 11 s old and lost a file meanwhile. Not diagnosed |
 
-## The exceptions are wider than their reasons
+## Narrowing the exceptions
 
-| Exception | What it also excuses | Seeds of 1,500 that fail without that part |
-|---|---|---|
-| A lost inode in a swap | Hashed content, which should outrank the path. The two files also stay related for the whole run | 8 (the digest only) |
-| A clock jump | A save that never vacates the path, and after a backward jump every later round | 1 (the save only) |
-| A restored state directory | An annotation on any file that ever took over the path, even days later | Not measured |
-| A detached family | Every later move of every member, even a plain rename, and even if the request failed | Not measured |
-| A vacant path beside a new copy | Any related entry that changed in two rounds, whatever its content | Not measured |
+Five exceptions were wider than their reasons.
+
+| Exception | Now required | Seeds of 1,500 that failed on it | Still excused |
+|---|---|---|---|
+| A lost inode in a swap or rotation | The digest | 7: 5 fixed, 2 excused | A file that left its volume, or a family with a new hard link. The two files stay related for the whole run |
+| A clock jump | A path that was never vacant | 1, fixed | Vacant paths and renamed content, after a backward jump in every later round |
+| A restored state directory | A path reused days later gets no annotation | 0 | Every earlier swap, rotation and hard link on the device |
+| A detached family | In later rounds, the inode and a path that was never vacant | 0; 23 if also required in the round of the detachment, which removes values | Every move that needs an edge, even if the request failed |
+| A vacant path beside a new copy | The path, unless the two files have had equal bytes | 0 | Any related directory that changed in two rounds |
+
+The two fixes:
+
+- A temporary file counted as old once the wall clock had jumped forward. `WallClockHistory` also measures that window in monotonic time. A restart forgets its readings.
+- A replaced name kept its ID although its content was at another name. `ReplacementResolver` now deletes the record of a hashed file whose size and mtime are
+  at another replaced name or a new sibling, so the matcher tries the digest before the path. It does so only where the inode is no evidence:
+  in a directory that was replaced by its copy, or without a baseline. Without a baseline a new sibling does not count.
+
+A rotation that loses its inode leaves the same disk as a copy followed by a save. Preferring the digest everywhere was therefore not tried:
+it would move the tags of a saved document to its copy. The oracle requires the digest in the one history and the path in the other,
+so seeds such as 201183 will fail until both files share the annotations or one history is excused.
+
+With the narrowed exceptions, 6 of the seeds 0 to 2,999 and 200,000 to 201,999 fail. All are on A3, and the last two also fail with the earlier oracle and scanner.
+
+| Seed | Cause |
+|---|---|
+| 1628 | A file in a replaced directory was swapped with an unscanned file of another directory |
+| 2470, 201013 | A branch switch rewrote a rotated or swapped file with a new mtime |
+| 201183 | A rotation, then a reinstallation |
+| 200106 | A restored device gave a file a second ID, and a note did not follow. Not diagnosed |
+| 200224 | An annotation landed on an unrelated directory after a file moved into it. Probably the cause of 39090 |
 
 ## A seed that did not replay
 
