@@ -124,12 +124,7 @@ final class RemoteFile implements MountSource.OpenFile {
     request.withHeader("Range", "bytes=" + position + "-").withHeader("If-Range", entityTag);
     // The entity tag is the content version, which the device can refuse without asking the owner.
     request.withParameter("revision", entityTag.replace("\"", ""));
-    HttpURLConnection rangeResponse;
-    try {
-      rangeResponse = client.openResponse(request);
-    } catch (CommandException e) {
-      throw e.hasCode(ErrorCode.REVISION_CHANGED) ? createChangeError() : e;
-    }
+    HttpURLConnection rangeResponse = client.openResponse(request);
     if (!entityTag.equals(rangeResponse.getHeaderField("ETag"))
         || rangeResponse.getContentLengthLong() != size - position) {
       rangeResponse.disconnect();
