@@ -171,3 +171,9 @@ After the fix, 862 pairs of runs were equal. Seed 35129 of an earlier run also p
 | Read a file that has changed | 15 |
 | Trust damaged pages (`RECORDS`) | 3 |
 | Compact without verifying the pages (`RECORDS`) | 0: missed, and not kept in the list |
+
+## Unused seeds on `7191c4c`
+
+Seeds 500,000 to 504,999, both scenarios: 8 fail, all in `FILES` on A3, and none is diagnosed. An annotation does not follow a file that kept its
+digest (500315, 501456, 501828, 502711, 502880) or its path (504248), or lands on an unrelated file (503466, 503951). They were not run without the
+last change to swaps, so that change may cause some of them.
