@@ -175,5 +175,5 @@ After the fix, 862 pairs of runs were equal. Seed 35129 of an earlier run also p
 ## Unused seeds on `7191c4c`
 
 Seeds 500,000 to 504,999, both scenarios: 8 fail, all in `FILES` on A3, and none is diagnosed. An annotation does not follow a file that kept its
-digest (500315, 501456, 501828, 502711, 502880) or its path (504248), or lands on an unrelated file (503466, 503951). They were not run without the
-last change to swaps, so that change may cause some of them.
+digest (500315, 501456, 501828, 502711, 502880) or its path (504248), or lands on an unrelated file (503466, 503951). Of the last three, 504248 and 503466 pass on `c11f9eb`,
+before the last change to swaps and the stricter oracle, so either may cause them.

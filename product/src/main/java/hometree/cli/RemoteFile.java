@@ -124,20 +124,27 @@ final class RemoteFile implements MountSource.OpenFile {
     request.withHeader("Range", "bytes=" + position + "-").withHeader("If-Range", entityTag);
     // The entity tag is the content version, which the device can refuse without asking the owner.
     request.withParameter("revision", entityTag.replace("\"", ""));
-    HttpURLConnection rangeResponse = client.openResponse(request);
+    HttpURLConnection rangeResponse;
+    try {
+      rangeResponse = client.openResponse(request);
+    } catch (CommandException e) {
+      throw e.hasCode(ErrorCode.REVISION_CHANGED)
+          ? createChangeError(" (" + e.getMessage() + ")")
+          : e;
+    }
     if (!entityTag.equals(rangeResponse.getHeaderField("ETag"))
         || rangeResponse.getContentLengthLong() != size - position) {
       rangeResponse.disconnect();
-      throw createChangeError();
+      throw createChangeError("");
     }
     response = rangeResponse;
     responsePosition = position;
   }
 
-  private CommandException createChangeError() {
+  private CommandException createChangeError(String detail) {
     return CommandException.ofProblem(
         ErrorCode.REVISION_CHANGED.getWireName(),
-        "cannot read " + path + ": it changed during the transfer; try again");
+        "cannot read " + path + ": it changed during the transfer; try again" + detail);
   }
 
   @Override
