@@ -41,6 +41,9 @@ public final class Fields {
    */
   public static final String ALIAS = "alias";
 
+  /** On a directory: it was a mount point when its owner last saw it. The value is empty. */
+  public static final String MOUNT_POINT = "mount_point";
+
   /** On a virtual folder: replaces the rule that the folder was created with. */
   public static final String RULE = "rule";
 
@@ -61,6 +64,9 @@ public final class Fields {
 
   /** On a volume, followed by a device ID, so that hosts that have not synced do not conflict. */
   public static final String SCAN_POSITION_PREFIX = "scan_position:";
+
+  /** On a volume, followed by a device ID: that device's path and ignore options for it; binary. */
+  public static final String ATTACHMENT_PREFIX = "attachment:";
 
   /** On the household, followed by a device ID: an encoded {@link Member}. */
   public static final String MEMBER_PREFIX = "member:";

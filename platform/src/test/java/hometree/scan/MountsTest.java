@@ -26,7 +26,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Each scenario runs in a process with a mount namespace of its own. */
 class MountsTest extends ScanTestBase {
   @ParameterizedTest
-  @ValueSource(strings = {"mountedDiskAppearsWithoutRescan", "portableDriveIsFoundAtNewMountPoint"})
+  @ValueSource(
+      strings = {
+        "mountedDiskAppearsWithoutRescan",
+        "portableDriveIsFoundAtNewMountPoint",
+        "absentDiskStaysListedWithoutBaselines",
+        "formerMountPointCanBeDeleted"
+      })
   void runsScenario(String scenario) throws Exception {
     Namespaces.assumeSupported();
     Process process =
@@ -88,6 +94,46 @@ class MountsTest extends ScanTestBase {
     assertThat(laptop.rescan().path()).endsWith("DRIVE1/Photos");
     assertThat(laptop.listIds()).isEqualTo(before);
     assertThat(laptop.readText("photo")).isEqualTo("Photos/photo");
+  }
+
+  void absentDiskStaysListedWithoutBaselines() throws Exception {
+    bindDirectory(createDrive("first", "photo"), disk.resolve("early"));
+    Files.createDirectory(disk.resolve("late"));
+    attachFiles("local");
+    bindDirectory(createDrive("second", "photo"), disk.resolve("late"));
+    laptop.rescan();
+    Map<String, Id> expectedIds = laptop.listIds();
+    for (String name : List.of("early", "late")) {
+      runCommand("umount", "-l", disk.resolve(name).toString());
+      Files.delete(disk.resolve(name));
+    }
+
+    laptop.volumes.removeVolume("disk");
+    laptop.volumes.restoreVolume("disk");
+    laptop.rescan();
+    assertThat(laptop.listIds()).containsKeys("early/photo", "late/photo").isEqualTo(expectedIds);
+
+    laptop.close();
+    TestDevice reinstalled = createSyncedDevice("reinstalled");
+    assertThat(reinstalled.addVolume(disk, "disk", false).problems()).hasSize(2);
+    assertThat(reinstalled.listIds()).isEqualTo(expectedIds);
+
+    reinstalled.volumes.acceptVolume("disk");
+    assertThat(reinstalled.listIds()).containsOnlyKeys("local");
+  }
+
+  void formerMountPointCanBeDeleted() throws Exception {
+    Path drive = createDrive("drive", "photo");
+    bindDirectory(drive, disk.resolve("usb"));
+    attachFiles("local");
+    runCommand("umount", "-l", disk.resolve("usb").toString());
+    Files.move(drive.resolve("photo"), disk.resolve("usb/photo"));
+    laptop.rescan();
+
+    deleteTree(disk.resolve("usb"));
+    laptop.rescan();
+
+    assertThat(laptop.listIds()).containsOnlyKeys("local");
   }
 
   void foreignMountsAreNotEntered() throws Exception {

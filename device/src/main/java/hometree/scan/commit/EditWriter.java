@@ -1,6 +1,7 @@
 package hometree.scan.commit;
 
 import hometree.model.Body;
+import hometree.model.Fields;
 import hometree.model.Id;
 import hometree.model.RecordKey;
 import hometree.replica.Transaction;
@@ -64,6 +65,9 @@ record EditWriter(BaselineTable baselines, VolumeGuard guard) {
     Id id = transaction.create(createBody(entry, content));
     if (creation.directory() != null) {
       creation.directory().assignId(id);
+    }
+    if (entry.isMountPoint()) {
+      transaction.put(new RecordKey(id, Fields.MOUNT_POINT), Body.ofText(""));
     }
     return id;
   }

@@ -135,6 +135,7 @@ public final class EntryRecorder {
     } else if (!observed.bindTo(winner.id()).equals(baseline)) {
       context.batch().putBaseline(id, observed.bindTo(winner.id()));
     }
+    MountPoints.updateProperty(context, id, entry.isMountPoint());
     if (baseline != null && baseline.changeStamp() != status.changeStamp()) {
       context.unlistedDirectories().add(id);
     }
@@ -144,8 +145,7 @@ public final class EntryRecorder {
 
   /** Returns false, and reports why, if a directory with a new identity hides the recorded one. */
   private boolean isAvailable(DiskEntry entry, Id id, @Nullable Baseline baseline) {
-    boolean involvesMount =
-        entry.isMountPoint() || (baseline != null && baseline.hasFlag(MOUNT_POINT));
+    boolean involvesMount = entry.isMountPoint() || MountPoints.wasMountPoint(context, id);
     // Without a baseline, only emptiness hints at a mount point. Portable drives have none.
     if (!involvesMount && (baseline != null || context.isPortable())) {
       return true;
@@ -155,6 +155,7 @@ public final class EntryRecorder {
               context.getSnapshot(), id, context.fileSystem(), entry.getPath())
           && (involvesMount || isEmpty(entry))
           && !context.mirrorsHousehold(id)) {
+        MountPoints.updateProperty(context, id, involvesMount);
         context.reportUnmounted(entry.getPath());
         return false;
       }

@@ -151,6 +151,8 @@ final class MissingEntries {
     try {
       FileStatus status = context.fileSystem().readStatus(path);
       if (status == null && !acceptsDisk && wasMountPoint(winner.key().subject())) {
+        // Version 0.2.0 set only the baseline's flag.
+        MountPoints.updateProperty(context, winner.key().subject(), true);
         context.reportUnmounted(path);
         return false;
       }
@@ -172,9 +174,6 @@ final class MissingEntries {
   }
 
   private boolean wasMountPoint(Id id) {
-    Baseline baseline = context.baselines().find(id);
-    return baseline != null
-        && baseline.hasFlag(Baseline.MOUNT_POINT)
-        && !context.mirrorsHousehold(id);
+    return MountPoints.wasMountPoint(context, id) && !context.mirrorsHousehold(id);
   }
 }
