@@ -48,13 +48,13 @@ public final class StateDirectory implements AutoCloseable {
           "reserve",
           "store");
 
-  private static final String FORMAT = "hometree state 3";
+  private static final String FORMAT = "hometree state 4";
 
   /**
    * Subsets of {@link #FORMAT}. Their programs would take newer records for damage and drop them.
    */
   private static final List<String> PREVIOUS_FORMATS =
-      List.of("hometree state 1", "hometree state 2");
+      List.of("hometree state 1", "hometree state 2", "hometree state 3");
 
   private final Path path;
   private final StateLock lock;
