@@ -6,6 +6,7 @@ import hometree.tree.order.HashLookup;
 import hometree.tree.order.OrderedRows;
 import hometree.tree.order.RowOrder;
 import java.util.Arrays;
+import java.util.function.IntPredicate;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -31,6 +32,31 @@ public final class Listing {
 
   public int getSize() {
     return size;
+  }
+
+  /**
+   * Returns the location of the member {@code row} of this listing of {@code parent}. A directory
+   * in a virtual folder omits hidden entries, unless it is hidden itself: its rule asks for them.
+   */
+  public Location.OfRow createChild(Location parent, String name, int row) {
+    boolean omitsHidden =
+        isDirectory()
+            ? parent instanceof Location.OfRow directory && directory.omitsHidden()
+            : !state.isHidden(row);
+    return new Location.OfRow(name, row, !isDirectory(), omitsHidden);
+  }
+
+  /** Returns this listing without the members whose own {@code hidden} attribute is true. */
+  Listing omitHiddenRows() {
+    RoaringBitmap hiddenRecords = state.annotations.getHiddenRecords();
+    return hiddenRecords.isEmpty()
+        ? this
+        : filterRows(row -> !hiddenRecords.contains(state.table.getRecord(row)));
+  }
+
+  /** Returns this listing with only the members that {@code rowTest} accepts. */
+  public Listing filterRows(IntPredicate rowTest) {
+    return new Listing(state, key, RoaringBitmap.bitmapOf(rows.stream().filter(rowTest).toArray()));
   }
 
   /** Returns the row that holds the name under which this listing shows {@code entryRow}. */

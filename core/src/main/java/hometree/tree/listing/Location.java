@@ -66,6 +66,11 @@ public sealed interface Location {
    * A file, directory or symbolic link.
    *
    * @param isInFolder whether it was reached as a member of a virtual folder or group
+   * @param omitsHidden whether its listing, and those below it, leave out hidden entries
    */
-  record OfRow(String name, int row, boolean isInFolder) implements Location {}
+  record OfRow(String name, int row, boolean isInFolder, boolean omitsHidden) implements Location {
+    public OfRow(String name, int row, boolean isInFolder) {
+      this(name, row, isInFolder, false);
+    }
+  }
 }

@@ -78,10 +78,10 @@ public final class Navigator {
     int nameRow = names.findNameRow(name);
     return nameRow == NONE
         ? null
-        : new Location.OfRow(
+        : listing.createChild(
+            parent,
             names.getUniqueNames(new int[] {nameRow})[0],
-            state.displayNames.getEntryRow(state.snapshot, nameRow),
-            !listing.isDirectory());
+            state.displayNames.getEntryRow(state.snapshot, nameRow));
   }
 
   public @Nullable Location findFixedSubfolder(Location parent, String name) {
@@ -93,7 +93,9 @@ public final class Navigator {
     List<Location> subfolders = getFixedSubfolders(location);
     int container = getContainer(location);
     if (container != NONE) {
-      return new Contents(subfolders, loader.loadListing(new ListingKey.Directory(container)));
+      Listing listing = loader.loadListing(new ListingKey.Directory(container));
+      boolean omitsHidden = location instanceof Location.OfRow entry && entry.omitsHidden();
+      return new Contents(subfolders, omitsHidden ? listing.omitHiddenRows() : listing);
     }
     return switch (location) {
       case Location.OfRow _ -> null;

@@ -1,5 +1,6 @@
 package hometree.tree.view;
 
+import hometree.index.RecordTable;
 import hometree.tree.RowAccess;
 import hometree.tree.listing.CanonicalPaths;
 import hometree.tree.listing.Contents;
@@ -8,9 +9,12 @@ import hometree.tree.listing.Location;
 import hometree.tree.listing.Navigator;
 import hometree.tree.listing.TreeState;
 import hometree.tree.name.TreePaths;
+import hometree.tree.order.Bitmaps;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -24,6 +28,13 @@ final class Scope {
 
   private final List<String> canonicalPaths = new ArrayList<>();
 
+  /** The visited rows, by whether their hidden descendants were omitted. */
+  private final Map<Boolean, RoaringBitmap> visitedRows =
+      Map.of(false, new RoaringBitmap(), true, new RoaringBitmap());
+
+  /** The records of the directories above this scope's folders. */
+  private final RoaringBitmap ancestorRecords = new RoaringBitmap();
+
   /** An ID that names no entry adds nothing. */
   Scope(TreeState state, List<String> folderIds) {
     this.state = state;
@@ -34,6 +45,12 @@ final class Scope {
         addSubtree(location);
       }
     }
+    visitedRows.values().forEach(visited -> rows.or(visited));
+  }
+
+  /** As {@link #showsLocation}, for the disk entry {@code row}. */
+  boolean showsRow(int row) {
+    return rows.contains(row) || ancestorRecords.contains(state.table.getRecord(row));
   }
 
   boolean containsLocation(Location location) {
@@ -72,7 +89,12 @@ final class Scope {
 
   private void addSubtree(Location location) {
     if (location instanceof Location.OfRow entry) {
-      addDescendants(IntArrayList.of(entry.row()));
+      addDescendants(entry);
+      for (int container = state.layout.getContainer(entry.row());
+          container != RecordTable.NONE;
+          container = state.layout.getParentContainer(container)) {
+        ancestorRecords.add(container);
+      }
       return;
     }
     Contents contents = new Navigator(state, false).findContents(location);
@@ -80,17 +102,23 @@ final class Scope {
       contents.subfolders().forEach(this::addSubtree);
       Listing listing = contents.listing();
       if (listing != null) {
-        addDescendants(IntArrayList.wrap(listing.getDirectoryRows().toArray()));
+        for (int row : listing.getDirectoryRows()) {
+          addDescendants(listing.createChild(location, "", row));
+        }
         rows.or(listing.rows);
       }
     }
   }
 
-  private void addDescendants(IntArrayList pendingRows) {
+  private void addDescendants(Location.OfRow top) {
+    RoaringBitmap visited = Objects.requireNonNull(visitedRows.get(top.omitsHidden()));
+    RoaringBitmap omittedRecords =
+        top.omitsHidden() ? state.annotations.getHiddenRecords() : Bitmaps.EMPTY;
+    IntArrayList pendingRows = IntArrayList.of(top.row());
     RowAccess access = new RowAccess(state);
     while (!pendingRows.isEmpty()) {
       int row = pendingRows.popInt();
-      if (rows.checkedAdd(row)) {
+      if (!omittedRecords.contains(state.table.getRecord(row)) && visited.checkedAdd(row)) {
         access.forEachChildRow(row, pendingRows::add);
       }
     }

@@ -10,6 +10,7 @@ import hometree.tree.RevisionInfo;
 import hometree.tree.RuleSummary;
 import hometree.tree.TreeView;
 import hometree.tree.export.TreeWalker;
+import hometree.tree.identity.Component;
 import hometree.tree.listing.CanonicalPaths;
 import hometree.tree.listing.Contents;
 import hometree.tree.listing.Listing;
@@ -22,6 +23,7 @@ import hometree.tree.rule.Rule;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -90,7 +92,29 @@ final class ScopedView extends AbstractView {
 
   @Override
   public void authorizeEdit(Id id) {
-    requireInScope(resolveLocation(id.toString()));
+    Location location = resolveLocation(id.toString());
+    requireInScope(location);
+    if (location instanceof Location.OfRow entry && canEditWidenScope(entry.row())) {
+      throw new HometreeException(
+          ErrorCode.FORBIDDEN,
+          "\"%s\" shares its annotations with an entry outside this client's folders: edit it on a device, or separate the two with \"hometree detach\""
+              .formatted(entry.name()));
+    }
+  }
+
+  /**
+   * An edit of {@code row} applies to its whole component: an album then lists the primary member,
+   * and a rule any member. A compared copy of {@code row} has no other content to reveal.
+   */
+  private boolean canEditWidenScope(int row) {
+    Component component = Component.ofRecord(state.snapshot, state.table.getRecord(row));
+    return component
+        .streamMemberRows()
+        .filter(member -> state.isShown(member) && !scope.rows.contains(member))
+        .anyMatch(member ->
+            member == component.findPrimaryRow(state::isShown)
+                || IntStream.of(state.getCopyGroups().getMembers(row))
+                    .noneMatch(copy -> copy == member));
   }
 
   @Override
@@ -129,9 +153,15 @@ final class ScopedView extends AbstractView {
 
   @Override
   @Nullable Contents findContents(Location location) {
-    return scope.containsLocation(location)
-        ? navigator.findContents(location)
-        : listAncestor(location);
+    if (!scope.containsLocation(location)) {
+      return listAncestor(location);
+    }
+    // A linked directory is in the scope without its hidden entries, also at its canonical path.
+    Contents contents = navigator.findContents(location);
+    Listing listing = contents == null ? null : contents.listing();
+    return contents != null && listing != null && !scope.rows.contains(listing.rows)
+        ? new Contents(contents.subfolders(), listing.filterRows(scope::showsRow))
+        : contents;
   }
 
   private Contents listAncestor(Location ancestor) {

@@ -1,0 +1,87 @@
+package hometree.tree;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+
+import hometree.model.ErrorCode;
+import hometree.model.Id;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** What an album with a linked directory shows, and what a client that is limited to it reaches. */
+class ScopeTest extends TreeFixture {
+  private final Id beach = createPath("Holiday/day/beach.jpg");
+  private final Id passport = createPath("Holiday/day/passport.jpg");
+  private final Id diary = createPath("Holiday/Private/notes/diary.txt");
+
+  @BeforeEach
+  void linkDirectory() {
+    editor.createFolder("/Album", "", List.of());
+    editor.addLinks("/Album", List.of(resolveId("/Holiday")));
+    setField(passport, "hidden", "true");
+    setField(resolveId("/Holiday/Private"), "hidden", "true");
+  }
+
+  @Test
+  void linkedDirectoryOmitsHiddenDescendants() {
+    assertThat(listNames("/Album/Holiday")).containsExactly("day");
+    assertThat(listNames("/Album/Holiday/day")).containsExactly("beach.jpg");
+    assertThat(tree.getView().find("/Album/Holiday/day/passport.jpg")).isNull();
+    assertThat(listNames(MEDIA + "/Holiday/day")).containsExactly("beach.jpg", "passport.jpg");
+
+    TreeReader view = openScopedView("/Album");
+    assertThat(view.resolveId(beach.toString()).name()).isEqualTo("beach.jpg");
+    for (Id id : List.of(passport, diary)) {
+      assertRefused(ErrorCode.NOT_FOUND, "no entry", () -> view.resolveId(id.toString()));
+    }
+  }
+
+  @Test
+  void grantedDirectoryKeepsItsHiddenEntriesBelowALinkedOne() {
+    TreeReader view = openScopedView("/Album", MEDIA + "/Holiday/day");
+    assertThat(view.resolveId(passport.toString()).name()).isEqualTo("passport.jpg");
+    PageRequest request = PageRequest.ofFirst(SortKey.NAME, false, 10);
+    assertThat(view.list(MEDIA + "/Holiday", request).entries())
+        .extracting(Entry::name)
+        .containsExactly("day");
+
+    TreeReader nestedView = openScopedView("/Album", MEDIA + "/Holiday/Private/notes");
+    assertThat(nestedView.list(MEDIA + "/Holiday", request).entries())
+        .extracting(Entry::name)
+        .containsExactly("day", "Private");
+  }
+
+  @Test
+  void refusesAnEditThatAnotherFileOutsideTheScopeWouldShare() {
+    Id salary = createPath("private/salary.txt");
+    connectEntries(beach, salary);
+    assertRefused(
+        ErrorCode.FORBIDDEN, "shares its", () -> openScopedView("/Album").authorizeEdit(beach));
+
+    deleteEntry(salary);
+    assertThatCode(() -> openScopedView("/Album").authorizeEdit(beach)).doesNotThrowAnyException();
+  }
+
+  @Test
+  void copyOutsideTheScopePreventsEditsOnlyIfAnAlbumWouldListIt() {
+    Id backup = createComparedFile(volume, "form.txt", "blank");
+    Id form = createComparedFile(resolveId("/Holiday"), "form.txt", "blank");
+    connectEntries(backup, form);
+    assertThatCode(() -> openScopedView("/Album").authorizeEdit(form)).doesNotThrowAnyException();
+
+    setField(backup, "note", "primary");
+    assertRefused(
+        ErrorCode.FORBIDDEN, "shares its", () -> openScopedView("/Album").authorizeEdit(form));
+  }
+
+  private Id resolveId(String relativePath) {
+    return tree.getView().resolve(MEDIA + relativePath).recordId();
+  }
+
+  private TreeReader openScopedView(String... paths) {
+    return tree.getScopedView(
+        Stream.of(paths).map(path -> tree.getView().resolve(path).id()).toList());
+  }
+}
