@@ -196,6 +196,8 @@ final class VolumeScanner implements ScannedVolume, ScannerLoop.Handler, AutoClo
   public boolean isFileExcluded(VolumePath file) throws IOException {
     boolean isSettled =
         (getState() == State.IDLE || getState() == State.READING_DATES)
+            && isFullyWatched()
+            && !context.guard().getMounts().hasIndirectStorage()
             && context.report().listProblemPaths().isEmpty();
     return !isSettled && scheduler.getRules().isFileExcluded(file);
   }

@@ -30,6 +30,7 @@ public class FaultyFileSystem implements VolumeFileSystem {
     volatile Hook beforeListing = _ -> {};
     volatile Hook afterListing = _ -> {};
     public volatile Hook beforeOpening = _ -> {};
+    public volatile Hook beforeReadingStatus = _ -> {};
     volatile Hook beforeReading = _ -> {};
     volatile Hook beforeWritingMarker = _ -> {};
     volatile UnaryOperator<FileStatus> statusFilter = status -> status;
@@ -60,6 +61,7 @@ public class FaultyFileSystem implements VolumeFileSystem {
 
   @Override
   public @Nullable FileStatus readStatus(VolumePath path) throws IOException {
+    faults.beforeReadingStatus.run(path);
     FileStatus status = disk.readStatus(path);
     return status == null ? null : faults.statusFilter.apply(status);
   }

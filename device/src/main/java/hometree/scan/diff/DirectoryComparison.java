@@ -16,10 +16,12 @@ import hometree.scan.record.DiskEntry;
 import hometree.scan.record.KnownEntries;
 import hometree.scan.record.Records;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -95,6 +97,8 @@ final class DirectoryComparison implements EditBatch.CommitListener {
           readEntries(names, directory.loadIgnoreScope(rules, DirectoryTraits.SIGNATURE_NAMES)));
     } catch (IOException e) {
       context.reportUnreadable(directory.getPath(), e);
+    } catch (UncheckedIOException e) {
+      context.reportUnreadable(directory.getPath(), Objects.requireNonNull(e.getCause()));
     }
     close();
   }

@@ -9,7 +9,10 @@ import hometree.scan.disk.FileStatus;
 import hometree.scan.disk.VolumeFileSystem;
 import hometree.scan.disk.VolumePath;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.NoSuchFileException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -18,7 +21,8 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
- * Recognises the purpose of a directory by its entries, so also in a backup under any name.
+ * Recognises the purpose of a directory by its entries, so also in a backup under any name. A test
+ * that a failed system call leaves undecided throws {@link UncheckedIOException}.
  *
  * @param candidateNames the {@link #SIGNATURE_NAMES} that the directory may have. A listing narrows
  *     them, so a crawl makes no further system call for an ordinary directory.
@@ -99,12 +103,24 @@ public record DirectoryTraits(
         || countCandidates(SYSTEM_NAMES.getOrDefault(foldedName, List.of())) > 0;
   }
 
-  /** An entry whose status cannot be read counts as absent; the listing reports the failure. */
-  boolean hasEntry(FileName name) {
+  /**
+   * Looks up text from an ignore file, which the file system may refuse as a name. A failure means
+   * that only if a valid name can be looked up.
+   */
+  boolean hasEntryNamed(String text) {
+    FileName name = FileName.of(text);
     try {
-      return name.isValid() && fileSystem.readStatus(path.resolve(name)) != null;
+      return name.isValid() && hasEntry(name);
+    } catch (UncheckedIOException _) {
+      return hasEntry(IgnoreFile.NAME) && fileSystem.tryReadStatus(path.resolve(name)) != null;
+    }
+  }
+
+  private boolean hasEntry(FileName name) {
+    try {
+      return fileSystem.readStatus(path.resolve(name)) != null;
     } catch (IOException e) {
-      return false;
+      throw new UncheckedIOException(e);
     }
   }
 
@@ -135,8 +151,11 @@ public record DirectoryTraits(
           && status.type() == RecordType.FILE
           && !status.placeholder()
           && signature.matcher(new String(readFile(name, MAX_SIGNATURE_BYTES), UTF_8)).lookingAt();
-    } catch (IOException e) {
+    } catch (NoSuchFileException | AccessDeniedException _) {
+      // No read can serve such a file either, and a state directory is also known by its names.
       return false;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 

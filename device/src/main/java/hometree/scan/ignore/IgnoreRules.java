@@ -1,6 +1,7 @@
 package hometree.scan.ignore;
 
 import static hometree.scan.ScanStoppedException.describeFailure;
+import static java.util.Objects.requireNonNull;
 
 import hometree.model.RecordType;
 import hometree.scan.ScanReport;
@@ -12,6 +13,7 @@ import hometree.scan.disk.VolumeMount;
 import hometree.scan.disk.VolumePath;
 import hometree.tree.column.Names;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -182,12 +184,21 @@ public final class IgnoreRules {
   private IgnoreScope createScope(
       @Nullable IgnoreScope parent, VolumePath path, Set<FileName> candidateNames)
       throws IOException {
-    return new IgnoreScope(this, parent, new DirectoryTraits(fileSystem, path, candidateNames));
+    try {
+      return new IgnoreScope(this, parent, new DirectoryTraits(fileSystem, path, candidateNames));
+    } catch (UncheckedIOException e) {
+      throw requireNonNull(e.getCause());
+    }
   }
 
-  private boolean isIgnored(IgnoreScope scope, VolumePath path, boolean isDirectory) {
-    return scope.findReason(path.getName(), isDirectory, isDirectory && mayBeMountPoint(path))
-        != null;
+  private boolean isIgnored(IgnoreScope scope, VolumePath path, boolean isDirectory)
+      throws IOException {
+    try {
+      return scope.findReason(path.getName(), isDirectory, isDirectory && mayBeMountPoint(path))
+          != null;
+    } catch (UncheckedIOException e) {
+      throw requireNonNull(e.getCause());
+    }
   }
 
   private boolean mayBeMountPoint(VolumePath path) {

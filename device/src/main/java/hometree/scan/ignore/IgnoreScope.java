@@ -49,16 +49,18 @@ public final class IgnoreScope {
     file =
         rules.loadIgnoreFile(
             traits,
-            () ->
-                new LineCorrector(
-                    directoryNames, traits.isHome(), name -> traits.hasEntry(FileName.of(name))));
+            () -> new LineCorrector(directoryNames, traits.isHome(), traits::hasEntryNamed));
   }
 
   List<String> listOwnPatterns() {
     return file == null ? List.of() : file.listPatterns();
   }
 
-  /** Returns why the entry {@code name} is left out, or null if it is indexed. */
+  /**
+   * Returns why the entry {@code name} is left out, or null if it is indexed.
+   *
+   * @throws java.io.UncheckedIOException if a failed system call leaves that undecided
+   */
   public @Nullable IgnoreReason findReason(
       FileName name, boolean isDirectory, boolean mayBeMountPoint) {
     VolumePath directory = traits.path();

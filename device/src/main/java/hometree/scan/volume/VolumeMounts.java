@@ -24,7 +24,7 @@ public final class VolumeMounts {
   private final KeyValueStore store;
   private final Id volume;
   private final VolumeFileSystem fileSystem;
-  private Map<VolumePath, VolumeMount> mounts = Map.of();
+  private volatile Map<VolumePath, VolumeMount> mounts = Map.of();
   private @Nullable Long rootMountId;
 
   VolumeMounts(KeyValueStore store, Id volume, VolumeFileSystem fileSystem) {
@@ -40,7 +40,10 @@ public final class VolumeMounts {
     return deletions;
   }
 
-  /** Returns whether files can change without passing through the mount that the scanner reads. */
+  /**
+   * Returns whether files can change without passing through the mount that the scanner reads.
+   * Thread-safe.
+   */
   public boolean hasIndirectStorage() {
     VolumeMount root = mounts.get(VolumePath.ROOT);
     return root == null

@@ -4,6 +4,7 @@ import static hometree.testing.Waiting.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hometree.model.ErrorCode;
+import hometree.scan.FaultyFileSystem;
 import hometree.scan.ScanTestBase;
 import hometree.scan.VolumeStatus;
 import hometree.scan.disk.VolumePath;
@@ -320,5 +321,42 @@ class IgnoreRulesTest extends ScanTestBase {
         IntStream.range(0, 3000).mapToObj(index -> "large/" + index).toArray(String[]::new));
 
     assertThat(laptop.listEntries()).containsOnlyKeys("large");
+  }
+
+  @Test
+  void newlyIgnoredFileIsNotServedWithoutANotification() throws IOException {
+    attachFiles("a/secret", "a/public");
+    waitUntil("the scanner is idle", () -> !laptop.volumes.isScanning());
+    writeFile("a/.hometreeignore", "secret");
+
+    assertFailure(ErrorCode.NOT_FOUND, () -> laptop.open(laptop.findEntry("a/secret")));
+    laptop.open(laptop.findEntry("a/public")).close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"state/format", "copy/api.json", "profile/prefs.js", "home/.bashrc"})
+  void failedSystemCallIndexesNoCredentials(String failingPath) throws IOException {
+    writeFile("state/format", "hometree state 3");
+    writeFile("copy/api.json", "{\"url\":\"http://127.0.0.1\",\"token\":\"secret\"}");
+    attachFiles(
+        "state/lan.json",
+        "profile/prefs.js",
+        "profile/cookies.sqlite",
+        "home/.bashrc",
+        "home/snap/token");
+    Set<String> expected = laptop.listEntries().keySet();
+    FaultyFileSystem.Hook fault =
+        path -> {
+          if (path.toString().equals(failingPath)) {
+            throw new IOException("Too many open files");
+          }
+        };
+    laptop.faults.beforeOpening = fault;
+    laptop.faults.beforeReadingStatus = fault;
+
+    VolumeStatus status = laptop.rescan();
+
+    assertThat(laptop.listEntries()).containsOnlyKeys(expected);
+    assertThat(status.problems()).anyMatch(problem -> problem.message().contains("open files"));
   }
 }
