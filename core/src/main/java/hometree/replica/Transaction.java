@@ -139,7 +139,7 @@ public final class Transaction {
    * as the original. It supersedes the leaves among {@code parents}. A {@code key} of {@link
    * #getNextId} creates an entity.
    */
-  Id putSalvaged(RecordKey key, Body body, long timestamp, List<Id> parents) {
+  public Id putSalvaged(RecordKey key, Body body, long timestamp, List<Id> parents) {
     if (key.subject().equals(getNextId())) {
       return addChange(key, body, timestamp, List.of()).revision().id();
     }

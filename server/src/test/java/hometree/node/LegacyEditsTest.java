@@ -69,6 +69,29 @@ class LegacyEditsTest {
   }
 
   @Test
+  void ruleThatLosesToARenameBecomesAConflict() {
+    Id id = nas.getTree().getEditor().putFolder("/Tax", "tag:initial", List.of());
+    waitUntil("the folder arrives", () -> laptop.getTree().getView().find("/Tax") != null);
+    laptop.setPaused(true);
+    RecordKey key = RecordKey.ofEntity(id);
+    writeOnLaptop(key, BodyCodec.encodeFolder(Id.NONE, new Folder("Tax", "tag:laptop", List.of())));
+    long editMillis = laptop.getReplica().getSnapshot().findWinner(key).timestamp();
+    waitUntil("the clock advances", () -> System.currentTimeMillis() > editMillis);
+    nas.getTree().getEditor().putFolder("/Tax", "tag:nas", List.of());
+    Body renamed = BodyCodec.encodeFolder(Id.NONE, new Folder("Papers", "tag:initial", List.of()));
+    nas.getReplica().write(transaction -> transaction.put(key, renamed));
+
+    laptop.setPaused(false);
+
+    waitUntil("the name and the rule conflict", () -> listConflicts(nas).size() == 2);
+    assertThat(listConflicts(nas))
+        .filteredOn(conflict -> conflict.winner().value().equals("tag:nas"))
+        .flatExtracting(Conflict::losers)
+        .extracting(RevisionInfo::value)
+        .containsExactly("tag:laptop");
+  }
+
+  @Test
   void firstTagFollowsAFileThatMovedMeanwhile() throws IOException {
     for (String name : List.of("first", "second")) {
       nas.getVolumeManager()

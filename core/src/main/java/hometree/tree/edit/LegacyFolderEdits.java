@@ -1,6 +1,7 @@
 package hometree.tree.edit;
 
 import hometree.index.ReplicaSnapshot;
+import hometree.model.Body;
 import hometree.model.DeviceId;
 import hometree.model.Fields;
 import hometree.model.Id;
@@ -38,11 +39,20 @@ public final class LegacyFolderEdits {
 
   private void writeConflict(Id id, String field) {
     ReplicaSnapshot snapshot = replica.getSnapshot();
-    RecordState property = snapshot.findState(new RecordKey(id, field));
-    if (property == null) {
+    if (snapshot.findWinner(new RecordKey(id, field)) == null) {
       return;
     }
-    Revision folder = Objects.requireNonNull(snapshot.findWinner(RecordKey.ofEntity(id)));
+    // The edit may have lost the folder's record to a concurrent rename.
+    RecordState folder = Objects.requireNonNull(snapshot.findState(RecordKey.ofEntity(id)));
+    for (Revision leaf : folder.leaves()) {
+      writeHiddenValue(leaf, field, leaf.equals(folder.winner()));
+    }
+  }
+
+  private void writeHiddenValue(Revision folder, String field, boolean isWinner) {
+    ReplicaSnapshot snapshot = replica.getSnapshot();
+    RecordState property =
+        Objects.requireNonNull(snapshot.findState(new RecordKey(folder.key().subject(), field)));
     DeviceId author = snapshot.getAuthor(folder.id());
     // A second writer could reopen the conflict after its resolution.
     boolean isWriter =
@@ -53,9 +63,13 @@ public final class LegacyFolderEdits {
         && !folder.body().deleted()
         && !value.equals(property.winner().body().decodeText())
         && !FolderRecord.hasSeenValue(property, folder.body())) {
+      Body body = FolderRecord.encodeProperty(field, value, folder.body());
+      // A value that has lost must not replace the one that the folder shows.
+      long losingTimestamp = Math.min(folder.timestamp(), property.winner().timestamp() - 1);
       replica.write(transaction ->
-          transaction.put(
-              property.key(), FolderRecord.encodeProperty(field, value, folder.body()), List.of()));
+          isWinner
+              ? transaction.put(property.key(), body, List.of())
+              : transaction.putSalvaged(property.key(), body, losingTimestamp, List.of()));
     }
   }
 }
