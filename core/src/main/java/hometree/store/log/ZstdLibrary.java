@@ -2,43 +2,40 @@ package hometree.store.log;
 
 import com.github.luben.zstd.util.Native;
 import hometree.store.LibraryCache;
-import java.io.File;
 import java.io.IOException;
-import java.nio.file.Files;
+import java.lang.reflect.Method;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.util.stream.Stream;
 import org.slf4j.LoggerFactory;
 
 /**
- * Has zstd unpack its native library in the user's cache directory. Its default, the temporary
- * directory, may be mounted noexec.
+ * Loads zstd's native library from a copy in the user's cache directory. Its own loader writes a
+ * temporary file at every start, which fails on a full disk or one that is mounted noexec.
  */
 final class ZstdLibrary {
-  /** A newer copy may belong to a process that has not loaded it yet. */
-  private static final Duration MIN_UNUSED_AGE = Duration.ofMinutes(1);
+  private static final String PATH_PROPERTY = "ZstdNativePath";
 
   private ZstdLibrary() {}
 
   static void loadLibrary() {
+    if (System.getProperty(PATH_PROPERTY) != null) {
+      return;
+    }
     try {
-      Path directory = Files.createDirectories(LibraryCache.getDirectory().resolve("zstd"));
-      deleteUnusedCopies(directory);
-      Native.load(directory.toFile());
-    } catch (IOException | LinkageError e) {
+      System.setProperty(PATH_PROPERTY, extractLibrary().toString());
+      Native.load();
+    } catch (IOException | ReflectiveOperationException | LinkageError e) {
+      System.clearProperty(PATH_PROPERTY);
       LoggerFactory.getLogger(ZstdLibrary.class)
           .debug("zstd will use the temporary directory: {}", e.toString());
     }
   }
 
-  /** Windows does not let a process delete the copy that it has loaded. */
-  private static void deleteUnusedCopies(Path directory) throws IOException {
-    long maxModifiedMillis = System.currentTimeMillis() - MIN_UNUSED_AGE.toMillis();
-    try (Stream<Path> copies = Files.list(directory)) {
-      copies
-          .map(Path::toFile)
-          .filter(copy -> copy.lastModified() < maxModifiedMillis)
-          .forEach(File::delete);
-    }
+  private static Path extractLibrary() throws IOException, ReflectiveOperationException {
+    // zstd-jni has no public method that names its library for this platform.
+    Method nameGetter = Native.class.getDeclaredMethod("resourceName");
+    nameGetter.setAccessible(true);
+    String resourceName = (String) nameGetter.invoke(null);
+    String fileName = resourceName.substring(resourceName.lastIndexOf('/') + 1);
+    return LibraryCache.extractLibrary(Native.class, resourceName, "zstd-", fileName);
   }
 }

@@ -1,20 +1,10 @@
 package hometree.platform.rocksdb;
 
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
-import static java.nio.file.StandardOpenOption.WRITE;
-
 import hometree.store.LibraryCache;
 import java.io.IOException;
-import java.io.InputStream;
-import java.net.JarURLConnection;
-import java.net.URL;
-import java.nio.channels.Channels;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.jar.JarEntry;
+import java.util.Objects;
 import org.rocksdb.RocksDB;
 import org.rocksdb.util.Environment;
 import org.slf4j.LoggerFactory;
@@ -48,32 +38,10 @@ final class RocksLibrary {
 
   /** Returns the directory that holds the library, which is named after its checksum. */
   private static Path extractLibrary() throws IOException {
-    String resourceName = Environment.getJniLibraryFileName("rocksdb");
-    URL resource = RocksDB.class.getResource("/" + resourceName);
-    if (resource == null || !(resource.openConnection() instanceof JarURLConnection connection)) {
-      throw new IOException(resourceName + " is not in a jar on the class path");
-    }
-    JarEntry entry = connection.getJarEntry();
-    Path directory =
-        LibraryCache.getDirectory().resolve("rocksdb-" + Long.toHexString(entry.getCrc()));
+    String resourceName = "/" + Environment.getJniLibraryFileName("rocksdb");
     // This is the name that RocksDB.loadLibrary(List) expects.
-    Path library = directory.resolve(Environment.getJniLibraryFileName("rocksdbjni"));
-    if (Files.exists(library)) {
-      return directory;
-    }
-    Files.createDirectories(directory);
-    try (FileChannel lockChannel = FileChannel.open(directory.resolve("lock"), CREATE, WRITE);
-        var _ = lockChannel.lock()) {
-      if (!Files.exists(library)) {
-        Path partial = directory.resolve("partial");
-        try (InputStream input = connection.getInputStream();
-            FileChannel output = FileChannel.open(partial, CREATE, WRITE, TRUNCATE_EXISTING)) {
-          input.transferTo(Channels.newOutputStream(output));
-          output.force(true);
-        }
-        Files.move(partial, library);
-      }
-    }
-    return directory;
+    String fileName = Environment.getJniLibraryFileName("rocksdbjni");
+    return Objects.requireNonNull(
+        LibraryCache.extractLibrary(RocksDB.class, resourceName, "rocksdb-", fileName).getParent());
   }
 }

@@ -1,0 +1,32 @@
+package hometree.store.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import hometree.testing.Namespaces;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.TempDir;
+
+class ZstdLibraryTest {
+  /** A file size limit below the library's size fails its extraction as a full disk does. */
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void secondStartWritesNoCopyOfTheLibrary(@TempDir Path cacheDirectory) throws Exception {
+    for (String script : List.of("exec \"$@\"", "ulimit -f 200 && exec \"$@\"")) {
+      Process process =
+          Namespaces.startJava(
+              List.of("env", "XDG_CACHE_HOME=" + cacheDirectory, "sh", "-c", script, "sh"),
+              ZstdLibraryTest.class);
+      String output = process.inputReader().readAllAsString();
+
+      assertThat(process.waitFor()).as(output).isZero();
+    }
+  }
+
+  void main() {
+    ColumnCompression.warmUp();
+  }
+}
