@@ -26,9 +26,10 @@ import hometree.sync.peer.Message.Status;
 import hometree.sync.peer.MessageCodec;
 import hometree.sync.peer.PeerLink;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -41,7 +42,7 @@ final class BundleImport implements PeerLink {
   private final Replica replica;
   private final Bundle bundle;
   private final Runnable onApplied;
-  private final Map<Id, Batch> batchesByFirstChange = new HashMap<>();
+  private final NavigableMap<Id, Batch> batchesByFirstChange = new TreeMap<>();
   private final CompletableFuture<Void> result = new CompletableFuture<>();
   private @Nullable PeerSession session;
 
@@ -130,16 +131,34 @@ final class BundleImport implements PeerLink {
     return new Status(replica.environment.wallClockMillis().getAsLong(), true, false, 0, 0, probe);
   }
 
+  /** As for {@link Uploader}, a batch belongs to the range that holds its first change. */
   private Message readBatches(BatchRequest request) {
+    Id start = findBatchBoundary(request.first());
+    long endSequence = request.first().sequence() + request.changeCount();
+    if (start.sequence() >= endSequence) {
+      return new BatchResponse(request.first(), Outcome.SERVED, List.of());
+    }
     List<Batch> batches = new ArrayList<>();
     long byteCount = 0;
-    Batch batch = batchesByFirstChange.get(request.first());
-    while (batch != null && byteCount < request.creditBytes()) {
+    Batch batch = batchesByFirstChange.get(start);
+    while (batch != null
+        && batch.getFirst().sequence() < endSequence
+        && byteCount < request.creditBytes()) {
       batches.add(batch);
       byteCount += batch.getBytes().length;
       batch = batchesByFirstChange.get(batch.getLast().next());
     }
     return new BatchResponse(
         request.first(), batches.isEmpty() ? Outcome.TRIMMED : Outcome.SERVED, batches);
+  }
+
+  /**
+   * Returns the change after the batch that holds {@code id} and starts before it, or {@code id}.
+   */
+  private Id findBatchBoundary(Id id) {
+    Map.Entry<Id, Batch> previous = batchesByFirstChange.lowerEntry(id);
+    return previous != null && previous.getValue().getLast().compareTo(id) >= 0
+        ? previous.getValue().getLast().next()
+        : id;
   }
 }

@@ -227,8 +227,9 @@ class BundleExchangeTest {
   @Test
   void deletesTheBundleOfARetiredDeviceAndSparesFixedVolumes() throws IOException {
     Path bundles = Files.createDirectories(root.resolve("drive/.hometree/bundles"));
-    Files.write(
-        bundles.resolve(cabin.getReplica().getDeviceId() + ".bundle"), exportBundle(cabin, false));
+    byte[] bundle = exportBundle(cabin, false);
+    importBundle(home, bundle);
+    Files.write(bundles.resolve(cabin.getReplica().getDeviceId() + ".bundle"), bundle);
     Path fixed = Files.createDirectory(root.resolve("fixed"));
     home.retireDevice("cabin");
 
@@ -238,6 +239,60 @@ class BundleExchangeTest {
 
     assertThat(listNames(bundles)).containsExactly(home.getReplica().getDeviceId() + ".bundle");
     assertThat(listNames(fixed.resolve(".hometree"))).containsExactly("volume");
+  }
+
+  @Test
+  void keepsTheBundleOfARetiredDeviceUntilItIsImported() throws IOException {
+    Path file =
+        Files.createDirectories(root.resolve("drive/.hometree/bundles"))
+            .resolve(cabin.getReplica().getDeviceId() + ".bundle");
+    writeMarker(cabin, "unsynced");
+    Files.write(file, exportBundle(cabin, false));
+    home.retireDevice("cabin");
+
+    home.getVolumeManager().addVolume(root.resolve("drive"), "travel", true, true);
+    home.getVolumeManager().rescanAll();
+
+    assertThat(file).exists();
+    assertThat(hasMarker(home, "unsynced")).isFalse();
+    assertThat(home.getStatus().warnings()).anyMatch(line -> line.contains("--from-retired"));
+
+    home.getBundleService().importBundle(new ByteArrayInputStream(Files.readAllBytes(file)), true);
+    home.getVolumeManager().rescanAll();
+
+    assertThat(hasMarker(home, "unsynced")).isTrue();
+    assertThat(file).doesNotExist();
+    assertThat(home.getStatus().warnings()).isEmpty();
+  }
+
+  @Test
+  void restoredDeviceKeepsItsOwnBundleUntilItCanImportIt() throws IOException {
+    Path drive = Files.createDirectory(root.resolve("drive"));
+    cabin.getVolumeManager().addVolume(drive, "travel", true, true);
+    cabin.getVolumeManager().rescanAll();
+    cabin.close();
+    household.copyHome("cabin", "cabin-backup");
+    cabin = household.startReady("cabin");
+    writeMarker(home, "confirmed");
+    importBundle(cabin, exportBundle(home, false));
+    writeMarker(cabin, "only-on-drive");
+    cabin.getVolumeManager().rescanAll();
+    cabin.close();
+
+    cabin = household.startReady("cabin-backup");
+    writeMarker(cabin, "after-restore");
+    cabin.getVolumeManager().rescanAll();
+    assertThat(cabin.getStatus().warnings()).anyMatch(line -> line.contains("this device lacks"));
+    Path file = drive.resolve(".hometree/bundles/" + cabin.getReplica().getDeviceId() + ".bundle");
+    assertThat(importBundle(home, Files.readAllBytes(file)).requestsAll()).isTrue();
+    assertThat(hasMarker(home, "after-restore")).isTrue();
+
+    importBundle(cabin, exportBundle(home, true));
+    cabin.getVolumeManager().rescanAll();
+
+    assertThat(hasMarker(cabin, "only-on-drive")).isTrue();
+    assertThat(listNames(file.getParent())).containsExactly(file.getFileName().toString());
+    assertThat(cabin.getStatus().warnings()).isEmpty();
   }
 
   /** Replaces the cabin with a backup that lacks a change which it has confirmed. */

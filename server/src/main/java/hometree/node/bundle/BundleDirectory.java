@@ -23,10 +23,13 @@ import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** The files {@code .hometree/bundles/<device ID>.bundle} of a volume. Follows no link. */
+/**
+ * The files in {@code .hometree/bundles} of a volume: each device's current {@code <ID>.bundle},
+ * and its archived {@code <ID>.<number>.bundle}. Follows no link.
+ */
 final class BundleDirectory {
   private static final int MAX_FILE_COUNT = 256;
-  private static final Pattern FILE_NAME = Pattern.compile("([0-9a-f]{32})\\.bundle");
+  private static final Pattern FILE_NAME = Pattern.compile("([0-9a-f]{32})(\\.[0-9]+)?\\.bundle");
 
   /** Changes when a file is replaced. */
   record Stamp(long size, FileTime modified) {}
@@ -58,9 +61,15 @@ final class BundleDirectory {
     return Files.isDirectory(markerDirectory, NOFOLLOW_LINKS);
   }
 
-  /** Returns the regular files, by the exporter that their name states. */
-  Map<DeviceId, Stamp> listFiles() throws IOException {
-    Map<DeviceId, Stamp> stamps = new TreeMap<>();
+  /** Returns the exporter that the name of a listed {@code file} states. */
+  static DeviceId parseExporter(Path file) {
+    String name = String.valueOf(file.getFileName());
+    return DeviceId.parse(name.substring(0, name.indexOf('.')));
+  }
+
+  /** Returns the regular files. */
+  Map<Path, Stamp> listFiles() throws IOException {
+    Map<Path, Stamp> stamps = new TreeMap<>();
     if (!isMarked() || !Files.isDirectory(directory, NOFOLLOW_LINKS)) {
       return stamps;
     }
@@ -70,7 +79,7 @@ final class BundleDirectory {
         if (name.matches()
             && stamps.size() < MAX_FILE_COUNT
             && Files.isRegularFile(file, NOFOLLOW_LINKS)) {
-          stamps.put(DeviceId.parse(name.group(1)), readStamp(file));
+          stamps.put(file, readStamp(file));
         }
       }
     }
@@ -83,13 +92,25 @@ final class BundleDirectory {
     return new Stamp(attributes.size(), attributes.lastModifiedTime());
   }
 
-  InputStream openFile(DeviceId exporter) throws IOException {
-    return Files.newInputStream(getFile(exporter), NOFOLLOW_LINKS);
+  InputStream openFile(Path file) throws IOException {
+    return Files.newInputStream(file, NOFOLLOW_LINKS);
   }
 
-  void deleteFile(DeviceId exporter) throws IOException {
-    Files.deleteIfExists(getFile(exporter));
-    Files.deleteIfExists(getTemporaryFile(exporter));
+  void deleteFile(Path file) throws IOException {
+    Files.deleteIfExists(file);
+    Files.deleteIfExists(getTemporaryFile(parseExporter(file)));
+  }
+
+  /** Durably renames the current file of {@code exporter} to a free name, and returns that. */
+  Path archiveFile(DeviceId exporter) throws IOException {
+    for (int number = 1; ; number++) {
+      Path archive = directory.resolve(exporter + "." + number + ".bundle");
+      if (!Files.exists(archive, NOFOLLOW_LINKS)) {
+        Files.move(getFile(exporter), archive);
+        DirectorySync.syncDirectory(directory);
+        return archive;
+      }
+    }
   }
 
   /** Replaces the file of {@code exporter} atomically and durably. */

@@ -9,6 +9,8 @@ import hometree.model.HometreeException;
 import hometree.model.VersionVector;
 import hometree.replica.Bundle;
 import hometree.replica.Replica;
+import hometree.store.KeySpace;
+import hometree.store.KeyValueStore.Mutation;
 import hometree.sync.SyncEngine;
 import hometree.transport.membership.AdmissionChain;
 import hometree.transport.membership.Membership;
@@ -40,6 +42,9 @@ public final class BundleService {
   private static final Duration OPERATION_TIMEOUT = Duration.ofMinutes(10);
   private static final Duration LOCK_TIMEOUT = Duration.ofMinutes(1);
   private static final int BUFFER_BYTES = 256 << 10;
+
+  /** Has no value in the store, so deleting it only tests the disk. */
+  private static final byte[] PROBE_KEY = KeySpace.NODE.startKey().toByteArray();
 
   /**
    * The outcome of an import.
@@ -114,6 +119,23 @@ public final class BundleService {
     }
   }
 
+  /** Returns whether this device holds every change of a bundle, whose exporter may be retired. */
+  boolean isBundleCovered(InputStream input) throws IOException {
+    BundleReader reader = new BundleReader(new BufferedInputStream(input, BUFFER_BYTES));
+    BundleHeader header = reader.readHeader();
+    if (!header.encryptedKeys().containsKey(replica.getDeviceId())) {
+      return false;
+    }
+    requireImportable(header, true);
+    acquireLock();
+    try {
+      Bundle bundle = decodeBundle(header, reader.readParts(header, key));
+      return replica.getSnapshot().covers(bundle.vector());
+    } finally {
+      lock.unlock();
+    }
+  }
+
   /** With {@code requestsAll}, the bundle asks the hosts of a drive for complete ones in return. */
   void exportBundle(boolean includesAll, boolean requestsAll, OutputStream output)
       throws IOException {
@@ -164,10 +186,15 @@ public final class BundleService {
     Bundle.requireSize(header.payloadBytes());
   }
 
+  /**
+   * The storage error is that of the latest commit, so another commit tests whether it persists.
+   */
   private void requireWritableStore() {
-    String storageError = replica.getStorageError();
-    if (storageError != null) {
-      throw new HometreeException(ErrorCode.STORAGE_FAILURE, storageError);
+    if (replica.getStorageError() != null) {
+      replica.write(transaction -> {
+        transaction.putLocal(new Mutation(PROBE_KEY, null));
+        return true;
+      });
     }
   }
 

@@ -19,7 +19,10 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Imports the bundles at one volume root, and keeps this device's bundle there current. */
+/**
+ * Imports the bundles at one volume root, and keeps this device's bundle there current. It never
+ * deletes or replaces an intact bundle that may hold changes which this device lacks.
+ */
 final class PortableDrive {
   private static final Logger LOG = LoggerFactory.getLogger(PortableDrive.class);
 
@@ -35,7 +38,13 @@ final class PortableDrive {
    * @param requestsAll whether its exporter asks for a complete bundle
    */
   private record Attempt(
-      Stamp stamp, @Nullable ErrorCode failure, boolean requestsAll, long endNanos) {}
+      Stamp stamp, @Nullable ErrorCode failure, boolean requestsAll, long endNanos) {
+
+    /** A damaged file stays damaged; the other causes can pass. */
+    boolean isRetryable() {
+      return failure != null && failure != ErrorCode.INVALID_BUNDLE;
+    }
+  }
 
   /** This device's latest bundle. */
   private record Export(
@@ -44,7 +53,7 @@ final class PortableDrive {
   private final Replica replica;
   private final BundleService service;
   private final BundleDirectory directory;
-  private final Map<DeviceId, Attempt> attempts = new HashMap<>();
+  private final Map<Path, Attempt> attempts = new HashMap<>();
   private final Map<Path, String> problems = new ConcurrentSkipListMap<>();
   private @Nullable Export export;
   private long nextExportNanos = System.nanoTime();
@@ -63,30 +72,11 @@ final class PortableDrive {
   }
 
   synchronized void importBundles() {
-    Map<DeviceId, Stamp> stamps;
     try {
-      stamps = directory.listFiles();
+      importFiles(directory.listFiles(), false);
     } catch (IOException e) {
       reportProblem(directory.getPath(), "cannot list the bundles (" + e + "): check the drive");
-      return;
     }
-    for (DeviceId exporter : List.copyOf(attempts.keySet())) {
-      if (!stamps.containsKey(exporter)) {
-        attempts.remove(exporter);
-        problems.remove(directory.getFile(exporter));
-      }
-    }
-    // One bundle can supply the base of another, or introduce its exporter.
-    boolean retriesFailures = false;
-    do {
-      long newChangeCount = 0;
-      for (Map.Entry<DeviceId, Stamp> file : stamps.entrySet()) {
-        if (isImportDue(file.getKey(), file.getValue(), retriesFailures)) {
-          newChangeCount += importFile(file.getKey(), file.getValue());
-        }
-      }
-      retriesFailures = newChangeCount > 0;
-    } while (retriesFailures);
   }
 
   synchronized void updateBundle(boolean isUrgent) {
@@ -94,9 +84,9 @@ final class PortableDrive {
       return;
     }
     try {
-      Map<DeviceId, Stamp> stamps = directory.listFiles();
-      deleteRetiredBundles(stamps);
-      exportIfOutdated(stamps.get(replica.getDeviceId()));
+      importFiles(directory.listFiles(), isUrgent);
+      exportIfOutdated();
+      deleteRedundantBundles();
       problems.remove(directory.getPath());
     } catch (IOException | HometreeException e) {
       nextExportNanos = System.nanoTime() + RETRY_INTERVAL.toNanos();
@@ -107,25 +97,52 @@ final class PortableDrive {
     }
   }
 
-  private boolean isImportDue(DeviceId exporter, Stamp stamp, boolean retriesFailures) {
-    Attempt attempt = attempts.get(exporter);
-    if (attempt == null || !attempt.stamp().equals(stamp)) {
-      return !replica.getSnapshot().getHousehold().retiredDevices().contains(exporter);
+  /** Afterwards {@link #attempts} describes exactly the files in {@code stamps}. */
+  private void importFiles(Map<Path, Stamp> stamps, boolean isUrgent) {
+    for (Path file : List.copyOf(attempts.keySet())) {
+      if (!stamps.containsKey(file)) {
+        attempts.remove(file);
+        problems.remove(file);
+      }
     }
-    // A damaged file stays damaged; the other causes can pass.
-    return attempt.failure() != null
-        && attempt.failure() != ErrorCode.INVALID_BUNDLE
+    // One bundle can supply the base of another, or introduce its exporter.
+    boolean retriesFailures = isUrgent;
+    do {
+      long newChangeCount = 0;
+      for (Map.Entry<Path, Stamp> file : stamps.entrySet()) {
+        if (isImportDue(file.getKey(), file.getValue(), retriesFailures)) {
+          newChangeCount += importFile(file.getKey(), file.getValue());
+        }
+      }
+      retriesFailures = newChangeCount > 0;
+    } while (retriesFailures);
+  }
+
+  private boolean isImportDue(Path file, Stamp stamp, boolean retriesFailures) {
+    Attempt attempt = attempts.get(file);
+    if (attempt == null || !attempt.stamp().equals(stamp)) {
+      return true;
+    }
+    return attempt.isRetryable()
         && (retriesFailures || System.nanoTime() - attempt.endNanos() > RETRY_INTERVAL.toNanos());
   }
 
-  /** Returns the number of changes that were new. */
-  private long importFile(DeviceId exporter, Stamp stamp) {
-    Path file = directory.getFile(exporter);
+  /** Returns the number of changes that were new. A retired device's file is only compared. */
+  private long importFile(Path file, Stamp stamp) {
+    DeviceId exporter = BundleDirectory.parseExporter(file);
+    boolean isOwn = exporter.equals(replica.getDeviceId());
     ErrorCode failure;
-    try (InputStream input = directory.openFile(exporter)) {
+    try (InputStream input = directory.openFile(file)) {
+      if (isRetired(exporter)) {
+        requireCovered(exporter, input);
+        attempts.put(file, new Attempt(stamp, null, false, System.nanoTime()));
+        problems.remove(file);
+        return 0;
+      }
       BundleService.ImportResult result = service.importBundle(input);
-      boolean requestsAll = result.requestsAll() && !exporter.equals(replica.getDeviceId());
-      attempts.put(exporter, new Attempt(stamp, null, requestsAll, System.nanoTime()));
+      boolean requestsAll =
+          result.requestsAll() && !isOwn && file.equals(directory.getFile(exporter));
+      attempts.put(file, new Attempt(stamp, null, requestsAll, System.nanoTime()));
       problems.remove(file);
       if (result.newChangeCount() > 0) {
         LOG.info("imported {} changes from {}", result.newChangeCount(), file);
@@ -138,40 +155,68 @@ final class PortableDrive {
       reportProblem(
           file,
           failure == ErrorCode.REPLICA_BEHIND
-              ? "it continues changes that this device lacks: take the drive to its exporter and back"
+              ? "it continues changes that this device lacks: take the drive to %s and back"
+                  .formatted(isOwn ? "another device" : "its exporter")
               : e.getMessage());
     } catch (IOException e) {
       failure = ErrorCode.STORAGE_FAILURE;
       reportProblem(file, "cannot read the bundle (" + e + "): check the drive");
     }
-    attempts.put(exporter, new Attempt(stamp, failure, false, System.nanoTime()));
+    attempts.put(file, new Attempt(stamp, failure, false, System.nanoTime()));
     return 0;
   }
 
-  private void deleteRetiredBundles(Map<DeviceId, Stamp> stamps) throws IOException {
-    for (DeviceId retired : replica.getSnapshot().getHousehold().retiredDevices()) {
-      if (stamps.containsKey(retired) && !retired.equals(replica.getDeviceId())) {
-        directory.deleteFile(retired);
+  private void requireCovered(DeviceId retiredExporter, InputStream input) throws IOException {
+    if (!service.isBundleCovered(input)) {
+      throw new HometreeException(
+          ErrorCode.FORBIDDEN,
+          ("it may hold the last edits of the retired device \"%s\": if you trust them, import it"
+                  + " with \"hometree bundle import --from-retired\"; otherwise delete it")
+              .formatted(replica.getSnapshot().getHousehold().getDeviceName(retiredExporter)));
+    }
+  }
+
+  private boolean isRetired(DeviceId device) {
+    return replica.getSnapshot().getHousehold().retiredDevices().contains(device);
+  }
+
+  /** Deletes the own archives and retired devices' files whose changes this device has exported. */
+  private void deleteRedundantBundles() throws IOException {
+    for (Map.Entry<Path, Attempt> attempt : attempts.entrySet()) {
+      DeviceId exporter = BundleDirectory.parseExporter(attempt.getKey());
+      boolean isObsolete =
+          exporter.equals(replica.getDeviceId())
+              ? !attempt.getKey().equals(directory.getFile(exporter))
+              : isRetired(exporter);
+      if (isObsolete && attempt.getValue().failure() == null) {
+        directory.deleteFile(attempt.getKey());
       }
     }
   }
 
-  private void exportIfOutdated(@Nullable Stamp stamp) throws IOException {
+  private void exportIfOutdated() throws IOException {
     ReplicaSnapshot snapshot = replica.getSnapshot();
     boolean includesAll = attempts.values().stream().anyMatch(Attempt::requestsAll);
     boolean requestsAll =
         attempts.values().stream()
             .anyMatch(attempt -> attempt.failure() == ErrorCode.REPLICA_BEHIND);
-    if (stamp != null
-        && new Export(stamp, snapshot.getVector(), includesAll, requestsAll).equals(export)) {
+    DeviceId self = replica.getDeviceId();
+    Path file = directory.getFile(self);
+    Attempt previous = attempts.get(file);
+    if (previous != null
+        && new Export(previous.stamp(), snapshot.getVector(), includesAll, requestsAll)
+            .equals(export)) {
       return;
     }
-    DeviceId self = replica.getDeviceId();
+    if (previous != null && previous.isRetryable()) {
+      // After a restore, the file may be the only copy of this device's last edits.
+      importFile(directory.archiveFile(self), previous.stamp());
+    }
     directory.replaceFile(self, output -> service.exportBundle(includesAll, requestsAll, output));
-    Stamp written = directory.readStamp(directory.getFile(self));
+    Stamp written = directory.readStamp(file);
     export = new Export(written, snapshot.getVector(), includesAll, requestsAll);
-    attempts.put(self, new Attempt(written, null, false, System.nanoTime()));
-    problems.remove(directory.getFile(self));
+    attempts.put(file, new Attempt(written, null, false, System.nanoTime()));
+    problems.remove(file);
     Duration interval =
         Duration.ofSeconds(written.size()).dividedBy(AVERAGE_WRITE_BYTES_PER_SECOND);
     nextExportNanos = System.nanoTime() + interval.toNanos();
