@@ -5,7 +5,7 @@ interface Stores {
   state: string | number;
   /** Compressed JSON, by hash. */
   chunks: ArrayBuffer;
-  outbox: QueuedEdit;
+  outbox: Omit<QueuedEdit, "deliveryId"> & { deliveryId?: string };
   pins: Pin & { queuedCount: number; pathIds?: string[] };
   /** Null records that a picture has no thumbnail. */
   files: { blob: Blob; headers: [string, string][] } | null;
@@ -92,11 +92,13 @@ interface EntryRows {
 
 interface QueuedEdit {
   sequence: number;
+  deliveryId: string;
   name: string;
   request: Changes & {
     action: "annotate" | "link" | "unlink" | "create_folder";
     id?: string;
     folder?: string;
+    folder_id?: string;
   };
   /** What the folder of a link shows until the next sync. */
   entry?: StoredEntry;
@@ -104,6 +106,11 @@ interface QueuedEdit {
   /** Why the device refused it. */
   error?: string;
 }
+
+type NewEdit = Omit<QueuedEdit, "sequence" | "deliveryId">;
+
+/** An element of `edits` in `POST /v1/edits`. */
+type AnnotationEdit = Changes & { id: string; base_revisions: Record<string, string | null> };
 
 /** TypeScript's libraries for windows and for workers exclude each other. */
 interface WorkerScope {

@@ -2,12 +2,24 @@ package hometree.tree;
 
 import hometree.model.Id;
 import java.util.Set;
-import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Identifies one edit that a client made while it was offline.
+ * One edit that a client made while it was offline, and what its author was shown.
  *
- * @param sequence positive, and greater than that of every earlier edit of the same queue
+ * @param subject the disk entry that the edit names, or {@link Id#NONE}
  * @param baseRevisions the revisions of annotations that the client had seen
+ * @param baseDeliveries the edits of {@code subject} that it had seen without knowing their
+ *     revisions; null for all earlier ones of its queue
+ * @param seenEntry lets the edit follow {@code subject} if that has since moved to a new ID
  */
-public record Delivery(UUID queueId, long sequence, Set<Id> baseRevisions) {}
+public record Delivery(
+    DeliveryId id,
+    Id subject,
+    Set<Id> baseRevisions,
+    @Nullable Set<DeliveryId> baseDeliveries,
+    @Nullable SeenEntry seenEntry) {
+
+  /** The canonical path, size and mtime of a disk entry in the client's copy of the tree. */
+  public record SeenEntry(String path, long size, long modifiedMillis) {}
+}

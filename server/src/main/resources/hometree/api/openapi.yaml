@@ -879,9 +879,11 @@ paths:
               type: object
               required: [delivery_id, action]
               properties:
-                delivery_id: { type: string, description: "`UUID/N`: the client's queue, and a number that increases with each edit" }
+                delivery_id: { type: string, description: "`UUID/N`: the client's queue, and a number that increases with each edit. Use a new UUID after each start, so that restored client data repeats no ID" }
                 action: { enum: [annotate, link, unlink, create_folder] }
                 base_revisions: { type: array, items: { type: string }, description: "The values of `attribute_revisions` that the client had seen" }
+                base_deliveries: { type: array, items: { type: string }, description: "The `delivery_id`s of earlier edits of `id` whose values the client had shown. If absent, all earlier ones of its queue" }
+                seen_entry: { type: object, description: "`path`, `size` and `modified` from `/v1/stat`. With it, an edit of an entry that has gone follows the entry or is listed as missing, except for a client that is limited to folders" }
                 id: { type: string }
                 set: { type: object, description: "As in `/v1/edits`" }
                 add_tags: { type: array, items: { type: string } }

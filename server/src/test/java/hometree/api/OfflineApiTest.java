@@ -4,9 +4,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import hometree.store.KeySpace;
+import hometree.store.KeyValueStore;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
@@ -14,10 +19,11 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** The chunks that a phone stores, and the delivery of its queued edits. */
 class OfflineApiTest extends PairedClientFixture {
-  private final UUID queueId = UUID.randomUUID();
+  private UUID queueId = UUID.randomUUID();
 
   @Test
   void chunksHoldOnlyTheClientsFolders() throws IOException {
@@ -101,6 +107,71 @@ class OfflineApiTest extends PairedClientFixture {
     deliverEdit(tablet, 4, edit.formatted("fourth"));
     assertNote("fourth", "concurrent");
     assertThat(owner.get("/v1/conflicts").requireJson().path("total_count").asInt()).isOne();
+  }
+
+  @Test
+  void editSupersedesOnlyTheDeliveriesThatItNames() {
+    String edit = "'action':'annotate','base_deliveries':[%s],'set':{'note':'%s'}";
+    deliverEdit(owner, 1, edit.formatted("", "unseen"));
+    deliverEdit(owner, 2, edit.formatted("", "draft"));
+    assertNote("draft", "unseen");
+
+    String base = "'" + queueId + "/2'";
+    queueId = UUID.randomUUID();
+    deliverEdit(owner, 1, edit.formatted(base, "corrected"));
+    assertNote("corrected", "unseen");
+  }
+
+  @Test
+  void deviceThatReceivedAnEditFromAPeerRecognizesItsDelivery(@TempDir Path directory) {
+    String edit = "'action':'annotate','set':{'note':'offline'}";
+    deliverEdit(owner, 1, edit);
+    setNote(owner, STORY_FILE, "later").requireJson();
+    try (TestDevice peer = device.enrolDevice(directory.resolve("peer"), "laptop")) {
+      assertThat(deliverEdit(peer.getClient(), 1, edit)).isFalse();
+    }
+  }
+
+  @Test
+  void receiptOfTheReleasedVersionIsRecognized() {
+    queueId = UUID.fromString("00000000-0000-0000-0000-000000000001");
+    // Version 0.2.0 stored the last sequence, 2, and a list of ranges.
+    byte[] key =
+        KeySpace.NODE.startKey().writeByte('q').writeString(queueId.toString()).toByteArray();
+    device
+        .node()
+        .getReplica()
+        .write(transaction -> {
+          transaction.putLocal(new KeyValueStore.Mutation(key, new byte[] {2, 0}));
+          return true;
+        });
+    assertThat(deliverEdit(owner, 2, "'action':'annotate','set':{'note':'old'}")).isFalse();
+    assertThat(deliverEdit(owner, 3, "'action':'annotate','set':{'note':'new'}")).isTrue();
+    assertNote("new");
+  }
+
+  @Test
+  void editFollowsAFileThatMovedToAnotherVolume(@TempDir Path directory) throws IOException {
+    Path inbox = Files.createDirectory(directory.resolve("inbox"));
+    Path archive = Files.createDirectory(directory.resolve("archive"));
+    Files.writeString(inbox.resolve("receipt.txt"), "receipt 4711");
+    Files.writeString(inbox.resolve("other.txt"), "other");
+    device.addVolume(inbox, "inbox");
+    device.addVolume(archive, "archive");
+    TestClient tablet = pairTablet("'folders':['/Devices/nas/inbox']");
+    ObjectNode seen = (ObjectNode) getDetails("/Devices/nas/inbox/receipt.txt");
+    String body =
+        "{'delivery_id':'%s/1','action':'annotate','id':%s,'set':{'note':'paid'},'seen_entry':%s}"
+            .formatted(queueId, seen.path("id"), seen.retain("path", "size", "modified"));
+    Files.move(inbox.resolve("receipt.txt"), archive.resolve("receipt.txt"));
+    owner.sendJson("POST", "/v1/volumes/rescan", "{}").requireJson();
+
+    // A description could otherwise attach a limited client's link to any file.
+    tablet.sendJson("POST", "/v1/offline/edits", body).assertProblem(404, "not_found");
+    owner.sendJson("POST", "/v1/offline/edits", body).requireJson();
+    owner.sendJson("POST", "/v1/volumes/rescan", "{}").requireJson();
+    assertThat(getDetails("/Devices/nas/archive/receipt.txt").at("/attributes/note").asText())
+        .isEqualTo("paid");
   }
 
   @Test

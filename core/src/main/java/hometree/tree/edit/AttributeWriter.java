@@ -15,13 +15,13 @@ import hometree.tree.identity.AnnotationWriter;
 import hometree.tree.identity.Component;
 import hometree.tree.listing.TreeState;
 import hometree.tree.view.Attributes;
-import hometree.tree.view.Identities;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 
 /** Writes edits of attributes and tags into one transaction. */
@@ -43,7 +43,7 @@ final class AttributeWriter {
   }
 
   /** Validates {@code edits} and returns them with current IDs and values in their stored form. */
-  static List<Edit> normalizeEdits(TreeState state, List<Edit> edits) {
+  static List<Edit> normalizeEdits(UnaryOperator<Id> resolveEntry, List<Edit> edits) {
     long changeCount =
         edits.stream()
             .mapToLong(
@@ -62,7 +62,7 @@ final class AttributeWriter {
               + MAX_CHANGES
               + " changes");
     }
-    return edits.stream().map(edit -> normalizeEdit(state, edit)).toList();
+    return edits.stream().map(edit -> normalizeEdit(resolveEntry, edit)).toList();
   }
 
   /** Writes one result of {@link #normalizeEdits}. */
@@ -93,7 +93,7 @@ final class AttributeWriter {
             + " has changed since it was read: read it again and repeat the edit");
   }
 
-  private static Edit normalizeEdit(TreeState state, Edit edit) {
+  private static Edit normalizeEdit(UnaryOperator<Id> resolveEntry, Edit edit) {
     Map<String, String> values = new LinkedHashMap<>();
     edit.set()
         .forEach((name, text) -> {
@@ -115,8 +115,7 @@ final class AttributeWriter {
             "tag \"" + tag + "\" is in both add_tags and remove_tags: give it once");
       }
     }
-    return new Edit(
-        Identities.resolveDiskEntry(state, edit.id()), values, added, removed, baseRevisions);
+    return new Edit(resolveEntry.apply(edit.id()), values, added, removed, baseRevisions);
   }
 
   private static void checkBaseRevision(Id id, String field, List<Revision> leaves, Id base) {

@@ -2,77 +2,124 @@ package hometree.tree.edit;
 
 import hometree.codec.ByteReader;
 import hometree.codec.ByteWriter;
+import hometree.index.ReplicaSnapshot;
+import hometree.model.Body;
 import hometree.model.Id;
+import hometree.model.RecordKey;
+import hometree.model.RecordState;
+import hometree.model.RecordType;
 import hometree.replica.Transaction;
 import hometree.store.KeySpace;
 import hometree.store.KeyValueStore;
 import hometree.tree.Delivery;
-import java.util.ArrayList;
+import hometree.tree.DeliveryId;
+import hometree.tree.identity.Anchor;
+import hometree.tree.listing.TreeState;
 import java.util.List;
+import java.util.Set;
+import java.util.UUID;
 import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** What this device has applied of one client's queue. It is stored atomically with each edit. */
+/**
+ * Reads and writes {@link #DELIVERY_PREFIX} for one delivery. The receipt is a change of the edit's
+ * own transaction, so a device that loses or regains one of them does the same with the other.
+ */
 final class DeliveryReceipt {
-  /** A forgotten range can only cause a conflict between two edits of the same client. */
-  private static final int MAX_RANGES = 256;
+  private static final String DELIVERY_PREFIX = "delivery:";
 
-  /** The revisions from {@code first} to before {@code endSequence}. */
-  private record Range(Id first, long endSequence) {
+  /** The delivery {@code sequence} wrote {@code count} revisions, starting at {@code first}. */
+  private record Range(long sequence, Id first, long count) {
+    static Range decodeBody(Body body) {
+      ByteReader reader = new ByteReader(body.data());
+      return new Range(reader.readVarint(), reader.readId(), reader.readVarint());
+    }
+
+    Body encodeBody() {
+      ByteWriter writer = new ByteWriter().writeVarint(sequence).writeId(first).writeVarint(count);
+      return Body.of(RecordType.PROPERTY, Id.NONE, writer.toByteArray());
+    }
+
     boolean containsRevision(Id id) {
       return id.stream() == first.stream()
           && id.sequence() >= first.sequence()
-          && id.sequence() < endSequence;
+          && id.sequence() < first.sequence() + count;
     }
   }
 
+  private final KeyValueStore store;
+  private final ReplicaSnapshot snapshot;
   private final Delivery delivery;
-  private final byte[] key;
-  private final List<Range> writtenRanges = new ArrayList<>();
-  private long lastSequence;
 
-  DeliveryReceipt(KeyValueStore store, Delivery delivery) {
+  /** Null unless the subject has left the tree. */
+  private final @Nullable Anchor anchor;
+
+  DeliveryReceipt(KeyValueStore store, TreeState state, Delivery delivery) {
+    this.store = store;
+    this.snapshot = state.snapshot;
     this.delivery = delivery;
-    key =
-        KeySpace.NODE
-            .startKey()
-            .writeByte('q')
-            .writeString(delivery.queueId().toString())
-            .toByteArray();
-    byte[] stored = store.get(key);
-    if (stored != null) {
-      ByteReader reader = new ByteReader(stored);
-      lastSequence = reader.readVarint();
-      writtenRanges.addAll(reader.readList(item -> new Range(item.readId(), item.readVarint())));
-    }
+    this.anchor = DeliveryAnchors.findAnchor(state, delivery);
   }
 
   boolean isApplied() {
-    return delivery.sequence() <= lastSequence;
+    long sequence = delivery.id().sequence();
+    return sequence <= readLegacySequence()
+        || readRanges(delivery.id().queueId()).anyMatch(range -> sequence <= range.sequence());
   }
 
-  /** Runs {@code edit} so that it supersedes only its base and the client's own earlier edits. */
+  /** Returns whether the edit applies to {@code id} although the tree no longer shows it. */
+  boolean isMissingSubject(Id id) {
+    return anchor != null && id.equals(delivery.subject());
+  }
+
+  /** Runs {@code edit} so that it supersedes only its base. */
   <T> T applyEdit(Transaction transaction, Function<Transaction, T> edit) {
+    if (anchor != null && Anchor.findStored(snapshot, delivery.subject()) == null) {
+      anchor.writeTo(transaction, delivery.subject());
+    }
+    List<Range> baseRanges = readBaseRanges().toList();
     Id first = transaction.getNextId();
     T result =
         transaction.runWithBase(
             id ->
                 delivery.baseRevisions().contains(id)
-                    || writtenRanges.stream().anyMatch(range -> range.containsRevision(id)),
+                    || baseRanges.stream().anyMatch(range -> range.containsRevision(id)),
             edit);
-    Id previous = new Id(first.stream(), first.sequence() - 1);
-    if (!writtenRanges.isEmpty() && writtenRanges.getLast().containsRevision(previous)) {
-      first = writtenRanges.removeLast().first();
-    } else if (writtenRanges.size() == MAX_RANGES) {
-      writtenRanges.removeFirst();
-    }
-    writtenRanges.add(new Range(first, transaction.getNextId().sequence()));
-    ByteWriter value =
-        new ByteWriter()
-            .writeVarint(delivery.sequence())
-            .writeList(
-                writtenRanges,
-                (item, range) -> item.writeId(range.first()).writeVarint(range.endSequence()));
-    transaction.putLocal(new KeyValueStore.Mutation(key, value.toByteArray()));
+    long count = transaction.getNextId().sequence() - first.sequence();
+    transaction.putResolved(
+        createKey(delivery.id().queueId()),
+        new Range(delivery.id().sequence(), first, count).encodeBody());
     return result;
+  }
+
+  private Stream<Range> readBaseRanges() {
+    Set<DeliveryId> bases = delivery.baseDeliveries();
+    return bases == null
+        ? readRanges(delivery.id().queueId())
+        : bases.stream()
+            .flatMap(base ->
+                readRanges(base.queueId()).filter(range -> range.sequence() == base.sequence()));
+  }
+
+  /** A base that has left the bounded history is not superseded, and so stays as a conflict. */
+  private Stream<Range> readRanges(UUID queueId) {
+    RecordState state = snapshot.findState(createKey(queueId));
+    return state == null
+        ? Stream.empty()
+        : Stream.concat(state.leaves().stream(), state.history().stream())
+            .map(revision -> Range.decodeBody(revision.body()));
+  }
+
+  private RecordKey createKey(UUID queueId) {
+    return new RecordKey(delivery.subject(), DELIVERY_PREFIX + queueId);
+  }
+
+  /** Returns the last sequence that version 0.2.0 applied, which it stored on the device alone. */
+  private long readLegacySequence() {
+    String queueId = delivery.id().queueId().toString();
+    byte[] stored =
+        store.get(KeySpace.NODE.startKey().writeByte('q').writeString(queueId).toByteArray());
+    return stored == null ? 0 : new ByteReader(stored).readVarint();
   }
 }

@@ -53,7 +53,7 @@ public final class ReplicaEditor implements TreeEditor {
   @Override
   public void applyEdits(List<Edit> edits) {
     TreeState state = getState.get();
-    List<Edit> normalized = AttributeWriter.normalizeEdits(state, edits);
+    List<Edit> normalized = AttributeWriter.normalizeEdits(id -> resolveEntry(state, id), edits);
     write(transaction -> normalized.forEach(new AttributeWriter(state, transaction)::writeEdit));
   }
 
@@ -62,7 +62,8 @@ public final class ReplicaEditor implements TreeEditor {
     // The lock also makes a repeated delivery wait for the receipt of the first.
     folderLock.lock();
     try {
-      DeliveryReceipt storedReceipt = new DeliveryReceipt(replica.getStore(), delivery);
+      DeliveryReceipt storedReceipt =
+          new DeliveryReceipt(replica.getStore(), getState.get(), delivery);
       if (storedReceipt.isApplied()) {
         return false;
       }
@@ -173,9 +174,15 @@ public final class ReplicaEditor implements TreeEditor {
                     && Identities.findDiskEntry(state, id) == NONE
                     && Component.of(state.snapshot, id).isAnnotated()
                 ? id
-                : Identities.resolveDiskEntry(state, id))
+                : resolveEntry(state, id))
         .distinct()
         .toList();
+  }
+
+  private Id resolveEntry(TreeState state, Id id) {
+    return receipt != null && receipt.isMissingSubject(id)
+        ? id
+        : Identities.resolveDiskEntry(state, id);
   }
 
   private static void checkCount(int count, String noun) {

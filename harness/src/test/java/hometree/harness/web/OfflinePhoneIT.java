@@ -196,8 +196,9 @@ class OfflinePhoneIT {
     browser.waitForText(".toast", "Added");
     browser.openPath(VOLUME + "/work");
     selectEntry("draft.txt");
-    browser.typeKeys("#note", "keep this text", Keys.TAB);
-    browser.waitForText("#banner", "5 edits are pending");
+    browser.typeKeys("#note", "of a deleted file", Keys.TAB);
+    browser.typeKeys("#display-name", "keep this text/", Keys.TAB);
+    browser.waitForText("#banner", "6 edits are pending");
     restartBrowser();
     browser.openPath("/Recipes/Sweet");
     browser.waitForText(".entry", "Crème brûlée.txt", "Pending", "dessert");
@@ -225,6 +226,8 @@ class OfflinePhoneIT {
     assertThat(details.at("/links/0").asText()).isEqualTo("/Recipes/Sweet");
     assertThat(details.at("/attributes/note").asText()).isEqualTo("from the phone");
     assertThat(details.path("conflicts").findValuesAsText("value")).containsExactly("from the NAS");
+    assertThat(client.sendGet("/v1/missing").parseJson().toString())
+        .contains(VOLUME + "/work/draft.txt", "of a deleted file");
   }
 
   @Test

@@ -9,11 +9,14 @@ import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
 import hometree.model.Id;
 import hometree.tree.Delivery;
+import hometree.tree.DeliveryId;
 import hometree.tree.Edit;
 import hometree.tree.Tree;
 import hometree.tree.TreeEditor;
 import hometree.tree.TreeReader;
 import java.io.IOException;
+import java.time.DateTimeException;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -21,6 +24,7 @@ import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Applies the edits that a client has queued while it was offline, each at most once. */
 public final class DeliveryEndpoints implements Endpoints {
@@ -43,6 +47,8 @@ public final class DeliveryEndpoints implements Endpoints {
         exchange.readJson(
             "delivery_id",
             "base_revisions",
+            "base_deliveries",
+            "seen_entry",
             "action",
             "id",
             "set",
@@ -109,18 +115,48 @@ public final class DeliveryEndpoints implements Endpoints {
   }
 
   private static Delivery parseDelivery(JsonObject body) {
-    String text = body.requireString("delivery_id");
+    String subject = body.findString("id");
+    return new Delivery(
+        parseDeliveryId("delivery_id", body.requireString("delivery_id")),
+        subject == null ? Id.NONE : Id.parse(subject),
+        body.getStrings("base_revisions", TreeEditor.MAX_EDITS).stream()
+            .map(Id::parse)
+            .collect(Collectors.toSet()),
+        body.hasMember("base_deliveries")
+            ? body.getStrings("base_deliveries", TreeEditor.MAX_EDITS).stream()
+                .map(text -> parseDeliveryId("base_deliveries", text))
+                .collect(Collectors.toSet())
+            : null,
+        parseSeenEntry(body.getScalars("seen_entry")));
+  }
+
+  private static DeliveryId parseDeliveryId(String memberName, String text) {
     Matcher matcher = DELIVERY_ID.matcher(text);
     if (!matcher.matches()) {
       throw new HometreeException(
           ErrorCode.INVALID_REQUEST,
-          "\"delivery_id\" is \"" + text + "\": expected a UUID, \"/\" and a positive number");
+          "\"%s\" has \"%s\": expected a UUID, \"/\" and a positive number"
+              .formatted(memberName, text));
     }
-    return new Delivery(
-        UUID.fromString(matcher.group(1)),
-        Long.parseLong(matcher.group(2)),
-        body.getStrings("base_revisions", TreeEditor.MAX_EDITS).stream()
-            .map(Id::parse)
-            .collect(Collectors.toSet()));
+    return new DeliveryId(UUID.fromString(matcher.group(1)), Long.parseLong(matcher.group(2)));
+  }
+
+  private static Delivery.@Nullable SeenEntry parseSeenEntry(Map<String, String> members) {
+    if (members.isEmpty()) {
+      return null;
+    }
+    try {
+      return new Delivery.SeenEntry(
+          members.getOrDefault("path", ""),
+          Objects.checkIndex(Long.parseLong(members.getOrDefault("size", "")), Long.MAX_VALUE),
+          Instant.parse(members.getOrDefault("modified", "")).toEpochMilli());
+    } catch (NumberFormatException
+        | IndexOutOfBoundsException
+        | DateTimeException
+        | ArithmeticException _) {
+      throw new HometreeException(
+          ErrorCode.INVALID_REQUEST,
+          "\"seen_entry\" is " + members + ": expected the path, size and modified of /v1/stat");
+    }
   }
 }

@@ -3,7 +3,7 @@ import { getSessionToken, setTransport } from "../core/api.js";
 import { liveState, subscribe } from "../core/live.js";
 import { coalesceCalls, sleep } from "../core/tasks.js";
 import { listStoreNames, readValues, runTransaction } from "./database.js";
-import { deliverEdits, isPending } from "./outbox.js";
+import { deliverEdits, isPending, readEdits } from "./outbox.js";
 import { syncPins } from "./phone-pins.js";
 import { registerServiceWorker } from "./registration.js";
 import { routeRequest } from "./transport.js";
@@ -69,7 +69,7 @@ async function refreshState() {
         await runTransaction(name, "readwrite", (store) => store.clear());
     }
   }
-  const edits = await readValues("outbox");
+  const edits = await readEdits();
   phoneState.pendingCount = edits.filter(isPending).length;
   phoneState.refusedCount = edits.filter((edit) => edit.error).length;
   const manifest = (phoneState.manifest = await loadManifest());

@@ -1,13 +1,14 @@
 // Converts the page's writes into queued edits, one per entry, so that each fails by itself.
 /** @import { LocalView } from "./local-view.js" */
 import { getParentPath, normalizePath } from "../core/paths.js";
+import { isDeliveryId } from "./outbox.js";
 
 /**
  * Resolves to null for a write that cannot be queued.
  * @param {LocalView} view
  * @param {string} route such as `POST edits`
  * @param {RequestOptions} options
- * @returns {Promise<Omit<QueuedEdit, "sequence">[] | null>}
+ * @returns {Promise<NewEdit[] | null>}
  */
 export async function convertWrite(view, route, { query, body }) {
   const json = typeof body === "string" ? JSON.parse(body) : {};
@@ -28,14 +29,38 @@ export async function convertWrite(view, route, { query, body }) {
   }
 }
 
+/** @param {AnnotationEdit} edit */
+export function buildAnnotationRequest(edit) {
+  return { ...edit, action: /** @type {const} */ ("annotate"), ...splitBase(edit.base_revisions) };
+}
+
 /**
  * @param {LocalView} view
- * @param {Changes & {id: string, base_revisions: Record<string, string | null>}} edit
+ * @param {AnnotationEdit} edit
  */
 async function convertAnnotation(view, edit) {
-  const { name } = await view.loadDetails({ id: edit.id });
-  const baseRevisions = Object.values(edit.base_revisions).filter(Boolean);
-  return { name, request: { ...edit, action: "annotate", base_revisions: baseRevisions } };
+  const details = await view.loadDetails({ id: edit.id });
+  return {
+    name: details.name,
+    request: { ...buildAnnotationRequest(edit), ...describeEntry(details) },
+  };
+}
+
+/** @param {Record<string, string | null>} revisionsByField what the edit's author was shown */
+function splitBase(revisionsByField) {
+  const revisions = Object.values(revisionsByField).filter((revision) => revision !== null);
+  return {
+    base_revisions: revisions.filter((revision) => !isDeliveryId(revision)),
+    base_deliveries: revisions.filter(isDeliveryId),
+  };
+}
+
+/**
+ * Returns what identifies an entry that gets a new ID before the edit is delivered.
+ * @param {Details} details
+ */
+function describeEntry({ path, size, modified }) {
+  return { seen_entry: { path, size, modified } };
 }
 
 /**
@@ -53,7 +78,8 @@ async function convertLinks(view, action, { folder, ids }) {
         action,
         id,
         ...target,
-        base_revisions: Object.values(details.attribute_revisions),
+        ...describeEntry(details),
+        ...splitBase(details.attribute_revisions),
       };
       const entry = {
         ...details,

@@ -3,11 +3,10 @@ import { ApiError, ignoreErrorCode } from "../core/api.js";
 import { getBaseName, getParentPath, joinPath, normalizePath } from "../core/paths.js";
 import { getRating, getTags, scopeDetails } from "../details/entry-edits.js";
 import { findTableValue } from "./chunks.js";
-import { readValues } from "./database.js";
 import { findAnchorShift, wrapEntries } from "./entry-rows.js";
 import { listedEntries, rememberEntries } from "./listed-entries.js";
 import { searchNames } from "./name-search.js";
-import { applyQueuedEdits, selectLaterEdits } from "./outbox.js";
+import { applyQueuedEdits, readEdits, selectLaterEdits } from "./outbox.js";
 import { checkStoredContent } from "./stored-files.js";
 import { loadCanonicalPath, openListing, resolvePath } from "./stored-listing.js";
 
@@ -17,7 +16,7 @@ const DEFAULT_LIMIT = 200;
 
 /** @param {Manifest} manifest */
 export async function openLocalView(manifest) {
-  return new LocalView(manifest, await readValues("outbox"));
+  return new LocalView(manifest, await readEdits());
 }
 
 export class LocalView {

@@ -1,7 +1,7 @@
 // The durable queue of edits. An edit stays until the stored tree includes it or, if the device
 // refuses it, until the user discards it.
 import { ApiError, sendToDevice } from "../core/api.js";
-import { deleteValues, readValues, runTransaction, writeValue } from "./database.js";
+import { deleteValues, isStorageFull, readValues, runTransaction, writeValue } from "./database.js";
 
 const DELIVERY_TIMEOUT_MILLIS = 30_000;
 /** After any other failure, the edit is sent again. */
@@ -16,48 +16,99 @@ const FINAL_ERROR_CODES = [
   "not_found",
 ];
 
+/** Each start of the page has its own, so that restored browser data cannot repeat a delivery ID. */
+let queueId = "";
+let lastDeliveryNumber = 0;
+
+/** @type {Map<number, QueuedEdit>} by sequence, the answered edits that full storage left pending */
+const unstoredEdits = new Map();
+
 /** @param {QueuedEdit} edit */
 export function isPending(edit) {
   return edit.deliveredMillis === undefined && !edit.error;
 }
 
-/** @param {Omit<QueuedEdit, "sequence">[]} edits */
+/**
+ * Returns whether `revision` stands for a queued edit; see `applyQueuedEdits`.
+ * @param {string} revision
+ */
+export function isDeliveryId(revision) {
+  return revision.includes("/");
+}
+
+/** @returns {Promise<QueuedEdit[]>} */
+export async function readEdits() {
+  const edits = await readValues("outbox");
+  // Version 0.2.0 stored no delivery IDs. The device may know the ones that it derived.
+  const storedQueueId = edits.some((edit) => !edit.deliveryId) && (await loadQueueId());
+  return edits.map(
+    (edit) =>
+      unstoredEdits.get(edit.sequence) ?? {
+        ...edit,
+        deliveryId: edit.deliveryId ?? `${storedQueueId}/${edit.sequence}`,
+      },
+  );
+}
+
+/** @param {NewEdit[]} edits */
 export function appendEdits(edits) {
-  return runTransaction("outbox", "readwrite", (store) => edits.map((edit) => store.add(edit)));
+  queueId ||= crypto.randomUUID();
+  return runTransaction("outbox", "readwrite", (store) =>
+    edits.map((edit) => store.add({ ...edit, deliveryId: `${queueId}/${++lastDeliveryNumber}` })),
+  );
+}
+
+/**
+ * @param {QueuedEdit["request"]} request
+ * @param {string} deliveryId
+ */
+export function sendEdit(request, deliveryId) {
+  return sendToDevice("POST", "offline/edits", {
+    body: JSON.stringify({ ...request, delivery_id: deliveryId }),
+    signal: AbortSignal.timeout(DELIVERY_TIMEOUT_MILLIS),
+  });
 }
 
 /** Sends the pending edits in order. The device recognizes one whose response was lost. */
 export function deliverEdits() {
   return navigator.locks.request("outbox", async () => {
-    for (const edit of (await readValues("outbox")).filter(isPending)) {
-      const body = JSON.stringify({
-        ...edit.request,
-        delivery_id: `${await loadQueueId()}/${edit.sequence}`,
-      });
+    for (const edit of [...unstoredEdits.values()]) await storeOutcome(edit);
+    for (const edit of (await readEdits()).filter(isPending)) {
       try {
-        await sendToDevice("POST", "offline/edits", {
-          body,
-          signal: AbortSignal.timeout(DELIVERY_TIMEOUT_MILLIS),
-        });
+        await sendEdit(edit.request, edit.deliveryId);
         edit.deliveredMillis = Date.now();
       } catch (error) {
         if (!(error instanceof ApiError && FINAL_ERROR_CODES.includes(error.code))) throw error;
         edit.error = error.message;
       }
-      await writeValue("outbox", edit);
+      await storeOutcome(edit);
     }
   });
 }
 
+/** @param {QueuedEdit} edit */
+async function storeOutcome(edit) {
+  try {
+    await writeValue("outbox", edit);
+    unstoredEdits.delete(edit.sequence);
+  } catch (error) {
+    if (!isStorageFull(error)) throw error;
+    unstoredEdits.set(edit.sequence, edit);
+  }
+}
+
+/** @param {number[]} sequences */
+export async function deleteEdits(sequences) {
+  await deleteValues("outbox", sequences);
+  sequences.forEach((sequence) => unstoredEdits.delete(sequence));
+}
+
 /** @param {number} syncMillis when the manifest of the stored tree was requested */
 export async function deleteSyncedEdits(syncMillis) {
-  const edits = (await readValues("outbox")).filter(
+  const edits = (await readEdits()).filter(
     (edit) => (edit.deliveredMillis ?? Infinity) < syncMillis,
   );
-  await deleteValues(
-    "outbox",
-    edits.map((edit) => edit.sequence),
-  );
+  await deleteEdits(edits.map((edit) => edit.sequence));
 }
 
 /**
@@ -66,16 +117,22 @@ export async function deleteSyncedEdits(syncMillis) {
  * @param {number} sentMillis
  */
 export function selectLaterEdits(edits, sentMillis) {
-  return edits.filter((edit) => !edit.error && (edit.deliveredMillis ?? Infinity) > sentMillis);
+  return edits.filter((edit) => !edit.error && (edit.deliveredMillis ?? Infinity) >= sentMillis);
 }
 
 /**
+ * The revision of a changed field becomes the delivery ID of its edit, so that the next edit is
+ * based on the value that is shown, and not on the one that it hides.
  * @param {Details} original
  * @param {QueuedEdit[]} edits
  * @returns {Details}
  */
 export function applyQueuedEdits(original, edits) {
-  const details = { ...original, attributes: { ...original.attributes } };
+  const details = {
+    ...original,
+    attributes: { ...original.attributes },
+    attribute_revisions: { ...original.attribute_revisions },
+  };
   for (const edit of edits.filter(({ request }) => request.id === details.id)) {
     const {
       action,
@@ -91,6 +148,15 @@ export function applyQueuedEdits(original, edits) {
     details.tags = [...new Set([...details.tags, ...added])].filter(
       (tag) => !removed.includes(tag),
     );
+    // The device stores a tag under the spelling that the entry already has.
+    const foldedTags = [...added, ...removed].map((tag) => tag.toLowerCase());
+    const tags = [...original.tags, ...added, ...removed].filter((tag) =>
+      foldedTags.includes(tag.toLowerCase()),
+    );
+    const fields = folder
+      ? [`link:${edit.request.folder_id ?? folder}`]
+      : [...Object.keys(set), ...tags.map((tag) => `tag:${tag}`)];
+    for (const field of fields) details.attribute_revisions[field] = edit.deliveryId;
     details.links = details.links
       .filter((link) => link !== folder)
       .concat(action === "link" ? [folder] : []);
@@ -99,9 +165,8 @@ export function applyQueuedEdits(original, edits) {
   return details;
 }
 
+/** Version 0.2.0 stored it with its first delivery. Creating one must work with a full database. */
 async function loadQueueId() {
   const [storedId] = await readValues("state", "queue-id");
-  const id = storedId ?? crypto.randomUUID();
-  if (!storedId) await writeValue("state", id, "queue-id");
-  return id;
+  return storedId ?? (localStorage["queue-id"] ??= crypto.randomUUID());
 }

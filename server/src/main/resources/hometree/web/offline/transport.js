@@ -2,8 +2,8 @@
 import { ApiError, apiEvents, hasErrorCode, sendToDevice } from "../core/api.js";
 import { sleep } from "../core/tasks.js";
 import { isStorageFull } from "./database.js";
-import { convertWrite } from "./edit-requests.js";
-import { appendEdits, deliverEdits } from "./outbox.js";
+import { buildAnnotationRequest, convertWrite } from "./edit-requests.js";
+import { appendEdits, deliverEdits, isPending, readEdits, sendEdit } from "./outbox.js";
 import { answerPinRequest } from "./phone-pins.js";
 import {
   createOfflineError,
@@ -37,7 +37,7 @@ export async function routeRequest(method, operation, options) {
   if (method !== "GET") {
     return manifest
       ? routeWrite(manifest, method, operation, options)
-      : sendToDevice(method, operation, options);
+      : sendUnqueuedWrite(method, operation, options);
   }
   if (!manifest)
     return (
@@ -95,12 +95,27 @@ async function routeWrite(manifest, method, operation, options) {
   }
   const { signal } = connection;
   if (signal.aborted) throw createOfflineError(manifest);
-  // The write must not overtake the queued edits.
-  await deliverEdits();
-  const response = await sendToDevice(method, operation, { ...options, signal });
+  const response = await sendUnqueuedWrite(method, operation, { ...options, signal });
   // The next read should show the write, which is saved even if the sync fails.
   if (operation !== "archive/selections") await syncTree().catch(() => null);
   return response;
+}
+
+/**
+ * Sends a write after all queued edits, which it must not overtake.
+ * @type {Transport}
+ */
+async function sendUnqueuedWrite(method, operation, options) {
+  // A browser that denies storage has no queue.
+  if ((await readEdits().catch(() => [])).some(isPending)) await deliverEdits();
+  /** @type {AnnotationEdit[]} */
+  const edits = operation === "edits" ? JSON.parse(String(options.body)).edits : [];
+  const requests = edits.map(buildAnnotationRequest);
+  if (requests.every((request) => request.base_deliveries.length === 0))
+    return sendToDevice(method, operation, options);
+  // Only a delivery can name a queued edit as its base.
+  for (const request of requests) await sendEdit(request, `${crypto.randomUUID()}/1`);
+  return Response.json({});
 }
 
 /**

@@ -4,10 +4,9 @@
 import { ApiError, SESSION_HEADER, hasErrorCode, sendToDevice } from "../core/api.js";
 import { liveState } from "../core/live.js";
 import { getParentPath, normalizePath } from "../core/paths.js";
-import { readValues } from "./database.js";
 import { rememberEntries } from "./listed-entries.js";
 import { openLocalView } from "./local-view.js";
-import { applyQueuedEdits, selectLaterEdits } from "./outbox.js";
+import { applyQueuedEdits, isPending, readEdits, selectLaterEdits } from "./outbox.js";
 import { findStoredFile } from "./stored-files.js";
 import { FIRST_SYNC_LOCK, SNAPSHOT_LOCK, loadManifest, syncTree } from "./tree-sync.js";
 
@@ -23,9 +22,10 @@ export async function readBeforeFirstSync(operation, options) {
   if (!TREE_OPERATIONS.includes(operation)) return sendToDevice("GET", operation, options);
   return navigator.locks.request(FIRST_SYNC_LOCK, { mode: "shared" }, async () => {
     if (await loadManifest().catch(() => null)) return null;
+    const edits = (await readEdits().catch(() => [])).filter(isPending);
     const json = await (await sendToDevice("GET", operation, options)).json();
     rememberResponse(null, json, options);
-    return Response.json(json);
+    return Response.json(operation === "stat" ? applyQueuedEdits(json, edits) : json);
   });
 }
 
@@ -38,7 +38,7 @@ export async function readBeforeFirstSync(operation, options) {
  */
 export async function readOnline(manifest, operation, options) {
   if (!TREE_OPERATIONS.includes(operation)) return sendToDevice("GET", operation, options);
-  const edits = selectLaterEdits(await readValues("outbox"), manifest.syncMillis);
+  const edits = selectLaterEdits(await readEdits(), manifest.syncMillis);
   let response;
   try {
     response = await sendToDevice("GET", operation, options);

@@ -4,7 +4,7 @@ import { liveState, notifyChange } from "../core/live.js";
 import { describeField } from "../details/fields.js";
 import { phoneState } from "../offline/background.js";
 import { syncProgress } from "../offline/chunk-downloader.js";
-import { deleteValues, readValues } from "../offline/database.js";
+import { deleteEdits, readEdits } from "../offline/outbox.js";
 import { loadManifest } from "../offline/tree-sync.js";
 import {
   createBadge,
@@ -19,7 +19,7 @@ import { createSectionHeader } from "./report-page.js";
 export async function loadPhoneSections() {
   const [manifest, edits, registration, isPersistent, { usage = 0 }] = await Promise.all([
     loadManifest(),
-    readValues("outbox"),
+    readEdits(),
     navigator.serviceWorker?.getRegistration(),
     navigator.storage.persisted(),
     navigator.storage.estimate(),
@@ -75,7 +75,7 @@ function createEditRow({ sequence, name, request, error }) {
       error && createErrorText(error),
     ),
     error
-      ? createButton("Discard", () => deleteValues("outbox", [sequence]).then(notifyChange))
+      ? createButton("Discard", () => deleteEdits([sequence]).then(notifyChange))
       : createBadge("warning", "Pending"),
   );
 }
