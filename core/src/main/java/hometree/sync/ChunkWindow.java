@@ -4,6 +4,7 @@ import hometree.replica.Limits;
 import hometree.store.log.Installation;
 import hometree.store.log.Manifest;
 import hometree.sync.peer.Message.ChunkRequest;
+import hometree.sync.peer.Message.ChunkResponse;
 import java.util.ArrayDeque;
 import java.util.Deque;
 
@@ -15,10 +16,16 @@ final class ChunkWindow {
    */
   private static final long MAX_REQUESTED_BYTES = 3 << 19;
 
+  /**
+   * The window doubles from this size with each response, so a trial wastes little of a slow link.
+   */
+  private static final long INITIAL_REQUESTED_BYTES = 128 << 10;
+
   private final PeerSession source;
   private final int maxChunkCount;
   private final Deque<ChunkRequest> requests = new ArrayDeque<>();
   private int nextIndex;
+  private long windowBytes = INITIAL_REQUESTED_BYTES;
 
   ChunkWindow(PeerSession source, int firstIndex, Limits limits) {
     this.source = source;
@@ -38,9 +45,16 @@ final class ChunkWindow {
     return nextIndex >= manifest.chunks().size();
   }
 
-  /** Removes {@code request} if it is the oldest one, and returns whether it was. */
-  boolean completeRequest(ChunkRequest request) {
-    return request.equals(requests.peek()) && requests.remove(request);
+  /**
+   * Removes the request of {@code response} if it is the oldest one, and returns whether it was.
+   */
+  boolean completeRequest(ChunkResponse response) {
+    if (!response.request().equals(requests.peek())) {
+      return false;
+    }
+    requests.remove();
+    windowBytes = Math.min(2 * windowBytes, MAX_REQUESTED_BYTES);
+    return true;
   }
 
   /** Requests the next chunks of the last stage of {@code staged} until the window is full. */
@@ -48,7 +62,7 @@ final class ChunkWindow {
     Manifest manifest = staged.getLastManifest();
     while (!hasRequestedAll(manifest)
         && requests.size() < maxChunkCount
-        && countRequestedBytes(manifest) < MAX_REQUESTED_BYTES) {
+        && countRequestedBytes(manifest) < windowBytes) {
       ChunkRequest request = staging.createRequest(staged, nextIndex++);
       if (request != null) {
         requests.add(request);

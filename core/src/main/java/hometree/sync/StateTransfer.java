@@ -167,7 +167,8 @@ final class StateTransfer {
     if (state instanceof Fetching(ChunkWindow window, _)
         && peer == window.getSource()
         && staged != null
-        && window.completeRequest(chunk.request())) {
+        && window.completeRequest(chunk)) {
+      sources.recordDelivery(peer);
       runOrStop(() -> requestChunks(window, staging.addChunk(staged, chunk)));
     } else {
       sources.addDiscardedBytes(chunk.bytes().length);
@@ -177,6 +178,7 @@ final class StateTransfer {
   /** Stops using {@code peer}, which has disconnected or cannot serve its checkpoint now. */
   void handleSourceLoss(PeerSession peer) {
     if (peer == state.findSource() || peer == state.candidate()) {
+      sources.recordRefusal(peer, replica.environment.getMonotonicMillis());
       state = peer == state.findSource() ? state.withoutSource() : state;
       state = peer == state.candidate() ? state.withCandidate(null) : state;
       retryAtMillis = replica.environment.getMonotonicMillis() + RETRY_MILLIS;
@@ -226,9 +228,15 @@ final class StateTransfer {
     }
   }
 
+  /** Dropping {@code peer} discards its responses in flight, so it needs another holder. */
   private void dropIfStalled(@Nullable PeerSession peer, long askedAtMillis, long nowMillis) {
     if (peer != null
-        && peer.failureDetector.detectStall(askedAtMillis, nowMillis - CHUNK_ALLOWANCE_MILLIS)) {
+        && peer.failureDetector.detectStall(askedAtMillis, nowMillis - CHUNK_ALLOWANCE_MILLIS)
+        && sessions.stream()
+            .anyMatch(other ->
+                other.isEstablished()
+                    && !other.isStalled()
+                    && other.vector.covers(requirement.required()))) {
       handleSourceLoss(peer);
     }
   }

@@ -130,6 +130,16 @@ public final class SyncEngine {
     recovery.setKnownMembers(members);
   }
 
+  /**
+   * Returns the connected peers that have announced all of {@code changes}. For the apply thread.
+   */
+  public List<DeviceId> listHolders(List<Id> changes) {
+    return sessions.stream()
+        .filter(peer -> changes.stream().allMatch(peer::covers))
+        .map(peer -> peer.device)
+        .toList();
+  }
+
   /** Calls {@link #tick} until the result is closed. */
   public AutoCloseable startTimer() {
     timer.start();

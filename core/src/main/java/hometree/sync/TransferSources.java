@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * only a first guess: after a restart none knows its link, and readers may saturate any.
  */
 final class TransferSources {
+  private record Refusals(long firstAtMillis, long lastAtMillis) {}
+
   /** 60% of a phone's link. A source at this rate is kept, however large its checkpoint. */
   private static final long SUFFICIENT_BYTES_PER_SECOND = 1_500_000;
 
@@ -34,6 +36,9 @@ final class TransferSources {
   /** The latest rate of each source that was too slow during this transfer, in bytes per second. */
   private final Map<DeviceId, Long> slowRates = new HashMap<>();
 
+  /** The peers that have refused a request, and have delivered no chunk since. */
+  private final Map<DeviceId, Refusals> refusals = new HashMap<>();
+
   private long intervalStartMillis;
   private long intervalStartBytes;
   private boolean isFirstInterval;
@@ -42,11 +47,16 @@ final class TransferSources {
     intervalMillis = limits.transferIntervalMillis();
   }
 
-  /** Returns the best of {@code holders}, preferring those that cover {@code resumeVector}. */
+  /**
+   * Returns the best of {@code holders}, preferring those that cover {@code resumeVector}. Failing
+   * ones come last, and take turns.
+   */
   @Nullable PeerSession chooseSource(Collection<PeerSession> holders, VersionVector resumeVector) {
     return holders.stream()
         .max(
-            Comparator.<PeerSession, Boolean>comparing(holder -> holder.vector.covers(resumeVector))
+            Comparator.comparingLong(this::getLastFailureMillis)
+                .reversed()
+                .thenComparing(holder -> holder.vector.covers(resumeVector))
                 .thenComparingLong(this::estimateRate)
                 // The checkpoint of a recovering peer may end before every log begins.
                 .thenComparing(PeerSession::isReady)
@@ -54,6 +64,17 @@ final class TransferSources {
                 .thenComparingLong(
                     holder -> -holder.estimateDeliveryNanos(PeerChannel.MAX_CREDIT_BYTES)))
         .orElse(null);
+  }
+
+  void recordRefusal(PeerSession peer, long nowMillis) {
+    refusals.merge(
+        peer.device,
+        new Refusals(nowMillis, nowMillis),
+        (earlier, _) -> new Refusals(earlier.firstAtMillis(), nowMillis));
+  }
+
+  void recordDelivery(PeerSession peer) {
+    refusals.remove(peer.device);
   }
 
   void startInterval(long nowMillis, SyncStatus.Transfer progress) {
@@ -103,6 +124,18 @@ final class TransferSources {
 
   void clearRates() {
     slowRates.clear();
+    refusals.clear();
+  }
+
+  /**
+   * Returns when {@code holder} last failed, or {@link Long#MIN_VALUE}. Every peer refuses until it
+   * has begun its checkpoint, so only refusals that outlast an interval are a failure.
+   */
+  private long getLastFailureMillis(PeerSession holder) {
+    Refusals known = refusals.get(holder.device);
+    return known != null && known.lastAtMillis() - known.firstAtMillis() >= intervalMillis
+        ? known.lastAtMillis()
+        : Long.MIN_VALUE;
   }
 
   private long estimateRate(PeerSession holder) {

@@ -424,6 +424,37 @@ class StateTransferTest {
     assertThat(other.sentBytes).isGreaterThan(findCheckpoint(other).getByteCount());
   }
 
+  @Test
+  void peerThatCannotWriteACheckpointGivesWayToASlowerOne() {
+    Device healthy = startCopy(2, owner);
+    healthy.delayMillis = 20;
+    owner.replica.storage.checkpoints.removeIf(_ -> true);
+    onOwnerWrite =
+        _ -> {
+          throw new HometreeException(ErrorCode.STORAGE_FAILURE, "the disk is full");
+        };
+    Device phone = network.start(3);
+
+    network.connect(phone, owner);
+    network.connect(phone, healthy);
+    network.runFor(10_000);
+
+    assertSameRecords(phone, healthy);
+  }
+
+  @Test
+  void onlySourceIsKeptAlthoughEachChunkFollowsASilence() {
+    writeLargeValues(1);
+    Manifest checkpoint = replaceLogByCheckpoint(owner);
+    owner.nanosPerByte = 200_000;
+    Device phone = network.start(3);
+
+    network.connect(phone, owner);
+    network.runFor(checkpoint.getByteCount() * owner.nanosPerByte / 1_000_000 + 10_000);
+
+    assertSameRecords(phone, owner);
+  }
+
   /**
    * Replaces the owner's checkpoint in steps of 20 ms, about one per chunk, while it serves {@code
    * receiver}.

@@ -4,6 +4,7 @@ import hometree.model.DeviceId;
 import hometree.runtime.SystemTaskRunner;
 import hometree.transport.channel.Link;
 import hometree.transport.discovery.Discovery;
+import hometree.transport.discovery.LocalHosts;
 import hometree.transport.discovery.ReachabilityMonitor;
 import hometree.transport.membership.PeerDirectory;
 import java.net.InetAddress;
@@ -50,6 +51,10 @@ final class NetworkWatcher implements ReachabilityMonitor.Network, AutoCloseable
   void handleRouteChange() {
     monitor.handleRouteChange();
     refreshHosts();
+  }
+
+  List<String> listWarnings() {
+    return discovery == null ? List.of() : discovery.listWarnings();
   }
 
   void handleNewLink() {
@@ -122,7 +127,10 @@ final class NetworkWatcher implements ReachabilityMonitor.Network, AutoCloseable
       for (Peer peer : links.getPeers()) {
         for (Link link : peer.listLinks()) {
           InetAddress host = link.getConnection().getLocalHost();
-          if (!host.isLoopbackAddress() && hosts.contains(host) && !currentHosts.contains(host)) {
+          if (!host.isLoopbackAddress()
+              && hosts.contains(host)
+              && !currentHosts.contains(host)
+              && !LocalHosts.isAssigned(host)) {
             link.close("this device has lost the address " + host.getHostAddress());
           }
         }

@@ -108,6 +108,10 @@ public final class Transport implements ContentPeers, AutoCloseable {
     }
   }
 
+  public List<String> listWarnings() {
+    return network.listWarnings();
+  }
+
   public boolean isPaused() {
     return paused;
   }

@@ -355,6 +355,24 @@ class TransportTest {
     }
   }
 
+  @Test
+  void incompleteFrameEndsTheSilenceOfItsLink() throws Exception {
+    connectPair();
+    Link receivingLink = second.openLinks.getFirst();
+    long earlierNanos = receivingLink.getLastReceiveNanos();
+    Thread.sleep(2); // The failure detector counts whole milliseconds.
+
+    first
+        .openLinks
+        .getFirst()
+        .getConnection()
+        .getOutput()
+        .write(new ByteWriter().writeInt(1000).writeByte(1).toByteArray());
+
+    waitUntil("the bytes count", () -> receivingLink.getLastReceiveNanos() > earlierNanos);
+    assertThat(second.frames).isEmpty();
+  }
+
   private TestEndpoint addEndpoint() {
     return add(new TestEndpoint(DeviceKey.generate(), TestEndpoint.HOUSEHOLD));
   }

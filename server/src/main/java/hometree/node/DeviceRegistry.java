@@ -6,6 +6,7 @@ import hometree.model.DeviceId;
 import hometree.model.ErrorCode;
 import hometree.model.Fields;
 import hometree.model.HometreeException;
+import hometree.model.Id;
 import hometree.model.RecordKey;
 import hometree.model.Revision;
 import hometree.replica.Replica;
@@ -73,11 +74,28 @@ final class DeviceRegistry {
     Household household = snapshot.getHousehold();
     if (household != appliedHousehold) {
       appliedHousehold = household;
-      identity = identity.mergeWith(snapshot);
+      identity = identity.addTrustedDevices(listRetirementSources(snapshot)).mergeWith(snapshot);
       Membership membership = identity.getMembership();
       engine.setKnownMembers(membership.active().keySet());
       transport.setMembership(membership);
     }
+  }
+
+  /**
+   * Returns the admitted devices that held the new retirements of {@code snapshot} before this
+   * device. A retirement must not end their admission: they may be the only source of their own
+   * member records.
+   */
+  private List<DeviceId> listRetirementSources(ReplicaSnapshot snapshot) {
+    Set<DeviceId> admitted = transport.getAdmittedDevices();
+    List<Id> retirements =
+        snapshot.getHousehold().retiredDevices().stream()
+            .filter(device -> !identity.retired().contains(device))
+            .map(device -> Retirements.getRevisionId(snapshot, device))
+            .toList();
+    return admitted.isEmpty() || retirements.isEmpty()
+        ? List.of()
+        : engine.listHolders(retirements).stream().filter(admitted::contains).toList();
   }
 
   /** Returns the members and retirements, those known only from the enrolment included. */
@@ -155,7 +173,7 @@ final class DeviceRegistry {
 
   /** Returns one line for each condition of {@code devices} that needs the user's attention. */
   List<String> findWarnings(List<DeviceStatus> devices) {
-    List<String> warnings = new ArrayList<>();
+    List<String> warnings = new ArrayList<>(transport.listWarnings());
     for (DeviceStatus device : devices) {
       if (device.local() && device.retired()) {
         warnings.add(RETIRED_MESSAGE);

@@ -113,6 +113,13 @@ record Identity(
     return new Identity(household, name, admissions, List.copyOf(members.values()), allRetired);
   }
 
+  /** Returns this identity with {@code devices} as members whose records have not arrived. */
+  Identity addTrustedDevices(List<DeviceId> devices) {
+    List<KnownMember> members = new ArrayList<>(knownMembers);
+    devices.forEach(device -> members.add(new KnownMember(device, device.toString(), List.of())));
+    return new Identity(household, name, admissions, List.copyOf(members), retired);
+  }
+
   Membership getMembership() {
     return new Membership(
         knownMembers.stream().collect(Collectors.toMap(KnownMember::id, KnownMember::addresses)),

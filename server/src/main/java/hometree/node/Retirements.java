@@ -4,6 +4,7 @@ import hometree.index.ReplicaSnapshot;
 import hometree.model.Body;
 import hometree.model.DeviceId;
 import hometree.model.Fields;
+import hometree.model.Id;
 import hometree.model.RecordKey;
 import hometree.replica.Transaction;
 import java.util.Collection;
@@ -36,6 +37,10 @@ final class Retirements {
         .flatMap(leaf -> DEVICE_ID.matcher(leaf.body().decodeText()).results())
         .map(match -> DeviceId.parse(match.group()))
         .toList();
+  }
+
+  static Id getRevisionId(ReplicaSnapshot snapshot, DeviceId retiredDevice) {
+    return Objects.requireNonNull(snapshot.findWinner(createKey(retiredDevice))).id();
   }
 
   private static RecordKey createKey(DeviceId device) {

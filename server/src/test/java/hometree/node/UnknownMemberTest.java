@@ -90,6 +90,25 @@ class UnknownMemberTest {
         .contains(getId(phone));
   }
 
+  @Test
+  void admittedDeviceStaysTrustedIfItDeliversItsInvitersRetirement() {
+    Node.join(household.getHome("laptop"), createCode(nas), "laptop");
+    nas.close();
+    Node laptop = household.start("laptop");
+    laptop
+        .getReplica()
+        .write(transaction -> {
+          Retirements.putRetirement(transaction, getId(nas), Set.of(getId(phone)));
+          return true;
+        });
+
+    phone.setPaused(false);
+    waitUntil("the retirement arrives", () -> !getRecords(phone).isActive(getId(nas)));
+    writeMarker(laptop, "from-laptop");
+
+    waitUntil("the later edit arrives", () -> hasMarker(phone, "from-laptop"));
+  }
+
   private static List<DeviceId> listPeerIds(Node node) {
     return node.getStatus().peers().stream().map(DeviceStatus::id).toList();
   }

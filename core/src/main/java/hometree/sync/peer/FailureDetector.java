@@ -19,7 +19,7 @@ public final class FailureDetector {
     recordFrame(nowNanos);
   }
 
-  /** Records the arrival of a frame at {@code nowNanos}. */
+  /** Records the arrival of a frame, or of a part of one, at {@code nowNanos}. */
   public void recordFrame(long nowNanos) {
     receivedAtMillis = nowNanos / 1_000_000;
   }

@@ -12,6 +12,7 @@ import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.ProtocolException;
 import java.time.Duration;
+import java.util.function.LongConsumer;
 import javax.net.ssl.SSLSocket;
 import org.jspecify.annotations.Nullable;
 
@@ -69,6 +70,10 @@ public final class Connection implements ContentStream {
 
   public void attributeTo(Traffic traffic) {
     socket.attributeTo(traffic);
+  }
+
+  void setArrivalListener(LongConsumer listener) {
+    socket.setArrivalListener(listener);
   }
 
   public boolean isClosed() {

@@ -124,6 +124,8 @@ public final class Link implements PeerLink {
   public void runReader(Consumer<byte[]> receiver) {
     try {
       connection.setReadTimeout(Duration.ZERO);
+      // On a slow link, one frame can take longer than any timeout.
+      connection.setArrivalListener(channel.getFailureDetector()::recordFrame);
       for (byte[] frame = connection.readFrame(MAX_FRAME_BYTES);
           !isClosed();
           frame = connection.readFrame(MAX_FRAME_BYTES)) {

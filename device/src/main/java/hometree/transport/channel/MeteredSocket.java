@@ -10,6 +10,7 @@ import java.net.Proxy;
 import java.net.Socket;
 import java.net.SocketImpl;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
@@ -23,6 +24,7 @@ public final class MeteredSocket extends Socket {
 
   private volatile Traffic traffic = new Traffic();
   private volatile Consumer<MeteredSocket> closeListener = _ -> {};
+  private volatile LongConsumer arrivalListener = _ -> {};
 
   /** Creates a socket to connect. */
   public MeteredSocket() {
@@ -40,6 +42,11 @@ public final class MeteredSocket extends Socket {
 
   void setCloseListener(Consumer<MeteredSocket> listener) {
     closeListener = listener;
+  }
+
+  /** Passes the {@link System#nanoTime} of each read that returns bytes to {@code listener}. */
+  void setArrivalListener(LongConsumer listener) {
+    arrivalListener = listener;
   }
 
   /** Adds the bytes so far, and all later ones, to {@code target}. */
@@ -62,7 +69,10 @@ public final class MeteredSocket extends Socket {
             if (count > 0 && endNanos - startNanos >= MIN_BLOCKED_NANOS) {
               traffic.arrivalNanos().set(endNanos);
             }
-            traffic.receivedBytes().addAndGet(Math.max(0, count));
+            if (count > 0) {
+              traffic.receivedBytes().addAndGet(count);
+              arrivalListener.accept(endNanos);
+            }
             return count;
           }
 

@@ -2,16 +2,18 @@ package hometree.transport.discovery;
 
 import hometree.model.DeviceId;
 import hometree.runtime.Scheduler;
+import hometree.runtime.SystemTaskRunner;
 import hometree.runtime.WorkClass;
 import hometree.transport.Address;
 import java.io.IOException;
 import java.net.Inet4Address;
 import java.net.InetAddress;
-import java.util.HashMap;
+import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BiConsumer;
@@ -33,16 +35,24 @@ public final class Discovery implements AutoCloseable {
   private static final String SERVICE_TYPE = "_hometree._tcp.local.";
   private static final Pattern INSTANCE_NAME = Pattern.compile("([0-9a-f]{32})-.*");
 
+  private static final Duration RETRY_DELAY = Duration.ofSeconds(5);
+
   private final DeviceId device;
   private final int port;
   private final BiConsumer<DeviceId, Address> addressConsumer;
 
-  /** JmDNS blocks for seconds when it starts and stops, so its calls are queued here. */
+  /** JmDNS blocks for seconds when it starts, so its calls are queued here. */
   private final Executor executor = Scheduler.ofSystem().createExecutor(WorkClass.BLOCKING, 1);
 
-  private boolean isClosed;
+  private final Executor closeExecutor = Scheduler.ofSystem().getExecutor(WorkClass.BLOCKING);
 
-  private final Map<InetAddress, JmDNSImpl> responders = new HashMap<>();
+  private boolean isClosed;
+  private volatile List<InetAddress> hosts = List.of();
+
+  /** The addresses whose responder has failed, and is not yet replaced. */
+  private final Set<InetAddress> failedHosts = ConcurrentHashMap.newKeySet();
+
+  private final Map<InetAddress, JmDNSImpl> responders = new ConcurrentHashMap<>();
 
   public Discovery(DeviceId device, int port, BiConsumer<DeviceId, Address> addressConsumer) {
     this.device = device;
@@ -53,8 +63,19 @@ public final class Discovery implements AutoCloseable {
   /** Runs on the networks of exactly these local addresses, except loopback and IPv6 ones. */
   public synchronized void setHosts(List<InetAddress> hosts) {
     if (!isClosed) {
-      executor.execute(() -> updateResponders(hosts));
+      this.hosts = hosts;
+      executor.execute(this::updateResponders);
     }
+  }
+
+  /** Returns one line for each address on which discovery is failing. */
+  public List<String> listWarnings() {
+    return hosts.stream()
+        .filter(failedHosts::contains)
+        .map(host ->
+            "discovery on %s has failed and will be retried: allow UDP port 5353 in the firewall"
+                .formatted(host.getHostAddress()))
+        .toList();
   }
 
   /** Asks every network for its devices. JmDNS itself asks only when a responder starts. */
@@ -71,18 +92,40 @@ public final class Discovery implements AutoCloseable {
     isClosed = true;
   }
 
-  private void updateResponders(List<InetAddress> hosts) {
+  /**
+   * Applies the newest addresses, so the calls that queue up behind a slow one have no work left.
+   */
+  private void updateResponders() {
+    List.copyOf(responders.keySet()).stream()
+        .filter(host -> !hosts.contains(host))
+        .forEach(this::closeResponder);
     for (InetAddress host : hosts) {
       if (host instanceof Inet4Address
           && !host.isLoopbackAddress()
+          && !failedHosts.contains(host)
           && !responders.containsKey(host)) {
         startResponder(host);
       }
     }
-    for (InetAddress host : List.copyOf(responders.keySet())) {
-      if (!hosts.contains(host)) {
-        Objects.requireNonNull(responders.remove(host)).close();
-      }
+  }
+
+  private void closeResponder(InetAddress host) {
+    JmDNSImpl responder = responders.remove(host);
+    if (responder != null) {
+      closeExecutor.execute(responder::close);
+    }
+  }
+
+  private void scheduleReplacement(InetAddress host) {
+    if (failedHosts.add(host)) {
+      executor.execute(() -> closeResponder(host));
+      SystemTaskRunner.INSTANCE.startTimer(
+          RETRY_DELAY.toNanos(),
+          () ->
+              executor.execute(() -> {
+                failedHosts.remove(host);
+                updateResponders();
+              }));
     }
   }
 
@@ -90,12 +133,22 @@ public final class Discovery implements AutoCloseable {
     // A new name for each responder keeps peers' cached records from hiding a new address.
     String name = device + "-" + HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextInt());
     try {
-      JmDNSImpl responder = new JmDNSImpl(host, name);
+      JmDNSImpl responder =
+          new JmDNSImpl(host, name) {
+            // JmDNS's own recovery sends too, and closes the socket for good if that fails.
+            @Override
+            public void recover() {
+              if (responders.containsValue(this)) {
+                scheduleReplacement(host);
+              }
+            }
+          };
       responders.put(host, responder);
       responder.addServiceListener(SERVICE_TYPE, new Browser());
       responder.registerService(ServiceInfo.create(SERVICE_TYPE, name, port, "version=1"));
     } catch (IOException e) {
       LOG.warn("cannot discover devices on {}: {}", host.getHostAddress(), e.getMessage());
+      scheduleReplacement(host);
     }
   }
 

@@ -4,10 +4,10 @@ import java.net.Inet4Address;
 import java.net.InetAddress;
 import java.net.NetworkInterface;
 import java.net.SocketException;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -43,29 +43,51 @@ public final class LocalHosts {
     if (!boundHost.isAnyLocalAddress()) {
       return List.of(boundHost);
     }
-    List<Candidate> candidates = new ArrayList<>();
     try {
-      for (NetworkInterface network : NetworkInterface.networkInterfaces().toList()) {
-        if (network.isUp() && !network.isLoopback()) {
-          for (InetAddress host : network.inetAddresses().toList()) {
-            candidates.add(new Candidate(network.getName(), network.isPointToPoint(), host));
-          }
-        }
-      }
+      return selectHosts(
+          NetworkInterface.networkInterfaces().flatMap(LocalHosts::listCandidates).toList());
     } catch (SocketException e) {
       LOG.debug("cannot list the network interfaces", e);
+      return selectHosts(List.of());
     }
-    return selectHosts(candidates);
+  }
+
+  /** Returns whether an interface of this machine that is up still has {@code host}. */
+  public static boolean isAssigned(InetAddress host) {
+    try {
+      NetworkInterface network = NetworkInterface.getByInetAddress(host);
+      return network != null && network.isUp();
+    } catch (SocketException e) {
+      LOG.debug("cannot find the interface of {}", host, e);
+      return true; // A failure is no evidence that the address is gone.
+    }
+  }
+
+  private static Stream<Candidate> listCandidates(NetworkInterface network) {
+    try {
+      if (!network.isUp() || network.isLoopback()) {
+        return Stream.empty();
+      }
+      boolean isPointToPoint = network.isPointToPoint();
+      return network
+          .inetAddresses()
+          .map(host -> new Candidate(network.getName(), isPointToPoint, host));
+    } catch (SocketException e) {
+      LOG.debug("the interface {} has vanished", network.getName(), e);
+      return Stream.empty();
+    }
   }
 
   static List<InetAddress> selectHosts(List<Candidate> candidates) {
     List<InetAddress> hosts =
         candidates.stream()
-            .filter(candidate -> !candidate.host.isLinkLocalAddress())
+            // A link-local IPv6 address needs a scope, which differs on each machine.
+            .filter(candidate ->
+                candidate.host instanceof Inet4Address || !candidate.host.isLinkLocalAddress())
             .filter(candidate -> !HOST_ONLY_INTERFACE.matcher(candidate.interfaceName).matches())
             .sorted(
-                Comparator.comparing(
-                        (Candidate candidate) -> !(candidate.host instanceof Inet4Address))
+                Comparator.comparing((Candidate candidate) -> candidate.host.isLinkLocalAddress())
+                    .thenComparing(candidate -> !(candidate.host instanceof Inet4Address))
                     .thenComparing(Candidate::isGateway)
                     .thenComparing(Candidate::isPointToPoint)
                     .thenComparing(candidate -> candidate.host.getHostAddress()))

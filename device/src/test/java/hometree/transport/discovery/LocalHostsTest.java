@@ -37,6 +37,17 @@ class LocalHostsTest {
     assertThat(selectHosts(candidates)).startsWith("192.168.1.20", "100.64.0.7", "10.0.0.1");
   }
 
+  @Test
+  void selfAssignedIpv4AddressComesLast() {
+    List<Candidate> candidates =
+        List.of(
+            createCandidate("eth0", "169.254.7.12"),
+            createCandidate("eth0", "fe80::1"),
+            createCandidate("wlan0", "192.168.1.20"));
+
+    assertThat(selectHosts(candidates)).containsExactly("192.168.1.20", "169.254.7.12");
+  }
+
   private static Candidate createCandidate(String interfaceName, String host) {
     return new Candidate(interfaceName, false, InetAddress.ofLiteral(host));
   }
