@@ -63,8 +63,9 @@ public record Household(
         RecordTable.HOUSEHOLD_RECORD,
         row -> {
           String field = table.getField(table.getRecord(row));
-          // Removed patterns and replaced authorities are unlimited in number.
+          // Removed patterns, revoked clients and replaced authorities are unlimited in number.
           if (!field.startsWith(Fields.CLUTTER_PREFIX)
+              && !field.startsWith(Fields.LAN_PREFIX)
               && !field.startsWith(Fields.AUTHORITY_PREFIX)) {
             properties.put(field, table.readWinner(row).body());
           }

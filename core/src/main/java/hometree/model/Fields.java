@@ -92,6 +92,9 @@ public final class Fields {
   /** On the household, followed by a fingerprint: the certificate authority that phones trust. */
   public static final String AUTHORITY_PREFIX = "authority:";
 
+  /** On the household: the common prefix of the facts about LAN listeners and paired clients. */
+  public static final String LAN_PREFIX = "lan:";
+
   /**
    * Followed by the ID of a salvaged revision: names its original. It is on the revision's subject,
    * or on the salvaged folder that it refers to. On the household, it also lists each salvaged
