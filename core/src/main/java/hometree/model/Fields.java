@@ -53,6 +53,18 @@ public final class Fields {
   /** On a deleted virtual folder: a vector of the changes in its subtree that the deletion saw. */
   public static final String DELETED_EDITS = "deleted_edits";
 
+  /**
+   * On a virtual folder: written after each new link, rule or grouping. A deletion that has not
+   * seen it does not take effect. The value is empty.
+   */
+  public static final String EDITED = "edited";
+
+  /**
+   * On a virtual folder: a vector of the links, rules and groupings whose writers knew it as
+   * deleted.
+   */
+  public static final String INERT_EDITS = "inert_edits";
+
   /** The 32-byte digest of the bytes of {@link Body#contentVersion}. */
   public static final String SHA256 = "sha256";
 

@@ -1095,6 +1095,10 @@ components:
           description: An array, or the same keys joined by commas
           type: [array, string, "null"]
           items: { type: string, examples: [year, month] }
+        base_revisions:
+          type: object
+          description: As for `PATCH`. The folder must then exist
+          additionalProperties: { $ref: "#/components/schemas/Id" }
     Links:
       type: object
       required: [folder, ids]
