@@ -246,6 +246,7 @@ public final class ReplicaStorage {
     ReplicaSnapshot live = snapshots.get();
     List<String> problems = new ArrayList<>();
     try {
+      store.verifyChecksums();
       log.forEachEntry((last, bytes) -> verifyLogEntry(last, bytes, problems));
       live.getTable().verifyPages(() -> {});
       compareIndexes(live, loadUpTo(live).createSnapshot());

@@ -19,7 +19,9 @@ public enum KeySpace {
   /** Pins and cache bookkeeping. */
   CONTENT('D'),
   /** Settings, invitations and client tokens of this device. */
-  NODE('N');
+  NODE('N'),
+  /** The version of the last write to a copy of a {@link MirroredKeyValueStore}. */
+  VERSION('V');
 
   private final byte prefix;
 

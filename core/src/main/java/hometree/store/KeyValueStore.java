@@ -34,6 +34,9 @@ public interface KeyValueStore extends AutoCloseable {
   /** Returns the disk space of deleted entries to the file system. May take seconds. */
   void reclaimSpace();
 
+  /** Reads all of the store's files, and throws for damage that it cannot repair. */
+  default void verifyChecksums() {}
+
   @Override
   void close();
 

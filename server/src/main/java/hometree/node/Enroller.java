@@ -83,11 +83,12 @@ final class Enroller {
   private static void saveState(
       StateDirectory directory, Identity identity, Consumer<KeyValueStore> storeInitializer) {
     try {
-      if (Files.exists(directory.getStorePath())) {
-        // Usually left by an interrupted attempt, possibly for another household, but it may hold
-        // data.
-        directory.moveFile(
-            directory.getStorePath(), "store.abandoned-" + System.currentTimeMillis());
+      // Usually left by an interrupted attempt, possibly for another household, but they may hold
+      // data.
+      for (Path copy : List.of(directory.getStorePath(), directory.getMirrorPath())) {
+        if (Files.exists(copy)) {
+          directory.moveFile(copy, copy.getFileName() + ".abandoned-" + System.currentTimeMillis());
+        }
       }
     } catch (IOException e) {
       throw StateDirectory.createFailure(directory.getPath(), e);

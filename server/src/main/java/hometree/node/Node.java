@@ -52,7 +52,7 @@ public final class Node implements AutoCloseable {
 
   private final Scheduler scheduler = Scheduler.ofSystem();
   private final StateDirectory directory;
-  private final List<String> storeWarnings;
+  private volatile List<String> storeWarnings = List.of();
   private final Replica replica;
   private final SyncEngine engine;
   private final SessionGate gate;
@@ -78,8 +78,9 @@ public final class Node implements AutoCloseable {
     CompletableFuture<Tls> tls = key.thenApplyAsync(Tls::new, background);
     var _ = tls.thenAcceptAsync(Tls::warmUp, background);
 
-    KeyValueStore store = registerForClose(StoreOpener.openStore(directory));
-    storeWarnings = StoreOpener.findWarnings(directory);
+    KeyValueStore store =
+        registerForClose(StoreOpener.openStore(directory, this::updateStoreWarnings));
+    updateStoreWarnings();
 
     Environment environment =
         Environment.ofSystem(
@@ -301,6 +302,10 @@ public final class Node implements AutoCloseable {
     return snapshot.getHousehold().retiredVolumes().isEmpty()
         ? snapshot.getFileCount()
         : tree.getView().getFileCount();
+  }
+
+  private void updateStoreWarnings() {
+    storeWarnings = StoreOpener.findWarnings(directory);
   }
 
   private void startSyncing(byte[] publicKey) {

@@ -46,7 +46,8 @@ public final class StateDirectory implements AutoCloseable {
           "lan.json",
           "lan.p12",
           "reserve",
-          "store");
+          "store",
+          "store-mirror");
 
   private static final String FORMAT = "hometree state 4";
 
@@ -137,6 +138,10 @@ public final class StateDirectory implements AutoCloseable {
 
   Path getStorePath() {
     return path.resolve("store");
+  }
+
+  Path getMirrorPath() {
+    return path.resolve("store-mirror");
   }
 
   Path getIndexPath() {

@@ -5,6 +5,7 @@ import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
 import hometree.platform.rocksdb.RocksKeyValueStore;
 import hometree.platform.rocksdb.RocksSalvager;
+import hometree.platform.rocksdb.RocksStoreCopy;
 import hometree.store.DirectoryTrees;
 import hometree.store.KeySpace;
 import hometree.store.KeyValueStore;
@@ -22,38 +23,47 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Opens a device's store. A damaged or missing one is replaced by a new store with whatever could
- * be salvaged, marked so that the device catches up with a peer before it answers.
+ * Opens a device's mirrored store. If neither copy is intact, both are replaced by a new store with
+ * whatever could be salvaged, marked so that the device catches up with a peer before it answers.
  */
 final class StoreOpener {
   private static final Logger LOG = LoggerFactory.getLogger(StoreOpener.class);
   private static final String DAMAGED_PREFIX = "store.damaged-";
 
+  /** The complete result of a salvage, until it has replaced both copies. */
+  private static final String SALVAGED_NAME = "store.salvaged";
+
   private StoreOpener() {}
 
-  static KeyValueStore openStore(StateDirectory directory) {
+  /** {@code onReplacement} runs whenever one copy is replaced, which changes the warnings. */
+  static KeyValueStore openStore(StateDirectory directory, Runnable onReplacement) {
     Path storePath = directory.getStorePath();
-    Path replacement = directory.getPath().resolve("store.new");
+    Path mirrorPath = directory.getMirrorPath();
+    Path salvaged = directory.getPath().resolve(SALVAGED_NAME);
+    // The primary copy receives each write first, so its values are salvaged last.
+    List<Path> copies = Stream.of(mirrorPath, storePath).filter(Files::exists).toList();
     try {
-      if (Files.exists(storePath)) {
+      if (Files.notExists(salvaged)) {
         try {
-          return RocksKeyValueStore.open(storePath);
+          return RocksStoreCopy.openMirroredStore(storePath, mirrorPath, onReplacement);
         } catch (HometreeException e) {
           if (e.getCode() != ErrorCode.DAMAGED_DATA) {
             throw e;
           }
           LOG.error("{}", e.getMessage());
         }
-        salvageStore(storePath, replacement);
-        directory.moveFile(storePath, DAMAGED_PREFIX + System.currentTimeMillis());
+        Path replacement = directory.getPath().resolve("store.new");
+        salvageStore(copies, replacement);
+        directory.moveFile(replacement, SALVAGED_NAME);
       }
-      // A crash between the two moves resumes here.
-      try (KeyValueStore store = RocksKeyValueStore.open(replacement)) {
-        SyncEngine.markNew(store);
+      // A crash between the moves resumes here.
+      String damagedName = DAMAGED_PREFIX + System.currentTimeMillis();
+      for (Path copy : copies) {
+        directory.moveFile(copy, copy.equals(storePath) ? damagedName : damagedName + "-mirror");
       }
-      directory.moveFile(replacement, String.valueOf(storePath.getFileName()));
+      directory.moveFile(salvaged, String.valueOf(storePath.getFileName()));
       LOG.warn("the store was rebuilt; this device answers again once it has synced with a peer");
-      return RocksKeyValueStore.open(storePath);
+      return RocksStoreCopy.openMirroredStore(storePath, mirrorPath, onReplacement);
     } catch (IOException e) {
       throw StateDirectory.createFailure(directory.getPath(), e);
     }
@@ -64,26 +74,35 @@ final class StoreOpener {
     try (Stream<Path> files = Files.list(directory.getPath())) {
       return files
           .filter(file -> String.valueOf(file.getFileName()).startsWith(DAMAGED_PREFIX))
-          .map(file ->
-              "the store was damaged and has been rebuilt; changes that had not synced may be"
-                  + " lost: check the disk and recent edits, then delete "
-                  + file)
+          .map(StoreOpener::describeDamage)
           .toList();
     } catch (IOException e) {
       throw StateDirectory.createFailure(directory.getPath(), e);
     }
   }
 
-  private static void salvageStore(Path damaged, Path replacement) throws IOException {
+  private static String describeDamage(Path damaged) {
+    return damaged.endsWith(RocksStoreCopy.DAMAGED_COPY_NAME)
+        ? "one copy of the store was damaged and has been replaced from the other; nothing is"
+            + " lost: check the disk, then delete "
+            + damaged
+        : "the store was damaged and has been rebuilt; changes that had not synced may be"
+            + " lost: check the disk and recent edits, then delete "
+            + damaged;
+  }
 
+  private static void salvageStore(List<Path> copies, Path replacement) throws IOException {
     DirectoryTrees.deleteRecursively(replacement);
-    RocksSalvager salvager = new RocksSalvager(damaged);
     try (RocksKeyValueStore target = RocksKeyValueStore.open(replacement)) {
-      salvager.copyIntactEntries(target);
+      for (Path damaged : copies) {
+        RocksSalvager salvager = new RocksSalvager(damaged);
+        salvager.copyIntactEntries(target);
+        // A damaged block hides its intact neighbours, which may be changes that no peer holds.
+        salvager.forEachUnverifiedValue(
+            KeySpace.LOG.startKey().toByteArray(), value -> copyBatchIfIntact(value, target));
+      }
       deleteCredentials(target);
-      // A damaged block hides its intact neighbours, which may be changes that no peer holds.
-      salvager.forEachUnverifiedValue(
-          KeySpace.LOG.startKey().toByteArray(), value -> copyBatchIfIntact(value, target));
+      target.write(List.of(new Mutation(KeySpace.VERSION.startKey().toByteArray(), null)), false);
       SyncEngine.markNew(target);
     }
   }

@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import hometree.model.Body;
 import hometree.model.ErrorCode;
 import hometree.model.RecordKey;
+import hometree.store.DirectoryTrees;
 import hometree.store.KeySpace;
 import hometree.store.KeyValueStore.Mutation;
 import hometree.transport.membership.Invitation;
@@ -53,6 +54,45 @@ class DamagedStoreTest {
   @AfterEach
   void closeNodes() {
     household.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"store", "store-mirror"})
+  void replacesOneDamagedCopyWithoutAPeer(String copyName) throws IOException {
+    addPinnedVolume();
+    nas.close();
+    Files.delete(household.getHome("nas").resolve(copyName).resolve("CURRENT"));
+
+    Node restarted = household.startReady("nas");
+
+    assertHoldsChangesAndLocalState(restarted);
+    assertThat(restarted.getStatus().warnings()).anyMatch(line -> line.contains("one copy"));
+  }
+
+  @Test
+  void salvagesLocalStateIfNeitherCopyOpens() throws IOException {
+    addPinnedVolume();
+    nas.close();
+    Files.delete(household.getHome("nas").resolve("store/CURRENT"));
+    Files.delete(household.getHome("nas").resolve("store-mirror/CURRENT"));
+
+    Node restarted = household.start("nas");
+    laptop.setPaused(false);
+    waitUntil("it is ready", () -> !restarted.getStatus().recovering());
+
+    assertHoldsChangesAndLocalState(restarted);
+  }
+
+  private void addPinnedVolume() throws IOException {
+    Path volume = Files.createDirectory(household.getHome("photos"));
+    nas.getVolumeManager().addVolume(volume, "photos", false, true);
+    nas.getPinManager().addPin("/Devices/nas/photos", false);
+  }
+
+  private static void assertHoldsChangesAndLocalState(Node node) {
+    assertThat(hasChanges(node, CHANGE_COUNT)).isTrue();
+    assertThat(node.getPinManager().getPinCount()).isOne();
+    waitUntil("the volume is attached", () -> node.getVolumeManager().listVolumes().size() == 1);
   }
 
   @Test
@@ -127,13 +167,16 @@ class DamagedStoreTest {
   void catchesUpAfterTheStoreIsDeleted() throws IOException {
     nas.close();
     Files.move(household.getHome("nas").resolve("store"), household.getHome("removed"));
+    DirectoryTrees.deleteRecursively(household.getHome("nas").resolve("store-mirror"));
     Node restarted = household.start("nas");
     laptop.setPaused(false);
     waitUntil("it is ready", () -> !restarted.getStatus().recovering());
     assertThat(hasChanges(restarted, SYNCED_COUNT)).isTrue();
   }
 
-  private void assertRecovers(String directoryName) {
+  /** The mirror is lost too, so the damaged store is salvaged. */
+  private void assertRecovers(String directoryName) throws IOException {
+    DirectoryTrees.deleteRecursively(household.getHome(directoryName).resolve("store-mirror"));
     Node restarted = household.start(directoryName);
     assertThat(restarted.getStatus().recovering()).isTrue();
     assertThat(restarted.getStatus().warnings()).anyMatch(line -> line.contains("was damaged"));

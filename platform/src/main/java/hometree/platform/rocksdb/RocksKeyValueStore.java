@@ -1,13 +1,12 @@
 package hometree.platform.rocksdb;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
 import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
 import hometree.store.KeyValueStore;
 import hometree.store.KeyValueStore.Mutation;
 import hometree.store.ReadErrors;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -40,9 +39,10 @@ import org.slf4j.LoggerFactory;
 /**
  * The durable store, in about 16 MB of native memory.
  *
- * <p>RocksDB refuses every write after one has failed, so the next write reopens the database.
- * While the disk is full the database is open read-only. A scan reads page by page and holds no
- * lock while it visits, so it may or may not see concurrent writes.
+ * <p>RocksDB refuses every write after one has failed, so the next write reopens the database. A
+ * failed write is invisible until then. While the disk is full the database is open read-only. A
+ * scan reads page by page and holds no lock while it visits, so it may or may not see concurrent
+ * writes.
  */
 public final class RocksKeyValueStore implements KeyValueStore {
   private static final Logger LOG = LoggerFactory.getLogger(RocksKeyValueStore.class);
@@ -93,10 +93,6 @@ public final class RocksKeyValueStore implements KeyValueStore {
       store.options.setCreateIfMissing(!Files.exists(directory));
       Files.createDirectories(directory);
       store.openDatabase();
-      store.run(rocks -> {
-        rocks.verifyChecksum();
-        return true;
-      });
       return store;
     } catch (IOException e) {
       store.close();
@@ -129,7 +125,6 @@ public final class RocksKeyValueStore implements KeyValueStore {
         .setKeepLogFileNum(2)
         .setStatsDumpPeriodSec(0)
         .setStatsPersistPeriodSec(0)
-        // Stops at the first invalid record, which RocksLogReader has shown to be the tail.
         .setWalRecoveryMode(WALRecoveryMode.PointInTimeRecovery);
   }
 
@@ -236,8 +231,16 @@ public final class RocksKeyValueStore implements KeyValueStore {
   }
 
   @Override
+  public void verifyChecksums() {
+    run(rocks -> {
+      rocks.verifyChecksum();
+      return true;
+    });
+  }
+
+  @Override
   public void reclaimSpace() {
-    runWrite(rocks -> {
+    runWithoutReopening(rocks -> {
       try (CompactRangeOptions compaction = new CompactRangeOptions()) {
         compaction.setExclusiveManualCompaction(false);
         rocks.compactRange(rocks.getDefaultColumnFamily(), null, null, compaction);
@@ -275,6 +278,10 @@ public final class RocksKeyValueStore implements KeyValueStore {
     if (!writable) {
       reopenDatabase();
     }
+    runWithoutReopening(operation);
+  }
+
+  private void runWithoutReopening(Operation<Boolean> operation) {
     run(rocks -> {
       if (!writable) {
         throw createStorageFailure(new IOException("the disk is full or refuses writes"));
@@ -283,6 +290,9 @@ public final class RocksKeyValueStore implements KeyValueStore {
         return operation.run(rocks);
       } catch (RocksDBException e) {
         writable = false;
+        if (getCode(e) == Status.Code.Corruption) {
+          throw e;
+        }
         // A record whose fsync failed may be in the log all the same.
         throw new HometreeException(
             ErrorCode.STORAGE_FAILURE,
@@ -325,14 +335,9 @@ public final class RocksKeyValueStore implements KeyValueStore {
   }
 
   private void openDatabase() throws IOException {
-    String corruption = RocksLogReader.findCorruption(directory);
-    if (corruption != null) {
-      throw createDamage("invalid log record in " + corruption, null);
-    }
     if (!options.createIfMissing()) {
-      requireManifest();
+      truncateUnsyncedTail();
     }
-    requireSyncedWrites();
     try {
       database = RocksDB.open(options, directory.toString());
       writable = true;
@@ -348,37 +353,48 @@ public final class RocksKeyValueStore implements KeyValueStore {
         throw translateFailure(readFailure);
       }
     }
+    verifyChecksums();
   }
 
-  /** RocksDB reports these missing files as I/O errors, like a full disk. */
-  private void requireManifest() throws IOException {
-    Path current = directory.resolve("CURRENT");
-    if (Files.notExists(current)) {
-      throw createDamage("CURRENT is missing", null);
-    }
-    String name = Files.readString(current, ISO_8859_1).strip();
-    if (!name.matches("MANIFEST-\\d+") || Files.notExists(directory.resolve(name))) {
-      throw createDamage("the manifest that CURRENT names is missing", null);
-    }
-  }
-
-  /** Opens read-only, because recovery would delete the files that salvage needs. */
-  private void requireSyncedWrites() throws IOException {
-    long expectedSequence = syncedSequence.readSequence();
-    if (expectedSequence == 0) {
-      return;
-    }
-    try (RocksDB rocks = RocksDB.openReadOnly(options, directory.toString())) {
-      long sequence = rocks.getLatestSequenceNumber();
-      if (sequence < expectedSequence) {
-        throw createDamage(
-            "it ends at sequence number %d, but %d was synced"
-                .formatted(sequence, expectedSequence),
-            null);
-      }
+  /**
+   * Cuts the write-ahead log at its first gap, because a power loss may keep any subset of the
+   * unsynced pages. If a synced write is missing, throws and leaves the files for a salvage.
+   */
+  private void truncateUnsyncedTail() throws IOException {
+    RocksLogReader.IntactPrefix prefix;
+    try (Options tableOptions = new Options(options);
+        RocksDB tables = openTables(tableOptions, directory)) {
+      prefix = RocksLogReader.findIntactPrefix(directory, tables.getLatestSequenceNumber());
     } catch (RocksDBException e) {
       throw translateFailure(e);
     }
+    long expectedSequence = syncedSequence.readSequence();
+    if (prefix.lastSequence() < expectedSequence) {
+      throw createDamage(
+          "it ends at sequence number %d, but %d was synced"
+              .formatted(prefix.lastSequence(), expectedSequence),
+          null);
+    }
+    if (expectedSequence == 0 && prefix.hasLaterRecords()) {
+      throw createDamage("its log has a gap after sequence number " + prefix.lastSequence(), null);
+    }
+    for (Map.Entry<Path, Integer> entry : prefix.byteCounts().entrySet()) {
+      try (RandomAccessFile log = new RandomAccessFile(entry.getKey().toFile(), "rw")) {
+        log.setLength(entry.getValue());
+      }
+    }
+  }
+
+  /** Opens the table files in {@code directory} read-only, without the write-ahead log. */
+  static RocksDB openTables(Options options, Path directory) throws IOException, RocksDBException {
+    String damage = RocksLogReader.findManifestDamage(directory);
+    if (damage != null) {
+      throw new RocksDBException(
+          damage, new Status(Status.Code.Corruption, Status.SubCode.None, damage));
+    }
+    // The parent directory exists and holds no write-ahead log.
+    options.setWalDir(directory.resolve("..").toString());
+    return RocksDB.openReadOnly(options, directory.toString());
   }
 
   private void closeDatabase() {
@@ -416,7 +432,7 @@ public final class RocksKeyValueStore implements KeyValueStore {
   private HometreeException createDamage(String detail, @Nullable Exception cause) {
     return new HometreeException(
         ErrorCode.DAMAGED_DATA,
-        "the store in %s is damaged (%s): starting hometree rebuilds it from its intact part and from peers"
+        "the store in %s is damaged (%s): hometree replaces it from its second copy, or else rebuilds it at the next start"
             .formatted(directory, detail),
         cause);
   }

@@ -1,5 +1,7 @@
 package hometree.platform.rocksdb;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import hometree.codec.ByteWriter;
 import hometree.store.ReadErrors;
 import java.io.IOException;
@@ -8,7 +10,9 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -16,17 +20,18 @@ import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Tells a torn tail of RocksDB's write-ahead log from corruption in its middle, which none of its
- * recovery modes does: they either refuse a torn tail, or silently drop what follows a zeroed
- * sector or a damaged length field.
+ * Reads RocksDB's write-ahead log and manifest before RocksDB does. Its recovery modes either
+ * refuse a torn tail, or silently skip a zeroed sector or a damaged length field, and its reader
+ * never returns from a record with certain damaged types.
  *
- * <p>A log is a series of 32 KiB blocks of records: a masked CRC-32C (4 bytes), a length (2), a
- * type (1) and the payload. It is corrupt when a valid record follows an invalid one.
+ * <p>Both files are a series of 32 KiB blocks of records: a masked CRC-32C (4 bytes), a length (2),
+ * a type (1) and the payload. A write starts with its first sequence number (8) and its count (4).
  */
 final class RocksLogReader {
   private static final int BLOCK_BYTES = 32 * 1024;
   private static final int SECTOR_BYTES = 4096;
   private static final int HEADER_BYTES = 7;
+  private static final int WRITE_HEADER_BYTES = 12;
   private static final int LENGTH_OFFSET = 4;
   private static final int TYPE_OFFSET = 6;
   private static final byte FULL_TYPE = 1;
@@ -36,28 +41,75 @@ final class RocksLogReader {
 
   private RocksLogReader() {}
 
-  /** Returns the position of the first invalid record that a valid one follows, or null. */
-  static @Nullable String findCorruption(Path directory) throws IOException {
-    String invalidPosition = null;
+  /**
+   * The writes that continue the table files without a gap.
+   *
+   * @param byteCounts the length of that prefix in each log file that is longer
+   * @param hasLaterRecords whether a valid record lies beyond a gap or an invalid record
+   */
+  record IntactPrefix(long lastSequence, Map<Path, Integer> byteCounts, boolean hasLaterRecords) {}
+
+  /** Finds the writes that follow {@code tableSequence}, the last one in the table files. */
+  static IntactPrefix findIntactPrefix(Path directory, long tableSequence) throws IOException {
+    long lastSequence = tableSequence;
+    Map<Path, Integer> byteCounts = new HashMap<>();
+    boolean hasLaterRecords = false;
     for (Path file : listLogs(directory)) {
       ByteBuffer log = readLog(file);
-      int offset = invalidPosition == null ? skipValidRecords(log) : 0;
-      if (offset >= log.limit()) {
-        continue;
-      }
-      String position =
-          invalidPosition != null ? invalidPosition : file.getFileName() + " at offset " + offset;
-      for (int candidate = offset; candidate < log.limit(); candidate++) {
-        if (isValidRecord(log, candidate)) {
-          return position;
+      ByteBuffer header = ByteBuffer.allocate(WRITE_HEADER_BYTES).order(ByteOrder.LITTLE_ENDIAN);
+      int intactEnd = 0;
+      int offset = 0;
+      for (; isValidRecord(log, offset); offset = getNextOffset(log, offset)) {
+        byte type = log.get(offset + TYPE_OFFSET);
+        if ((type == FULL_TYPE || type == FIRST_TYPE) != (offset == intactEnd)) {
+          break;
+        }
+        int start = offset + HEADER_BYTES;
+        header.put(
+            log.slice(start, Math.min(header.remaining(), getRecordEnd(log, offset) - start)));
+        if (type == FULL_TYPE || type == LAST_TYPE) {
+          long firstSequence = header.getLong(0);
+          if (firstSequence > lastSequence + 1) {
+            break;
+          }
+          lastSequence = Math.max(lastSequence, firstSequence + header.getInt(Long.BYTES) - 1);
+          intactEnd = getNextOffset(log, offset);
+          header.clear();
         }
       }
-      // Power loss can truncate one file's unsynced tail and retain the next file's unsynced head.
-      if (!isTruncated(log, offset)) {
-        invalidPosition = position;
+      if (intactEnd < log.limit()) {
+        byteCounts.put(file, intactEnd);
+        hasLaterRecords |= hasValidRecordFrom(log, offset);
       }
     }
-    return null;
+    return new IntactPrefix(lastSequence, byteCounts, hasLaterRecords);
+  }
+
+  /**
+   * Returns why RocksDB must not read the manifest, or null. It reports missing files as I/O
+   * errors, like a full disk. A lost tail passes, and shows in {@link #findIntactPrefix}.
+   */
+  static @Nullable String findManifestDamage(Path directory) throws IOException {
+    Path current = directory.resolve("CURRENT");
+    if (Files.notExists(current)) {
+      return "CURRENT is missing";
+    }
+    String name = ISO_8859_1.decode(readLog(current)).toString().strip();
+    if (!name.matches("MANIFEST-\\d+") || Files.notExists(directory.resolve(name))) {
+      return "the manifest that CURRENT names is missing";
+    }
+    ByteBuffer manifest = readLog(directory.resolve(name));
+    int offset = skipValidRecords(manifest);
+    boolean hasUnknownType =
+        offset + TYPE_OFFSET < manifest.limit()
+            && Byte.toUnsignedInt(manifest.get(offset + TYPE_OFFSET)) > LAST_TYPE;
+    return hasUnknownType || hasValidRecordFrom(manifest, offset)
+        ? "invalid record in " + name + " at offset " + offset
+        : null;
+  }
+
+  private static boolean hasValidRecordFrom(ByteBuffer log, int offset) {
+    return IntStream.range(offset, log.limit()).anyMatch(start -> isValidRecord(log, start));
   }
 
   /**

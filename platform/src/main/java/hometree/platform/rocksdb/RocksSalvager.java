@@ -5,21 +5,23 @@ import hometree.codec.MalformedDataException;
 import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
 import hometree.store.KeyValueStore;
+import hometree.store.KeyValueStore.Mutation;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.rocksdb.AbstractRocksIterator;
 import org.rocksdb.Options;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
-import org.rocksdb.RocksIterator;
 import org.rocksdb.RocksIteratorInterface;
 import org.rocksdb.SstFileReader;
 import org.rocksdb.SstFileReaderIterator;
-import org.rocksdb.WALRecoveryMode;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,15 +39,23 @@ public final class RocksSalvager {
 
   /**
    * Copies the entries whose checksums hold to {@code target}. An entry keeps an older value where
-   * a log record is lost. If the database cannot be opened, copies only what its logs hold.
+   * a log record is lost. Without a usable manifest, deleted entries may return too.
    */
   public void copyIntactEntries(RocksKeyValueStore target) {
-    try (Options options = new Options()) {
-      options.setWalRecoveryMode(WALRecoveryMode.SkipAnyCorruptedRecords);
-      try (RocksDB database = RocksDB.openReadOnly(options, directory.toString())) {
-        copyDatabase(database, target);
+    try (Options options = new Options();
+        ReadOptions verified = new ReadOptions()) {
+      try (RocksDB database = RocksKeyValueStore.openTables(options, directory)) {
+        copyEntries(
+            () -> database.newIterator(verified),
+            entry -> new Mutation(entry.key(), entry.value()),
+            target);
       } catch (RocksDBException e) {
         LOG.warn("cannot open {}; reading its files one by one: {}", directory, e.getMessage());
+        forEachTable(table ->
+            copyEntries(
+                () -> table.newIterator(verified),
+                entry -> new Mutation(entry.key(), entry.value()),
+                target));
       }
       // RocksDB drops the rest of a 32 KiB block after an invalid record.
       RocksLogReader.forEachWrite(directory, target::replayWrite, _ -> {});
@@ -60,27 +70,35 @@ public final class RocksSalvager {
    * values with their own checksums.
    */
   public void forEachUnverifiedValue(byte[] prefix, Consumer<byte[]> action) {
-    try (Stream<Path> files = Files.list(directory);
-        Options options = new Options();
-        ReadOptions unverified = new ReadOptions().setVerifyChecksums(false)) {
-      for (Path table : files.filter(file -> file.toString().endsWith(".sst")).toList()) {
-        try (SstFileReader reader = new SstFileReader(options)) {
-          reader.open(table.toString());
-          try (SstFileReaderIterator iterator = reader.newIterator(unverified)) {
-            for (iterator.seek(prefix);
-                iterator.isValid() && KeyValueStore.hasPrefix(iterator.key(), prefix);
-                iterator.next()) {
-              action.accept(iterator.value());
-            }
+    try (ReadOptions unverified = new ReadOptions().setVerifyChecksums(false)) {
+      forEachTable(table -> {
+        try (SstFileReaderIterator iterator = table.newIterator(unverified)) {
+          for (iterator.seek(prefix);
+              iterator.isValid() && KeyValueStore.hasPrefix(iterator.key(), prefix);
+              iterator.next()) {
+            action.accept(iterator.value());
           }
-        } catch (RocksDBException e) {
-          LOG.warn("cannot read {}: {}", table, e.getMessage());
         }
-      }
+      });
       RocksLogReader.forEachWrite(
           directory, _ -> {}, bytes -> forEachPutValue(bytes, prefix, action));
     } catch (IOException e) {
       throw createFailure(e);
+    }
+  }
+
+  /** Visits the table files that can be opened, in the order of their creation. */
+  private void forEachTable(Consumer<SstFileReader> action) throws IOException {
+    try (Stream<Path> files = Files.list(directory);
+        Options options = new Options()) {
+      for (Path table : files.filter(file -> file.toString().endsWith(".sst")).sorted().toList()) {
+        try (SstFileReader reader = new SstFileReader(options)) {
+          reader.open(table.toString());
+          action.accept(reader);
+        } catch (RocksDBException e) {
+          LOG.warn("cannot read {}: {}", table, e.getMessage());
+        }
+      }
     }
   }
 
@@ -100,13 +118,15 @@ public final class RocksSalvager {
     }
   }
 
-  private static void copyDatabase(RocksDB database, KeyValueStore target) {
+  private static <T extends AbstractRocksIterator<?>> void copyEntries(
+      Supplier<T> iterators, Function<T, Mutation> readEntry, KeyValueStore target) {
     for (byte[] startKey = {0}; startKey != null; ) {
-      try (RocksIterator iterator = database.newIterator()) {
+      try (T iterator = iterators.get()) {
         byte[] lastKey = startKey;
         for (iterator.seek(startKey); iterator.isValid(); iterator.next()) {
-          lastKey = iterator.key();
-          target.write(List.of(new KeyValueStore.Mutation(lastKey, iterator.value())), false);
+          Mutation entry = readEntry.apply(iterator);
+          lastKey = entry.key();
+          target.write(List.of(entry), false);
         }
         // Each failure increments the key's last byte, and drops that byte when it overflows, so
         // the steps grow and pass any damaged block in a bounded number of seeks.

@@ -9,6 +9,9 @@ import hometree.store.KeyValueStore;
 import hometree.store.KeyValueStore.Mutation;
 import hometree.store.MemoryKeyValueStore;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -19,7 +22,10 @@ import java.util.Random;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RocksKeyValueStoreTest {
   private static final int ENTRY_COUNT = 100;
@@ -57,6 +63,70 @@ class RocksKeyValueStoreTest {
     assertRecovered(log -> Arrays.copyOf(log, log.length - 10), ENTRY_COUNT - 1);
     assertRecovered(log -> fill(log, log.length - 100, log.length), ENTRY_COUNT - 1);
     assertRecovered(log -> Arrays.copyOf(log, log.length + 5000), ENTRY_COUNT);
+  }
+
+  @Test
+  void toleratesMissingUnsyncedPagesBeforePersistedOnes() throws IOException {
+    List<UnaryOperator<byte[]>> pageLosses =
+        List.of(log -> fill(log, 32_768, 36_864), log -> fill(log, 32_768, 65_536));
+    for (UnaryOperator<byte[]> pageLoss : pageLosses) {
+      try (KeyValueStore store = RocksKeyValueStore.open(createCrashImage(10, pageLoss))) {
+        assertThat(readEntries(store, new byte[0], new byte[0])).hasSize(32);
+      }
+    }
+  }
+
+  @Test
+  void refusesAManifestThatLostAFlushBeforeTheCurrentLog() throws IOException {
+    Path directory = root.resolve("store");
+    try (KeyValueStore store = RocksKeyValueStore.open(directory)) {
+      String name = Files.readString(directory.resolve("CURRENT")).strip();
+      int flushOffset = (int) Files.size(directory.resolve(name));
+      writeEntries(store, ENTRY_COUNT);
+      store.reclaimSpace();
+      store.putDurably(new byte[] {0}, new byte[1]);
+      Path image = copyStore(directory, UnaryOperator.identity());
+      Path manifest = image.resolve(name);
+      Files.write(manifest, Arrays.copyOf(Files.readAllBytes(manifest), flushOffset + 10));
+
+      assertDamaged(() -> RocksKeyValueStore.open(image).close());
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"MANIFEST-*", "*.log"})
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void refusesAndSalvagesARecordWithARecyclableType(String glob) throws IOException {
+    Path image = createCrashImage(ENTRY_COUNT, UnaryOperator.identity());
+    Path file = findFile(image, glob);
+    ByteBuffer content = ByteBuffer.wrap(Files.readAllBytes(file)).order(ByteOrder.LITTLE_ENDIAN);
+    int lastOffset = 0;
+    for (int offset = 0; offset < content.limit(); offset += 7 + content.getShort(offset + 4)) {
+      lastOffset = offset;
+    }
+    Files.write(file, content.put(lastOffset + 6, (byte) 5).array());
+
+    assertDamaged(() -> RocksKeyValueStore.open(image).close());
+    assertThat(salvageEntries(image)).hasSizeGreaterThanOrEqualTo(ENTRY_COUNT - 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"MANIFEST-*", "CURRENT", "*.log"})
+  void salvagesTheTablesOfAStoreThatCannotBeOpened(String glob) throws IOException {
+    Path directory = root.resolve("store");
+    try (KeyValueStore store = RocksKeyValueStore.open(directory)) {
+      writeEntries(store, ENTRY_COUNT);
+    }
+    try (KeyValueStore store = RocksKeyValueStore.open(directory)) {
+      List<String> expected = readEntries(store, new byte[0], new byte[0]);
+      store.putDurably(new byte[] {1, 1}, createValue(100_000));
+      store.putDurably(new byte[] {1, 2}, createValue(100_000));
+      Path image = copyStore(directory, UnaryOperator.identity());
+      Path file = findFile(image, glob);
+      Files.write(file, flip(Files.readAllBytes(file), (int) Files.size(file) / 4));
+
+      assertThat(salvageEntries(image)).containsAll(expected);
+    }
   }
 
   @Test
@@ -150,6 +220,19 @@ class RocksKeyValueStoreTest {
     store.close();
     assertThatThrownBy(() -> store.get(new byte[1])).hasMessageContaining("is closed");
     assertThatThrownBy(() -> store.putDurably(new byte[1], null)).hasMessageContaining("is closed");
+  }
+
+  private List<String> salvageEntries(Path image) {
+    try (RocksKeyValueStore target = RocksKeyValueStore.open(root.resolve("salvaged"))) {
+      new RocksSalvager(image).copyIntactEntries(target);
+      return readEntries(target, new byte[0], new byte[0]);
+    }
+  }
+
+  private static Path findFile(Path directory, String glob) throws IOException {
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, glob)) {
+      return files.iterator().next();
+    }
   }
 
   private void assertRecovered(UnaryOperator<byte[]> tear, int expectedCount) throws IOException {
