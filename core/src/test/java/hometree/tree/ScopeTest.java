@@ -3,8 +3,11 @@ package hometree.tree;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
+import hometree.model.Body;
 import hometree.model.ErrorCode;
 import hometree.model.Id;
+import hometree.model.RecordKey;
+import hometree.model.RecordType;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -74,6 +77,17 @@ class ScopeTest extends TreeFixture {
     setField(backup, "note", "primary");
     assertRefused(
         ErrorCode.FORBIDDEN, "shares its", () -> openScopedView("/Album").authorizeEdit(form));
+  }
+
+  @Test
+  void grantOfADeletedDirectoryDoesNotFollowItsAnnotations() {
+    Id granted = create(createBody(RecordType.DIRECTORY, volume, "School"));
+    connectEntries(granted, resolveId("/Holiday"));
+    put(RecordKey.ofEntity(granted), Body.ofTombstone(RecordType.DIRECTORY));
+
+    TreeReader view = tree.getScopedView(List.of(granted.toString()));
+
+    assertRefused(ErrorCode.NOT_FOUND, "no entry", () -> view.resolveId(beach.toString()));
   }
 
   private Id resolveId(String relativePath) {

@@ -76,7 +76,7 @@ public final class ApiServer implements AutoCloseable {
     this.node = node;
     addressFile = new AddressFile(node);
     owner = new Credential(loadToken(node.getStateDirectory()), Route.Role.OWNER);
-    lan = new LanAccess(node.getStateDirectory(), node.getReplica(), this::startListener);
+    lan = new LanAccess(node, this::startListener);
     listener = new HttpListener(address, null);
     url = "http://" + Address.of(address.getAddress(), listener.getPort());
     LoginCodes loginCodes = new LoginCodes(InstantSource.system());

@@ -76,6 +76,10 @@ final class Dispatcher extends Handler.Abstract {
       Query query = new Query(request.getHttpURI().getQuery(), route.parameters());
       boolean allowStale = query.getBoolean(Query.ALLOW_STALE);
       if (route.checksSession()) {
+        if (allowStale && request.getConnectionMetaData().isSecure()) {
+          // A paired client cannot waive recovery, which may bring its own revocation.
+          sessions.awaitReadable(null, false);
+        }
         sessions.awaitReadable(requestToken, allowStale);
       }
       try (Exchange exchange =

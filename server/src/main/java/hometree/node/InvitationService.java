@@ -21,7 +21,10 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -38,18 +41,31 @@ final class InvitationService {
 
   private static final String REMEDY = ": run \"hometree invite\" for a new one";
 
-  /** The stored state of one invitation, under a digest of its secret. */
-  private record Grant(Instant expiry, @Nullable DeviceId usedBy) {
+  /** By how much the clock may precede an invitation's creation, as after a small correction. */
+  private static final Duration CLOCK_TOLERANCE = Duration.ofMinutes(1);
+
+  /**
+   * The stored state of one invitation, under a digest of its secret. It is valid from {@code
+   * start} until just before {@code expiry}.
+   */
+  private record Grant(Instant start, Instant expiry, @Nullable DeviceId usedBy) {
+    /** Version 0.2.0 stored no {@code start}. */
     static Grant decode(byte[] bytes) {
       ByteReader reader = new ByteReader(bytes);
-      return new Grant(
-          Instant.ofEpochMilli(reader.readLong()),
-          reader.hasRemaining() ? reader.readDeviceId() : null);
+      Instant expiry = Instant.ofEpochMilli(reader.readLong());
+      DeviceId usedBy = bytes.length > 2 * Long.BYTES ? reader.readDeviceId() : null;
+      Instant start =
+          reader.hasRemaining()
+              ? Instant.ofEpochMilli(reader.readLong())
+              : expiry.minus(MAX_LIFETIME);
+      return new Grant(start, expiry, usedBy);
     }
 
     byte[] encode() {
       ByteWriter writer = new ByteWriter().writeLong(expiry.toEpochMilli());
-      return (usedBy == null ? writer : writer.writeDeviceId(usedBy)).toByteArray();
+      return (usedBy == null ? writer : writer.writeDeviceId(usedBy))
+          .writeLong(start.toEpochMilli())
+          .toByteArray();
     }
   }
 
@@ -59,6 +75,12 @@ final class InvitationService {
   private final Transport transport;
   private final SessionGate gate;
   private final InstantSource clock;
+
+  /**
+   * By key in hexadecimal: the monotonic time at which each invitation that has not been closed
+   * expires.
+   */
+  private final Map<String, Long> deadlineMillis = new HashMap<>();
 
   InvitationService(
       Replica replica,
@@ -73,9 +95,17 @@ final class InvitationService {
     this.transport = transport;
     this.gate = gate;
     this.clock = clock;
+    replica
+        .getStore()
+        .scan(
+            startKey().toByteArray(),
+            (key, value) -> {
+              startDeadline(key, Grant.decode(value));
+              return true;
+            });
   }
 
-  String createInvitation(Duration lifetime) {
+  synchronized String createInvitation(Duration lifetime) {
     if (!lifetime.isPositive() || lifetime.compareTo(MAX_LIFETIME) > 0) {
       throw new HometreeException(
           ErrorCode.INVALID_REQUEST,
@@ -85,7 +115,8 @@ final class InvitationService {
     UUID secret = UUID.randomUUID();
     Instant now = clock.instant();
     List<Mutation> mutations = new ArrayList<>();
-    mutations.add(new Mutation(createKey(secret), new Grant(now.plus(lifetime), null).encode()));
+    Grant grant = new Grant(now.minus(CLOCK_TOLERANCE), now.plus(lifetime), null);
+    mutations.add(new Mutation(createKey(secret), grant.encode()));
     replica
         .getStore()
         .scan(
@@ -97,7 +128,46 @@ final class InvitationService {
               return true;
             });
     replica.getStore().write(mutations, true);
+    startDeadline(createKey(secret), grant);
     return new Invitation(replica.getDeviceId(), secret, transport.getAddresses()).encode();
+  }
+
+  /**
+   * Makes each expiry final, so that no later change of the clock reverts it. Call it periodically.
+   */
+  synchronized void closeExpiredInvitations() {
+    for (String hexKey : List.copyOf(deadlineMillis.keySet())) {
+      byte[] key = HexFormat.of().parseHex(hexKey);
+      byte[] value = replica.getStore().get(key);
+      if (value != null) {
+        Grant grant = Grant.decode(value);
+        if (!isExpired(key, grant)) {
+          continue;
+        }
+        replica
+            .getStore()
+            .putDurably(key, new Grant(grant.expiry(), grant.expiry(), grant.usedBy()).encode());
+      }
+      deadlineMillis.remove(hexKey);
+    }
+  }
+
+  private void startDeadline(byte[] key, Grant grant) {
+    if (grant.start().isBefore(grant.expiry())) {
+      long remainingMillis = grant.expiry().toEpochMilli() - clock.millis();
+      deadlineMillis.put(
+          HexFormat.of().formatHex(key),
+          replica.environment.getMonotonicMillis() + remainingMillis);
+    }
+  }
+
+  /** Tests both clocks: the monotonic one stops during sleep, and the other can be set back. */
+  private boolean isExpired(byte[] key, Grant grant) {
+    Instant now = clock.instant();
+    return now.isBefore(grant.start())
+        || !now.isBefore(grant.expiry())
+        || replica.environment.getMonotonicMillis()
+            >= deadlineMillis.getOrDefault(HexFormat.of().formatHex(key), Long.MIN_VALUE);
   }
 
   /**
@@ -126,7 +196,8 @@ final class InvitationService {
     replica.write(transaction -> {
       renamed.forEach(existing -> Enroller.putMember(transaction, existing));
       Enroller.putMember(transaction, member);
-      transaction.putLocal(new Mutation(key, new Grant(grant.expiry(), member.id()).encode()));
+      transaction.putLocal(
+          new Mutation(key, new Grant(grant.start(), grant.expiry(), member.id()).encode()));
       return true;
     });
     List<String> notices =
@@ -150,6 +221,10 @@ final class InvitationService {
     }
     if (clock.instant().isAfter(grant.expiry())) {
       throw createRefusal("the invitation expired at " + grant.expiry() + REMEDY);
+    }
+    if (isExpired(key, grant)) {
+      throw createRefusal(
+          "the invitation expired when the inviting device's clock changed" + REMEDY);
     }
     return grant;
   }

@@ -1,6 +1,7 @@
 package hometree.tree.view;
 
 import hometree.index.RecordTable;
+import hometree.model.Id;
 import hometree.tree.RowAccess;
 import hometree.tree.listing.CanonicalPaths;
 import hometree.tree.listing.Contents;
@@ -35,12 +36,18 @@ final class Scope {
   /** The records of the directories above this scope's folders. */
   private final RoaringBitmap ancestorRecords = new RoaringBitmap();
 
-  /** An ID that names no entry adds nothing. */
+  /**
+   * An ID that names no entry adds nothing. Nor does that of a deleted directory: the entry that
+   * has its annotations may be a private copy.
+   */
   Scope(TreeState state, List<String> folderIds) {
     this.state = state;
     for (String id : folderIds) {
       Location location = Identities.findLocation(state, id);
-      if (location != null) {
+      boolean isRedirected =
+          location instanceof Location.OfRow entry
+              && state.table.getRecord(entry.row()) != state.table.findRecord(Id.parse(id));
+      if (location != null && !isRedirected) {
         canonicalPaths.add(CanonicalPaths.getPath(state, location));
         addSubtree(location);
       }

@@ -10,6 +10,7 @@ import hometree.model.Revision;
 import hometree.replica.Replica;
 import java.io.IOException;
 import java.security.GeneralSecurityException;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -17,10 +18,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Replicates the household's certificate authority, so that a phone installs one certificate for
- * all devices. The oldest live one applies, so a device that creates one before it has synced does
- * not replace the one that phones trust. Thread-safe.
+ * all devices. A device that creates one before it has synced must not replace the one that phones
+ * trust, so one that has paired clients applies, and otherwise the oldest. Thread-safe.
  */
 final class AuthorityStore {
+  /** No version of this program existed then, so an earlier timestamp is that of an unset clock. */
+  private static final long MIN_CREATION_MILLIS =
+      Instant.parse("2025-01-01T00:00:00Z").toEpochMilli();
+
   private final Replica replica;
 
   AuthorityStore(Replica replica) {
@@ -56,6 +61,30 @@ final class AuthorityStore {
     }
   }
 
+  /** Returns whether {@link #markAsUsed} has nothing to record. */
+  boolean isMarkedAsUsed() {
+    ReplicaSnapshot snapshot = replica.getSnapshot();
+    return listRevisions(snapshot).stream().limit(1).allMatch(first -> isUsed(snapshot, first));
+  }
+
+  /** Records that the current authority has paired clients. */
+  void markAsUsed() {
+    replica.write(transaction -> {
+      listRevisions(transaction.getSnapshot()).stream()
+          .findFirst()
+          .ifPresent(first -> transaction.put(createUseKey(first), Body.ofText("")));
+      return true;
+    });
+  }
+
+  private static boolean isUsed(ReplicaSnapshot snapshot, Revision authority) {
+    return snapshot.findWinner(createUseKey(authority)) != null;
+  }
+
+  private static RecordKey createUseKey(Revision authority) {
+    return RecordKey.ofHousehold(Fields.LAN_PREFIX + "used:" + authority.key().field());
+  }
+
   private static List<Revision> listRevisions(ReplicaSnapshot snapshot) {
     RecordTable table = snapshot.getTable();
     List<Revision> revisions = new ArrayList<>();
@@ -67,7 +96,10 @@ final class AuthorityStore {
             revisions.add(table.readWinner(row));
           }
         });
-    revisions.sort(Comparator.naturalOrder());
+    revisions.sort(
+        Comparator.comparing((Revision revision) -> !isUsed(snapshot, revision))
+            .thenComparing(revision -> revision.timestamp() < MIN_CREATION_MILLIS)
+            .thenComparing(Comparator.naturalOrder()));
     return revisions;
   }
 }

@@ -66,7 +66,10 @@ record CertificateAuthority(String text, X509Certificate certificate, PrivateKey
           "fc00::/7",
           "::1/128");
 
-  private static final Duration AUTHORITY_VALIDITY = Duration.ofDays(30 * 365);
+  /** An authority's validity is fixed, because the clock of its creator may be wrong. */
+  private static final Instant AUTHORITY_START = Instant.parse("2020-01-01T00:00:00Z");
+
+  private static final Duration AUTHORITY_VALIDITY = Duration.ofDays(80 * 365);
 
   /** Apple's systems refuse a server certificate that is valid for more than 825 days. */
   private static final Duration SERVER_VALIDITY = Duration.ofDays(365);
@@ -85,7 +88,7 @@ record CertificateAuthority(String text, X509Certificate certificate, PrivateKey
             .map(host -> new GeneralSubtree(encodeHost(host)))
             .toArray(GeneralSubtree[]::new);
     X509v3CertificateBuilder builder =
-        startCertificate(subject, subject, keys.getPublic(), AUTHORITY_VALIDITY)
+        startCertificate(subject, subject, keys.getPublic(), AUTHORITY_START, AUTHORITY_VALIDITY)
             .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
             .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign))
             .addExtension(Extension.nameConstraints, true, new NameConstraints(permitted, null));
@@ -153,8 +156,10 @@ record CertificateAuthority(String text, X509Certificate certificate, PrivateKey
             .map(CertificateAuthority::encodeHost)
             .toArray(GeneralName[]::new);
     X500Principal subject = new X500Principal("O=hometree");
+    Instant start = Instant.now().minus(CLOCK_TOLERANCE);
     return signCertificate(
-        startCertificate(certificate.getSubjectX500Principal(), subject, serverKey, SERVER_VALIDITY)
+        startCertificate(
+                certificate.getSubjectX500Principal(), subject, serverKey, start, SERVER_VALIDITY)
             .addExtension(Extension.subjectAlternativeName, false, new GeneralNames(names))
             .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
             .addExtension(
@@ -186,9 +191,8 @@ record CertificateAuthority(String text, X509Certificate certificate, PrivateKey
   }
 
   private static X509v3CertificateBuilder startCertificate(
-      X500Principal issuer, X500Principal subject, PublicKey key, Duration validity)
+      X500Principal issuer, X500Principal subject, PublicKey key, Instant start, Duration validity)
       throws GeneralSecurityException, IOException {
-    Instant start = Instant.now().minus(CLOCK_TOLERANCE);
     BigInteger serialNumber = new BigInteger(127, new SecureRandom()).add(BigInteger.ONE);
     return new JcaX509v3CertificateBuilder(
             issuer, serialNumber, Date.from(start), Date.from(start.plus(validity)), subject, key)

@@ -8,8 +8,10 @@ import hometree.http.Grant;
 import hometree.http.HttpListener;
 import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
-import hometree.node.StateDirectory;
-import hometree.replica.Replica;
+import hometree.node.Node;
+import hometree.runtime.Job;
+import hometree.runtime.Scheduler;
+import hometree.runtime.WorkClass;
 import hometree.transport.Address;
 import hometree.transport.discovery.LocalHosts;
 import java.net.InetAddress;
@@ -54,35 +56,38 @@ public final class LanAccess implements AutoCloseable {
   private record Listening(
       HttpListener listener, InetAddress host, Supplier<CertificateAuthority> getAuthority) {}
 
-  private final StateDirectory directory;
+  private final Node node;
+  private final Job updateJob;
   private final AuthorityStore authorities;
+  private final AccessRecords records;
   private final BiConsumer<HttpListener, RequestGuard> listenerStarter;
   private volatile LanSettings settings = LanSettings.DISABLED;
+  private LanSettings savedSettings = LanSettings.DISABLED;
   private @Nullable Listening listening;
   private @Nullable String error;
 
   /** {@code listenerStarter} makes a bound listener serve the API behind a guard. */
-  public LanAccess(
-      StateDirectory directory,
-      Replica replica,
-      BiConsumer<HttpListener, RequestGuard> listenerStarter) {
-    this.directory = directory;
-    this.authorities = new AuthorityStore(replica);
+  public LanAccess(Node node, BiConsumer<HttpListener, RequestGuard> listenerStarter) {
+    this.node = node;
+    this.authorities = new AuthorityStore(node.getReplica());
+    this.records = new AccessRecords(node.getReplica());
     this.listenerStarter = listenerStarter;
+    updateJob =
+        node.getScheduler()
+            .createJob("updating the LAN listener", WorkClass.BLOCKING, this::updateListener);
   }
 
   /** Listens if an earlier run enabled it. A failure is reported and leaves the device running. */
   public synchronized void restoreListener() {
     try {
-      settings = LanSettings.readFrom(directory);
-      Address address = settings.address();
-      if (address != null) {
-        openListener(address, settings.names());
-      }
+      settings = LanSettings.readFrom(node.getStateDirectory());
+      savedSettings = settings;
+      applyRecords();
     } catch (HometreeException e) {
-      error = e.getMessage();
-      LOG.warn("the LAN listener is not running: {}", error);
+      reportFailure(e);
     }
+    tryReopenListener();
+    updateJob.repeatEvery(Scheduler.POLL_INTERVAL);
   }
 
   /**
@@ -92,6 +97,7 @@ public final class LanAccess implements AutoCloseable {
    * @param replacesAuthority whether to replace the household's certificate authority
    */
   synchronized void enableListener(Address address, List<String> names, boolean replacesAuthority) {
+    applyRecords();
     CertificateAuthority authority = authorities.findAuthority();
     for (String name : names) {
       if (authority != null && !replacesAuthority && !authority.permitsHost(name)) {
@@ -101,7 +107,7 @@ public final class LanAccess implements AutoCloseable {
                 .formatted(name));
       }
     }
-    close();
+    closeListener();
     try {
       int port = openListener(address, names);
       if (authority != null && replacesAuthority) {
@@ -109,21 +115,22 @@ public final class LanAccess implements AutoCloseable {
         authorities.replaceAuthority(
             Stream.concat(authority.listPermittedNames().stream(), names.stream()).toList());
       }
-      saveSettings(new LanSettings(new Address(address.host(), port), names, settings.clients()));
+      saveSettings(settings.withListener(new Address(address.host(), port), names));
     } catch (HometreeException e) {
-      close();
-      restoreListener();
+      closeListener();
+      tryReopenListener();
       throw e;
     }
   }
 
   /** Stops listening. Clients stay paired. */
   synchronized void disableListener() {
-    close();
-    saveSettings(new LanSettings(null, settings.names(), settings.clients()));
+    closeListener();
+    revokeId(settings.listenerId(), settings.withoutListener());
   }
 
   synchronized Status getStatus() {
+    applyRecords();
     Listening current = listening;
     if (current == null) {
       return new Status(settings, List.of(), null, error);
@@ -144,6 +151,7 @@ public final class LanAccess implements AutoCloseable {
    * @param updateGrant receives the current grant, which for a new client is unlimited
    */
   synchronized PairedClient pairClient(String typedName, UnaryOperator<Grant> updateGrant) {
+    applyRecords();
     if (listening == null) {
       throw new HometreeException(
           ErrorCode.INVALID_REQUEST, "the LAN listener is off: run \"hometree lan enable\" first");
@@ -151,19 +159,13 @@ public final class LanAccess implements AutoCloseable {
     String name = normalizeName(typedName);
     PairedClient existing = findClient(name);
     if (existing != null) {
-      Credential credential = existing.credential();
-      PairedClient updated =
-          new PairedClient(
-              existing.name(),
-              credential.token(),
-              updateGrant.apply(credential.grant()),
-              existing.pairedAt());
-      if (!updated.equals(existing)) {
-        saveClients(
-            settings.clients().stream().map(other -> other.equals(existing) ? updated : other));
-        listening.listener().closeConnections();
+      Grant grant = updateGrant.apply(existing.credential().grant());
+      if (!grant.equals(existing.credential().grant())) {
+        records.writeGrant(existing, grant);
+        applyRecords();
+        saveSettings(settings);
       }
-      return updated;
+      return existing.withGrant(grant);
     }
     if (settings.clients().size() >= LanSettings.MAX_CLIENTS) {
       throw new HometreeException(
@@ -174,7 +176,8 @@ public final class LanAccess implements AutoCloseable {
     PairedClient client =
         new PairedClient(
             name, Credential.generateSecret(), updateGrant.apply(Grant.UNLIMITED), now);
-    saveClients(Stream.concat(settings.clients().stream(), Stream.of(client)));
+    saveSettings(
+        settings.withClients(Stream.concat(settings.clients().stream(), Stream.of(client))));
     return client;
   }
 
@@ -186,14 +189,117 @@ public final class LanAccess implements AutoCloseable {
           ErrorCode.NOT_FOUND,
           "no paired client is called \"" + typedName + "\": \"hometree lan status\" lists them");
     }
-    saveClients(settings.clients().stream().filter(other -> !other.equals(client)));
-    if (listening != null) {
+    revokeId(
+        client.computeId(),
+        settings.withClients(settings.clients().stream().filter(other -> !other.equals(client))));
+  }
+
+  @Override
+  public void close() {
+    updateJob.close();
+    closeListener();
+  }
+
+  /** Applies the records that have arrived, and repeats whatever has failed. */
+  private synchronized void updateListener() {
+    applyRecords();
+    try {
+      reopenListener();
+    } finally {
+      saveSettings(settings);
+      publishRevocations();
+    }
+    if (!settings.clients().isEmpty()
+        && !authorities.isMarkedAsUsed()
+        && !node.isRetired()
+        && !node.getStatus().recovering()) {
+      authorities.markAsUsed();
+    }
+  }
+
+  private void applyRecords() {
+    enforceSettings(records.applyTo(settings));
+  }
+
+  /** Puts {@code newSettings} into effect, for open responses too, without needing the disk. */
+  private void enforceSettings(LanSettings newSettings) {
+    if (newSettings.equals(settings)) {
+      return;
+    }
+    settings = newSettings;
+    if (newSettings.address() == null) {
+      closeListener();
+    } else if (listening != null) {
       listening.listener().closeConnections();
     }
   }
 
-  @Override
-  public synchronized void close() {
+  /** Enforces {@code newSettings}, which lack the client or listener {@code id}, and saves them. */
+  private void revokeId(String id, LanSettings newSettings) {
+    enforceSettings(
+        newSettings.withPendingRevocations(
+            Stream.concat(newSettings.pendingRevocations().stream(), Stream.of(id))));
+    saveSettings(settings);
+    publishRevocations();
+  }
+
+  private void publishRevocations() {
+    if (settings.pendingRevocations().isEmpty()) {
+      return;
+    }
+    try {
+      records.writeRevocations(settings.pendingRevocations());
+      saveSettings(settings.withPendingRevocations(Stream.empty()));
+    } catch (HometreeException e) {
+      // They are in effect, the replica reports its storage error, and updateListener tries again.
+      LOG.debug("cannot publish the revocations", e);
+    }
+  }
+
+  private void tryReopenListener() {
+    try {
+      reopenListener();
+    } catch (HometreeException e) {
+      reportFailure(e);
+    }
+  }
+
+  private void reportFailure(HometreeException failure) {
+    error = failure.getMessage();
+    LOG.warn("the LAN listener is not running: {}", error);
+  }
+
+  /** Opens the listener if it is enabled and closed. */
+  private void reopenListener() {
+    Address address = settings.address();
+    if (address == null || listening != null) {
+      return;
+    }
+    if (authorities.findAuthority() == null && node.getStatus().recovering()) {
+      error = "the household's certificate authority has not arrived yet: let this device sync";
+      return;
+    }
+    try {
+      openListener(address, settings.names());
+    } catch (HometreeException e) {
+      closeListener();
+      error = e.getMessage();
+      throw e;
+    }
+  }
+
+  /** Reads the records for each request, so that a restriction applies as soon as it arrives. */
+  private List<Credential> listCredentials() {
+    LanSettings current = records.applyTo(settings);
+    if (current.address() == null) {
+      // A 401 would make a phone delete its data, although it stays paired.
+      throw new HometreeException(
+          ErrorCode.REPLICA_BEHIND, "the LAN listener is being switched on or off: try again");
+    }
+    return current.clients().stream().map(PairedClient::credential).toList();
+  }
+
+  private synchronized void closeListener() {
     if (listening != null) {
       listening.listener().close();
     }
@@ -220,10 +326,7 @@ public final class LanAccess implements AutoCloseable {
             socketAddress, createTlsContext(getAuthority, () -> listHosts(names, host)));
     listening = new Listening(listener, host, getAuthority);
     listenerStarter.accept(
-        listener,
-        new RequestGuard(
-            HostPolicy.ofLocalNetwork(names),
-            () -> settings.clients().stream().map(PairedClient::credential).toList()));
+        listener, new RequestGuard(HostPolicy.ofLocalNetwork(names), this::listCredentials));
     return listener.getPort();
   }
 
@@ -250,12 +353,11 @@ public final class LanAccess implements AutoCloseable {
         .orElse(null);
   }
 
-  private void saveClients(Stream<PairedClient> clients) {
-    saveSettings(new LanSettings(settings.address(), settings.names(), clients.toList()));
-  }
-
   private void saveSettings(LanSettings newSettings) {
-    newSettings.writeTo(directory);
+    if (!newSettings.equals(savedSettings)) {
+      newSettings.writeTo(node.getStateDirectory());
+      savedSettings = newSettings;
+    }
     settings = newSettings;
   }
 

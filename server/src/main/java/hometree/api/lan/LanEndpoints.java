@@ -173,7 +173,9 @@ public final class LanEndpoints implements Endpoints {
   /** Returns no path if the folder has been deleted. */
   private Stream<String> findPath(String folderId) {
     try {
-      return Stream.ofNullable(tree.getView().resolveId(folderId).path());
+      Entry entry = tree.getView().resolveId(folderId);
+      boolean isOtherDirectory = !entry.volume().isNone() && !entry.id().equals(folderId);
+      return isOtherDirectory ? Stream.empty() : Stream.ofNullable(entry.path());
     } catch (HometreeException _) {
       return Stream.empty();
     }

@@ -1,14 +1,23 @@
 package hometree.api.lan;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.core.JsonGenerator;
 import hometree.api.access.Credential;
 import hometree.http.Grant;
 import hometree.http.Json;
 import hometree.http.JsonObject;
 import hometree.http.Route;
+import hometree.model.Sha256;
 import hometree.node.StateDirectory;
 import hometree.transport.Address;
+import java.io.IOException;
 import java.nio.file.Files;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,19 +25,63 @@ import org.jspecify.annotations.Nullable;
  *
  * @param address where it listens; null while it is disabled
  * @param names the host names under which phones reach it
+ * @param listenerId new each time that it is enabled, because disabling it revokes that ID
+ * @param pendingRevocations the revoked IDs that {@link AccessRecords} does not have yet
  */
-record LanSettings(@Nullable Address address, List<String> names, List<PairedClient> clients) {
+record LanSettings(
+    @Nullable Address address,
+    List<String> names,
+    List<PairedClient> clients,
+    String listenerId,
+    List<String> pendingRevocations) {
   static final int MAX_CLIENTS = 64;
   static final int MAX_NAMES = 16;
   static final int MAX_FOLDERS = 64;
   static final String FILE_NAME = "lan.json";
-  static final LanSettings DISABLED = new LanSettings(null, List.of(), List.of());
+  static final LanSettings DISABLED = new LanSettings(null, List.of(), List.of(), "", List.of());
 
   /** A phone or tablet with its own token; {@code pairedAt} is RFC 3339. */
   record PairedClient(String name, Credential credential, String pairedAt) {
     PairedClient(String name, String token, Grant grant, String pairedAt) {
       this(name, new Credential(token, Route.Role.GUEST, grant), pairedAt);
     }
+
+    PairedClient withGrant(Grant grant) {
+      return new PairedClient(name, credential.token(), grant, pairedAt);
+    }
+
+    /** Returns a name for the token that does not reveal it. */
+    String computeId() {
+      byte[] digest = Sha256.computeDigest(("id:" + credential.token()).getBytes(UTF_8));
+      return HexFormat.of().formatHex(digest);
+    }
+  }
+
+  LanSettings withClients(Stream<PairedClient> newClients) {
+    return new LanSettings(address, names, newClients.toList(), listenerId, pendingRevocations);
+  }
+
+  LanSettings withListener(Address newAddress, List<String> newNames) {
+    String newId = address == null ? UUID.randomUUID().toString() : listenerId;
+    return new LanSettings(newAddress, newNames, clients, newId, pendingRevocations);
+  }
+
+  LanSettings withoutListener() {
+    return new LanSettings(null, names, clients, listenerId, pendingRevocations);
+  }
+
+  LanSettings withPendingRevocations(Stream<String> ids) {
+    return new LanSettings(address, names, clients, listenerId, ids.distinct().toList());
+  }
+
+  static Grant readGrant(JsonObject json) {
+    return new Grant(
+        json.getStrings("folder_ids", MAX_FOLDERS), json.getBoolean("read_only", false));
+  }
+
+  static void writeGrant(JsonGenerator json, Grant grant) throws IOException {
+    Json.writeStrings(json, "folder_ids", grant.folderIds());
+    json.writeBooleanField("read_only", grant.isReadOnly());
   }
 
   static LanSettings readFrom(StateDirectory directory) {
@@ -45,19 +98,21 @@ record LanSettings(@Nullable Address address, List<String> names, List<PairedCli
                 new PairedClient(
                     client.requireString("name"),
                     client.requireString("token"),
-                    new Grant(
-                        client.getStrings("folder_ids", MAX_FOLDERS),
-                        client.getBoolean("read_only", false)),
+                    readGrant(client),
                     client.requireString("paired_at")))
-            .toList());
+            .toList(),
+        Objects.requireNonNullElse(settings.findString("listener_id"), ""),
+        settings.getStrings("pending_revocations", Integer.MAX_VALUE));
   }
 
   void writeTo(StateDirectory directory) {
-    directory.writeFile(
+    directory.writeFileUsingReserve(
         FILE_NAME,
         Json.encodeObject(json -> {
           Json.writeText(json, "address", address);
           Json.writeStrings(json, "names", names);
+          json.writeStringField("listener_id", listenerId);
+          Json.writeStrings(json, "pending_revocations", pendingRevocations);
           Json.writeObjects(
               json,
               "clients",
@@ -65,9 +120,7 @@ record LanSettings(@Nullable Address address, List<String> names, List<PairedCli
               (item, client) -> {
                 item.writeStringField("name", client.name());
                 item.writeStringField("token", client.credential().token());
-                Grant grant = client.credential().grant();
-                Json.writeStrings(item, "folder_ids", grant.folderIds());
-                item.writeBooleanField("read_only", grant.isReadOnly());
+                writeGrant(item, client.credential().grant());
                 item.writeStringField("paired_at", client.pairedAt());
               });
         }));

@@ -1,0 +1,9 @@
+# Deleting a granted directory gave a phone its private copy
+
+- **Found by** the independent test of clients and connectors.
+- **Symptom.** A phone was limited to a tagged directory. After that was deleted, the phone read a private copy of it on another volume, with a file that it had never had.
+- **Cause.** `Scope` resolved the granted ID along the edges that carry annotations.
+- **Fix.** A grant of a directory applies only to the record with that ID.
+- **Cost.** After a granted directory moves to another volume, the phone must be paired again.
+- **Limit.** An album or rule that follows annotations to a copy lists that copy for everyone, a phone with that album included.
+- **Test.** `ScopeTest.grantOfADeletedDirectoryDoesNotFollowItsAnnotations`.

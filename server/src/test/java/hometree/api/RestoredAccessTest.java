@@ -1,0 +1,169 @@
+package hometree.api;
+
+import static hometree.testing.Waiting.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import hometree.model.Fields;
+import hometree.model.RecordKey;
+import hometree.node.Node;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Restrictions of paired clients after a restore or a failed write. */
+class RestoredAccessTest extends PairedClientFixture {
+  /** The members that version 0.2.0 wrote. */
+  private static final String RELEASED_SETTINGS =
+      """
+      {"address":"ADDRESS","names":[],"clients":[{"name":"tablet","token":"released-token",\
+      "folder_ids":[],"read_only":false,"paired_at":"2027-01-08T12:00:00Z"}]}\
+      """;
+
+  @TempDir Path temporary;
+
+  @Test
+  void revocationSurvivesARestore() throws IOException {
+    TestClient tablet = pairTablet(CHILD_FOLDERS);
+    restoreBackupAfter(() -> owner.send("DELETE", "/v1/lan/clients?name=tablet", "").requireJson());
+
+    tablet.get("/v1/list").assertProblem(401, "unauthorized");
+    pairTablet(CHILD_FOLDERS).get("/v1/list").requireJson();
+    tablet.get("/v1/list").assertProblem(401, "unauthorized");
+  }
+
+  @Test
+  void narrowedGrantSurvivesARestore() throws IOException {
+    TestClient tablet = pairTablet("'read_only':false");
+    restoreBackupAfter(() -> pairTablet(CHILD_FOLDERS + ",'read_only':true"));
+
+    tablet.get("/v1/stat?path=" + STORY_FILE).requireJson();
+    tablet.get("/v1/stat?path=" + SECRET_FILE).assertProblem(404, "not_found");
+    setNote(tablet, STORY_FILE, "note").assertProblem(403, "forbidden");
+  }
+
+  @Test
+  void disabledListenerStaysOffAfterARestore() throws Exception {
+    restoreBackupAfter(() -> owner.send("DELETE", "/v1/lan", "").requireJson());
+    assertThat(owner.get("/v1/lan").requireJson().path("urls")).isEmpty();
+
+    owner.sendJson("PUT", "/v1/lan", "{'listen':'127.0.0.1:0'}").requireJson();
+    restartDevice();
+    assertThat(owner.get("/v1/lan").requireJson().path("urls")).isNotEmpty();
+  }
+
+  @Test
+  void revocationActsAlthoughItCannotBeSaved() throws IOException {
+    TestClient tablet = pairTablet(CHILD_FOLDERS);
+    Path file = device.home().resolve("lan.json");
+    Files.delete(file);
+    Files.createDirectory(file);
+
+    assertThat(owner.send("DELETE", "/v1/lan/clients?name=tablet", "").getText())
+        .contains("storage_failure");
+    tablet.get("/v1/list").assertProblem(401, "unauthorized");
+
+    Files.delete(file);
+    waitUntil("the settings are saved", () -> Files.isRegularFile(file));
+    assertThat(file).content().doesNotContain("tablet");
+  }
+
+  @Test
+  void recoveringDeviceWaitsForTheAuthorityAndThenListens() throws Exception {
+    String expected = owner.get("/v1/lan").requireJson().path("fingerprint").asText();
+    String url = owner.get("/v1/lan").requireJson().at("/urls/0").asText();
+    Path home = temporary.resolve("laptop");
+    Node.join(home, device.node().createInvitation(Node.DEFAULT_INVITATION_LIFETIME), "laptop");
+    Files.writeString(
+        home.resolve("lan.json"),
+        RELEASED_SETTINGS.replace("ADDRESS", URI.create(url).getAuthority()));
+    device.node().setPaused(true);
+    try (TestDevice laptop = TestDevice.start(home);
+        HttpClient http = device.createTlsClient()) {
+      TestClient client = laptop.getClient();
+      assertThat(client.get("/v1/lan").getText()).contains("authority has not arrived");
+
+      device.node().setPaused(false);
+      waitUntil(
+          "status reports that the address is in use",
+          () -> laptop.node().getStatus().warnings().toString().contains("LAN listener"));
+      owner.send("DELETE", "/v1/lan", "").requireJson();
+
+      waitUntil("the laptop listens", () -> client.get("/v1/lan").getText().contains(expected));
+      new TestClient(http, url, Map.of())
+          .withToken("released-token")
+          .get("/v1/status")
+          .requireJson();
+    }
+  }
+
+  @Test
+  void pairedClientCannotWaiveRecovery() throws Exception {
+    Path home = temporary.resolve("laptop");
+    Node.join(home, device.node().createInvitation(Node.DEFAULT_INVITATION_LIFETIME), "laptop");
+    Files.writeString(
+        home.resolve("lan.json"), RELEASED_SETTINGS.replace("ADDRESS", "127.0.0.1:0"));
+    device.node().setPaused(true);
+    try (TestDevice laptop = TestDevice.start(home)) {
+      String url =
+          laptop
+              .getClient()
+              .sendJson("PUT", "/v1/lan", "{'listen':'127.0.0.1:0'}")
+              .requireJson()
+              .at("/urls/0")
+              .asText();
+      laptop.getClient().get("/v1/list?allow_stale=true").requireJson();
+      try (HttpClient http = laptop.createTlsClient()) {
+        new TestClient(http, url, Map.of())
+            .withToken("released-token")
+            .get("/v1/list?allow_stale=true")
+            .assertProblem(503, "replica_behind");
+      }
+    }
+  }
+
+  @Test
+  void pairingMarksTheAuthorityAsUsed() {
+    pairTablet(CHILD_FOLDERS);
+    String fingerprint = owner.get("/v1/lan").requireJson().path("fingerprint").asText();
+    RecordKey key =
+        RecordKey.ofHousehold(Fields.LAN_PREFIX + "used:" + Fields.AUTHORITY_PREFIX + fingerprint);
+    waitUntil(
+        "the record exists",
+        () -> device.node().getReplica().getSnapshot().findWinner(key) != null);
+  }
+
+  /** Restores a backup from before {@code restriction}, and waits until it has caught up. */
+  private void restoreBackupAfter(Runnable restriction) throws IOException {
+    try (TestDevice laptop = device.enrolDevice(temporary.resolve("laptop"), "laptop")) {
+      Path home = device.home();
+      Path backup = temporary.resolve("backup");
+      device.close();
+      try (Stream<Path> files = Files.walk(home)) {
+        for (Path file : files.toList()) {
+          Files.copy(file, backup.resolve(home.relativize(file)));
+        }
+      }
+      restartDevice();
+      restriction.run();
+      var vector = device.node().getReplica().getSnapshot().getVector();
+      waitUntil(
+          "the laptop has synced", () -> laptop.node().getReplica().getSnapshot().covers(vector));
+
+      device = new TestDevice(backup, device.node(), device.server(), device.http());
+      restartDevice();
+      waitUntil(
+          "the restored device has caught up",
+          () ->
+              device.node().getReplica().getSnapshot().covers(vector)
+                  && !device.node().getStatus().recovering());
+      // Applying a restriction aborts all connections, which must precede the test's requests.
+      owner.get("/v1/lan").requireJson();
+    }
+  }
+}
