@@ -115,7 +115,7 @@ public interface VolumeFileSystem {
     void close();
   }
 
-  /** Returns the status of {@code path}, or null if nothing is there. */
+  /** Returns the status of {@code path}, or null if no entry has its name in that letter case. */
   @Nullable FileStatus readStatus(VolumePath path) throws IOException;
 
   /** Returns the status of {@code path}, or null if nothing is there or it cannot be read. */
@@ -138,7 +138,7 @@ public interface VolumeFileSystem {
 
   /**
    * Opens the regular file at {@code path}. If its change stamp then equals one that was read
-   * before this call, any later change of its bytes changes the stamp.
+   * before this call, its bytes are durable and any later change of them changes the stamp.
    *
    * @throws java.nio.file.NoSuchFileException if there is none
    */

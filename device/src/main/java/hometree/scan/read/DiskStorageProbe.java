@@ -7,6 +7,7 @@ import hometree.replica.Replica;
 import hometree.scan.LocalFiles;
 import hometree.scan.ScanStoppedException;
 import hometree.scan.disk.FileStatus;
+import hometree.scan.disk.VolumeFileSystem.OpenDirectory;
 import hometree.scan.disk.VolumeMount;
 import hometree.scan.disk.VolumePath;
 import hometree.scan.record.Records;
@@ -33,8 +34,9 @@ final class DiskStorageProbe implements LocalFiles.StorageProbe {
       throw createAbsenceFailure(file);
     }
     VolumePath path = location.path();
-    try {
-      FileStatus status = scanner.getFileSystem().readStatus(path);
+    // A lookup by path lists the whole directory if that ignores letter case.
+    try (OpenDirectory directory = scanner.getFileSystem().openDirectory(path.getParent())) {
+      FileStatus status = directory.readStatus(path.getName());
       if (status == null) {
         throw createAbsenceFailure(file);
       }

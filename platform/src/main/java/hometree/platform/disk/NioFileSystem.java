@@ -24,6 +24,7 @@ import java.time.Instant;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,6 +56,23 @@ public class NioFileSystem extends UnixFileSystem {
 
   @Override
   public @Nullable FileStatus readStatus(VolumePath path) throws IOException {
+    FileStatus status = lookUpStatus(path);
+    return status == null
+            || LetterCase.isStoredDifferently(path, this::lookUpStatus, this::listNames)
+        ? null
+        : status;
+  }
+
+  private void listNames(VolumePath directory, Consumer<FileName> visitor) throws IOException {
+    try (DirectoryStream<Path> entries = Files.newDirectoryStream(resolveDirectory(directory))) {
+      entries.forEach(entry -> visitor.accept(NativePaths.getName(entry)));
+    } catch (DirectoryIteratorException e) {
+      throw new IOException(e.getMessage(), e);
+    }
+  }
+
+  /** As {@link #readStatus}, but accepts every spelling of the name that the file system does. */
+  public final @Nullable FileStatus lookUpStatus(VolumePath path) throws IOException {
     if (path.isRoot()) {
       hasStableInodesByDevice.clear();
     }
@@ -94,6 +112,7 @@ public class NioFileSystem extends UnixFileSystem {
     openedPaths.recordOpen(
         file, toNanos((FileTime) Files.getAttribute(file, "unix:ctime", NOFOLLOW_LINKS)));
     FileChannel channel = FileChannel.open(file, StandardOpenOption.READ, NOFOLLOW_LINKS);
+    syncFile(channel);
     return new OpenFile() {
       @Override
       public FileStatus readStatus() throws IOException {
@@ -131,8 +150,17 @@ public class NioFileSystem extends UnixFileSystem {
     return new NioFileSystem(otherRoot, hasBirthTimes);
   }
 
+  /** A power loss can zero unsynced bytes and keep the ctime. */
+  private static void syncFile(FileChannel channel) {
+    try {
+      channel.force(false);
+    } catch (IOException unsupportedOrFailedWrite) {
+      // Read-only file systems have no fdatasync, and the cached pages are still readable.
+    }
+  }
+
   private FileStatus readFileStatus(VolumePath path) throws IOException {
-    FileStatus status = readStatus(path);
+    FileStatus status = lookUpStatus(path);
     if (status == null || status.type() != RecordType.FILE) {
       throw new NoSuchFileException(path.toString());
     }

@@ -29,6 +29,7 @@ public enum Syscall {
   SOCKET(41, 198),
   BIND(49, 200),
   MADVISE(28, 233),
+  FDATASYNC(75, 83),
   STATFS(137, 43),
   FSTATFS(138, 44),
   GETXATTR(191, 8),
@@ -38,7 +39,7 @@ public enum Syscall {
   INOTIFY_RM_WATCH(255, 28),
   OPENAT(257, 56),
   PPOLL(271, 73),
-  SYNC_FILE_RANGE(277, 84),
+
   EVENTFD2(290, 19),
   INOTIFY_INIT1(294, 26),
   FANOTIFY_INIT(300, 262),

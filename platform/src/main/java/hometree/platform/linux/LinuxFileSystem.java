@@ -6,6 +6,7 @@ import static hometree.platform.disk.Syscall.requireSuccess;
 
 import hometree.model.RecordType;
 import hometree.platform.disk.InodeAttributes;
+import hometree.platform.disk.LetterCase;
 import hometree.platform.disk.ListingFailures;
 import hometree.platform.disk.NativeBuffer;
 import hometree.platform.disk.NativePaths;
@@ -23,6 +24,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,9 +53,6 @@ public final class LinuxFileSystem extends UnixFileSystem {
   /** STATX_BASIC_STATS, STATX_BTIME and STATX_MNT_ID. */
   private static final int STATX_MASK = 0x7ff | STATX_BTIME | 0x1000;
 
-  /** SYNC_FILE_RANGE_WAIT_BEFORE, SYNC_FILE_RANGE_WRITE and SYNC_FILE_RANGE_WAIT_AFTER. */
-  private static final int WRITE_BACK_FLAGS = 1 | 2 | 4;
-
   // Offsets in struct statx and struct linux_dirent64.
   private static final int STX_NLINK = 16;
   private static final int STX_UID_AND_GID = 20;
@@ -73,6 +72,8 @@ public final class LinuxFileSystem extends UnixFileSystem {
   private static final int LISTING_BYTES = 4096;
   private static final long MSDOS_MAGIC = 0x4d44;
   private static final long EXFAT_MAGIC = 0x2011bab0;
+  private static final long FUSE_MAGIC = 0x65735546;
+  private static final long UNKNOWN_MAGIC = 0;
 
   /** ext4, XFS, Btrfs, F2FS, ZFS and tmpfs, which only this kernel writes. */
   private static final Set<Long> LOCAL_MAGICS =
@@ -84,7 +85,7 @@ public final class LinuxFileSystem extends UnixFileSystem {
   private final byte[] root;
 
   /** By mount. Cleared whenever the root is examined, because the kernel reuses mount IDs. */
-  private final Map<Long, Boolean> hasStableInodes = new ConcurrentHashMap<>();
+  private final Map<Long, Long> fileSystemMagics = new ConcurrentHashMap<>();
 
   public LinuxFileSystem(Path root) {
     super(root);
@@ -102,8 +103,16 @@ public final class LinuxFileSystem extends UnixFileSystem {
 
   @Override
   public @Nullable FileStatus readStatus(VolumePath path) throws IOException {
+    FileStatus status = lookUpStatus(path);
+    return status == null
+            || LetterCase.isStoredDifferently(path, this::lookUpStatus, this::listNames)
+        ? null
+        : status;
+  }
+
+  private @Nullable FileStatus lookUpStatus(VolumePath path) throws IOException {
     if (path.isRoot()) {
-      hasStableInodes.clear();
+      fileSystemMagics.clear();
     }
     long descriptor = openPath(path, O_PATH | O_NOFOLLOW);
     if (isAbsence(descriptor)) {
@@ -120,10 +129,37 @@ public final class LinuxFileSystem extends UnixFileSystem {
   @Override
   public void listDirectory(VolumePath directory, BiConsumer<FileName, FileStatus> visitor)
       throws IOException {
+    ListingFailures failures = new ListingFailures();
+    visitEntries(
+        directory,
+        (descriptor, buffer, nameOffset, name) -> {
+          FileStatus status = null;
+          try {
+            status = readEntry(descriptor, buffer, nameOffset, directory);
+          } catch (IOException e) {
+            failures.addFailure(name, e);
+          }
+          if (status != null) {
+            visitor.accept(name, status);
+          }
+        });
+    failures.requireNone();
+  }
+
+  private void listNames(VolumePath directory, Consumer<FileName> visitor) throws IOException {
+    visitEntries(directory, (_, _, _, name) -> visitor.accept(name));
+  }
+
+  /** Receives an entry of the directory {@code descriptor}, named at {@code nameOffset}. */
+  private interface EntryVisitor {
+    void visitEntry(int descriptor, NativeBuffer buffer, int nameOffset, FileName name)
+        throws IOException;
+  }
+
+  private void visitEntries(VolumePath directory, EntryVisitor visitor) throws IOException {
     int descriptor = requireSuccess(openPath(directory, O_DIRECTORY), directory);
     try (NativeBuffer buffer = NativeBuffer.allocate(STATX_BYTES + LISTING_BYTES)) {
       long start = buffer.address() + STATX_BYTES;
-      ListingFailures failures = new ListingFailures();
       int length;
       do {
         length =
@@ -132,22 +168,12 @@ public final class LinuxFileSystem extends UnixFileSystem {
         int offset = STATX_BYTES;
         while (offset < STATX_BYTES + length) {
           FileName name = buffer.readName(offset + D_NAME);
-          FileStatus status = null;
-          try {
-            status =
-                name.isValid() ? readEntry(descriptor, buffer, offset + D_NAME, directory) : null;
-          } catch (IOException e) {
-            failures.addFailure(name, e);
-          }
-          if (status != null) {
-            visitor.accept(name, status);
+          if (name.isValid()) {
+            visitor.visitEntry(descriptor, buffer, offset + D_NAME, name);
           }
           offset += buffer.bytes().getChar(offset + D_RECLEN);
         }
       } while (length > 0);
-      failures.requireNone();
-    } finally {
-      closeDescriptor(descriptor);
     }
   }
 
@@ -157,9 +183,10 @@ public final class LinuxFileSystem extends UnixFileSystem {
     OpenFile file = new LinuxOpenFile(this, descriptor, path);
     try {
       awaitRunningWrite(descriptor, file);
-      // A write through a shared mapping updates the ctime only if its page is clean. A failure is
-      // ignored, because it concerns the writer and the cached pages are still readable.
-      Syscall.SYNC_FILE_RANGE.invoke(descriptor, 0, 0, WRITE_BACK_FLAGS, 0);
+      // A power loss can zero unsynced bytes and keep the ctime, and a write through a shared
+      // mapping updates the ctime only if its page is clean. A failure is ignored, because
+      // read-only file systems have no fdatasync and the cached pages are still readable.
+      Syscall.FDATASYNC.invoke(descriptor, 0, 0, 0, 0);
       watchInode(descriptor, path);
       return file;
     } catch (IOException e) {
@@ -316,33 +343,39 @@ public final class LinuxFileSystem extends UnixFileSystem {
     // Kernels before 5.8 leave the mount ID zero; the device then tells most mounts apart.
     long mountId =
         statx.getLong(STX_MNT_ID) != 0 ? statx.getLong(STX_MNT_ID) : statx.getLong(STX_DEV);
-    Boolean isStable = isRemote ? Boolean.TRUE : hasStableInodes.get(mountId);
-    if (isStable == null) {
-      isStable = !isOnFat(parent, buffer.readName(nameOffset), path);
-      hasStableInodes.put(mountId, isStable);
+    Long magic = isRemote ? Long.valueOf(UNKNOWN_MAGIC) : fileSystemMagics.get(mountId);
+    if (magic == null) {
+      magic = readMagic(parent, buffer.readName(nameOffset), path);
+      fileSystemMagics.put(mountId, magic);
     }
+    // FUSE does not name its driver. Those without a ctime, such as exfat-fuse and sshfs, report
+    // the mtime in whole seconds in its place.
+    boolean lacksChangeTime =
+        magic == FUSE_MAGIC
+            && statx.getInt(STX_CTIME + Long.BYTES) == 0
+            && readNanos(statx, STX_CTIME) == readNanos(statx, STX_MTIME);
     long size = statx.getLong(STX_SIZE);
     return new InodeAttributes(
             type,
             size,
             readMillis(statx, STX_MTIME),
             readNanos(statx, STX_MTIME),
-            readMillis(statx, STX_CTIME),
+            lacksChangeTime ? FileStatus.NO_CHANGE_TIME : readMillis(statx, STX_CTIME),
             readChangeTime(statx),
             (statx.getInt(0) & STATX_BTIME) == 0 ? 0 : readNanos(statx, STX_BTIME),
             statx.getLong(STX_INO),
             mountId,
-            isStable,
+            magic != MSDOS_MAGIC && magic != EXFAT_MAGIC,
             statx.getLong(STX_BLOCKS) == 0 && size > MIN_PLACEHOLDER_BYTES)
         .toStatus();
   }
 
-  private static boolean isOnFat(long parent, FileName name, VolumePath path) throws IOException {
+  private static long readMagic(long parent, FileName name, VolumePath path) throws IOException {
     long entry = name.isValid() ? openAt(parent, name.bytes(), O_PATH | O_NOFOLLOW, 0) : -1;
     try (NativeBuffer statfs = NativeBuffer.allocate(STATX_BYTES)) {
       requireSuccess(
           Syscall.FSTATFS.invoke(entry < 0 ? parent : entry, statfs.address(), 0, 0, 0), path);
-      return statfs.bytes().getLong(0) == MSDOS_MAGIC || statfs.bytes().getLong(0) == EXFAT_MAGIC;
+      return statfs.bytes().getLong(0);
     } finally {
       if (entry >= 0) {
         closeDescriptor(entry);

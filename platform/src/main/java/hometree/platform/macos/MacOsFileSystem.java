@@ -35,7 +35,7 @@ public final class MacOsFileSystem extends NioFileSystem {
   /** A name that differs from the one on the disk only in case would be recorded as a hard link. */
   @Override
   public @Nullable FileStatus readStatus(VolumePath path) throws IOException {
-    FileStatus status = super.readStatus(path);
+    FileStatus status = lookUpStatus(path);
     if (status == null || path.isRoot() || status.type() == RecordType.SYMLINK) {
       return status;
     }
