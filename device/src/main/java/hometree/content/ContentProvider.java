@@ -14,18 +14,25 @@ import hometree.model.Id;
 import hometree.model.RecordKey;
 import hometree.model.Sha256;
 import hometree.replica.Replica;
+import hometree.runtime.ResourceBudget;
 import hometree.scan.LocalFiles;
 import hometree.tree.column.Digests;
+import hometree.tree.copies.Fingerprint;
 import java.security.MessageDigest;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /** What this device can supply without the network, to its own clients and to other devices. */
 public final class ContentProvider {
+  /** Covers 8 GB of large files, or 16,000 small ones, with a heap of 256 MB. */
+  private static final long CHECKSUM_CAPACITY_BYTES = ResourceBudget.PROCESS.getHeapBytes() / 128;
+
   private final Replica replica;
   private final LocalFiles localFiles;
   private final ContentCache cache;
   private final ThumbnailCache thumbnails;
+  private final ServedChecksums checksums = new ServedChecksums(CHECKSUM_CAPACITY_BYTES);
 
   ContentProvider(
       Replica replica, LocalFiles localFiles, ContentCache cache, ThumbnailCache thumbnails) {
@@ -43,7 +50,12 @@ public final class ContentProvider {
       if (e.getCode() != ErrorCode.REVISION_CHANGED) {
         throw e;
       }
-      return openRecorded(file, listedRevision); // The failed open has recorded the change.
+      try {
+        return openRecorded(file, listedRevision); // The failed open has recorded the change.
+      } catch (HometreeException failure) {
+        // After OWNER_UNREACHABLE the caller would serve the replaced version from a cache.
+        throw failure.getCode() == ErrorCode.OWNER_UNREACHABLE ? e : failure;
+      }
     }
   }
 
@@ -56,15 +68,30 @@ public final class ContentProvider {
   /** Returns the SHA-256 digest of {@code key}, after recording it for the household. */
   public byte[] computeDigest(ContentKey key) {
     byte[] recorded = Digests.findDigest(replica.getSnapshot(), key.file(), key.version());
-    if (recorded != null) {
-      return recorded;
-    }
+    return recorded != null ? recorded : verifyDigest(key);
+  }
+
+  /**
+   * As {@link #computeDigest}, but always reads the file. If its bytes contradict what is recorded,
+   * it gets a new content version and this fails with {@code REVISION_CHANGED}.
+   */
+  public byte[] verifyDigest(ContentKey key) {
     try (ChunkReader reader = openAttached(key).reader()) {
       MessageDigest digest = Sha256.createDigest();
       for (long position = 0; position < key.size(); position += ChunkRun.MAX_BYTES) {
         digest.update(reader.read(position, position + ChunkRun.MAX_BYTES).data());
       }
       byte[] value = digest.digest();
+      ReplicaSnapshot snapshot = replica.getSnapshot();
+      Predicate<byte[]> isExpected =
+          Fingerprint.findDigestTest(snapshot, key.file(), key.version());
+      if (isExpected != null && !isExpected.test(value)) {
+        localFiles.rejectVersion(key.file(), key.version());
+        throw createChangeFailure(key);
+      }
+      if (Digests.findDigest(snapshot, key.file(), key.version()) != null) {
+        return value;
+      }
       Body body = Digests.encodeBody(key.version(), value);
       replica.write(transaction ->
           Digests.putIfCurrent(transaction, new RecordKey(key.file(), Fields.SHA256), body));
@@ -92,17 +119,22 @@ public final class ContentProvider {
 
   private OpenedFile openRecorded(Id file, Id listedRevision) {
     ListedFile current = resolveAttached(file, listedRevision);
-    return new OpenedFile(current.revision(), new LocalReader(localFiles, current.getKey()));
+    return new OpenedFile(
+        current.revision(), new LocalReader(localFiles, checksums, current.getKey()));
   }
 
   private OpenedFile openAttached(ContentKey key) {
     ListedFile file = resolveAttached(key.file(), key.version());
     if (!file.getKey().equals(key)) {
-      throw new HometreeException(
-          ErrorCode.REVISION_CHANGED,
-          "it has changed since content version " + key.version() + "; read it again");
+      throw createChangeFailure(key);
     }
-    return new OpenedFile(file.revision(), new LocalReader(localFiles, key));
+    return new OpenedFile(file.revision(), new LocalReader(localFiles, checksums, key));
+  }
+
+  static HometreeException createChangeFailure(ContentKey key) {
+    return new HometreeException(
+        ErrorCode.REVISION_CHANGED,
+        "it has changed since content version " + key.version() + "; read it again");
   }
 
   private ListedFile resolveAttached(Id file, Id knownRevision) {

@@ -8,6 +8,7 @@ import hometree.content.peer.ContentThrottle;
 import hometree.content.peer.NegativeCache;
 import hometree.content.peer.Reachability;
 import hometree.content.peer.RemoteFiles;
+import hometree.content.peer.UnlistedRevisions;
 import hometree.media.thumbnail.MediaProgram;
 import hometree.media.thumbnail.ProgramRunner;
 import hometree.media.thumbnail.ThumbnailRenderer;
@@ -50,6 +51,7 @@ public final class ContentService implements AutoCloseable {
   private final ThumbnailCache thumbnails;
   private final ContentServer server;
   private final PinCopier pinCopier;
+  private final AbortedTransfers abortedTransfers = new AbortedTransfers(System::nanoTime);
   private volatile ContentSettings settings;
   private Runnable settingsListener = () -> {};
 
@@ -72,7 +74,9 @@ public final class ContentService implements AutoCloseable {
     pool = new ConnectionPool(peers, throttle);
     reachability = new Reachability(replica, localFiles, peers, pool);
     ContentProvider provider = new ContentProvider(replica, localFiles, cache, thumbnails);
-    RemoteFiles remoteFiles = new RemoteFiles(pool, cache, reachability, unreachableFiles);
+    RemoteFiles remoteFiles =
+        new RemoteFiles(
+            pool, cache, reachability, unreachableFiles, new UnlistedRevisions(replica));
     copies = new CopyFallback(tree, cache, reachability, pool);
     opener = new FileOpener(replica, localFiles, cache, provider, remoteFiles, copies);
     derivations = new Derivations(replica, localFiles, provider, remoteFiles, thumbnails, copies);
@@ -137,6 +141,11 @@ public final class ContentService implements AutoCloseable {
     return derivations.getDigest(file, path);
   }
 
+  /** As {@link #getDigest}, but the owner reads the file even if its digest is recorded. */
+  public DerivedData verifyDigest(Id file, String path) {
+    return derivations.verifyDigest(file, path);
+  }
+
   /**
    * Returns a JPEG thumbnail of the listed content version of {@code file}, and keeps it for
    * offline use. Fails with {@code UNSUPPORTED_MEDIA} if the file is not a decodable photo or
@@ -170,6 +179,10 @@ public final class ContentService implements AutoCloseable {
   /** Runs {@code listener} after each later {@link #setSettings}. */
   public synchronized void setSettingsListener(Runnable listener) {
     settingsListener = listener;
+  }
+
+  public AbortedTransfers getAbortedTransfers() {
+    return abortedTransfers;
   }
 
   public ContentCache getCache() {

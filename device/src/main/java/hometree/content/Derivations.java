@@ -39,6 +39,18 @@ final class Derivations {
     return derive(file, path, this::loadDigest);
   }
 
+  DerivedData verifyDigest(Id file, String path) {
+    return derive(
+        file,
+        path,
+        (listed, deadline) ->
+            localFiles.isAvailable(listed.volumeId())
+                ? provider.verifyDigest(listed.getKey())
+                : remoteFiles
+                    .startSearch(listed, deadline)
+                    .fetchResult(PeerRequest.ofVerifyDigest(listed.getKey())));
+  }
+
   DerivedData getThumbnail(Id file, String path, ThumbnailSize size) {
     return derive(
         file,

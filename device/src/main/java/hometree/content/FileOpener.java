@@ -61,11 +61,15 @@ final class FileOpener {
 
   /** Opens the newest reachable revision of {@code file}. Errors do not name a path. */
   OpenedFile openNewest(ListedFile file, long firstPosition, ReadDeadline deadline) {
+    ListedFile newest = remoteFiles.resolveNewest(file);
     return copies.openFile(
-        file,
+        newest,
         deadline,
         (source, prefetches) ->
-            openSource(source, prefetches ? firstPosition : RemoteFiles.NO_PREFETCH, deadline),
+            openSource(
+                source.equals(newest) ? file : source,
+                prefetches ? firstPosition : RemoteFiles.NO_PREFETCH,
+                deadline),
         provider::computeDigest);
   }
 

@@ -18,6 +18,7 @@ final class LocalReader implements ChunkReader {
   private static final Duration IDLE_CHECK_INTERVAL = Duration.ofMillis(500);
 
   private final LocalFiles localFiles;
+  private final ServedChecksums checksums;
   private final ContentKey key;
   private final int permissions;
 
@@ -25,8 +26,9 @@ final class LocalReader implements ChunkReader {
   private LocalFiles.@Nullable Reader reader;
   private boolean wasUsed;
 
-  LocalReader(LocalFiles localFiles, ContentKey key) {
+  LocalReader(LocalFiles localFiles, ServedChecksums checksums, ContentKey key) {
     this.localFiles = localFiles;
+    this.checksums = checksums;
     this.key = key;
     this.permissions = ensureOpen().getPermissions();
   }
@@ -40,7 +42,12 @@ final class LocalReader implements ChunkReader {
           ErrorCode.REVISION_CHANGED,
           "the file is shorter than its listed " + key.size() + " bytes; read it again");
     }
-    return ChunkRun.of(key.version(), position, data);
+    ChunkRun run = ChunkRun.of(key.version(), position, data);
+    if (!checksums.tryAddRun(key, run)) {
+      localFiles.rejectVersion(key.file(), key.version());
+      throw ContentProvider.createChangeFailure(key);
+    }
+    return run;
   }
 
   @Override

@@ -1,6 +1,7 @@
 package hometree.scan;
 
 import hometree.model.Id;
+import hometree.scan.baseline.Baseline;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
@@ -13,9 +14,10 @@ import org.jspecify.annotations.Nullable;
  *
  * <ul>
  *   <li>{@code REVISION_CHANGED}: the disk does not hold the requested content version. After
- *       {@link #open} has failed so, what it holds is visible in the replica, and the caller can
- *       look the file up again. The first read of a file that was renamed or copied may also end
- *       this way, because its ctime no longer proves that the bytes are the same.
+ *       {@link #open} has failed so, what it holds is visible in the replica, unless that refuses
+ *       writes, and the caller can look the file up again. The first read of a file that was
+ *       renamed or copied may also end this way, because its ctime no longer proves that the bytes
+ *       are the same.
  *   <li>{@code NOT_FOUND}: the file is deleted, or not on a volume attached here.
  *   <li>{@code NOT_A_FILE}: the record is a directory or a symbolic link.
  *   <li>{@code OWNER_UNREACHABLE}: the volume or the file is unavailable or unreadable.
@@ -57,6 +59,9 @@ public interface LocalFiles {
     Storage readStorage(Id file);
   }
 
+  /** A file whose size and mtime match its record, while nothing proves that its bytes do. */
+  record UnverifiedFile(Id id, Id volume, Baseline baseline) {}
+
   StorageProbe createStorageProbe();
 
   /** Returns whether {@code volume} is attached to this device and present. Does no I/O. */
@@ -76,4 +81,23 @@ public interface LocalFiles {
    * {@code contentVersion} now, so opening and closing revalidates a cached copy.
    */
   Reader open(Id file, Id contentVersion);
+
+  /** Returns the state of {@code file} if it is unverified, or null. Does no I/O. */
+  @Nullable UnverifiedFile findUnverified(Id file);
+
+  /**
+   * Opens exactly the state {@code file}, whose bytes may not be those of {@code contentVersion}.
+   */
+  Reader openUnverified(UnverifiedFile file, Id contentVersion);
+
+  /**
+   * Records that {@code files} have the digests of their content versions. A file stays unverified
+   * if its state has changed, or its scanner has stopped.
+   */
+  void confirmVersions(List<UnverifiedFile> files);
+
+  /**
+   * Gives {@code file} a new content version, because its bytes differ from {@code contentVersion}.
+   */
+  void rejectVersion(Id file, Id contentVersion);
 }

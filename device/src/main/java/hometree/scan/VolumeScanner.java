@@ -245,6 +245,20 @@ final class VolumeScanner implements ScannedVolume, ScannerLoop.Handler, AutoClo
   }
 
   @Override
+  public CompletableFuture<Boolean> confirmVersions(List<LocalFiles.UnverifiedFile> files) {
+    return loop.submit(() -> {
+      EntryRecorder.confirmVersions(context, files);
+      return completedFuture(true);
+    });
+  }
+
+  @Override
+  public CompletableFuture<Boolean> rejectVersion(Id file, Id contentVersion) {
+    loop.post(() -> EntryRecorder.rejectVersion(context, file, contentVersion));
+    return refreshFile(file);
+  }
+
+  @Override
   public void close() {
     loop.close();
   }
@@ -383,10 +397,14 @@ final class VolumeScanner implements ScannedVolume, ScannerLoop.Handler, AutoClo
     if (!reason.equals(activity) && reason.state() != State.WAITING) {
       logger.info("not scanning {}: {}", attachment.root(), reason.message());
     }
+    boolean wasRunning = isRunning;
     isRunning = false;
     activity = reason;
     schedule.postponeProbe(reason.state());
     scheduler.abandonPasses();
+    if (wasRunning) {
+      context.baselines().clearWatchedFlags();
+    }
     completeDateWaiters(false);
   }
 

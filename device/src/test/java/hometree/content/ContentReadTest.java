@@ -34,6 +34,31 @@ class ContentReadTest extends ContentTestBase {
   private static final byte[] NEW_BYTES = createBytes(2, 3_000_001);
 
   @Test
+  void readWithoutOwnerDoesNotGoBackToTheListedVersion() {
+    Id file = publishFile("a", createBytes(1, 1000));
+    laptop.readFile(file);
+    nas.volume.saveFile(file, createBytes(2, 1000));
+    assertThat(laptop.readFile(file)).isEqualTo(createBytes(2, 1000));
+
+    nas.setConnected(false);
+    assertThat(laptop.readFile(file)).isEqualTo(createBytes(2, 1000));
+    laptop.restart();
+    assertThat(laptop.readFile(file)).isEqualTo(createBytes(2, 1000));
+  }
+
+  @Test
+  void writeThatChangesNoTimestampGetsANewVersion() {
+    byte[] bytes = createBytes(1, 1000);
+    Id file = publishFile("a", bytes);
+    laptop.readFile(file);
+
+    bytes[0]++; // The volume shares the array.
+    assertFailure(
+        () -> phone.readRevision(file, file), ErrorCode.REVISION_CHANGED, "read it again");
+    assertThat(laptop.readFile(file)).isEqualTo(bytes);
+  }
+
+  @Test
   void refusalOfOneFileDoesNotCallItsVolumeUnavailable() {
     Id file = nas.volume.createFile("cloud.jpg", createBytes(1, 1000));
     household.replicateAll();

@@ -46,6 +46,22 @@ class DerivedDataTest extends ContentTestBase {
   }
 
   @Test
+  void verificationReadsTheBytesAndReplacesAContradictedVersion() {
+    byte[] bytes = createBytes(1, 1000);
+    Id file = publishFile("a", bytes);
+    laptop.content.getDigest(file, "/a");
+    household.replicateAll();
+    nas.restart();
+    assertThat(laptop.content.verifyDigest(file, "/a").contentVersion()).isEqualTo(file);
+    nas.restart();
+
+    bytes[0]++; // The volume shares the array, so no timestamp shows this write.
+    assertFailure(() -> laptop.content.verifyDigest(file, "/a"), ErrorCode.REVISION_CHANGED, "/a");
+    household.replicateAll();
+    assertThat(laptop.content.getDigest(file, "/a").bytes()).isEqualTo(Sha256.computeDigest(bytes));
+  }
+
+  @Test
   void thumbnailIsUprightAndStaysAvailableOffline() throws IOException {
     byte[] jpeg = encodeImage("jpg", BufferedImage.TYPE_INT_RGB, 2000, 1000);
     ByteBuffer rotated = ByteBuffer.allocate(jpeg.length + EXIF_ROTATED.length);

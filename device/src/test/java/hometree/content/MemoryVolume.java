@@ -21,6 +21,7 @@ import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /** One volume in memory that follows the contract of {@link LocalFiles}. */
 final class MemoryVolume implements LocalFiles {
@@ -123,6 +124,26 @@ final class MemoryVolume implements LocalFiles {
         closeCount.incrementAndGet();
       }
     };
+  }
+
+  @Override
+  public @Nullable UnverifiedFile findUnverified(Id file) {
+    return null;
+  }
+
+  @Override
+  public Reader openUnverified(UnverifiedFile file, Id contentVersion) {
+    return open(file.id(), contentVersion);
+  }
+
+  @Override
+  public void confirmVersions(List<UnverifiedFile> unverifiedFiles) {}
+
+  @Override
+  public synchronized void rejectVersion(Id file, Id contentVersion) {
+    if (getFile(file).version().equals(contentVersion)) {
+      saveFile(file, getFile(file).bytes());
+    }
   }
 
   private synchronized byte[] verifyFile(Id file, Id contentVersion) {

@@ -17,6 +17,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FailedCommitTest extends IdentityTestBase {
   /** Applies each write before it fails, as a failed fsync can. */
@@ -82,6 +84,22 @@ class FailedCommitTest extends IdentityTestBase {
       release.complete(true);
       rescan.join();
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"echo longer > disk/file", "rm disk/file"})
+  void changeThatCannotBeRecordedIsNotReportedAsAnAbsentOwner(String script) throws Exception {
+    FailingStore store = new FailingStore();
+    TestDevice device = createDevice("desktop", store);
+    writeFile("file", "old");
+    device.addVolume(disk, "disk", false);
+    Revision original = device.findEntry("file");
+
+    store.isFailing = true;
+    runScript(script);
+    assertFailure(ErrorCode.REVISION_CHANGED, () -> device.open(original));
+    store.isFailing = false;
+    device.rescan();
   }
 
   @Test

@@ -9,6 +9,8 @@ import hometree.scan.disk.FileStatus;
 import hometree.scan.disk.VolumePath;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -50,6 +52,29 @@ class FatRewriteTest extends ScanTestBase {
   @Test
   void rewriteIsNotServedAsOldRevisionBeforeItsNotificationArrives() throws IOException {
     rewriteWithQueuedNotification();
+
+    assertFailure(ErrorCode.REVISION_CHANGED, () -> laptop.open(original));
+    assertRecordedAsNewVersion();
+  }
+
+  @Test
+  void rewriteWhileStoppedIsNotServedAsOldRevision() throws IOException {
+    laptop.close();
+    writeFile(FILE.toString(), "new");
+    laptop.start();
+    laptop.rescan();
+
+    assertFailure(ErrorCode.REVISION_CHANGED, () -> laptop.open(original));
+    assertRecordedAsNewVersion();
+  }
+
+  @Test
+  void rewriteWhileUnpluggedIsNotServedAsOldRevision() throws IOException {
+    Path unplugged = unplugDisk();
+    laptop.rescan();
+    Files.writeString(unplugged.resolve(FILE.toString()), "new");
+    Files.move(unplugged, disk);
+    laptop.rescan();
 
     assertFailure(ErrorCode.REVISION_CHANGED, () -> laptop.open(original));
     assertRecordedAsNewVersion();

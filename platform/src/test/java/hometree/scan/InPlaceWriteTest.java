@@ -2,6 +2,7 @@ package hometree.scan;
 
 import static hometree.testing.Waiting.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
@@ -119,7 +120,8 @@ class InPlaceWriteTest extends ScanTestBase {
       assertFailure(ErrorCode.REVISION_CHANGED, () -> reader.read(ByteBuffer.allocate(1), 0));
 
       laptop.isRecovering = true;
-      assertFailure(ErrorCode.OWNER_UNREACHABLE, () -> laptop.open(before));
+      assertFailure(ErrorCode.REVISION_CHANGED, () -> laptop.open(before));
+      assertThatThrownBy(() -> laptop.open(before)).hasMessageContaining("catching up");
     } finally {
       release.complete(true);
     }

@@ -88,6 +88,9 @@ public final class ContentSender {
             opened -> getFirstPosition(exchange, opened),
             exchange.getArrivalNanos());
     try (ContentHandle handle = content.open(request)) {
+      if (revision == null) {
+        requireNoSplice(exchange, handle.getRevision(), path);
+      }
       sendRevision(exchange, handle, file.name(), isAttachment);
     }
   }
@@ -111,7 +114,7 @@ public final class ContentSender {
     return positions == null ? 0 : positions.first();
   }
 
-  private static void sendRevision(
+  private void sendRevision(
       Exchange exchange, ContentHandle handle, String name, boolean isAttachment)
       throws IOException {
     String entityTag = formatEntityTag(handle.getRevision().contentVersion());
@@ -148,14 +151,14 @@ public final class ContentSender {
     if (requestedRange == null) {
       OutputStream body = exchange.openBody(HttpStatus.OK_200, type);
       if (!exchange.isHead()) {
-        handle.transferTo(0, handle.getSize(), body);
+        transferBytes(handle, 0, handle.getSize(), body);
       }
     } else {
       sendRange(exchange, handle, requestedRange, type);
     }
   }
 
-  private static void sendRange(
+  private void sendRange(
       Exchange exchange, ContentHandle handle, RequestedRange requestedRange, String type)
       throws IOException {
     long size = handle.getSize();
@@ -169,8 +172,34 @@ public final class ContentSender {
     }
     exchange.getResponseHeaders().put(HttpHeader.CONTENT_RANGE, range.toHeaderValue(size));
     exchange.getResponseHeaders().put(HttpHeader.CONTENT_LENGTH, range.getLength());
-    handle.transferTo(
-        range.first(), range.getLength(), exchange.openBody(HttpStatus.PARTIAL_CONTENT_206, type));
+    transferBytes(
+        handle,
+        range.first(),
+        range.getLength(),
+        exchange.openBody(HttpStatus.PARTIAL_CONTENT_206, type));
+  }
+
+  private void transferBytes(ContentHandle handle, long position, long length, OutputStream body)
+      throws IOException {
+    try {
+      handle.transferTo(position, length, body);
+    } catch (HometreeException e) {
+      content.getAbortedTransfers().addTransfer(handle.getRevision(), position, position + length);
+      throw e;
+    }
+  }
+
+  private void requireNoSplice(Exchange exchange, Revision revision, String path) {
+    if (exchange.findHeader("If-Range") == null
+        && exchange.findHeader("If-Match") == null
+        && content
+            .getAbortedTransfers()
+            .mayResumeOtherVersion(revision, getFirstPosition(exchange, revision))) {
+      throw new HometreeException(
+          ErrorCode.REVISION_CHANGED,
+          "cannot resume %s: it changed during a download; read it from the start, or send If-Range"
+              .formatted(path));
+    }
   }
 
   /** A client that resumes with this header would otherwise splice two versions. */

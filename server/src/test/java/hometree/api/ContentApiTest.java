@@ -42,6 +42,7 @@ class ContentApiTest {
     Files.createSymbolicLink(disk.resolve("escape"), directory);
     setLength("sparse", LARGE_SIZE);
     setLength("shrinking", LARGE_SIZE);
+    setLength("rewritten", LARGE_SIZE);
     device = TestDevice.createHousehold(directory.resolve("home"), "laptop");
     device.addVolume(disk, "disk");
     client = device.getClient();
@@ -122,6 +123,24 @@ class ContentApiTest {
     client
         .get(target + "&revision=" + first.getHeader("Hometree-Revision"))
         .assertProblem(409, "revision_changed");
+  }
+
+  @Test
+  void rangeWithoutValidatorDoesNotResumeAnAbortedResponse() throws IOException {
+    String target = CONTENT + "rewritten";
+    try (InputStream body = client.openStream(target).body()) {
+      assertThat(body.readNBytes(1000)).hasSize(1000);
+      setLength("rewritten", 2000);
+      assertThatThrownBy(() -> body.transferTo(OutputStream.nullOutputStream()))
+          .isInstanceOf(IOException.class);
+    }
+
+    TestClient resuming = client.withHeader("Range", "bytes=1000-");
+    resuming.get(target).assertProblem(409, "revision_changed");
+    Reply whole = client.get(target);
+    assertThat(whole.getStatus()).isEqualTo(200);
+    assertThat(resuming.withHeader("If-Range", whole.getHeader("ETag")).get(target).getStatus())
+        .isEqualTo(206);
   }
 
   @Test

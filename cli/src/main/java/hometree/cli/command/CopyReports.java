@@ -21,8 +21,8 @@ final class CopyReports {
   }
 
   /**
-   * Prints the response to {@code request}. With {@code verify}, the files of its likely groups are
-   * hashed first, and the command fails after printing if one of them was unavailable.
+   * Prints the response to {@code request}. With {@code verify}, the files of its groups are hashed
+   * first, and the command fails after printing if one of them was unavailable.
    */
   void printReport(
       ApiRequest request,
@@ -72,7 +72,7 @@ final class CopyReports {
   private List<CommandException> hashFiles(Iterable<JsonNode> groups) {
     List<JsonNode> files = new ArrayList<>();
     for (JsonNode group : groups) {
-      if (group.path("match").asText().equals("likely") && group.path("file_count").asInt() > 1) {
+      if (group.path("file_count").asInt() > 1) {
         group.path("entries").forEach(files::add);
       }
     }
@@ -86,6 +86,7 @@ final class CopyReports {
               .sendRequest(
                   ApiRequest.post("/v1/digest")
                       .withParameter("id", files.get(i).path("id").asText())
+                      .withParameter("verify", "true")
                       .withReadTimeout(Duration.ZERO));
         } catch (CommandException e) {
           failures.add(e);

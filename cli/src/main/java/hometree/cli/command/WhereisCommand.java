@@ -11,7 +11,7 @@ final class WhereisCommand implements Runnable {
   @Parameters(paramLabel = "PATH", description = "A file in the tree.")
   String path = "";
 
-  @Option(names = "--verify", description = "Have the owners hash the likely copies first.")
+  @Option(names = "--verify", description = "Have the owners read and hash the copies first.")
   boolean verify;
 
   private final CommandContext context;

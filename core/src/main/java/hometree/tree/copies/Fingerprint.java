@@ -7,10 +7,12 @@ import hometree.index.ReplicaSnapshot;
 import hometree.model.Body;
 import hometree.model.Fields;
 import hometree.model.Id;
+import hometree.model.RecordKey;
 import hometree.model.RecordType;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,6 +53,38 @@ public record Fingerprint(long sampleHash, int inodeHash, boolean isOnNetworkMou
   /** Returns the fingerprint of the content version that {@code fileRow} lists, or null. */
   public static @Nullable Fingerprint findCurrent(ReplicaSnapshot snapshot, int fileRow) {
     return decodeCurrent(snapshot, fileRow, readProperty(snapshot, fileRow, Fields.FINGERPRINT));
+  }
+
+  /**
+   * Returns the fingerprint of the listed content version if its owner has withdrawn it, or null.
+   * That is a deletion which retains the value, to be compared with the bytes on the disk.
+   */
+  public static @Nullable Fingerprint findWithdrawn(ReplicaSnapshot snapshot, int fileRow) {
+    RecordTable table = snapshot.getTable();
+    int row = snapshot.findPropertyRow(table.getRecord(fileRow), Fields.FINGERPRINT);
+    return row != NONE && table.isDeleted(row) && table.hasSameContentVersion(row, fileRow)
+        ? decodeCurrent(snapshot, fileRow, table.readData(row))
+        : null;
+  }
+
+  /**
+   * Returns a test of whether a SHA-256 is that of {@code contentVersion} of {@code file}. Returns
+   * null if another version is listed, or if no property has its whole digest.
+   */
+  public static @Nullable Predicate<byte[]> findDigestTest(
+      ReplicaSnapshot snapshot, Id file, Id contentVersion) {
+    int row = snapshot.findRow(RecordKey.ofEntity(file));
+    if (row == NONE
+        || !snapshot.getTable().readWinner(row).contentVersion().equals(contentVersion)) {
+      return null;
+    }
+    Fingerprint current = findCurrent(snapshot, row);
+    Fingerprint fingerprint = current != null ? current : findWithdrawn(snapshot, row);
+    if (fingerprint != null && fingerprint.hasDigest()) {
+      return fingerprint::matchesDigest;
+    }
+    byte[] recorded = readProperty(snapshot, row, Fields.SHA256);
+    return recorded.length < DIGEST_BYTES ? null : sha256 -> Arrays.equals(recorded, sha256);
   }
 
   /** As {@link #findCurrent}, given the {@code data} that describes the listed content version. */

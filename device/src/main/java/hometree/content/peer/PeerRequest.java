@@ -29,9 +29,17 @@ public record PeerRequest(
   }
 
   public static PeerRequest ofDigest(ContentKey key) {
+    return ofHashing(FrameType.DIGEST, key);
+  }
+
+  public static PeerRequest ofVerifyDigest(ContentKey key) {
+    return ofHashing(FrameType.VERIFY_DIGEST, key);
+  }
+
+  private static PeerRequest ofHashing(FrameType type, ContentKey key) {
     Duration timeout =
         Protocol.BUSY_TIMEOUT.plusSeconds(key.size() / SLOWEST_DISK_BYTES_PER_SECOND);
-    return of(FrameType.DIGEST, Protocol.encodeKey(key), timeout);
+    return of(type, Protocol.encodeKey(key), timeout);
   }
 
   public static PeerRequest ofThumbnail(ContentKey key, ThumbnailSize size) {

@@ -74,7 +74,9 @@ public final class Protocol {
     /** One checksum per chunk, then the bytes. */
     DATA,
     /** Error code name and message, in place of a result or data. */
-    ERROR
+    ERROR,
+    /** As {@link #DIGEST}, but the file is read even if its digest is recorded. */
+    VERIFY_DIGEST
   }
 
   private Protocol() {}
@@ -96,9 +98,12 @@ public final class Protocol {
   }
 
   static byte[] encodeOpenedFile(OpenedFile file) {
-    Revision revision = file.revision();
+    return writeRevision(encodePermissions(file.reader()), file.revision()).toByteArray();
+  }
+
+  static ByteWriter writeRevision(ByteWriter writer, Revision revision) {
     Body body = revision.body();
-    return encodePermissions(file.reader())
+    return writer
         .writeId(revision.id())
         .writeSignedVarint(revision.timestamp())
         .writeId(body.parent())
@@ -106,8 +111,7 @@ public final class Protocol {
         .writeVarint(body.size())
         .writeSignedVarint(body.modifiedMillis())
         .writeSignedVarint(body.takenSeconds())
-        .writeId(body.contentVersion())
-        .toByteArray();
+        .writeId(body.contentVersion());
   }
 
   static ByteWriter encodePermissions(ChunkReader reader) {

@@ -31,6 +31,7 @@ public final class RemoteFiles {
   private final ContentCache cache;
   private final Reachability reachability;
   private final NegativeCache unreachableFiles;
+  private final UnlistedRevisions unlistedRevisions;
 
   /** By content version. */
   private final NegativeCache replacedVersions;
@@ -39,16 +40,24 @@ public final class RemoteFiles {
       ConnectionPool pool,
       ContentCache cache,
       Reachability reachability,
-      NegativeCache unreachableFiles) {
+      NegativeCache unreachableFiles,
+      UnlistedRevisions unlistedRevisions) {
     this.pool = pool;
     this.cache = cache;
     this.reachability = reachability;
     this.unreachableFiles = unreachableFiles;
+    this.unlistedRevisions = unlistedRevisions;
     this.replacedVersions = unreachableFiles.createEmptyCopy();
   }
 
-  /** Opens the owner's current revision or, if the owner is unreachable, the listed one. */
-  public OpenedFile openNewest(ListedFile file, long firstPosition, ReadDeadline deadline) {
+  /** Returns {@code listed} with the newest revision that this device has listed or served. */
+  public ListedFile resolveNewest(ListedFile listed) {
+    return unlistedRevisions.resolveNewest(listed);
+  }
+
+  /** Opens the owner's current revision or, without the owner, that of {@link #resolveNewest}. */
+  public OpenedFile openNewest(ListedFile listed, long firstPosition, ReadDeadline deadline) {
+    ListedFile file = resolveNewest(listed);
     ContentKey key = file.getKey();
     long readStart = ChunkRun.alignDown(Math.min(firstPosition, key.size()));
     long readEnd =
@@ -61,7 +70,7 @@ public final class RemoteFiles {
       throw refusal;
     }
     PeerRequest request =
-        PeerRequest.ofOpenNewest(file.revision(), readStart, readEnd, deadline.getBusyDeadline());
+        PeerRequest.ofOpenNewest(listed.revision(), readStart, readEnd, deadline.getBusyDeadline());
     AtomicReference<@Nullable OpenedFile> cached = new AtomicReference<>();
     BooleanSupplier isCached =
         () -> {
@@ -106,6 +115,7 @@ public final class RemoteFiles {
           connection.getDevice().equals(listed.volume().host())
               ? Protocol.decodeRevision(listed.getKey().file(), result)
               : listed.revision();
+      unlistedRevisions.addRevision(revision, listed.revision());
       ListedFile current = new ListedFile(revision, listed.volumeId(), listed.volume());
       CacheLease lease = cache.acquireLease(current.getKey());
       if (lease != null) {

@@ -121,6 +121,7 @@ final class ServerSession {
         yield Protocol.encodePermissions(openFile.reader()).toByteArray();
       }
       case DIGEST -> provider.computeDigest(Protocol.decodeKey(request));
+      case VERIFY_DIGEST -> provider.verifyDigest(Protocol.decodeKey(request));
       case THUMBNAIL ->
           provider.getThumbnail(
               Protocol.decodeKey(request),

@@ -20,13 +20,18 @@ public record Baseline(long identity, long changeStamp, int revisionHash, int fl
   /** A write was notified, which the change stamp may not show. */
   public static final int WRITTEN = 8;
 
+  /** The entry has no ctime, and the volume's notifications have not stopped since it was seen. */
+  static final int WATCHED = 16;
+
   /** The opposite of {@link FileStatus#hasUniqueIdentity}. */
   public static final int AMBIGUOUS_IDENTITY = 32;
 
   /** Returns a baseline that belongs to no revision yet. */
   public static Baseline of(FileStatus status, int flags) {
     int identityFlag = status.hasUniqueIdentity() ? 0 : AMBIGUOUS_IDENTITY;
-    return new Baseline(status.identity(), status.changeStamp(), 0, flags | identityFlag);
+    int watchFlag = status.hasChangeTime() ? 0 : WATCHED;
+    return new Baseline(
+        status.identity(), status.changeStamp(), 0, flags | identityFlag | watchFlag);
   }
 
   public Baseline bindTo(Id revision) {
@@ -54,6 +59,7 @@ public record Baseline(long identity, long changeStamp, int revisionHash, int fl
     return identity == status.identity()
         && changeStamp == status.changeStamp()
         && isBoundTo(revision)
+        && (status.hasChangeTime() || hasFlag(WATCHED))
         && !hasFlag(WRITTEN);
   }
 

@@ -96,7 +96,13 @@ public final class BaselineTable {
           return true;
         });
     dirtyPages.clear();
+    clearWatchedFlags();
     List.copyOf(writtenIds).forEach(this::markWritten);
+  }
+
+  /** Notes that writes can go unnotified, so no file without a ctime matches its baseline. */
+  public synchronized void clearWatchedFlags() {
+    usedSlots.stream().forEach(slot -> flags.set(slot, flags.get(slot) & ~Baseline.WATCHED));
   }
 
   /** Sets {@link Baseline#WRITTEN} until the next {@link #put}, also across a {@link #load}. */

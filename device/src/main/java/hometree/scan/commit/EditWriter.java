@@ -4,6 +4,7 @@ import hometree.model.Body;
 import hometree.model.Fields;
 import hometree.model.Id;
 import hometree.model.RecordKey;
+import hometree.model.RecordState;
 import hometree.replica.Transaction;
 import hometree.scan.baseline.Baseline;
 import hometree.scan.baseline.BaselineTable;
@@ -42,7 +43,7 @@ record EditWriter(BaselineTable baselines, VolumeGuard guard) {
           transaction.putResolved(RecordKey.ofEntity(merge.dropped()), merge.deletion());
           Edges.mergeDuplicate(transaction, merge.dropped(), merge.kept());
         }
-        case Edit.BaselineUpdate update -> baselines.put(update.id(), update.baseline());
+        case Edit.BaselineUpdate update -> putBaseline(transaction, update.id(), update.baseline());
         case Edit.PositionUpdate update -> guard.writePosition(transaction, update.position());
       }
     }
@@ -54,7 +55,19 @@ record EditWriter(BaselineTable baselines, VolumeGuard guard) {
   private void putRevision(Transaction transaction, Id id, Body body, @Nullable Baseline baseline) {
     Id revision = transaction.put(RecordKey.ofEntity(id), body);
     if (baseline != null) {
-      baselines.put(id, baseline.bindTo(revision));
+      putBaseline(transaction, id, baseline.bindTo(revision));
+    }
+  }
+
+  /** A file stops counting as a copy in the commit that marks its bytes as unverified. */
+  private void putBaseline(Transaction transaction, Id id, Baseline baseline) {
+    baselines.put(id, baseline);
+    if (baseline.hasFlag(Baseline.UNVERIFIED)) {
+      RecordKey key = new RecordKey(id, Fields.FINGERPRINT);
+      RecordState fingerprint = transaction.findState(key);
+      if (fingerprint != null && !fingerprint.winner().body().deleted()) {
+        transaction.putResolved(key, fingerprint.winner().body().asDeleted());
+      }
     }
   }
 

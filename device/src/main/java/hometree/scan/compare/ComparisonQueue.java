@@ -47,6 +47,12 @@ final class ComparisonQueue {
   final RoaringBitmap candidateRows = new RoaringBitmap();
   final RoaringBitmap unconfirmedRows = new RoaringBitmap();
 
+  /** The unverified files with a fingerprint that another host or an earlier release has left. */
+  final RoaringBitmap unprovenRows = new RoaringBitmap();
+
+  /** The files with a withdrawn fingerprint, and the unverified ones with a digest. */
+  final RoaringBitmap unverifiedRows = new RoaringBitmap();
+
   private final Supplier<TreeView> getView;
   private final LocalFiles localFiles;
   private final LongSupplier monotonicMillis;
@@ -87,10 +93,7 @@ final class ComparisonQueue {
   private static boolean hasInputRows(ReplicaSnapshot snapshot, int fromRow) {
     RecordTable table = snapshot.getTable();
     for (int row = fromRow; row < snapshot.getRowCount(); row++) {
-      String field = table.getField(table.getRecord(row));
-      if (table.getType(row) == RecordType.FILE
-          || field.equals(Fields.FINGERPRINT)
-          || field.equals(Fields.SHA256)) {
+      if (table.getType(row) == RecordType.FILE || isHashRow(table, row)) {
         return true;
       }
     }
@@ -137,7 +140,10 @@ final class ComparisonQueue {
   }
 
   boolean isEmpty() {
-    return candidateRows.isEmpty() && unconfirmedRows.isEmpty();
+    return candidateRows.isEmpty()
+        && unconfirmedRows.isEmpty()
+        && unprovenRows.isEmpty()
+        && unverifiedRows.isEmpty();
   }
 
   /**
@@ -162,6 +168,8 @@ final class ComparisonQueue {
     observedRowCount = 0;
     candidateRows.clear();
     unconfirmedRows.clear();
+    unprovenRows.clear();
+    unverifiedRows.clear();
     clearFailures();
   }
 
@@ -175,11 +183,15 @@ final class ComparisonQueue {
     ReplicaSnapshot snapshot = view.getSnapshot();
     Search search = lastSearch;
     IntPredicate isLocal = new VolumeFilter(view, volumes);
+    int fromRow = search == null ? 0 : search.snapshot().getRowCount();
+    searchUnverifiedRows(snapshot, fromRow, isLocal);
     candidateRows.or(
         new CopyCandidates(snapshot, view.getColumns())
             .findCandidates(
-                search == null ? 0 : search.snapshot().getRowCount(),
-                isLocal.and(row -> Fingerprint.findCurrent(snapshot, row) == null)));
+                fromRow,
+                isLocal.and(row ->
+                    Fingerprint.findCurrent(snapshot, row) == null
+                        && Fingerprint.findWithdrawn(snapshot, row) == null)));
     candidateRows.andNot(failedCandidateRows);
     unconfirmedRows.clear();
     view.getCopyGroups()
@@ -189,6 +201,41 @@ final class ComparisonQueue {
           }
         });
     lastSearch = new Search(snapshot, volumes);
+  }
+
+  /** Examines the files that were revised or hashed from {@code fromRow} on. */
+  private void searchUnverifiedRows(ReplicaSnapshot snapshot, int fromRow, IntPredicate isLocal) {
+    RecordTable table = snapshot.getTable();
+    RoaringBitmap fileRows = new RoaringBitmap();
+    for (int row = fromRow; row < snapshot.getRowCount(); row++) {
+      int fileRow = NONE;
+      if (table.getType(row) == RecordType.FILE) {
+        fileRow = table.getPreviousRow(row) == NONE ? NONE : row;
+      } else if (isHashRow(table, row)) {
+        fileRow = snapshot.findRow(table.getParentRecord(row));
+      }
+      if (fileRow != NONE
+          && snapshot.isLive(fileRow)
+          && table.getType(fileRow) == RecordType.FILE) {
+        fileRows.add(fileRow);
+      }
+    }
+    fileRows.stream().filter(isLocal).forEach(row -> queueIfUnverified(snapshot, row));
+  }
+
+  private void queueIfUnverified(ReplicaSnapshot snapshot, int row) {
+    RecordTable table = snapshot.getTable();
+    int record = table.getRecord(row);
+    if (Fingerprint.findWithdrawn(snapshot, row) != null) {
+      unverifiedRows.add(row);
+    } else if (localFiles.findUnverified(table.getRecordId(record)) != null) {
+      (Fingerprint.findCurrent(snapshot, row) == null ? unverifiedRows : unprovenRows).add(row);
+    }
+  }
+
+  private static boolean isHashRow(RecordTable table, int row) {
+    String field = table.getField(table.getRecord(row));
+    return field.equals(Fields.FINGERPRINT) || field.equals(Fields.SHA256);
   }
 
   private List<Id> listAvailableVolumes(ReplicaSnapshot snapshot) {

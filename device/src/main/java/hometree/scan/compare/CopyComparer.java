@@ -3,7 +3,6 @@ package hometree.scan.compare;
 import static hometree.index.RecordTable.NONE;
 
 import hometree.index.ReplicaSnapshot;
-import hometree.model.Body;
 import hometree.model.Fields;
 import hometree.model.HometreeException;
 import hometree.model.Id;
@@ -12,6 +11,7 @@ import hometree.model.Revision;
 import hometree.replica.Replica;
 import hometree.scan.LocalFiles;
 import hometree.scan.LocalFiles.Storage;
+import hometree.scan.LocalFiles.UnverifiedFile;
 import hometree.tree.TreeView;
 import hometree.tree.column.Digests;
 import hometree.tree.copies.Fingerprint;
@@ -23,9 +23,11 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
@@ -34,8 +36,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Records a fingerprint for each local file that may have a copy, and a digest for each whose
- * fingerprint equals another's. It has no thread: one caller at a time drives {@link #runStep}. The
- * other methods are thread-safe.
+ * fingerprint equals another's. An unverified file that has a digest is hashed again, and keeps its
+ * content version if that is equal. It has no thread: one caller at a time drives {@link #runStep}.
+ * The other methods are thread-safe.
  */
 public final class CopyComparer {
   private static final Logger LOG = LoggerFactory.getLogger(CopyComparer.class);
@@ -48,14 +51,18 @@ public final class CopyComparer {
 
   /** The kinds of work, most urgent first. */
   private enum Purpose {
+    WITHDRAWAL,
     REQUESTED_DIGEST,
     FINGERPRINT,
+    VERIFICATION,
     CONFIRMATION
   }
 
-  /** Hashes {@code file}, and writes {@code encodeBody} of the digest to its {@code field}. */
+  /**
+   * Hashes {@code file}, and passes the digest to {@code onDigest} in the step that finishes it.
+   */
   private record Job(
-      Revision file, FileHasher hasher, String field, Function<byte[], Body> encodeBody) {}
+      Revision file, FileHasher hasher, BiConsumer<ComparisonResults, byte[]> onDigest) {}
 
   private final Replica replica;
   private final LocalFiles localFiles;
@@ -128,8 +135,10 @@ public final class CopyComparer {
     for (Purpose purpose : Purpose.values()) {
       boolean isEmpty =
           switch (purpose) {
+            case WITHDRAWAL -> queue.unprovenRows.isEmpty();
             case REQUESTED_DIGEST -> requestedFiles.isEmpty();
             case FINGERPRINT -> queue.candidateRows.isEmpty();
+            case VERIFICATION -> queue.unverifiedRows.isEmpty();
             case CONFIRMATION -> queue.unconfirmedRows.isEmpty();
           };
       if (!isEmpty || suspendedJobs.containsKey(purpose)) {
@@ -145,24 +154,27 @@ public final class CopyComparer {
     private final long deadlineMillis = monotonicMillis.getAsLong() + STEP_MILLIS;
     private final LocalFiles.StorageProbe probe = localFiles.createStorageProbe();
     private final ByteBuffer buffer = ByteBuffer.allocate(BUFFER_BYTES);
-    private final List<Map.Entry<RecordKey, Body>> results = new ArrayList<>();
+    private final ComparisonResults results;
 
     /** The requested files that are newer than {@link #snapshot}. */
     private final List<Id> laterRequests = new ArrayList<>();
 
     Step(ReplicaSnapshot snapshot) {
       this.snapshot = snapshot;
+      this.results = new ComparisonResults(snapshot);
     }
 
     /** Returns whether work remains or its results may lead to more. */
     boolean runJobs() {
       Purpose purpose;
       while ((purpose = findNextPurpose()) != null
-          && results.size() < MAX_RESULTS_PER_STEP
+          && results.getCount() < MAX_RESULTS_PER_STEP
           && !isExpired()) {
         Job job = suspendedJobs.remove(purpose);
         Revision file = job != null ? job.file() : takeFile(purpose);
-        if (file != null) {
+        if (file != null && purpose == Purpose.WITHDRAWAL) {
+          results.addWithdrawal(file);
+        } else if (file != null) {
           runJob(purpose, file, job);
           if (purpose == Purpose.FINGERPRINT) {
             retryIfRevised(file);
@@ -171,18 +183,9 @@ public final class CopyComparer {
       }
       requestedFiles.addAll(laterRequests);
       // If the commit fails, these are hashed again. Otherwise the next step finds their digests.
-      results.stream()
-          .map(Map.Entry::getKey)
-          .filter(key -> key.field().equals(Fields.SHA256))
-          .forEach(key -> requestedFiles.add(key.subject()));
-      if (!results.isEmpty()) {
-        replica.write(transaction -> {
-          results.forEach(
-              each -> Digests.putIfCurrent(transaction, each.getKey(), each.getValue()));
-          return Id.NONE;
-        });
-      }
-      return purpose != null || !results.isEmpty();
+      requestedFiles.addAll(results.listDigestedFiles());
+      results.commit(replica, localFiles, queue);
+      return findNextPurpose() != null || results.getCount() > 0;
     }
 
     /**
@@ -208,8 +211,10 @@ public final class CopyComparer {
     private @Nullable Revision takeFile(Purpose purpose) {
       int row =
           switch (purpose) {
+            case WITHDRAWAL -> removeFirst(queue.unprovenRows);
             case REQUESTED_DIGEST -> takeRequestedRow();
             case FINGERPRINT -> removeFirst(queue.candidateRows);
+            case VERIFICATION -> removeFirst(queue.unverifiedRows);
             case CONFIRMATION -> removeFirst(queue.unconfirmedRows);
           };
       return row != NONE && snapshot.isLive(row) ? snapshot.getTable().readWinner(row) : null;
@@ -241,8 +246,7 @@ public final class CopyComparer {
         if (digest == null) {
           suspendedJobs.put(purpose, job);
         } else {
-          RecordKey key = new RecordKey(file.key().subject(), job.field());
-          results.add(Map.entry(key, job.encodeBody().apply(digest)));
+          job.onDigest().accept(results, digest);
         }
       } catch (HometreeException e) {
         LOG.debug("cannot hash file {}: {}", file.key().subject(), e.getMessage());
@@ -254,23 +258,46 @@ public final class CopyComparer {
 
     /** Returns null if the result is already recorded, or if reading would download the file. */
     private @Nullable Job createJob(Purpose purpose, Revision file, int row) {
-      Id version = file.contentVersion();
+      Id id = file.key().subject();
       Fingerprint recorded = Fingerprint.findCurrent(snapshot, row);
+      Fingerprint withdrawn = Fingerprint.findWithdrawn(snapshot, row);
+      Predicate<byte[]> isExpected =
+          Fingerprint.findDigestTest(snapshot, id, file.contentVersion());
+      UnverifiedFile unverified = isExpected == null ? null : localFiles.findUnverified(id);
       boolean isNeeded =
           switch (purpose) {
+            case WITHDRAWAL -> false;
             case REQUESTED_DIGEST ->
-                Digests.findDigest(snapshot, file.key().subject(), version) == null;
+                Digests.findDigest(snapshot, id, file.contentVersion()) == null;
             case FINGERPRINT -> recorded == null;
+            case VERIFICATION -> unverified != null || withdrawn != null;
             case CONFIRMATION -> recorded != null && !recorded.hasDigest();
           };
-      Storage storage = isNeeded ? probe.readStorage(file.key().subject()) : null;
+      Storage storage = isNeeded ? probe.readStorage(id) : null;
       if (storage == null || storage.isPlaceholder()) {
         return null;
       }
+      if (isExpected != null && unverified != null) {
+        return new Job(
+            file,
+            FileHasher.ofUnverifiedFile(file, unverified),
+            (output, digest) -> {
+              if (!isExpected.test(digest)) {
+                localFiles.rejectVersion(id, file.contentVersion());
+                return;
+              }
+              output.addVerifiedFile(unverified, purpose == Purpose.FINGERPRINT);
+              if (withdrawn != null) {
+                output.addFingerprint(file, withdrawn, storage);
+              }
+              if (purpose == Purpose.REQUESTED_DIGEST) {
+                output.addDigest(file, digest);
+              }
+            });
+      }
       FileHasher wholeFile = FileHasher.ofWholeFile(file);
       if (purpose == Purpose.REQUESTED_DIGEST) {
-        return new Job(
-            file, wholeFile, Fields.SHA256, digest -> Digests.encodeBody(version, digest));
+        return new Job(file, wholeFile, (output, digest) -> output.addDigest(file, digest));
       }
       if (recorded != null) {
         return createFingerprintJob(file, storage, wholeFile, recorded::withDigest);
@@ -285,12 +312,7 @@ public final class CopyComparer {
       return new Job(
           file,
           hasher,
-          Fields.FINGERPRINT,
-          digest ->
-              factory
-                  .apply(digest)
-                  .withStorage(storage.inodeIdentity(), storage.isOnNetworkMount())
-                  .encodeBody(file.contentVersion()));
+          (output, digest) -> output.addFingerprint(file, factory.apply(digest), storage));
     }
   }
 }

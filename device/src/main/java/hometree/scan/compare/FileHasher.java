@@ -4,6 +4,7 @@ import hometree.model.Id;
 import hometree.model.Revision;
 import hometree.model.Sha256;
 import hometree.scan.LocalFiles;
+import hometree.scan.LocalFiles.UnverifiedFile;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.util.function.BooleanSupplier;
@@ -21,24 +22,34 @@ final class FileHasher {
   private final long size;
   private final int rangeCount;
   private final long rangeBytes;
+  private final @Nullable UnverifiedFile unverified;
   private final MessageDigest digest = Sha256.createDigest();
   private long hashedBytes;
 
-  private FileHasher(Revision revision, int rangeCount, long rangeBytes) {
+  private FileHasher(
+      Revision revision, int rangeCount, long rangeBytes, @Nullable UnverifiedFile unverified) {
     this.file = revision.key().subject();
     this.contentVersion = revision.contentVersion();
     this.size = revision.body().size();
     this.rangeCount = rangeCount;
     this.rangeBytes = rangeBytes;
+    this.unverified = unverified;
   }
 
   static FileHasher ofWholeFile(Revision revision) {
-    return new FileHasher(revision, 1, revision.body().size());
+    return new FileHasher(revision, 1, revision.body().size(), null);
+  }
+
+  /**
+   * Hashes what the disk has in place of {@code revision}, without renewing its content version.
+   */
+  static FileHasher ofUnverifiedFile(Revision revision, UnverifiedFile unverified) {
+    return new FileHasher(revision, 1, revision.body().size(), unverified);
   }
 
   /** The file must be larger than its samples. */
   static FileHasher ofSamples(Revision revision) {
-    return new FileHasher(revision, SAMPLE_COUNT, SAMPLE_BYTES);
+    return new FileHasher(revision, SAMPLE_COUNT, SAMPLE_BYTES, null);
   }
 
   /**
@@ -49,7 +60,10 @@ final class FileHasher {
   byte @Nullable [] continueHashing(
       LocalFiles localFiles, ByteBuffer buffer, BooleanSupplier isExpired) {
     long totalBytes = rangeCount * rangeBytes;
-    try (LocalFiles.Reader reader = localFiles.open(file, contentVersion)) {
+    try (LocalFiles.Reader reader =
+        unverified == null
+            ? localFiles.open(file, contentVersion)
+            : localFiles.openUnverified(unverified, contentVersion)) {
       while (hashedBytes < totalBytes) {
         long offset = hashedBytes % rangeBytes;
         long rangeStart =

@@ -10,6 +10,7 @@ import hometree.model.Id;
 import hometree.model.RecordKey;
 import hometree.model.RecordType;
 import hometree.model.Revision;
+import hometree.scan.LocalFiles.UnverifiedFile;
 import hometree.scan.baseline.Baseline;
 import hometree.scan.commit.EditBatch.Content;
 import hometree.scan.disk.FileStatus;
@@ -20,6 +21,7 @@ import hometree.scan.record.Records;
 import hometree.scan.volume.VolumeGuard;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
@@ -69,8 +71,31 @@ public final class EntryRecorder {
             readModifiedMillis(context, file, old),
             old.takenSeconds(),
             Id.NONE);
-    context.batch().reviseRecord(file, renewed, baseline.withoutFlag(UNVERIFIED));
+    boolean mayHoldDate = CaptureDatePass.mayHoldDate(old.decodeText(), old.size());
+    Baseline verified =
+        baseline.withoutFlag(UNVERIFIED).withFlag(mayHoldDate ? NEEDS_CAPTURE_DATE : 0);
+    context.batch().reviseRecord(file, renewed, verified);
     context.batch().commit();
+  }
+
+  /** Marks those of {@code files} as verified that still have the baseline they were hashed at. */
+  public static void confirmVersions(ScanContext context, List<UnverifiedFile> files) {
+    context.batch().commit();
+    for (UnverifiedFile file : files) {
+      if (file.baseline().equals(context.baselines().find(file.id()))) {
+        context.batch().putBaseline(file.id(), file.baseline().withoutFlag(UNVERIFIED));
+      }
+    }
+    context.batch().commit();
+  }
+
+  /** Makes the next check of {@code file} replace {@code contentVersion}, if it still has that. */
+  public static void rejectVersion(ScanContext context, Id file, Id contentVersion) {
+    context.batch().commit();
+    Revision winner = Records.findLiveWinner(context.getSnapshot(), file);
+    if (winner != null && winner.contentVersion().equals(contentVersion)) {
+      context.baselines().markWritten(file);
+    }
   }
 
   /** The recorded mtime may be that of other bytes, if the difference passed for rounding. */
@@ -176,7 +201,9 @@ public final class EntryRecorder {
     Id id = winner.key().subject();
     FileStatus status = entry.status();
     Body body = winner.body();
-    if (hasNewBytes(entry, winner, baseline) || isComparedFileReplaced(entry, id, baseline)) {
+    if (hasNewBytes(entry, winner, baseline)
+        || isSavedByRename(entry, winner, baseline)
+        || isComparedFileReplaced(entry, id, baseline)) {
       if (body.modifiedMillis() != status.modifiedMillis()) {
         context.recheckHardLinks(id);
       }
@@ -195,6 +222,16 @@ public final class EntryRecorder {
           new Content(body.modifiedMillis(), body.takenSeconds(), winner.contentVersion());
       context.batch().updateEntry(id, entry, content, observed);
     }
+  }
+
+  /** Returns whether another inode has taken the name in a directory that is still the same. */
+  private static boolean isSavedByRename(
+      DiskEntry entry, Revision winner, @Nullable Baseline baseline) {
+    return baseline != null
+        && baseline.isBoundTo(winner.id())
+        && baseline.identity() != entry.status().identity()
+        && entry.status().hasUniqueIdentity()
+        && !entry.directory().isCopy();
   }
 
   /** A tag editor may keep the size and mtime, so the new inode must be compared again. */

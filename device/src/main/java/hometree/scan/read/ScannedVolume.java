@@ -1,12 +1,14 @@
 package hometree.scan.read;
 
 import hometree.model.Id;
+import hometree.scan.LocalFiles.UnverifiedFile;
 import hometree.scan.VolumeStatus;
 import hometree.scan.baseline.BaselineTable;
 import hometree.scan.disk.VolumeFileSystem;
 import hometree.scan.disk.VolumePath;
 import hometree.scan.volume.Attachment;
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -44,4 +46,10 @@ public interface ScannedVolume {
    * baseline proves the bytes unchanged. Returns whether that was done.
    */
   CompletableFuture<Boolean> refreshFile(Id file);
+
+  /** See {@link hometree.scan.LocalFiles#confirmVersions}. */
+  CompletableFuture<Boolean> confirmVersions(List<UnverifiedFile> files);
+
+  /** As {@link #refreshFile}, but replaces {@code contentVersion} whatever the baseline says. */
+  CompletableFuture<Boolean> rejectVersion(Id file, Id contentVersion);
 }

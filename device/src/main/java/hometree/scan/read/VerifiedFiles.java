@@ -26,6 +26,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Serves a file only while it matches the baseline of the revision that the replica lists. */
@@ -91,7 +92,48 @@ public final class VerifiedFiles implements LocalFiles {
   }
 
   @Override
+  public @Nullable UnverifiedFile findUnverified(Id file) {
+    for (Map.Entry<Id, ? extends ScannedVolume> volume : scanners.entrySet()) {
+      Baseline baseline = volume.getValue().getBaselines().find(file);
+      if (baseline != null && baseline.hasFlag(Baseline.UNVERIFIED)) {
+        return new UnverifiedFile(file, volume.getKey(), baseline);
+      }
+    }
+    return null;
+  }
+
+  @Override
+  public void confirmVersions(List<UnverifiedFile> files) {
+    files.stream()
+        .collect(Collectors.groupingBy(UnverifiedFile::volume))
+        .forEach((volume, volumeFiles) -> {
+          ScannedVolume scanner = scanners.get(volume);
+          if (scanner != null) {
+            awaitCommand(scanner, scanner.confirmVersions(volumeFiles));
+          }
+        });
+  }
+
+  @Override
+  public void rejectVersion(Id file, Id contentVersion) {
+    Records.Location location = Records.findLocation(replica.getSnapshot(), file);
+    ScannedVolume scanner = location == null ? null : scanners.get(location.volume());
+    if (scanner != null) {
+      awaitCommand(scanner, scanner.rejectVersion(file, contentVersion));
+    }
+  }
+
+  @Override
+  public Reader openUnverified(UnverifiedFile file, Id contentVersion) {
+    return openVersion(file.id(), contentVersion, file.baseline());
+  }
+
+  @Override
   public Reader open(Id file, Id contentVersion) {
+    return openVersion(file, contentVersion, null);
+  }
+
+  private Reader openVersion(Id file, Id contentVersion, @Nullable Baseline unverified) {
     for (int refreshCount = 0; ; refreshCount++) {
       ReplicaSnapshot snapshot = replica.getSnapshot();
       Revision winner = Records.findLiveWinner(snapshot, file);
@@ -108,21 +150,28 @@ public final class VerifiedFiles implements LocalFiles {
       if (!winner.contentVersion().equals(contentVersion)) {
         throw createChangeFailure(location.path());
       }
-      Reader reader = tryOpen(scanner, winner, location.path());
+      Reader reader = tryOpen(scanner, winner, location.path(), unverified);
       if (reader != null) {
         return reader;
+      }
+      if (unverified != null) {
+        throw createChangeFailure(location.path());
       }
       if (refreshCount == MAX_REFRESHES) {
         throw createUnavailableFailure(location.path(), "its directory is not mounted or readable");
       }
-      refreshFile(scanner, file, location.path());
+      refreshFile(scanner, winner, location.path());
     }
   }
 
-  private @Nullable Reader tryOpen(ScannedVolume scanner, Revision winner, VolumePath path) {
+  private @Nullable Reader tryOpen(
+      ScannedVolume scanner, Revision winner, VolumePath path, @Nullable Baseline unverified) {
     Id id = winner.key().subject();
     Baseline baseline = scanner.getBaselines().find(id);
-    if (baseline == null || baseline.hasFlag(Baseline.UNVERIFIED)) {
+    if (baseline == null
+        || (unverified == null
+            ? baseline.hasFlag(Baseline.UNVERIFIED)
+            : !baseline.equals(unverified))) {
       return null;
     }
     OpenFile file = null;
@@ -184,20 +233,53 @@ public final class VerifiedFiles implements LocalFiles {
     }
   }
 
-  private void refreshFile(ScannedVolume scanner, Id file, VolumePath path) {
+  private void refreshFile(ScannedVolume scanner, Revision winner, VolumePath path) {
+    String failure = awaitCommand(scanner, scanner.refreshFile(winner.key().subject()));
+    if (failure == null) {
+      return;
+    }
+    // After OWNER_UNREACHABLE the caller would serve the replaced version from a cache or a copy.
+    throw scanner.isAvailable() && hasChangedOnDisk(scanner, winner, path)
+        ? new HometreeException(
+            ErrorCode.REVISION_CHANGED,
+            "\"%s\" has changed on its disk, and its device cannot record that: %s"
+                .formatted(path, failure))
+        : createUnavailableFailure(path, failure);
+  }
 
-    CompletableFuture<Boolean> refresh = scanner.refreshFile(file);
+  private static boolean hasChangedOnDisk(ScannedVolume scanner, Revision winner, VolumePath path) {
+    try {
+      FileStatus status = scanner.getFileSystem().readStatus(path);
+      if (status == null) {
+        // A scanner that waits for recovery has not checked that its disk is present.
+        return scanner.getState() == VolumeStatus.State.FAILED;
+      }
+      Baseline baseline = scanner.getBaselines().find(winner.key().subject());
+      if (status.size() != winner.body().size()
+          || (baseline != null && baseline.hasFlag(Baseline.WRITTEN))) {
+        return true;
+      }
+      boolean hasSameStamp = baseline != null && baseline.changeStamp() == status.changeStamp();
+      boolean hasSameInode =
+          baseline != null && baseline.identity() == status.identity() && status.hasChangeTime();
+      return !hasSameStamp
+          && (hasSameInode || status.modifiedMillis() != winner.body().modifiedMillis());
+    } catch (IOException e) {
+      return false;
+    }
+  }
+
+  /** Returns null once {@code command} has succeeded, or else the cause of its failure. */
+  private @Nullable String awaitCommand(ScannedVolume scanner, CompletableFuture<Boolean> command) {
     try {
       // The scanner would give the same answer, but its commits wait behind the recovery.
       do {
         scanner.requireRecovered();
-      } while (!environment.awaitCompletion(refresh, RECOVERY_POLL_INTERVAL));
+      } while (!environment.awaitCompletion(command, RECOVERY_POLL_INTERVAL));
     } catch (ScanStoppedException e) {
-      throw createUnavailableFailure(path, String.valueOf(e.getMessage()));
+      return String.valueOf(e.getMessage());
     }
-    if (!environment.awaitResult(refresh)) {
-      throw createUnavailableFailure(path, String.valueOf(scanner.getMessage()));
-    }
+    return environment.awaitResult(command) ? null : String.valueOf(scanner.getMessage());
   }
 
   private static HometreeException createChangeFailure(VolumePath path) {

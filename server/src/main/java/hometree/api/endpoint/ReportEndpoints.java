@@ -7,7 +7,11 @@ import hometree.http.Exchange;
 import hometree.http.Json;
 import hometree.http.Query;
 import hometree.http.Route;
-import hometree.model.Id;
+import hometree.index.ReplicaSnapshot;
+import hometree.model.ErrorCode;
+import hometree.model.HometreeException;
+import hometree.model.RecordKey;
+import hometree.model.Revision;
 import hometree.node.Node;
 import hometree.tree.Entry;
 import hometree.tree.RuleSummary;
@@ -22,6 +26,7 @@ import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Reports disk usage and copies, and has owners hash files to confirm them. */
@@ -45,7 +50,7 @@ public final class ReportEndpoints implements Endpoints {
         Route.of("GET", "/v1/du", this::sendDiskUsage).withParameters("path", "limit"),
         Route.of("GET", "/v1/duplicates", this::sendDuplicates).withParameters("rule", "limit"),
         Route.of("GET", "/v1/whereis", this::sendCopies).withParameters("path", "id"),
-        Route.of("POST", "/v1/digest", this::sendDigest).withParameters("path", "id"));
+        Route.of("POST", "/v1/digest", this::sendDigest).withParameters("path", "id", "verify"));
   }
 
   private void sendDiskUsage(Exchange exchange) throws IOException {
@@ -97,19 +102,37 @@ public final class ReportEndpoints implements Endpoints {
     Entry file = TreeEndpoints.resolveEntry(node.getTree().getView(), exchange.getQuery());
     Copies.requireFile(file);
     String path = file.path() == null ? exchange.getQuery().requireString("path") : file.path();
-    DerivedData digest = node.getContentService().getDigest(file.recordId(), path);
-    waitForRecord(file.recordId(), digest.contentVersion());
+    DerivedData digest =
+        exchange.getQuery().getBoolean("verify")
+            ? verifyDigest(file, path)
+            : node.getContentService().getDigest(file.recordId(), path);
+    // The owner records the digest; until that replicates, reports still say "likely".
+    waitForReplication(
+        snapshot -> Digests.findDigest(snapshot, file.recordId(), digest.contentVersion()) != null);
     exchange.sendJson(json -> {
       json.writeStringField("sha256", HexFormat.of().formatHex(digest.bytes()));
       json.writeStringField("content_version", digest.contentVersion().toString());
     });
   }
 
-  /** The owner records the digest; until that replicates, reports still say "likely". */
-  private void waitForRecord(Id file, Id contentVersion) {
+  private DerivedData verifyDigest(Entry file, String path) {
+    try {
+      return node.getContentService().verifyDigest(file.recordId(), path);
+    } catch (HometreeException e) {
+      if (e.getCode() != ErrorCode.REVISION_CHANGED) {
+        throw e;
+      }
+      waitForReplication(snapshot -> {
+        Revision listed = snapshot.findWinner(RecordKey.ofEntity(file.recordId()));
+        return listed == null || !listed.contentVersion().equals(file.contentVersion());
+      });
+      return node.getContentService().verifyDigest(file.recordId(), path);
+    }
+  }
+
+  private void waitForReplication(Predicate<ReplicaSnapshot> hasArrived) {
     long deadline = System.nanoTime() + REPLICATION_TIMEOUT.toNanos();
-    while (Digests.findDigest(node.getReplica().getSnapshot(), file, contentVersion) == null
-        && deadline - System.nanoTime() > 0) {
+    while (!hasArrived.test(node.getReplica().getSnapshot()) && deadline - System.nanoTime() > 0) {
       LockSupport.parkNanos(POLL_INTERVAL.toNanos());
     }
   }

@@ -1,0 +1,48 @@
+package hometree.content;
+
+import hometree.model.Revision;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.function.LongSupplier;
+
+/**
+ * The responses that this device has ended short. Clients such as rclone then request the rest
+ * without naming a version, and would splice two. Thread-safe.
+ */
+public final class AbortedTransfers {
+  /** A slow client notices the abort only after it has drained the sockets' buffers. */
+  static final Duration RETENTION = Duration.ofMinutes(10);
+
+  private static final int MAX_TRANSFER_COUNT = 1024;
+
+  private record Transfer(
+      Revision revision, long startPosition, long endPosition, long abortNanos) {}
+
+  private final LongSupplier nanoClock;
+  private final Deque<Transfer> transfers = new ArrayDeque<>();
+
+  AbortedTransfers(LongSupplier nanoClock) {
+    this.nanoClock = nanoClock;
+  }
+
+  /** Records a transfer of {@code revision} that failed before it reached {@code endPosition}. */
+  public synchronized void addTransfer(Revision revision, long startPosition, long endPosition) {
+    if (transfers.size() == MAX_TRANSFER_COUNT) {
+      transfers.removeFirst();
+    }
+    transfers.addLast(new Transfer(revision, startPosition, endPosition, nanoClock.getAsLong()));
+  }
+
+  /** Returns whether {@code position} is inside an aborted transfer of another content version. */
+  public synchronized boolean mayResumeOtherVersion(Revision current, long position) {
+    long nowNanos = nanoClock.getAsLong();
+    transfers.removeIf(transfer -> nowNanos - transfer.abortNanos() > RETENTION.toNanos());
+    return transfers.stream()
+        .anyMatch(transfer ->
+            transfer.revision().key().equals(current.key())
+                && !transfer.revision().contentVersion().equals(current.contentVersion())
+                && position > transfer.startPosition()
+                && position < transfer.endPosition());
+  }
+}

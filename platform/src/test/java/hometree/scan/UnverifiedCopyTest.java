@@ -1,0 +1,118 @@
+package hometree.scan;
+
+import static hometree.testing.Waiting.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import hometree.model.Fields;
+import hometree.model.Id;
+import hometree.model.RecordKey;
+import hometree.model.Revision;
+import hometree.platform.disk.TestFileSystems;
+import hometree.scan.compare.CopyComparer;
+import hometree.tree.Tree;
+import hometree.tree.TreeView;
+import hometree.tree.report.Copies;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A file counts as a copy only while its owner can prove that its bytes are unchanged. */
+class UnverifiedCopyTest extends IdentityTestBase {
+  private static final String EDIT_SCRIPT = "printf new > disk/a; touch -r disk/backup disk/a";
+
+  private Id file;
+  private Id originalVersion;
+
+  @BeforeEach
+  void compareCopies() throws Exception {
+    runScript("printf old > disk/a; cp -p disk/a disk/backup");
+    // This implementation has no inode watches, which would prove that a rename wrote nothing.
+    laptop.fileSystems = TestFileSystems::openPortable;
+    laptop.addVolume(disk, "disk", true);
+    compareFiles(laptop);
+    file = laptop.getId("a");
+    originalVersion = laptop.findEntry("a").contentVersion();
+    assertThat(countCopies(laptop)).isEqualTo(2);
+    // A ctime has the resolution of the kernel's tick.
+    Thread.sleep(20);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void renamedFileIsHashedAgain(boolean isEdited) throws Exception {
+    runScript(isEdited ? EDIT_SCRIPT : "true");
+    moveEntry("a", "b");
+    laptop.rescan();
+
+    assertHashedAgain(laptop, "b", isEdited);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void fileOnAdoptedDriveIsHashedAgain(boolean isEdited) throws Exception {
+    TestDevice nas = createSyncedDevice("nas");
+    runScript(isEdited ? EDIT_SCRIPT : "true");
+    nas.addVolume(unplugDisk(), "disk", true);
+
+    assertHashedAgain(nas, "a", isEdited);
+  }
+
+  /** Release 0.2.0 leaves this state, as does a fingerprint that arrives from the previous host. */
+  @Test
+  void fingerprintOfUnverifiedFileIsWithdrawn() throws Exception {
+    Revision fingerprint =
+        laptop.replica.getSnapshot().findWinner(new RecordKey(file, Fields.FINGERPRINT));
+    runScript(EDIT_SCRIPT + "; mv disk/a disk/b");
+    laptop.rescan();
+    laptop.replica.write(transaction -> transaction.put(fingerprint.key(), fingerprint.body()));
+
+    runComparer(laptop, CopyComparer::runStep);
+    assertHashedAgain(laptop, "b", true);
+  }
+
+  @Test
+  void saveByRenameWithSameSizeAndMtimeGetsNewVersion() throws Exception {
+    runAndScan("printf older > disk/photo");
+    Id version = laptop.findEntry("photo").contentVersion();
+
+    runAndScan("printf newer > saved; touch -r disk/photo saved; mv saved disk/photo");
+    assertThat(laptop.findEntry("photo").contentVersion()).isNotEqualTo(version);
+  }
+
+  private void assertHashedAgain(TestDevice device, String path, boolean isEdited) {
+    assertThat(countCopies(device)).isEqualTo(1);
+    device.close();
+    device.start();
+    device.rescan();
+
+    compareFiles(device);
+    assertThat(countCopies(device)).isEqualTo(isEdited ? 1 : 2);
+    assertThat(device.findEntry(path).contentVersion().equals(originalVersion))
+        .isEqualTo(!isEdited);
+    assertThat(device.readText(device.findEntry(path))).isEqualTo(isEdited ? "new" : "old");
+  }
+
+  private long countCopies(TestDevice device) {
+    try (Tree tree = new Tree(device.replica)) {
+      TreeView view = tree.getView();
+      return Copies.locateFile(view, view.resolveId(file.toString())).fileCount();
+    }
+  }
+
+  private static void compareFiles(TestDevice device) {
+    runComparer(
+        device,
+        comparer ->
+            waitUntil("the files are compared", () -> !comparer.runStep() && comparer.isIdle()));
+  }
+
+  private static void runComparer(TestDevice device, Consumer<CopyComparer> action) {
+    try (Tree tree = new Tree(device.replica)) {
+      action.accept(
+          new CopyComparer(
+              device.replica, tree::getView, device.volumes.getLocalFiles(), () -> false, () -> 0));
+    }
+  }
+}
