@@ -205,6 +205,7 @@ paths:
     post:
       summary: The SHA-256 digest of a file; unless it is recorded, the owner reads the file and records it
       parameters:
+        - { name: verify, in: query, description: "Read the file even if its digest is recorded; if that differs, the file gets a new content version", schema: { type: boolean, default: false } }
         - $ref: "#/components/parameters/path"
         - $ref: "#/components/parameters/id"
       responses:

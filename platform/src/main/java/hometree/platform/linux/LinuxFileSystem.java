@@ -47,6 +47,8 @@ public final class LinuxFileSystem extends UnixFileSystem {
   /** AT_SYMLINK_NOFOLLOW, AT_NO_AUTOMOUNT and AT_EMPTY_PATH. */
   private static final int STATX_FLAGS = 0x100 | 0x800 | 0x1000;
 
+  private static final int AT_STATX_SYNC_AS_STAT = 0;
+  private static final int AT_STATX_FORCE_SYNC = 0x2000;
   private static final int AT_STATX_DONT_SYNC = 0x4000;
   private static final int STATX_BTIME = 0x800;
 
@@ -135,7 +137,7 @@ public final class LinuxFileSystem extends UnixFileSystem {
         (descriptor, buffer, nameOffset, name) -> {
           FileStatus status = null;
           try {
-            status = readEntry(descriptor, buffer, nameOffset, directory);
+            status = readEntry(descriptor, buffer, nameOffset, directory, AT_STATX_SYNC_AS_STAT);
           } catch (IOException e) {
             failures.addFailure(name, e);
           }
@@ -174,6 +176,8 @@ public final class LinuxFileSystem extends UnixFileSystem {
           offset += buffer.bytes().getChar(offset + D_RECLEN);
         }
       } while (length > 0);
+    } finally {
+      closeDescriptor(descriptor);
     }
   }
 
@@ -302,7 +306,8 @@ public final class LinuxFileSystem extends UnixFileSystem {
 
   @Nullable FileStatus readStatus(long descriptor, VolumePath path) throws IOException {
     try (NativeBuffer buffer = NativeBuffer.allocate(STATX_BYTES + 1)) {
-      return readEntry(descriptor, buffer, STATX_BYTES, path);
+      // Cached attributes hide a write that bypasses a pool or a network mount.
+      return readEntry(descriptor, buffer, STATX_BYTES, path, AT_STATX_FORCE_SYNC);
     }
   }
 
@@ -324,10 +329,11 @@ public final class LinuxFileSystem extends UnixFileSystem {
 
   /** Reads the entry named at {@code nameOffset}, or with an empty name {@code parent} itself. */
   private @Nullable FileStatus readEntry(
-      long parent, NativeBuffer buffer, int nameOffset, VolumePath path) throws IOException {
+      long parent, NativeBuffer buffer, int nameOffset, VolumePath path, int syncMode)
+      throws IOException {
     // A server that does not answer must not block the listing of its mount point's directory.
     boolean isRemote = isRemoteMountPoint(path, buffer, nameOffset);
-    int flags = STATX_FLAGS | (isRemote ? AT_STATX_DONT_SYNC : 0);
+    int flags = STATX_FLAGS | (isRemote ? AT_STATX_DONT_SYNC : syncMode);
     long result =
         Syscall.STATX.invoke(
             parent, buffer.address() + nameOffset, flags, STATX_MASK, buffer.address());
@@ -414,7 +420,7 @@ public final class LinuxFileSystem extends UnixFileSystem {
     public @Nullable FileStatus readStatus(FileName name) throws IOException {
       try (NativeBuffer buffer = NativeBuffer.allocate(STATX_BYTES + name.bytes().length + 1)) {
         buffer.bytes().put(STATX_BYTES, name.bytes());
-        return readEntry(descriptor, buffer, STATX_BYTES, path);
+        return readEntry(descriptor, buffer, STATX_BYTES, path, AT_STATX_SYNC_AS_STAT);
       }
     }
 
