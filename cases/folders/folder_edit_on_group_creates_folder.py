@@ -8,8 +8,6 @@ folder takes the group's name on every device, so /Photos/2019 is empty and the 
 Found by: the independent test of clients and connectors, on bf24f69.
 """
 
-# Expected failure: and the tree is
-
 import os
 
 from client_support import IS_CONTROL

@@ -32,7 +32,10 @@ import org.jspecify.annotations.Nullable;
  * Replica#write}.
  */
 public final class Transaction {
-  /** An edit moves its own device's losing leaves beyond this number into the history. */
+  /**
+   * The losing leaves of one device in one record. Beyond it, a person's edit is refused, and any
+   * other write moves the oldest into the history.
+   */
   public static final int MAX_OWN_LOSERS = 8;
 
   private final ReplicaSnapshot snapshot;
@@ -50,6 +53,7 @@ public final class Transaction {
   private final Map<RecordKey, RecordState> changedRecords = new HashMap<>();
 
   private @Nullable Predicate<Id> baseTest;
+  private boolean keepsLosers;
 
   Transaction(
       ReplicaSnapshot snapshot, StreamHeader stream, long wallClockMillis, Runnable changeGuard) {
@@ -101,24 +105,49 @@ public final class Transaction {
   /** Returns those of {@code leaves}, winner first, that an edit to {@code body} supersedes. */
   public List<Id> selectParents(List<Revision> leaves, Body body) {
     Predicate<Id> isBase = baseTest;
-    if (isBase != null
-        && !leaves.isEmpty()
-        && Fields.isAnnotation(leaves.getFirst().key().field())) {
-      return leaves.stream()
-          .filter(leaf -> isBase.test(leaf.id()) || leaf.body().equals(body))
-          .map(Revision::id)
-          .toList();
-    }
     List<Id> parents = new ArrayList<>(1);
     int ownLosers = 0;
     for (Revision leaf : leaves) {
-      if (leaf.body().equals(leaves.getFirst().body())
-          || leaf.body().equals(body)
-          || (getAuthor(leaf.id()).equals(stream.device()) && ++ownLosers > MAX_OWN_LOSERS)) {
+      boolean isSeen =
+          (isBase != null && Fields.isAnnotation(leaf.key().field()))
+              ? isBase.test(leaf.id())
+              : leaf.body().equals(leaves.getFirst().body());
+      if (isSeen || leaf.body().equals(body)) {
+        parents.add(leaf.id());
+      } else if (getAuthor(leaf.id()).equals(stream.device()) && ++ownLosers > MAX_OWN_LOSERS) {
+        if (keepsLosers) {
+          throw new HometreeException(
+              ErrorCode.LIMIT_EXCEEDED,
+              "the %s of %s has over %d unresolved conflicts from this device, the limit: resolve them first"
+                  .formatted(
+                      leaf.key().isEntity() ? "location" : leaf.key().field(),
+                      leaf.key().subject(),
+                      MAX_OWN_LOSERS));
+        }
         parents.add(leaf.id());
       }
     }
     return parents;
+  }
+
+  /**
+   * Runs a person's request, which throws {@code limit_exceeded} rather than supersede a loser to
+   * stay within {@link #MAX_OWN_LOSERS}.
+   */
+  public <T> T runKeepingLosers(Function<Transaction, T> function) {
+    keepsLosers = true;
+    try {
+      return function.apply(this);
+    } finally {
+      keepsLosers = false;
+    }
+  }
+
+  /** Returns the revisions written since {@link #getNextId} was {@code firstId}. */
+  public List<Revision> listRevisionsFrom(Id firstId) {
+    return changes.subList((int) (firstId.sequence() - firstSequence), changes.size()).stream()
+        .map(Change::revision)
+        .toList();
   }
 
   /**

@@ -61,6 +61,8 @@ final class FolderCommand {
     } else {
       definition.set("group_by", current.get("group_by"));
     }
+    ObjectNode baseRevisions = definition.putObject("base_revisions");
+    current.path("attribute_revisions").forEachEntry(baseRevisions::set);
     sendChange(createPutRequest(path, definition), "Changed", path);
     requestRuleWarnings(path);
   }

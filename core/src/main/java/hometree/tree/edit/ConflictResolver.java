@@ -12,6 +12,7 @@ import hometree.replica.Transaction;
 import hometree.tree.identity.AnnotationWriter;
 import hometree.tree.listing.TreeState;
 import hometree.tree.view.Conflicts;
+import hometree.tree.view.MergedConflicts;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -29,7 +30,39 @@ final class ConflictResolver {
     return key;
   }
 
-  static void writeResolution(Transaction transaction, RecordKey key, Id keep, List<Id> discard) {
+  /**
+   * Resolves the conflict of {@code key}, and its duplicates in the other records of a merged
+   * folder.
+   */
+  static void resolveConflict(
+      TreeState state, Transaction transaction, RecordKey key, Id keep, List<Id> discard) {
+    RecordState conflict = Objects.requireNonNull(state.snapshot.findState(key));
+    resolveRecord(state, transaction, conflict, keep, discard);
+    for (RecordState duplicate : MergedConflicts.listDuplicates(state, conflict)) {
+      Id kept = MergedConflicts.mapLeaves(conflict, List.of(keep), duplicate).getFirst();
+      List<Id> discarded =
+          MergedConflicts.mapLeaves(conflict, discard, duplicate).stream()
+              .filter(leaf -> !leaf.equals(kept))
+              .toList();
+      if (!discarded.isEmpty()) {
+        resolveRecord(state, transaction, duplicate, kept, discarded);
+      }
+    }
+  }
+
+  private static void resolveRecord(
+      TreeState state, Transaction transaction, RecordState conflict, Id keep, List<Id> discard) {
+    writeResolution(transaction, conflict.key(), keep, discard);
+    // A choice between two names of a placeholder deletes nothing more.
+    if (conflict.key().isEntity()
+        && conflict.leaves().stream()
+            .anyMatch(leaf -> discard.contains(leaf.id()) && !leaf.body().deleted())) {
+      new FolderWriter(state, transaction).extendDeletion(conflict.key().subject());
+    }
+  }
+
+  private static void writeResolution(
+      Transaction transaction, RecordKey key, Id keep, List<Id> discard) {
     if (discard.isEmpty() || discard.contains(keep)) {
       throw new HometreeException(
           ErrorCode.INVALID_REQUEST,

@@ -1,6 +1,7 @@
 package hometree.tree.edit;
 
 import hometree.codec.BodyCodec;
+import hometree.index.RecordTable;
 import hometree.model.Body;
 import hometree.model.ErrorCode;
 import hometree.model.Fields;
@@ -21,10 +22,13 @@ import hometree.tree.listing.TreeState;
 import hometree.tree.name.TreePaths;
 import hometree.tree.rule.Rule;
 import hometree.tree.structure.FolderRecord;
+import hometree.tree.structure.FolderTree;
 import hometree.tree.structure.FolderTree.Node;
 import hometree.tree.structure.GroupLevel;
+import hometree.tree.structure.StoredFolders;
 import hometree.tree.view.Attributes;
 import hometree.tree.view.DeletedFolders;
+import java.util.ArrayList;
 import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
@@ -40,6 +44,8 @@ final class FolderWriter {
   static final int MAX_TOTAL_RULE_LENGTH = 500_000;
 
   private static final int MAX_RULE_BYTES = Body.MAX_DATA_BYTES - 1024;
+
+  private record Destination(Id parent, String name) {}
 
   private final TreeState state;
   private final Transaction transaction;
@@ -66,6 +72,7 @@ final class FolderWriter {
     List<String> segments = splitFolderPath(path);
     Node existing = findFolder(segments);
     if (existing == null) {
+      checkDepth(segments.size());
       Id parent = createAncestors(segments);
       return createFolder(
           parent, new Folder(segments.getLast(), definition.rule(), definition.groupBy()));
@@ -85,7 +92,13 @@ final class FolderWriter {
     checkBaseRevisions(folder, edit.baseRevisions());
     String rule = edit.rule();
     List<String> groupBy = edit.groupBy();
+    String newPath = edit.newPath();
+    Destination destination =
+        newPath == null || newPath.equals(folder.getPath()) ? null : moveFolder(folder, newPath);
     for (FolderRecord record : folder.records) {
+      if (record.deleted()) {
+        continue;
+      }
       Folder current = FolderRecord.decode(transaction.getSnapshot(), record.id()).folder();
       if (rule != null && !rule.equals(current.rule())) {
         checkRuleLengths(rule.length() - current.rule().length());
@@ -95,12 +108,20 @@ final class FolderWriter {
         writeProperty(record.id(), Fields.GROUP_BY, FolderRecord.encodeGrouping(groupBy));
       }
     }
-    if (edit.newPath() != null && !edit.newPath().equals(folder.getPath())) {
-      moveFolder(folder, edit.newPath());
-    } else {
-      folder.records.forEach(record -> cancelDeletion(record.id()));
+    boolean hasRule = rule != null && !rule.isEmpty();
+    if (!hasRule && (groupBy == null || groupBy.isEmpty())) {
+      return folder.getDefinition().id();
     }
-    return folder.getDefinition().id();
+    Id id =
+        prepareLiveRecord(
+            folder,
+            destination,
+            Objects.requireNonNullElse(rule, ""),
+            Objects.requireNonNullElse(groupBy, List.of()));
+    if (hasRule) {
+      adoptChildrenOfPlaceholders(folder, id);
+    }
+    return id;
   }
 
   /** Deletes only the folder's own records, and returns the ID that restores them. */
@@ -142,12 +163,29 @@ final class FolderWriter {
             .summaryStatistics();
     checkFolderCount(ruleLengths.getCount());
     checkRuleLengths(ruleLengths.getSum());
-    roots.forEach(this::cancelDeletion);
+    FolderRecord restored = FolderRecord.decode(state.snapshot, id);
+    Node namesake = findMergeTarget(restored);
+    // Records with equal vectors were deleted as one folder.
+    if (namesake != null
+        && !namesake.getDefinition().deleted()
+        && (restored.deletedEdits().getEntries().isEmpty()
+            || !namesake.getDefinition().deletedEdits().equals(restored.deletedEdits()))) {
+      throw new HometreeException(
+          ErrorCode.ALREADY_EXISTS,
+          "folder "
+              + namesake.getPath()
+              + " already exists: move or delete it, and then restore this one");
+    }
+    for (Id root : roots) {
+      Body body = readBody(root);
+      writeLocation(root, body.parent(), FolderRecord.decodeInitialDefinition(body).name(), false);
+      // A concurrent deletion must not inherit what the undone one had seen.
+      writeDeletedEdits(root, VersionVector.EMPTY);
+    }
   }
 
   void addLinks(String path, List<Id> entries) {
-    Id folder = getFolder(path).getDefinition().id();
-    cancelDeletion(folder);
+    Id folder = prepareLiveRecord(getFolder(path), null, "", List.of());
     for (Id entry : entries) {
       new AnnotationWriter(transaction, state.snapshot, entry)
           .putValue(Fields.LINK_PREFIX + folder, Body.of(RecordType.PROPERTY, folder, new byte[0]));
@@ -156,7 +194,7 @@ final class FolderWriter {
 
   void removeLinks(String path, List<Id> entries) {
     Node folder = getFolder(path);
-    cancelDeletion(folder.getDefinition().id());
+
     List<String> fields =
         folder.records.stream().map(record -> Fields.LINK_PREFIX + record.id()).toList();
     for (Id entry : entries) {
@@ -190,8 +228,13 @@ final class FolderWriter {
     });
   }
 
-  private void moveFolder(Node folder, String newPath) {
-    List<String> segments = splitFolderPath(newPath);
+  private Destination moveFolder(Node folder, String newPath) {
+    List<String> segments = new ArrayList<>(splitFolderPath(newPath));
+    checkDepth(segments.size() + measureHeight(folder));
+    if (segments.getLast().equals(folder.name)) {
+      // The suffix of a clash is not part of the name.
+      segments.set(segments.size() - 1, folder.getDefinition().folder().name());
+    }
     for (int length = 1; length <= segments.size(); length++) {
       Node found = findFolder(segments.subList(0, length));
       if (length < segments.size() && folder.equals(found)) {
@@ -211,8 +254,65 @@ final class FolderWriter {
     Id parent = createAncestors(segments);
     anchorCutAncestor(folder);
     for (FolderRecord record : folder.records) {
-      writeLocation(record.id(), parent, name);
+      moveRecord(record, parent, name);
     }
+    return new Destination(parent, name);
+  }
+
+  /** Returns the number of levels below {@code folder}. */
+  private static int measureHeight(Node folder) {
+    int height = 0;
+    for (List<Node> level = folder.children; !level.isEmpty(); height++) {
+      level = level.stream().flatMap(node -> node.children.stream()).toList();
+    }
+    return height;
+  }
+
+  /**
+   * Returns a live record of {@code folder}. A placeholder gets a new one, so that its deleted
+   * rule, links and subfolders stay deleted.
+   */
+  private Id prepareLiveRecord(
+      Node folder, @Nullable Destination destination, String rule, List<String> groupBy) {
+    FolderRecord definition = folder.getDefinition();
+    if (!definition.deleted()) {
+      return definition.id();
+    }
+    return destination == null
+        ? createFolder(
+            Objects.requireNonNull(folder.parent).getDefinition().id(),
+            new Folder(definition.folder().name(), rule, groupBy))
+        : createFolder(destination.parent(), new Folder(destination.name(), rule, groupBy));
+  }
+
+  /** A placeholder has no rule, so it would split from a folder that gets one. */
+  private void adoptChildrenOfPlaceholders(Node folder, Id liveRecord) {
+    for (Node child : folder.children) {
+      for (FolderRecord record : child.records) {
+        if (!state.folders.isLive(record.parent())) {
+          moveRecord(record, liveRecord, record.folder().name());
+        }
+      }
+    }
+  }
+
+  /** Returns the shown folder that {@code record} would be merged with, or null. */
+  private @Nullable Node findMergeTarget(FolderRecord record) {
+    StoredFolders stored = state.openStoredFolders();
+    int parentRecord = stored.getParent(state.table.findRecord(record.id()));
+    Node parent =
+        parentRecord == RecordTable.NONE
+            ? state.folders.root
+            : state.folders.findNode(record.parent());
+    if (parent == null) {
+      parent = findMergeTarget(stored.readFolder(parentRecord).asPlaceholder());
+    }
+    return parent == null
+        ? null
+        : parent.children.stream()
+            .filter(child -> FolderTree.areMergeable(child.getDefinition(), record))
+            .findFirst()
+            .orElse(null);
   }
 
   private static List<String> splitFolderPath(String path) {
@@ -225,16 +325,17 @@ final class FolderWriter {
               + path
               + "\" cannot be a virtual folder: choose a path outside /Devices, such as /Photos");
     }
-    if (segments.size() > MAX_DEPTH) {
+    return segments;
+  }
+
+  /** Only new positions are checked, because concurrent moves can exceed the limit. */
+  private static void checkDepth(int depth) {
+    if (depth > MAX_DEPTH) {
       throw new HometreeException(
           ErrorCode.LIMIT_EXCEEDED,
-          "the path has "
-              + segments.size()
-              + " segments: folders nest at most "
-              + MAX_DEPTH
-              + " deep");
+          "a path would have %d segments: folders nest at most %d deep"
+              .formatted(depth, MAX_DEPTH));
     }
-    return segments;
   }
 
   private Node getFolder(String path) {
@@ -329,28 +430,29 @@ final class FolderWriter {
     }
     for (FolderRecord record : top.equals(moved) ? List.<FolderRecord>of() : top.records) {
       if (!record.parent().isNone()) {
-        writeLocation(record.id(), Id.NONE, record.folder().name());
+        moveRecord(record, Id.NONE, record.folder().name());
       }
     }
   }
 
-  /** Makes the folder {@code id} live independently of its links and properties. */
-  private void cancelDeletion(Id id) {
-    if (state.folders.isCoveredByDeletion(state.table.findRecord(id))) {
-      Body body = readBody(id);
-      writeLocation(id, body.parent(), FolderRecord.decodeInitialDefinition(body).name());
+  /**
+   * Moves a shown record. A placeholder stays deleted, also outside the ancestor that was deleted.
+   */
+  private void moveRecord(FolderRecord record, Id parent, String name) {
+    if (record.deleted()) {
+      writeDeletedEdits(record.id(), state.openStoredFolders().computeDeletedEdits(record.id()));
     }
+    writeLocation(record.id(), parent, name, record.deleted());
   }
 
   private void writeDeletedEdits(Id id, VersionVector edits) {
     transaction.putResolved(new RecordKey(id, Fields.DELETED_EDITS), BodyCodec.encodeVector(edits));
   }
 
-  private void writeLocation(Id id, Id parent, String name) {
+  private void writeLocation(Id id, Id parent, String name, boolean isDeleted) {
     Folder initial = FolderRecord.decodeInitialDefinition(readBody(id));
-    transaction.put(
-        RecordKey.ofEntity(id),
-        BodyCodec.encodeFolder(parent, new Folder(name, initial.rule(), initial.groupBy())));
+    Body body = BodyCodec.encodeFolder(parent, new Folder(name, initial.rule(), initial.groupBy()));
+    transaction.put(RecordKey.ofEntity(id), isDeleted ? body.asDeleted() : body);
   }
 
   private void writeProperty(Id id, String field, String value) {

@@ -54,7 +54,9 @@ public final class ReplicaEditor implements TreeEditor {
   public void applyEdits(List<Edit> edits) {
     TreeState state = getState.get();
     List<Edit> normalized = AttributeWriter.normalizeEdits(id -> resolveEntry(state, id), edits);
-    write(transaction -> normalized.forEach(new AttributeWriter(state, transaction)::writeEdit));
+    write(
+        state,
+        transaction -> normalized.forEach(new AttributeWriter(state, transaction)::writeEdit));
   }
 
   @Override
@@ -126,43 +128,47 @@ public final class ReplicaEditor implements TreeEditor {
   @Override
   public void setClutterPattern(ClutterPattern pattern, boolean isEnabled) {
     TreeState state = getState.get();
-    write(transaction ->
-        ClutterSettings.writePattern(transaction, state.snapshot, pattern, isEnabled));
+    write(
+        state,
+        transaction ->
+            ClutterSettings.writePattern(transaction, state.snapshot, pattern, isEnabled));
   }
 
   @Override
   public void resolveConflict(Id keep, List<Id> discard) {
     TreeState state = getState.get();
     RecordKey key = ConflictResolver.findRecord(state, keep);
-    write(transaction -> {
-      ConflictResolver.writeResolution(transaction, key, keep, discard);
-      if (key.isEntity()) {
-        new FolderWriter(state, transaction).extendDeletion(key.subject());
-      }
-    });
+    write(
+        state,
+        transaction -> ConflictResolver.resolveConflict(state, transaction, key, keep, discard));
   }
 
   @Override
   public void attachMissing(Id id, @Nullable Id target) {
     TreeState state = getState.get();
-    write(transaction -> new MissingWriter(state, transaction).attachEntry(id, target));
+    write(state, transaction -> new MissingWriter(state, transaction).attachEntry(id, target));
   }
 
   @Override
   public void dismissMissing(List<Id> ids) {
     checkCount(ids.size(), "entries");
     TreeState state = getState.get();
-    write(transaction ->
-        ids.stream().distinct().forEach(new MissingWriter(state, transaction)::dismissEntry));
+    write(
+        state,
+        transaction ->
+            ids.stream().distinct().forEach(new MissingWriter(state, transaction)::dismissEntry));
   }
 
   @Override
   public void detachEntry(Id id, Map<String, Side> choices, @Nullable Side defaultSide) {
     checkCount(choices.size(), "sides");
-    Id entry = Identities.resolveDiskEntry(getState.get(), id);
-    write(transaction ->
-        new Detachment(transaction.getSnapshot(), entry)
-            .writeTo(transaction, choices, defaultSide));
+    TreeState state = getState.get();
+    Id entry = Identities.resolveDiskEntry(state, id);
+    write(
+        state,
+        transaction ->
+            new Detachment(transaction.getSnapshot(), entry)
+                .writeTo(transaction, choices, defaultSide));
   }
 
   private List<Id> resolveEntries(List<Id> ids, boolean mayBeMissing) {
@@ -193,16 +199,25 @@ public final class ReplicaEditor implements TreeEditor {
     }
   }
 
-  private <T> T runTransaction(Function<Transaction, T> function) {
+  private <T> T runTransaction(TreeState state, Function<Transaction, T> function) {
+    Function<Transaction, T> request =
+        transaction -> {
+          Id firstId = transaction.getNextId();
+          T result = transaction.runKeepingLosers(function);
+          FolderSurvival.writeMarkers(state, transaction, transaction.listRevisionsFrom(firstId));
+          return result;
+        };
     return replica.write(transaction ->
-        receipt == null ? function.apply(transaction) : receipt.applyEdit(transaction, function));
+        receipt == null ? request.apply(transaction) : receipt.applyEdit(transaction, request));
   }
 
-  private void write(Consumer<Transaction> action) {
-    runTransaction(transaction -> {
-      action.accept(transaction);
-      return true;
-    });
+  private void write(TreeState state, Consumer<Transaction> action) {
+    runTransaction(
+        state,
+        transaction -> {
+          action.accept(transaction);
+          return true;
+        });
   }
 
   private void changeFolders(Consumer<FolderWriter> action) {
@@ -216,7 +231,8 @@ public final class ReplicaEditor implements TreeEditor {
     folderLock.lock();
     try {
       TreeState state = getState.get();
-      return runTransaction(transaction -> function.apply(new FolderWriter(state, transaction)));
+      return runTransaction(
+          state, transaction -> function.apply(new FolderWriter(state, transaction)));
     } finally {
       folderLock.unlock();
     }

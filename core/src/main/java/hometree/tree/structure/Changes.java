@@ -91,6 +91,8 @@ public final class Changes {
       linkRows.add(row);
     } else if (field.equals(Fields.RULE)
         || field.equals(Fields.GROUP_BY)
+        || field.equals(Fields.EDITED)
+        || field.equals(Fields.INERT_EDITS)
         || field.equals(Fields.DELETED_EDITS)) {
       folderRecords.add(table.getParentRecord(row));
     }

@@ -155,7 +155,7 @@ public record FolderRecord(
   }
 
   /** Returns this folder as the tree shows it if it only positions live descendants. */
-  FolderRecord asPlaceholder() {
+  public FolderRecord asPlaceholder() {
     Folder nameOnly = new Folder(folder.name(), "", List.of());
     return new FolderRecord(id, revisions, parent, true, nameOnly, null, List.of(), deletedEdits);
   }
@@ -166,7 +166,11 @@ public record FolderRecord(
 
   /** Concurrent deletions each leave a leaf, and together have seen the union. */
   private static VersionVector readDeletedEdits(ReplicaSnapshot snapshot, Id id) {
-    RecordState state = snapshot.findState(new RecordKey(id, Fields.DELETED_EDITS));
+    return joinVectors(snapshot.findState(new RecordKey(id, Fields.DELETED_EDITS)));
+  }
+
+  /** Returns the union of the vectors in the leaves of {@code state}. */
+  public static VersionVector joinVectors(@Nullable RecordState state) {
     return state == null
         ? VersionVector.EMPTY
         : state.leaves().stream()

@@ -222,6 +222,14 @@ public final class FolderTree {
     }
   }
 
+  /**
+   * Returns whether {@code left} and {@code right} would be shown as one folder if they were
+   * siblings.
+   */
+  public static boolean areMergeable(FolderRecord left, FolderRecord right) {
+    return getMergeKey(left).equals(getMergeKey(right));
+  }
+
   private static MergeKey getMergeKey(FolderRecord record) {
     return new MergeKey(
         Names.foldText(record.folder().name()),

@@ -5,7 +5,11 @@ import static hometree.index.RecordTable.NONE;
 import hometree.index.RecordTable;
 import hometree.index.ReplicaSnapshot;
 import hometree.index.SalvagedEdits;
+import hometree.model.Fields;
 import hometree.model.Id;
+import hometree.model.RecordKey;
+import hometree.model.RecordState;
+import hometree.model.Revision;
 import hometree.model.VersionVector;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -60,6 +64,11 @@ public final class StoredFolders {
         : getStoredParent(record);
   }
 
+  /** Returns what the deletions that cover the deleted folder {@code id} had seen. */
+  public VersionVector computeDeletedEdits(Id id) {
+    return computeStatus(table.findRecord(id)).deletedEdits();
+  }
+
   Status computeStatus(int record) {
     IntArrayList uncached = new IntArrayList();
     int ancestor = record;
@@ -108,6 +117,7 @@ public final class StoredFolders {
         .map(folder -> {
           List<Id> revisions = new ArrayList<>(folder.revisions().values());
           revisions.add(folder.id());
+          revisions.addAll(listEditMarkers(folder.id()));
           links.streamRevisions(table, folder.id()).forEach(link -> revisions.add(link.id()));
           return VersionVector.of(revisions);
         })
@@ -128,15 +138,28 @@ public final class StoredFolders {
   private Status deriveStatus(FolderRecord folder, Status parent) {
     VersionVector seen = parent.deletedEdits().join(folder.deletedEdits());
     Predicate<Id> isSeen = edit -> SalvagedEdits.isCovered(snapshot, seen, folder.id(), edit);
-    boolean isCovered = folder.deleted() || isSeen.test(folder.revision());
+    boolean isCovered =
+        (folder.deleted() || isSeen.test(folder.revision()))
+            && listEditMarkers(folder.id()).stream().allMatch(isSeen);
+    VersionVector inert =
+        seen.join(
+            FolderRecord.joinVectors(
+                snapshot.findState(new RecordKey(folder.id(), Fields.INERT_EDITS))));
+    // Links and properties count too, because version 0.2.0 wrote no markers.
     return isCovered
-            && folder.arePropertiesCovered(isSeen)
+            && folder.arePropertiesCovered(
+                edit -> SalvagedEdits.isCovered(snapshot, inert, folder.id(), edit))
             && links
                 .streamRevisions(table, folder.id())
                 .allMatch(link ->
-                    SalvagedEdits.isCovered(snapshot, seen, link.key().subject(), link.id()))
+                    SalvagedEdits.isCovered(snapshot, inert, link.key().subject(), link.id()))
         ? new Status(false, true, seen)
         : new Status(true, isCovered, VersionVector.EMPTY);
+  }
+
+  private List<Id> listEditMarkers(Id folder) {
+    RecordState state = snapshot.findState(new RecordKey(folder, Fields.EDITED));
+    return state == null ? List.of() : state.leaves().stream().map(Revision::id).toList();
   }
 
   private int getStoredParent(int record) {

@@ -99,7 +99,7 @@ public final class Conflicts {
         if (!Identities.isAlias(state, state.table.getParentRecord(row))) {
           entries.add(state.table.getParentRecord(row));
         }
-      } else if (Fields.isVisible(field) && !readConflict(state, row).conflicts().isEmpty()) {
+      } else if (Fields.isVisible(field) && isListed(state, readConflict(state, row))) {
         conflicted.add(row);
       }
     }
@@ -111,6 +111,12 @@ public final class Conflicts {
                 .filter(annotation -> !annotation.conflicts().isEmpty())
                 .forEach(annotation -> conflicted.add(snapshot.findRow(annotation.key()))));
     return conflicted;
+  }
+
+  private static boolean isListed(TreeState state, RecordState record) {
+    return !record.conflicts().isEmpty()
+        && MergedConflicts.listDuplicates(state, record).stream()
+            .allMatch(other -> record.key().subject().compareTo(other.key().subject()) < 0);
   }
 
   private static RecordState readConflict(TreeState state, int row) {

@@ -49,7 +49,14 @@ public final class FolderEndpoints implements Endpoints {
 
   private void putFolder(Exchange exchange) throws IOException {
     String path = exchange.getQuery().requireString("path");
-    JsonObject body = exchange.readJson("rule", "group_by");
+    JsonObject body = exchange.readJson("rule", "group_by", "base_revisions");
+    if (body.hasMember("base_revisions")) {
+      FolderEdit edit =
+          new FolderEdit(
+              parseRule(body), parseGroupKeys(body), null, EditEndpoints.parseBaseRevisions(body));
+      sendFolderId(exchange, editor.editFolder(path, edit));
+      return;
+    }
     sendFolderId(
         exchange,
         exchange.getQuery().getBoolean("exclusive")

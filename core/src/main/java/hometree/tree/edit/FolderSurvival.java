@@ -1,0 +1,92 @@
+package hometree.tree.edit;
+
+import hometree.codec.BodyCodec;
+import hometree.model.Body;
+import hometree.model.Fields;
+import hometree.model.Id;
+import hometree.model.RecordKey;
+import hometree.model.Revision;
+import hometree.model.VersionVector;
+import hometree.replica.Transaction;
+import hometree.tree.listing.TreeState;
+import hometree.tree.structure.FolderRecord;
+import hometree.tree.structure.FolderTree;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides what a request's changes of links, rules and groupings mean for the existence of their
+ * folders. A live folder stays live, with all its merged records, and a deleted one stays deleted.
+ */
+final class FolderSurvival {
+  private FolderSurvival() {}
+
+  /** Call it once, after the request has written {@code revisions} on {@code state}. */
+  static void writeMarkers(TreeState state, Transaction transaction, List<Revision> revisions) {
+    Set<FolderTree.Node> editedFolders = new LinkedHashSet<>();
+    Map<Id, Id> lastInertEdits = new TreeMap<>();
+    for (Revision revision : revisions) {
+      Id folder = findFolder(revision.key());
+      if (folder == null) {
+        continue;
+      }
+      boolean isRemoval = revision.body().deleted();
+      boolean isCovered = state.folders.isCoveredByDeletion(state.table.findRecord(folder));
+      if (state.folders.isLive(folder)) {
+        // A removed link may have been all that kept a covered folder.
+        if (!isRemoval || isCovered) {
+          editedFolders.add(Objects.requireNonNull(state.folders.findNode(folder)));
+        }
+      } else if (isCovered && !isRemoval) {
+        lastInertEdits.put(folder, revision.id());
+      }
+    }
+    editedFolders.stream()
+        .flatMap(folder -> listLiveRoots(state, folder).stream())
+        .distinct()
+        .forEach(folder ->
+            transaction.putResolved(new RecordKey(folder, Fields.EDITED), Body.ofText("")));
+    lastInertEdits.forEach((folder, lastEdit) -> {
+      RecordKey key = new RecordKey(folder, Fields.INERT_EDITS);
+      VersionVector edits =
+          FolderRecord.joinVectors(transaction.findState(key))
+              .join(VersionVector.of(List.of(lastEdit)));
+      transaction.putResolved(key, BodyCodec.encodeVector(edits));
+    });
+  }
+
+  /** Returns the live records of {@code folder}, and the highest ones below its placeholders. */
+  private static List<Id> listLiveRoots(TreeState state, FolderTree.Node folder) {
+    List<Id> roots = new ArrayList<>();
+    Deque<FolderRecord> pending = new ArrayDeque<>(folder.records);
+    while (!pending.isEmpty()) {
+      FolderRecord record = pending.remove();
+      if (record.deleted()) {
+        Objects.requireNonNull(state.folders.findNode(record.id())).children.stream()
+            .flatMap(child -> child.records.stream())
+            .filter(child -> child.parent().equals(record.id()))
+            .forEach(pending::add);
+      } else {
+        roots.add(record.id());
+      }
+    }
+    return roots;
+  }
+
+  private static @Nullable Id findFolder(RecordKey key) {
+    if (key.field().startsWith(Fields.LINK_PREFIX)) {
+      return Id.parse(key.field().substring(Fields.LINK_PREFIX.length()));
+    }
+    return key.field().equals(Fields.RULE) || key.field().equals(Fields.GROUP_BY)
+        ? key.subject()
+        : null;
+  }
+}
