@@ -8,6 +8,7 @@ import static hometree.model.ErrorCode.STORAGE_FAILURE;
 import static java.util.Objects.requireNonNull;
 
 import hometree.index.Household;
+import hometree.index.ReplicaSnapshot;
 import hometree.model.HometreeException;
 import hometree.model.Id;
 import hometree.model.Volume;
@@ -22,6 +23,7 @@ import hometree.scan.ignore.IgnoreFile;
 import hometree.scan.ignore.IgnoreOptions;
 import hometree.scan.read.VerifiedFiles;
 import hometree.scan.volume.Attachment;
+import hometree.scan.volume.AttachmentRecords;
 import hometree.scan.volume.DriveLocator;
 import hometree.scan.volume.VolumeMounts;
 import hometree.scan.volume.VolumeNames;
@@ -30,10 +32,13 @@ import hometree.scan.volume.VolumeRetirement;
 import hometree.store.KeyValueStore.Mutation;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -41,6 +46,8 @@ import java.util.function.UnaryOperator;
 
 /** The {@link VolumeManager}: one {@link VolumeScanner} for each attachment. */
 final class AttachedVolumes implements VolumeManager {
+  private static final Duration RECONCILIATION_DELAY = Duration.ofSeconds(1);
+
   private final Replica replica;
   private final ScanEnvironment environment;
   private final ScanEnvironment.Scheduler locatorThread;
@@ -50,6 +57,12 @@ final class AttachedVolumes implements VolumeManager {
   private final Function<Path, VolumeFileSystem> fileSystems;
   private final Map<Id, VolumeScanner> scanners = new ConcurrentHashMap<>();
   private final IdentityService identities;
+  private final AttachmentRecords records;
+  private final AtomicBoolean isReconciliationScheduled = new AtomicBoolean();
+  private final Consumer<ReplicaSnapshot> commitListener;
+
+  /** The recorded attachments that are not stored locally, and whose disk was not found. */
+  private volatile List<Attachment> lostAttachments = List.of();
 
   AttachedVolumes(
       Replica replica,
@@ -66,10 +79,14 @@ final class AttachedVolumes implements VolumeManager {
     this.bundles = bundles;
     this.fileSystems = fileSystems;
     identities = new IdentityService(replica, environment, scanners, isRecovering);
+    records = new AttachmentRecords(replica);
+    commitListener = _ -> scheduleReconciliation();
     for (Attachment attachment : Attachment.loadAll(replica.getStore())) {
       startScanner(attachment, fileSystems.apply(attachment.root()));
     }
     identities.start();
+    replica.addListener(commitListener);
+    scheduleReconciliation();
   }
 
   @Override
@@ -116,9 +133,11 @@ final class AttachedVolumes implements VolumeManager {
   @Override
   public synchronized VolumeStatus updateOptions(
       String volume, UnaryOperator<IgnoreOptions> update) {
+    reconcileAttachments();
     Attachment old = getScanner(volume).getAttachment();
-    return replaceAttachment(new Attachment(old.volume(), old.root(), update.apply(old.options())))
-        .getStatus();
+    Attachment updated = new Attachment(old.volume(), old.root(), update.apply(old.options()));
+    replica.write(transaction -> records.writeAttachment(transaction, updated));
+    return restartScanner(updated).getStatus();
   }
 
   @Override
@@ -130,6 +149,22 @@ final class AttachedVolumes implements VolumeManager {
   }
 
   @Override
+  public List<String> listWarnings() {
+    Household household = getHousehold();
+    List<String> warnings = new ArrayList<>();
+    for (Attachment attachment : lostAttachments) {
+      Volume volume = household.volumes().get(attachment.volume());
+      if (volume != null && !scanners.containsKey(attachment.volume())) {
+        warnings.add(
+            ("volume \"%s\" is not scanned or served, because this device was restored and has not"
+                    + " recognised it at %s: run `hometree volume add` for it again")
+                .formatted(volume.name(), attachment.root()));
+      }
+    }
+    return warnings;
+  }
+
+  @Override
   public boolean isScanning() {
     return scanners.values().stream()
         .map(VolumeScanner::getState)
@@ -138,6 +173,7 @@ final class AttachedVolumes implements VolumeManager {
 
   @Override
   public List<VolumeStatus> rescanAll() {
+    reconcileAttachments();
     followMovedDrives();
     rescan(listActiveScanners(), false);
     return listVolumes();
@@ -145,6 +181,7 @@ final class AttachedVolumes implements VolumeManager {
 
   @Override
   public VolumeStatus rescanVolume(String volume) {
+    reconcileAttachments();
     followMovedDrives();
     VolumeScanner scanner = getScanner(volume);
     rescan(List.of(scanner), false);
@@ -164,10 +201,11 @@ final class AttachedVolumes implements VolumeManager {
     Id id = resolveVolume(volume);
     VolumeScanner scanner = scanners.get(id);
     Volume record = VolumeRegistrar.listActiveVolumes(getHousehold()).get(id);
-    // Removing a second copy must not retire the volume that another device scans.
+    // Removing a second copy of a fixed disk must not retire the volume that another device scans.
     boolean retires =
         record != null
             && (scanner == null
+                || record.portable()
                 || record.host().equals(replica.getDeviceId())
                 || getHousehold().retiredDevices().contains(record.host()));
     if (retires) {
@@ -187,7 +225,7 @@ final class AttachedVolumes implements VolumeManager {
     VolumeRetirement.restoreVolume(replica, id);
     VolumeScanner scanner = scanners.get(id);
     if (scanner != null) {
-      replaceAttachment(scanner.getAttachment());
+      restartScanner(scanner.getAttachment());
     }
   }
 
@@ -225,6 +263,7 @@ final class AttachedVolumes implements VolumeManager {
 
   @Override
   public void close() {
+    replica.removeListener(commitListener);
     locatorThread.close();
     stopServices();
   }
@@ -266,7 +305,7 @@ final class AttachedVolumes implements VolumeManager {
             attachment,
             fileSystem,
             excluded,
-            isRecovering,
+            () -> isRecovering.getAsBoolean() || records.isOutdated(attachment),
             bundles,
             () -> locatorThread.execute(this::followMovedDrives));
     scanners.put(attachment.volume(), scanner);
@@ -276,6 +315,10 @@ final class AttachedVolumes implements VolumeManager {
 
   private VolumeScanner replaceAttachment(Attachment attachment) {
     replica.getStore().write(List.of(attachment.encodeInsertion()), true);
+    return restartScanner(attachment);
+  }
+
+  private VolumeScanner restartScanner(Attachment attachment) {
     // The volume stays listed meanwhile.
     requireNonNull(scanners.get(attachment.volume())).close();
     return startScanner(attachment, fileSystems.apply(attachment.root()));
@@ -287,12 +330,92 @@ final class AttachedVolumes implements VolumeManager {
     List<Mutation> deletions = BaselineTable.listDeletions(replica.getStore(), attachment.volume());
     if (!isRestorable) {
       deletions.addAll(VolumeMounts.listDeletions(replica.getStore(), attachment.volume()));
-      deletions.add(attachment.encodeDeletion());
     }
-    replica.getStore().write(deletions, true);
-    if (isRestorable) {
-      startScanner(attachment, fileSystems.apply(attachment.root()));
+    boolean isDetached = false;
+    try {
+      isDetached =
+          replica.write(transaction -> {
+            deletions.forEach(transaction::putLocal);
+            if (!isRestorable) {
+              records.deleteAttachment(transaction, attachment);
+            }
+            return !isRestorable;
+          });
+    } finally {
+      if (!isDetached) {
+        startScanner(attachment, fileSystems.apply(attachment.root()));
+      }
     }
+  }
+
+  private void scheduleReconciliation() {
+    if (isReconciliationScheduled.compareAndSet(false, true)) {
+      locatorThread.schedule(
+          RECONCILIATION_DELAY,
+          () ->
+              replica.getJobMonitor().runJob("restoring volume settings", this::runReconciliation));
+    }
+  }
+
+  private void runReconciliation() {
+    isReconciliationScheduled.set(false);
+    boolean isComplete = false;
+    try {
+      isComplete = reconcileAttachments();
+    } finally {
+      if (!isComplete) {
+        scheduleReconciliation();
+      }
+    }
+  }
+
+  /**
+   * Repeats the changes of attachments that a restore has undone. Returns false if the replica is
+   * recovering or a volume's disk was not found.
+   */
+  private synchronized boolean reconcileAttachments() {
+    if (isRecovering.getAsBoolean()) {
+      return false;
+    }
+    for (VolumeScanner scanner : List.copyOf(scanners.values())) {
+      Attachment restricted = records.restrictAttachment(scanner.getAttachment());
+      if (restricted == null) {
+        detachVolume(scanner.getAttachment(), false);
+      } else if (!restricted.equals(scanner.getAttachment())) {
+        replaceAttachment(restricted);
+      } else {
+        records.submitIfAbsent(restricted);
+      }
+    }
+    List<Attachment> lost = new ArrayList<>();
+    for (Map.Entry<Id, Volume> volume :
+        VolumeRegistrar.listActiveVolumes(getHousehold()).entrySet()) {
+      boolean mayBeHere =
+          volume.getValue().portable() || volume.getValue().host().equals(replica.getDeviceId());
+      Attachment recorded =
+          mayBeHere && !scanners.containsKey(volume.getKey())
+              ? records.findAttachment(volume.getKey())
+              : null;
+      if (recorded != null && !tryReattach(recorded)) {
+        lost.add(recorded);
+      }
+    }
+    lostAttachments = lost;
+    return lost.isEmpty();
+  }
+
+  /**
+   * Requires the marker, so that no record makes this device share a directory that was not added.
+   */
+  private boolean tryReattach(Attachment attachment) {
+    VolumeFileSystem fileSystem = fileSystems.apply(attachment.root());
+    if (listActiveScanners().stream().anyMatch(other -> isNested(attachment.root(), other))
+        || !AttachmentRecords.hasMarker(fileSystem, attachment.volume())) {
+      return false;
+    }
+    replica.getStore().write(List.of(attachment.encodeInsertion()), true);
+    startScanner(attachment, fileSystem);
+    return true;
   }
 
   /** Restoring a volume that overlaps {@code root} would list its files twice. */
@@ -391,8 +514,8 @@ final class AttachedVolumes implements VolumeManager {
     if (scanner != null && !scanner.getAttachment().root().equals(root) && isPresent(scanner)) {
       throw new HometreeException(
           ALREADY_EXISTS,
-          "%s is a copy of the volume at %s; delete its %s directory to add it as a new volume"
-              .formatted(root, scanner.getAttachment().root(), VolumeFileSystem.MARKER_DIRECTORY));
+          "%s is a copy of the volume at %s; delete its file %s to add it as a new volume"
+              .formatted(root, scanner.getAttachment().root(), VolumeRegistrar.MARKER_FILE));
     }
   }
 

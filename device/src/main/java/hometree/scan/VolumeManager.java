@@ -61,6 +61,9 @@ public interface VolumeManager extends AutoCloseable {
   /** Returns the attached volumes in name order. Does no I/O. */
   List<VolumeStatus> listVolumes();
 
+  /** Returns one line for each volume that a restore has detached from this device. Does no I/O. */
+  List<String> listWarnings();
+
   /** Returns whether any crawl or capture-date pass is due or running. Does no I/O. */
   boolean isScanning();
 

@@ -1,8 +1,12 @@
 package hometree.cli.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
 
+import hometree.node.SessionTokens;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -42,11 +46,29 @@ public final class SessionFile {
     }
   }
 
-  public void writeToken(String token) throws IOException {
+  /**
+   * Stores the last {@code token} of a command that started with {@code initialToken}, joined with
+   * what other commands have stored meanwhile.
+   */
+  public void writeToken(@Nullable String initialToken, String token) throws IOException {
     if (token.equals(readToken())) {
       return;
     }
     Files.createDirectories(directory);
+    // A file lock excludes only other processes.
+    synchronized (SessionFile.class) {
+      try (FileChannel lockChannel = FileChannel.open(directory.resolve("lock"), CREATE, WRITE);
+          var _ = lockChannel.lock()) {
+        String stored = readToken();
+        replaceToken(
+            stored == null || stored.equals(initialToken)
+                ? token
+                : SessionTokens.joinTokens(stored, token));
+      }
+    }
+  }
+
+  private void replaceToken(String token) throws IOException {
     Path temporary = directory.resolve(ProcessHandle.current().pid() + ".tmp");
     Files.writeString(temporary, header + token + "\n");
     Files.move(temporary, file, StandardCopyOption.ATOMIC_MOVE);

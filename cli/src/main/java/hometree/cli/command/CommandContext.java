@@ -63,6 +63,7 @@ public final class CommandContext {
   private final UserEnvironment environment;
   private final Platform platform = Platform.detectPlatform();
   private @Nullable ApiClient client;
+  private @Nullable String initialToken;
 
   public CommandContext(Terminal terminal, Map<String, String> environment) {
     this.terminal = terminal;
@@ -113,7 +114,8 @@ public final class CommandContext {
    */
   ApiClient getClient() {
     if (client == null) {
-      client = ApiClient.create(getHome(), getSessionFile().readToken(), allowStale);
+      initialToken = getSessionFile().readToken();
+      client = ApiClient.create(getHome(), initialToken, allowStale);
       client.setRuleWarningListener(warning -> terminal.printError("warning: " + warning));
     }
     return client;
@@ -138,7 +140,7 @@ public final class CommandContext {
     String token = client == null ? null : client.getSessionToken();
     try {
       if (token != null) {
-        getSessionFile().writeToken(token);
+        getSessionFile().writeToken(initialToken, token);
       }
     } catch (IOException e) {
       terminal.printError("warning: cannot save the session token: " + Formats.formatIoFailure(e));

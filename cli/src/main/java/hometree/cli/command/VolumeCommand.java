@@ -204,10 +204,19 @@ final class VolumeCommand {
         new ApiRequest("DELETE", "/v1/volumes")
             .withParameter("volume", volume.path("id").asText())
             .withReadTimeout(Duration.ZERO);
-    context.printResult(
-        context.getClient().sendRequest(request),
-        "Removed volume \"%s\". \"hometree volume restore\" undoes this."
-            .formatted(qualifyName(volume)));
+    JsonNode result = context.getClient().sendRequest(request);
+    boolean isStillListed =
+        context
+            .getClient()
+            .sendRequest(ApiRequest.get("/v1/volumes"))
+            .path("volumes")
+            .findValues("id")
+            .contains(volume.path("id"));
+    String summary =
+        isStillListed
+            ? "Detached this device's copy of volume \"%s\". Repeat the command to remove the volume from the tree."
+            : "Removed volume \"%s\". \"hometree volume restore\" undoes this.";
+    context.printResult(result, summary.formatted(qualifyName(volume)));
   }
 
   @Command(name = "restore", description = "Return a removed volume to the tree.")

@@ -7,6 +7,12 @@ package hometree.scan.ignore;
  * @param includesCredentials credentials and application state
  */
 public record IgnoreOptions(boolean includesClutter, boolean includesCredentials) {
+  /** Returns the options that include only what both these and {@code other} include. */
+  public IgnoreOptions intersectWith(IgnoreOptions other) {
+    return new IgnoreOptions(
+        includesClutter && other.includesClutter, includesCredentials && other.includesCredentials);
+  }
+
   public boolean ignoresClass(IgnoreReason reason) {
     return switch (reason) {
       case APPLICATION_STATE -> !includesCredentials;

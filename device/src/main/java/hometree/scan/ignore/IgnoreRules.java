@@ -138,6 +138,14 @@ public final class IgnoreRules {
     return false;
   }
 
+  /** As {@link #isFileExcluded}, for a volume that includes no optional class. */
+  public boolean isFileExcludedByDefault(Path root, VolumePath file) throws IOException {
+    IgnoreOptions defaultOptions = new IgnoreOptions(false, false);
+    return new IgnoreRules(
+            fileSystem, root, defaultOptions, stateDirectory, new ScanReport(), ignoreFileVersion)
+        .isFileExcluded(file);
+  }
+
   /** Returns whether an entry belongs to hometree by its path alone. */
   boolean isReserved(VolumePath directory, FileName name, boolean isDirectory) {
     return isRootInHometreeMount

@@ -21,20 +21,23 @@ public record Attachment(Id volume, Path root, IgnoreOptions options) {
 
   public static List<Attachment> loadAll(KeyValueStore store) {
     List<Attachment> attachments = new ArrayList<>();
-    store.scan(
-        startKey().toByteArray(),
-        (_, value) -> {
-          ByteReader reader = new ByteReader(value);
-          return attachments.add(
-              new Attachment(
-                  reader.readId(),
-                  Path.of(URI.create(reader.readString())),
-                  decodeOptions(reader.readByte())));
-        });
+    store.scan(startKey().toByteArray(), (_, value) -> attachments.add(decodeValue(value)));
     return attachments;
   }
 
+  static Attachment decodeValue(byte[] value) {
+    ByteReader reader = new ByteReader(value);
+    return new Attachment(
+        reader.readId(),
+        Path.of(URI.create(reader.readString())),
+        decodeOptions(reader.readByte()));
+  }
+
   public Mutation encodeInsertion() {
+    return new Mutation(startKey().writeId(volume).toByteArray(), encodeValue());
+  }
+
+  byte[] encodeValue() {
     ByteWriter value =
         new ByteWriter()
             .writeId(volume)
@@ -44,7 +47,7 @@ public record Attachment(Id volume, Path root, IgnoreOptions options) {
                     | (options.includesClutter() == options.includesCredentials()
                         ? 0
                         : OPTIONS_DIFFER));
-    return new Mutation(startKey().writeId(volume).toByteArray(), value.toByteArray());
+    return value.toByteArray();
   }
 
   public Mutation encodeDeletion() {

@@ -35,6 +35,9 @@ public final class VolumeRegistrar {
 
   static final int MAX_NAME_BYTES = 255;
 
+  /** Messages name this file, because its directory may also hold bundles. */
+  public static final String MARKER_FILE = VolumeFileSystem.MARKER_DIRECTORY + "/volume";
+
   private final Replica replica;
   private final ReplicaSnapshot snapshot;
   private final Household household;
@@ -82,6 +85,7 @@ public final class VolumeRegistrar {
               || isSameName(marked.name(), requested.name())
               || household.retiredDevices().contains(marked.host())
               || isSameRoot(ScanPosition.findLatest(snapshot, marker.volume())))) {
+        requireCurrentOrSameName(marker, marked);
         return marker.volume();
       }
     }
@@ -106,8 +110,7 @@ public final class VolumeRegistrar {
       if (!renamed.equals(known)) {
         transaction.put(RecordKey.ofEntity(volume), BodyCodec.encodeVolume(renamed));
       }
-      transaction.putLocal(attachment.encodeInsertion());
-      return attachment;
+      return new AttachmentRecords(replica).writeAttachment(transaction, attachment);
     });
   }
 
@@ -126,9 +129,8 @@ public final class VolumeRegistrar {
           transaction.put(
               ScanPosition.createKey(volume, device),
               new ScanPosition(0, root.identity()).encodeBody());
-          Attachment created = new Attachment(volume, path, options);
-          transaction.putLocal(created.encodeInsertion());
-          return created;
+          return new AttachmentRecords(replica)
+              .writeAttachment(transaction, new Attachment(volume, path, options));
         });
     new Marker(attachment.volume(), new ScanPosition(1, root.identity()), device)
         .tryWriteTo(fileSystem);
@@ -141,25 +143,50 @@ public final class VolumeRegistrar {
 
   /** A read-only disk is recognised by its name and by the entries in its root. */
   private boolean isSameUnmarkedDisk(Id id, Volume volume) throws IOException {
-    boolean mayBeHere =
-        volume.portable()
-            || isSameName(
-                household.getDeviceName(volume.host()), household.getDeviceName(requested.host()));
+    boolean mayBeHere = volume.portable() || hasOrHadThisDevicesName(volume.host());
     return mayBeHere
         && isSameName(volume.name(), requested.name())
         && !VolumeGuard.lacksAllKnownEntries(snapshot, id, fileSystem, VolumePath.ROOT);
   }
 
+  /** A join renames an earlier member with the same name to NAME-old or NAME-old-NUMBER. */
+  private boolean hasOrHadThisDevicesName(DeviceId device) {
+    String ownName = household.getDeviceName(requested.host());
+    String name = household.getDeviceName(device);
+    return isSameName(name, ownName)
+        || isSameName(name.replaceFirst("-old(-[0-9]+)?$", ""), ownName);
+  }
+
+  /** Under the volume's own name an old copy is attached, so that it can be accepted. */
+  private void requireCurrentOrSameName(Marker marker, Volume volume) {
+    if (!isSameName(volume.name(), requested.name())
+        && marker.position().compareTo(ScanPosition.findLatest(snapshot, marker.volume())) < 0) {
+      throw new HometreeException(
+          ALREADY_EXISTS,
+          ("the directory is an old copy of volume \"%s\"; delete its file %s to add it as a new"
+                  + " volume, or add it under that name and run `hometree volume accept`")
+              .formatted(volume.name(), MARKER_FILE));
+    }
+  }
+
+  /** An unknown volume in this device's own marker is lost only if a peer lacks it too. */
   private void requireSynced(Marker marker) {
-    if (!snapshot.covers(marker.volume())
-        && household.isActive(marker.writer())
-        && !marker.writer().equals(replica.getDeviceId())) {
+    if (snapshot.covers(marker.volume()) || !household.isActive(marker.writer())) {
+      return;
+    }
+    if (!marker.writer().equals(replica.getDeviceId())) {
       throw new HometreeException(
           REPLICA_BEHIND,
           ("device \"%s\" added this disk, and this device has not synced with it since; connect"
-                  + " them first, or delete the disk's %s directory to add it as a new volume")
-              .formatted(
-                  household.getDeviceName(marker.writer()), VolumeFileSystem.MARKER_DIRECTORY));
+                  + " them first, or delete the disk's file %s to add it as a new volume")
+              .formatted(household.getDeviceName(marker.writer()), MARKER_FILE));
+    }
+    if (household.getActiveMembers().size() > 1 && !replica.getRollbackStatus().isKnown()) {
+      throw new HometreeException(
+          REPLICA_BEHIND,
+          ("this device has lost its records of this disk; sync with another device or import a"
+                  + " bundle exported with --all, or delete the disk's file %s to add it as a new volume")
+              .formatted(MARKER_FILE));
     }
   }
 

@@ -1,0 +1,109 @@
+package hometree.scan.volume;
+
+import hometree.index.ReplicaSnapshot;
+import hometree.model.Body;
+import hometree.model.Fields;
+import hometree.model.Id;
+import hometree.model.RecordKey;
+import hometree.model.RecordState;
+import hometree.model.RecordType;
+import hometree.model.Revision;
+import hometree.replica.Replica;
+import hometree.replica.Transaction;
+import hometree.scan.disk.VolumeFileSystem;
+import hometree.scan.ignore.IgnoreOptions;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The replicated copy of each of this device's attachments. Peers return it after a restore of the
+ * state directory, which sets the local attachment back.
+ */
+public final class AttachmentRecords {
+  private final Replica replica;
+  private final String field;
+
+  public AttachmentRecords(Replica replica) {
+    this.replica = replica;
+    field = Fields.ATTACHMENT_PREFIX + replica.getDeviceId();
+  }
+
+  /** Returns whether {@code fileSystem} has the marker of {@code volume}. */
+  public static boolean hasMarker(VolumeFileSystem fileSystem, Id volume) {
+    try {
+      Marker marker = Marker.readFrom(fileSystem);
+      return marker != null && marker.volume().equals(volume);
+    } catch (IOException e) {
+      return false;
+    }
+  }
+
+  /** Writes and returns {@code attachment}, locally and as a record. */
+  public Attachment writeAttachment(Transaction transaction, Attachment attachment) {
+    transaction.putResolved(createKey(attachment.volume()), encodeBody(attachment));
+    transaction.putLocal(attachment.encodeInsertion());
+    return attachment;
+  }
+
+  public void deleteAttachment(Transaction transaction, Attachment attachment) {
+    RecordKey key = createKey(attachment.volume());
+    if (transaction.findState(key) != null) {
+      transaction.putResolved(key, Body.ofText("").asDeleted());
+    }
+    transaction.putLocal(attachment.encodeDeletion());
+  }
+
+  /** Starts writing the record of an attachment that version 0.2.0 stored only locally. */
+  public void submitIfAbsent(Attachment attachment) {
+    RecordKey key = createKey(attachment.volume());
+    ReplicaSnapshot snapshot = replica.getSnapshot();
+    if (snapshot.covers(attachment.volume()) && snapshot.findWinner(key) == null) {
+      var _ =
+          replica.submit(transaction ->
+              transaction.findState(key) == null
+                  ? transaction.put(key, encodeBody(attachment))
+                  : Id.NONE);
+    }
+  }
+
+  /** Returns the recorded attachment of {@code volume}, or null. */
+  public @Nullable Attachment findAttachment(Id volume) {
+    Revision winner = replica.getSnapshot().findWinner(createKey(volume));
+    return winner == null || winner.body().deleted()
+        ? null
+        : restrictAttachment(Attachment.decodeValue(winner.body().data()));
+  }
+
+  /**
+   * Returns {@code attachment} without the classes of files that any leaf of its record excludes,
+   * or null if the record says that the volume was detached.
+   */
+  public @Nullable Attachment restrictAttachment(Attachment attachment) {
+    RecordState state = replica.getSnapshot().findState(createKey(attachment.volume()));
+    if (state == null) {
+      return attachment;
+    }
+    if (state.winner().body().deleted()) {
+      return null;
+    }
+    IgnoreOptions options =
+        state.leaves().stream()
+            .filter(leaf -> !leaf.body().deleted())
+            .map(leaf -> Attachment.decodeValue(leaf.body().data()).options())
+            .reduce(attachment.options(), IgnoreOptions::intersectWith);
+    return new Attachment(attachment.volume(), attachment.root(), options);
+  }
+
+  /** Returns whether {@code attachment} shares more than its record allows. */
+  public boolean isOutdated(Attachment attachment) {
+    return !attachment.equals(restrictAttachment(attachment));
+  }
+
+  private RecordKey createKey(Id volume) {
+    return new RecordKey(volume, field);
+  }
+
+  private static Body encodeBody(Attachment attachment) {
+    return Body.of(RecordType.PROPERTY, Id.NONE, attachment.encodeValue());
+  }
+}

@@ -1,0 +1,113 @@
+package hometree.scan;
+
+import static hometree.testing.Waiting.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import hometree.model.ErrorCode;
+import hometree.model.Id;
+import hometree.scan.ignore.IgnoreOptions;
+import hometree.store.KeyValueStore;
+import java.io.IOException;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A laptop is restored from a backup that predates a change of its attached volumes. */
+class RestoredAttachmentsTest extends ScanTestBase {
+  private static final String KEY_PATH = ".ssh/id_ed25519";
+
+  private TestDevice nas;
+
+  @BeforeEach
+  void createPeer() {
+    nas = createSyncedDevice("nas");
+  }
+
+  @Test
+  void excludedCredentialsAreNeitherServedNorIndexedAfterTheFirstSync() throws IOException {
+    writeFile("letter", "text");
+    writeFile(KEY_PATH, "exposed key");
+    laptop.volumes.addVolume(disk, "disk", false, false);
+    laptop.rescan();
+    KeyValueStore backup = laptop.copyStore();
+    IgnoreOptions restricted = new IgnoreOptions(true, false);
+    laptop.volumes.updateOptions("disk", _ -> restricted);
+    laptop.rescan();
+    writeFile(KEY_PATH, "replacement key");
+    restoreLaptop(backup);
+    laptop.rescan();
+
+    laptop.isRecovering = true;
+    laptop.receiveFrom(nas);
+    laptop.isRecovering = false;
+
+    waitUntil(
+        "the options are restricted",
+        () -> laptop.volumes.listVolumes().getFirst().options().equals(restricted));
+    laptop.rescan();
+    assertThat(laptop.listEntries()).containsOnlyKeys("letter");
+    assertThat(laptop.readText("letter")).isEqualTo("text");
+
+    laptop.volumes.updateOptions("disk", _ -> new IgnoreOptions(true, true));
+    laptop.rescan();
+    assertThat(laptop.readText(KEY_PATH)).isEqualTo("replacement key");
+  }
+
+  @Test
+  void laterVolumeIsAttachedAgain() throws IOException {
+    KeyValueStore backup = laptop.copyStore();
+    attachFiles("old");
+    restoreLaptop(backup);
+    writeFile("new", "");
+
+    laptop.receiveFrom(nas);
+
+    waitUntil("the new file is listed", () -> laptop.findEntry("new") != null);
+    assertThat(laptop.readText("old")).isEqualTo("old");
+    assertThat(laptop.volumes.listWarnings()).isEmpty();
+  }
+
+  @Test
+  void laterVolumeWithoutAMarkerIsReported() throws IOException {
+    laptop.faults.isReadOnly = true;
+    KeyValueStore backup = laptop.copyStore();
+    Id volume = attachFiles("old").id();
+    restoreLaptop(backup);
+
+    laptop.receiveFrom(nas);
+
+    assertThat(laptop.volumes.rescanAll()).isEmpty();
+    assertThat(laptop.volumes.listWarnings()).singleElement().asString().contains(disk.toString());
+    assertThat(laptop.addVolume(disk, "disk", false).id()).isEqualTo(volume);
+    assertThat(laptop.volumes.listWarnings()).isEmpty();
+  }
+
+  @Test
+  void detachedCopyStaysDetached() throws IOException {
+    attachFiles("file");
+    KeyValueStore backup = laptop.copyStore();
+    nas.receiveFrom(laptop);
+    nas.addVolume(copyDisk("copy"), "disk", false);
+    laptop.receiveFrom(nas);
+    laptop.volumes.removeVolume("disk");
+    restoreLaptop(backup);
+
+    laptop.receiveFrom(nas);
+
+    assertThat(laptop.volumes.rescanAll()).isEmpty();
+  }
+
+  @Test
+  void laterVolumeIsNotAddedAgainBeforeASync() throws IOException {
+    KeyValueStore backup = laptop.copyStore();
+    attachFiles("file");
+    restoreLaptop(backup);
+
+    assertFailure(ErrorCode.REPLICA_BEHIND, () -> laptop.addVolume(disk, "disk", false));
+  }
+
+  private void restoreLaptop(KeyValueStore backup) {
+    laptop.close();
+    nas.receiveFrom(laptop);
+    laptop.startFrom(backup);
+  }
+}
