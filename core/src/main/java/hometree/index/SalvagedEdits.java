@@ -1,5 +1,7 @@
 package hometree.index;
 
+import hometree.codec.ByteReader;
+import hometree.codec.ByteWriter;
 import hometree.model.Body;
 import hometree.model.Fields;
 import hometree.model.Id;
@@ -11,6 +13,8 @@ import hometree.model.VersionVector;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 
 /**
@@ -19,6 +23,9 @@ import java.util.stream.Stream;
  * See {@code journal/salvaged-edits.md}.
  */
 public final class SalvagedEdits {
+  /** Finding a property takes time linear in the number of its subject's properties. */
+  private static final int MAX_COPIES_PER_PROPERTY = 1024;
+
   private SalvagedEdits() {}
 
   /** Returns the key of the property of {@code subject} that names the original of {@code copy}. */
@@ -31,13 +38,31 @@ public final class SalvagedEdits {
     return new RecordKey(subject, Fields.SUPERSEDED_PREFIX + parent);
   }
 
-  /** Stores {@code original} as two numbers, because replicas wait for every ID in a change. */
-  public static Body encodeProvenance(Id copy, Id original) {
+  /**
+   * Passes {@code writer} the properties of {@code subject} that name {@code originals}, by copy.
+   */
+  public static void writeProvenance(
+      Id subject, Map<Id, Id> originals, BiConsumer<RecordKey, Body> writer) {
+    originals.entrySet().stream()
+        .gather(Gatherers.windowFixed(MAX_COPIES_PER_PROPERTY))
+        .forEach(pairs ->
+            writer.accept(createKey(subject, pairs.getFirst().getKey()), encodeProvenance(pairs)));
+  }
+
+  /**
+   * Stores the first original as two numbers, because replicas wait for every ID in a change, and
+   * the other pairs of a copy and its original as data.
+   */
+  private static Body encodeProvenance(List<Map.Entry<Id, Id>> pairs) {
+    ByteWriter data = new ByteWriter();
+    pairs.stream().skip(1).forEach(pair -> data.writeId(pair.getKey()).writeId(pair.getValue()));
+    Id copy = pairs.getFirst().getKey();
+    Id original = pairs.getFirst().getValue();
     return new Body(
         RecordType.PROPERTY,
         false,
         Id.NONE,
-        new byte[0],
+        data.toByteArray(),
         original.sequence(),
         original.stream(),
         Body.NO_DATE,
@@ -55,6 +80,9 @@ public final class SalvagedEdits {
               && !table.isDeleted(row)) {
             Body body = table.readWinner(row).body();
             originals.put(body.contentVersion(), new Id(body.modifiedMillis(), body.size()));
+            for (ByteReader reader = new ByteReader(body.data()); reader.hasRemaining(); ) {
+              originals.put(reader.readId(), reader.readId());
+            }
           }
         });
     return originals;

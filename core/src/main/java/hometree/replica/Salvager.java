@@ -12,60 +12,67 @@ import hometree.model.Id;
 import hometree.model.RecordKey;
 import hometree.model.RecordType;
 import hometree.model.Revision;
-import hometree.model.StreamHeader;
 import hometree.model.VersionVector;
 import hometree.store.log.Batch;
-import hometree.store.log.ChangeLog;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Writes again the edits in stored batches that follow a damaged one which no peer could replace.
- * Such a batch can never be applied, because a stream has no gaps. Disk entries are left to the
- * scanner, which observes them again.
+ * One pass over this device's orphaned batches, which writes each edit that has no copy yet as a
+ * new change. An edit of a record that the replica lacks is <i>deferred</i> to a later pass. Disk
+ * entries are left to the scanner, which observes them again.
  */
 public final class Salvager {
   private static final Logger LOG = LoggerFactory.getLogger(Salvager.class);
 
-  private final Transaction transaction;
-
-  /** The ID under which each salvaged revision, and so each salvaged folder, was written again. */
-  private final Map<Id, Id> newIds = new HashMap<>();
-
-  /** The part of {@link #newIds} that created folders. */
-  private final Map<Id, Id> copiedFolders = new HashMap<>();
-
-  private final Set<Id> annotatedEntries = new LinkedHashSet<>();
-
-  private Salvager(Transaction transaction) {
-    this.transaction = transaction;
-  }
+  private final Replica replica;
+  private final OrphanStore orphans;
 
   /**
-   * Salvages the batches that were orphaned at start and still are, and deletes them. The future
-   * completes on the apply thread.
+   * A marker whose replacing value was in the damaged batch would hide the only copy of a value.
    */
-  public static CompletableFuture<Void> salvageOrphanedBatches(
-      Replica replica, StreamDirectory directory) {
-    List<Batch> orphaned = replica.storage.getOrphanedBatches();
-    orphaned.stream().map(Batch::getStreamHeader).filter(Objects::nonNull).forEach(directory::add);
-    return replica
-        .submit(transaction -> new Salvager(transaction).rewriteAll(replica, directory))
-        .thenAccept(editCount -> {
-          replica.receivedBatches.removeAll(orphaned);
-          LOG.warn("salvaged {} edits from the damaged log", editCount);
-        });
+  private final Set<String> fieldsWithValues = new HashSet<>();
+
+  /** By stream: the lowest missing sequence number that a deferred edit refers to. */
+  private final Map<Long, Long> awaitedSequences = new HashMap<>();
+
+  private List<Batch> remainingBatches;
+  private boolean hasVolumesOrMarkers;
+  private long copiedCount;
+  private long deferredCount;
+
+  /** {@code batches} must be in the order of their sequence numbers within each stream. */
+  Salvager(Replica replica, OrphanStore orphans, List<Batch> batches) {
+    this.replica = replica;
+    this.orphans = orphans;
+    Map<Long, Long> streamStartMillis = new HashMap<>();
+    for (Batch batch : batches) {
+      batch.forEachChange(change -> {
+        Revision revision = change.revision();
+        streamStartMillis.putIfAbsent(revision.id().stream(), revision.timestamp());
+        hasVolumesOrMarkers |=
+            revision.body().type() == RecordType.VOLUME || revision.body().isMarker();
+        if (!revision.body().isMarker() && orphans.findCopy(revision.id()) == null) {
+          fieldsWithValues.add(revision.key().field());
+        }
+      });
+    }
+    remainingBatches =
+        batches.stream()
+            .sorted(Comparator.comparing(batch -> streamStartMillis.get(batch.getLast().stream())))
+            .toList();
   }
 
   /** Merges each salvaged folder into its original, if {@code replica} has received that. */
@@ -79,86 +86,179 @@ public final class Salvager {
     }
   }
 
-  private int rewriteAll(Replica replica, StreamDirectory directory) {
-    ReplicaSnapshot snapshot = transaction.getSnapshot();
-    List<Change> changes =
-        replica.storage.getOrphanedBatches().stream()
-            .filter(batch -> !snapshot.covers(batch.getLast()))
-            // Another device still has its own changes, and sends them when it connects.
-            .filter(batch -> {
-              StreamHeader header = directory.find(batch.getLast().stream());
-              return header == null || header.device().equals(replica.getDeviceId());
-            })
-            .flatMap(batch -> batch.decodeChanges().stream())
-            .sorted(Comparator.comparing(Change::revision))
-            .toList();
-    // A marker whose replacing value was in the damaged batch would hide the only copy of a value.
-    Set<String> fieldsWithValues =
-        changes.stream()
-            .map(Change::revision)
-            .filter(revision -> !revision.body().isMarker())
-            .map(revision -> revision.key().field())
-            .collect(Collectors.toSet());
-    changes.stream()
-        .filter(change -> fieldsWithValues.contains(change.revision().key().field()))
-        .forEach(this::rewrite);
-    // The damaged batch may have held the anchor, which only the first annotation writes.
-    annotatedEntries.stream()
-        .filter(entry -> transaction.findState(new RecordKey(entry, Fields.ANCHOR)) == null)
-        .forEach(entry -> replica.salvageAnchors.getOrDefault(entry, _ -> {}).accept(transaction));
-    replica.storage.getUnusableLogEntries().stream()
-        .filter(last -> !snapshot.covers(last))
-        .forEach(last -> transaction.putLocal(ChangeLog.createDeletion(last)));
-    return newIds.size();
+  boolean isFinished() {
+    return remainingBatches.isEmpty();
   }
 
-  private void rewrite(Change change) {
-    Revision revision = change.revision();
-    Body old = revision.body();
-    if (old.type().isDiskEntry() || old.type() == RecordType.VOLUME) {
-      return;
+  /** A volume gets no copy, and the copy of a marker cannot supersede a parent that is missing. */
+  boolean hasReplacedOriginals() {
+    return isFinished() && deferredCount == 0 && !hasVolumesOrMarkers;
+  }
+
+  boolean canCopyDeferredEdit(ReplicaSnapshot snapshot) {
+    return awaitedSequences.entrySet().stream()
+        .anyMatch(entry -> snapshot.getSequence(entry.getKey()) >= entry.getValue());
+  }
+
+  /** Copies as many batches as fit into one commit, and returns the action that follows that. */
+  Runnable copyNextBatches(Transaction transaction) {
+    CopyWriter writer = new CopyWriter(transaction);
+    int batchCount = 0;
+    do {
+      remainingBatches.get(batchCount++).forEachChange(writer::rewrite);
+    } while (batchCount < remainingBatches.size() && !writer.isFull());
+    writer.writeProvenance();
+    writer.writeMissingAnchors();
+    Runnable trackCopies = orphans.addCopies(transaction, writer.newIds);
+    List<Batch> laterBatches = remainingBatches.subList(batchCount, remainingBatches.size());
+    return () -> {
+      trackCopies.run();
+      remainingBatches = laterBatches;
+      copiedCount += writer.newIds.size();
+      deferredCount += writer.failureCount;
+      if (isFinished()) {
+        LOG.warn(
+            "salvaged {} edits from the damaged log; {} wait for records that this device lacks",
+            copiedCount,
+            deferredCount);
+      }
+    };
+  }
+
+  /** Writes the copies of one transaction, consecutively, and then what describes them. */
+  private final class CopyWriter {
+    private final Transaction transaction;
+
+    /** The ID under which each revision, and so each folder, was written again. */
+    private final Map<Id, Id> newIds = new LinkedHashMap<>();
+
+    /** By the subject that carries the provenance: the original of each copy. */
+    private final Map<Id, Map<Id, Id>> originalsBySubject = new LinkedHashMap<>();
+
+    private final Map<Id, Id> originalFolders = new LinkedHashMap<>();
+    private final Set<RecordKey> supersededKeys = new LinkedHashSet<>();
+    private final Set<Id> annotatedEntries = new LinkedHashSet<>();
+    private long dataByteCount;
+    private int failureCount;
+
+    CopyWriter(Transaction transaction) {
+      this.transaction = transaction;
     }
-    Body body = translateBody(revision, newIds);
-    RecordKey key =
-        revision.id().equals(revision.key().subject())
-            ? RecordKey.ofEntity(transaction.getNextId())
-            : translateKey(revision.key(), copiedFolders);
-    try {
+
+    boolean isFull() {
+      return newIds.size() + failureCount >= replica.environment.limits().batchChanges()
+          || dataByteCount >= MemoryLimits.MAX_COMMIT_BYTES;
+    }
+
+    void rewrite(Change change) {
+      Revision revision = change.revision();
+      Body old = revision.body();
+      if (old.type().isDiskEntry()
+          || old.type() == RecordType.VOLUME
+          || !fieldsWithValues.contains(revision.key().field())
+          || orphans.findCopy(revision.id()) != null
+          || transaction.getSnapshot().covers(revision.id())) {
+        return;
+      }
+      Map<Id, Id> copiedFolders = findCopiedFolders(revision);
+      Body body = translateBody(revision, findReplacements(revision, copiedFolders));
+      RecordKey key =
+          revision.id().equals(revision.key().subject())
+              ? RecordKey.ofEntity(transaction.getNextId())
+              : translateKey(revision.key(), copiedFolders);
       List<Id> parents = change.parents().stream().map(this::translate).toList();
-      Id copy = transaction.putSalvaged(key, body, revision.timestamp(), parents);
+      Id copy;
+      try {
+        copy = transaction.putSalvaged(key, body, revision.timestamp(), parents);
+      } catch (HometreeException e) {
+        LOG.debug("cannot salvage the edit of {} yet: {}", key, e.getMessage());
+        failureCount++;
+        Stream.of(key.subject(), body.parent(), body.contentVersion())
+            .filter(this::isMissing)
+            .forEach(id -> awaitedSequences.merge(id.stream(), id.sequence(), Math::min));
+        return;
+      }
       newIds.put(revision.id(), copy);
-      writeProvenance(revision, key, copy);
+      dataByteCount += body.data().length;
+      trackProvenance(revision, key, copy, copiedFolders.values());
       if (Fields.isVisible(key.field())) {
-        writeUnappliedParents(key.subject(), change.parents());
+        // A copy cannot name these as parents, because replicas wait for every ID in a change.
+        parents.stream()
+            .filter(this::isMissing)
+            .forEach(
+                id -> supersededKeys.add(SalvagedEdits.createSupersededKey(key.subject(), id)));
       }
       if (Fields.isAnnotation(key.field()) && !body.deleted()) {
         annotatedEntries.add(key.subject());
       }
-    } catch (HometreeException e) {
-      LOG.warn("cannot salvage the edit of {}: {}", key, e.getMessage());
     }
-  }
 
-  /** Fields that only devices write can have thousands of revisions, and show no conflicts. */
-  private void writeProvenance(Revision original, RecordKey key, Id copy) {
-    Body provenance = SalvagedEdits.encodeProvenance(copy, original.id());
-    if (copy.equals(key.subject())) {
-      copiedFolders.put(original.id(), copy);
-      transaction.put(SalvagedEdits.createKey(Id.NONE, copy), provenance);
+    void writeProvenance() {
+      originalFolders.forEach((copy, original) ->
+          SalvagedEdits.writeProvenance(Id.NONE, Map.of(copy, original), transaction::put));
+      originalsBySubject.forEach((subject, originals) ->
+          SalvagedEdits.writeProvenance(subject, originals, transaction::put));
+      supersededKeys.forEach(key -> transaction.put(key, Body.ofText("")));
     }
-    if (Fields.isVisible(key.field()) || key.field().equals(Fields.DELETED_EDITS)) {
-      Id subject = findLinkTarget(key, copiedFolders.values()).orElse(key.subject());
-      transaction.put(SalvagedEdits.createKey(subject, copy), provenance);
-    }
-  }
 
-  /** A copy cannot name these among its parents, because replicas wait for every ID in a change. */
-  private void writeUnappliedParents(Id subject, List<Id> parents) {
-    for (Id parent : parents) {
-      if (!newIds.containsKey(parent) && !transaction.getSnapshot().covers(parent)) {
-        transaction.put(SalvagedEdits.createSupersededKey(subject, parent), Body.ofText(""));
+    /** The damaged batch may have held the anchor, which only the first annotation writes. */
+    void writeMissingAnchors() {
+      annotatedEntries.stream()
+          .filter(entry -> transaction.findState(new RecordKey(entry, Fields.ANCHOR)) == null)
+          .forEach(
+              entry -> replica.salvageAnchors.getOrDefault(entry, _ -> {}).accept(transaction));
+    }
+
+    /** Fields that only devices write can have thousands of revisions, and show no conflicts. */
+    private void trackProvenance(
+        Revision original, RecordKey key, Id copy, Collection<Id> folders) {
+      if (copy.equals(key.subject())) {
+        originalFolders.put(copy, original.id());
+      }
+      if (Fields.isVisible(key.field()) || key.field().equals(Fields.DELETED_EDITS)) {
+        originalsBySubject
+            .computeIfAbsent(
+                findLinkTarget(key, folders).orElse(key.subject()), _ -> new LinkedHashMap<>())
+            .put(copy, original.id());
       }
     }
+
+    /** Returns the copies of the subject, the parent and the link target, by original. */
+    private Map<Id, Id> findCopiedFolders(Revision revision) {
+      return Stream.of(
+              revision.key().subject(), revision.body().parent(), parseLinkTarget(revision.key()))
+          .distinct()
+          .filter(id -> !translate(id).equals(id))
+          .collect(Collectors.toMap(id -> id, this::translate));
+    }
+
+    private Map<Id, Id> findReplacements(Revision revision, Map<Id, Id> copiedFolders) {
+      if (!revision.key().field().equals(Fields.DELETED_EDITS) || revision.body().deleted()) {
+        return copiedFolders;
+      }
+      Map<Id, Id> copies = orphans.findLastCopies(BodyCodec.decodeVector(revision.body()));
+      copies.putAll(newIds);
+      copies.replaceAll((_, copy) -> translate(copy));
+      return copies;
+    }
+
+    /** A copy has a copy of its own if later damage has orphaned it. */
+    private Id translate(Id id) {
+      Id copy = newIds.containsKey(id) ? newIds.get(id) : orphans.findCopy(id);
+      return copy == null ? id : translate(copy);
+    }
+
+    private boolean isMissing(Id id) {
+      return !id.isNone()
+          && id.stream() != transaction.getNextId().stream()
+          && !transaction.getSnapshot().covers(id);
+    }
+  }
+
+  private static Id parseLinkTarget(RecordKey key) {
+    return key.field().startsWith(Fields.LINK_PREFIX)
+        ? Id.parse(key.field().substring(Fields.LINK_PREFIX.length()))
+        : Id.NONE;
   }
 
   /** Returns the one of {@code folders} into which {@code key} is a link. */
@@ -197,9 +297,5 @@ public final class Salvager {
         body.modifiedMillis(),
         body.takenSeconds(),
         body.contentVersion());
-  }
-
-  private Id translate(Id id) {
-    return newIds.getOrDefault(id, id);
   }
 }

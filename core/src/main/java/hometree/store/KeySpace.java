@@ -20,6 +20,8 @@ public enum KeySpace {
   CONTENT('D'),
   /** Settings, invitations and client tokens of this device. */
   NODE('N'),
+  /** Batches that damage has made inapplicable, and the progress of their salvage. */
+  ORPHAN('O'),
   /** The version of the last write to a copy of a {@link MirroredKeyValueStore}. */
   VERSION('V');
 

@@ -3,7 +3,7 @@ package hometree.sync;
 import hometree.replica.Compactor;
 import hometree.replica.Environment;
 import hometree.replica.Replica;
-import hometree.replica.Salvager;
+import hometree.replica.SalvageScheduler;
 import hometree.replica.StreamDirectory;
 import hometree.sync.peer.Message.Probe;
 import java.util.List;
@@ -17,15 +17,13 @@ final class Readiness {
   private final Replica replica;
   private final Environment environment;
   private final List<PeerSession> sessions;
-  private final StreamDirectory directory;
   private final Recovery recovery;
   private final VectorExpander expander;
   private final StatusExchange statusExchange;
-  private final Compactor compactor;
+  private final SalvageScheduler salvageScheduler;
   private volatile boolean isInStartupGrace = true;
   private long graceDeadlineMillis = Long.MAX_VALUE;
   private boolean wasRecovering;
-  private boolean needsSalvage;
 
   Readiness(
       Replica replica,
@@ -38,13 +36,11 @@ final class Readiness {
     this.replica = replica;
     this.environment = replica.environment;
     this.sessions = sessions;
-    this.directory = directory;
     this.recovery = recovery;
     this.expander = expander;
     this.statusExchange = statusExchange;
-    this.compactor = compactor;
     wasRecovering = recovery.isRecovering();
-    needsSalvage = replica.storage.wasDamagedAtStart();
+    salvageScheduler = new SalvageScheduler(replica, directory, compactor::requestCheckpoint);
   }
 
   /** Thread-safe. */
@@ -80,17 +76,8 @@ final class Readiness {
 
   /** Salvages what is still orphaned once peers have supplied all that they can. */
   void salvageIfDue() {
-    if (needsSalvage && !recovery.isRecovering()) {
-      needsSalvage = false;
-      var _ =
-          Salvager.salvageOrphanedBatches(replica, directory)
-              .whenComplete((_, failure) -> {
-                if (failure == null) {
-                  compactor.requestCheckpoint();
-                } else {
-                  needsSalvage = true;
-                }
-              });
+    if (!recovery.isRecovering()) {
+      salvageScheduler.startNextStep();
     }
   }
 }

@@ -8,6 +8,7 @@ import hometree.model.DeviceId;
 import hometree.model.HometreeException;
 import hometree.model.VersionVector;
 import hometree.replica.Replica;
+import hometree.replica.SalvageScheduler;
 import hometree.store.KeySpace;
 import hometree.store.KeyValueStore;
 import java.util.HashSet;
@@ -178,7 +179,10 @@ final class Recovery {
 
   /** Compares the replica with the target, and saves the state if it has changed. */
   void update() {
-    if (isRecovering() && !state.equals(NEW) && replica.getSnapshot().covers(state.target())) {
+    if (isRecovering()
+        && !state.equals(NEW)
+        && replica.getSnapshot().covers(state.target())
+        && !SalvageScheduler.isApplyingOrphans(replica)) {
       enterState(isAwaitingPeer() ? NEW : new Ready());
     }
     if (isUnsaved) {

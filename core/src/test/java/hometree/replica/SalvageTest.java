@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import hometree.codec.BodyCodec;
 import hometree.index.ReplicaSnapshot;
+import hometree.index.SalvagedEdits;
 import hometree.model.Body;
 import hometree.model.Fields;
 import hometree.model.Folder;
@@ -11,6 +12,7 @@ import hometree.model.Id;
 import hometree.model.RecordKey;
 import hometree.model.RecordType;
 import hometree.model.VersionVector;
+import hometree.store.KeySpace;
 import hometree.store.KeyValueStore;
 import hometree.store.log.ChangeLog;
 import hometree.sync.TestNetwork;
@@ -21,9 +23,13 @@ import hometree.tree.SortKey;
 import hometree.tree.Tree;
 import hometree.tree.identity.Component;
 import hometree.tree.identity.Edges;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The author salvages edits whose originals an absent peer holds, and that peer returns. */
 class SalvageTest {
@@ -95,6 +101,21 @@ class SalvageTest {
     reconnectAbsentPeer();
     putBody(peer, key, Body.MARKER);
     assertThat(Component.of(peer.replica.getSnapshot(), file).readAnnotations()).isEmpty();
+  }
+
+  @Test
+  void salvagedMarkerSupersedesTheDamagedParentThatArrivesLater() {
+    RecordKey key = new RecordKey(files.get(0), Fields.NOTE);
+    network.runFor(1000);
+    damagedChange = putBody(absent, key, Body.ofText("parent"));
+    network.runFor(1000);
+    author.isRunning = false;
+    putBody(author, new RecordKey(files.get(1), Fields.NOTE), Body.ofText("replacement"));
+    putBody(author, key, Body.MARKER);
+    salvageEdits();
+    reconnectAbsentPeer();
+
+    assertThat(peer.replica.getSnapshot().findWinner(key).body()).isEqualTo(Body.MARKER);
   }
 
   @Test
@@ -187,6 +208,115 @@ class SalvageTest {
     network.write(author, transaction -> Edges.connectEntries(transaction, first, second));
     assertThat(Component.of(author.replica.getSnapshot(), first).listMembers())
         .containsExactly(first, second);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void editOfAMissingFileWaitsForItAcrossRestarts(boolean isOwnBatchDamagedToo) {
+    Id file = network.createFiles(absent, 1).getFirst();
+    network.runFor(1000);
+    author.isRunning = false;
+    Id unsyncedChange = network.setNote(author, "unsynced", "1");
+    if (isOwnBatchDamagedToo) {
+      author.replica.getStore().write(List.of(ChangeLog.createDeletion(unsyncedChange)), true);
+    }
+    RecordKey note = new RecordKey(file, Fields.NOTE);
+    putBody(author, note, Body.ofText("written while away"));
+    addLink(file, createFolder(Id.NONE, "Trip"));
+    damagedChange = file;
+    salvageEdits();
+    assertThat(listNames("/")).containsExactly("Devices", "Older", "Trip");
+
+    author.isRunning = false;
+    author = network.start(1, TestNetwork.copyStore(author.replica.getStore()));
+    network.runFor(1000);
+    assertThat(author.engine.isRecovering()).isFalse();
+    network.connect(author, absent);
+    reconnectAbsentPeer();
+
+    ReplicaSnapshot snapshot = peer.replica.getSnapshot();
+    assertThat(snapshot.findWinner(note).body()).isEqualTo(Body.ofText("written while away"));
+    assertThat(listNames("/")).containsExactly("Devices", "Older", "Trip");
+    Id folder = Id.parse(new Tree(peer.replica).getView().resolve("/Trip").id());
+    assertThat(snapshot.findWinner(createLinkKey(file, folder)).body().deleted()).isFalse();
+    assertThat(TestNetwork.countBytes(author.replica.getStore(), KeySpace.ORPHAN)).isZero();
+  }
+
+  @Test
+  void ownBacklogIsAppliedBeforeTheDeviceIsReady() {
+    Id file = network.createFiles(absent, 1).getFirst();
+    network.runFor(1000);
+    author.isRunning = false;
+    putBody(author, new RecordKey(file, Fields.NOTE), Body.ofText("depends on the damaged batch"));
+    RecordKey note = new RecordKey(network.createFiles(author, 100_000).getLast(), Fields.NOTE);
+    Id edit = putBody(author, note, Body.ofText("follows the backlog"));
+    KeyValueStore store = TestNetwork.copyStore(author.replica.getStore());
+    store.write(List.of(ChangeLog.createDeletion(file)), true);
+
+    Device restarted = network.start(1, store);
+    List<Boolean> hasEditWhenReady = new ArrayList<>();
+    restarted.replica.addListener(snapshot -> {
+      restarted.engine.tick();
+      if (!restarted.engine.isRecovering()) {
+        hasEditWhenReady.add(snapshot.covers(edit));
+      }
+    });
+    network.connect(restarted, absent);
+    network.runFor(3000);
+
+    assertThat(hasEditWhenReady).containsOnly(true);
+  }
+
+  @Test
+  void manyEditsOfOneFileAreSalvagedInBoundedCommitsWithFewProperties() {
+    RecordKey rating = new RecordKey(files.getFirst(), Fields.RATING);
+    network.write(
+        author,
+        transaction ->
+            IntStream.range(0, 40_000)
+                .mapToObj(index -> transaction.put(rating, Body.ofText(String.valueOf(index % 5))))
+                .toList());
+    author.isRunning = false;
+    KeyValueStore store = TestNetwork.copyStore(author.replica.getStore());
+    store.write(List.of(ChangeLog.createDeletion(damagedChange)), true);
+
+    Device restarted = network.start(1, store);
+    List<Long> changeCounts = new ArrayList<>(List.of(0L));
+    restarted.replica.addListener(snapshot -> changeCounts.add(snapshot.getChangeCount()));
+    network.connect(restarted, peer);
+    network.runFor(3000);
+
+    assertThat(changeCounts.getLast()).isGreaterThan(40_000);
+    for (int index = 1; index < changeCounts.size(); index++) {
+      assertThat(changeCounts.get(index) - changeCounts.get(index - 1))
+          .isLessThanOrEqualTo(Limits.DEFAULT.commitChanges());
+    }
+    ReplicaSnapshot snapshot = restarted.replica.getSnapshot();
+    assertThat(snapshot.findState(rating).leaves())
+        .map(leaf -> leaf.body().decodeText())
+        .containsExactly("4");
+    assertThat(snapshot.getRecordCount()).isLessThan(100);
+    assertThat(SalvagedEdits.readOriginals(snapshot, files.getFirst())).hasSize(40_000);
+  }
+
+  @Test
+  void orphanedBatchOfALostDeviceIsAppliedWhenAPeerFillsTheGap() {
+    Device lost = network.start(4);
+    network.connect(lost, author);
+    network.setNote(lost, "first", "1");
+    damagedChange = network.setNote(lost, "second", "2");
+    network.runFor(2000);
+    absent.isRunning = false;
+    Id onlyOnAuthor = network.setNote(lost, "third", "3");
+    network.runFor(1000);
+    lost.isRunning = false;
+    salvageEdits();
+    assertThat(author.replica.getSnapshot().covers(onlyOnAuthor)).isFalse();
+
+    network.connect(author, network.start(3, TestNetwork.copyStore(absent.replica.getStore())));
+    network.runFor(3000);
+
+    assertThat(peer.replica.getSnapshot().covers(onlyOnAuthor)).isTrue();
   }
 
   /** No peer receives the original edit, and only the absent one has its parent. */

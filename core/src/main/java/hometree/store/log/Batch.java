@@ -8,6 +8,7 @@ import hometree.model.Change;
 import hometree.model.Id;
 import hometree.model.StreamHeader;
 import hometree.model.VersionVector;
+import hometree.store.KeyValueStore;
 import hometree.store.log.BlockFormat.Column;
 import hometree.store.log.BlockFormat.Role;
 import java.util.ArrayList;
@@ -62,7 +63,7 @@ public final class Batch {
    * Creates a copy that does not retain the encoding, and calls {@code source} whenever it is
    * needed.
    */
-  Batch(Batch batch, Supplier<byte[]> source) {
+  private Batch(Batch batch, Supplier<byte[]> source) {
     this.source = source;
     byteCount = batch.byteCount;
     first = batch.first;
@@ -114,6 +115,20 @@ public final class Batch {
   /** Returns the encoding, which the caller must not modify. */
   public byte[] getBytes() {
     return source.get();
+  }
+
+  /** Returns a copy that reads its encoding from {@code key} in {@code store} at each use. */
+  public Batch createReference(KeyValueStore store, byte[] key) {
+    Id last = getLast();
+    return new Batch(
+        this,
+        () -> {
+          byte[] bytes = store.get(key);
+          if (bytes == null) {
+            throw new MalformedDataException("log entry " + last + " is missing");
+          }
+          return bytes;
+        });
   }
 
   public int getByteCount() {

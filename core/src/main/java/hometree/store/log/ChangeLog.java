@@ -98,16 +98,7 @@ public final class ChangeLog {
    * Returns a copy of the stored {@code batch} that reads its encoding from the log at each use.
    */
   public Batch createReference(Batch batch) {
-    Id last = batch.getLast();
-    return new Batch(
-        batch,
-        () -> {
-          byte[] bytes = store.get(createKey(last));
-          if (bytes == null) {
-            throw new MalformedDataException("log entry " + last + " is missing");
-          }
-          return bytes;
-        });
+    return batch.createReference(store, createKey(batch.getLast()));
   }
 
   private static byte[] createKey(Id id) {

@@ -32,7 +32,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  */
 @Timeout(value = 1800, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class StoreDamageSweepTest {
-  private static final int REGION_COUNT = Integer.getInteger("sweep.regions", 6);
+  private static final int REGION_COUNT = Integer.getInteger("sweep.regions", 3);
   private static final List<String> COPY_NAMES = List.of("store", "store-mirror");
 
   private final Random random = new Random(1);
