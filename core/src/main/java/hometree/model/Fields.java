@@ -98,6 +98,9 @@ public final class Fields {
   /** On the household: the UTC offsets of that zone, which every device uses. */
   public static final String ZONE_OFFSETS = "zone_offsets";
 
+/** On the household: an ISO date that the reference date has reached. */
+public static final String REACHED_DATE = "reached_date";
+
   /** On the household, followed by a pattern: {@code true} adds it, {@code false} removes it. */
   public static final String CLUTTER_PREFIX = "clutter:";
 
