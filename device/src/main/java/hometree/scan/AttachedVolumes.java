@@ -387,6 +387,17 @@ final class AttachedVolumes implements VolumeManager {
         records.submitIfAbsent(restricted);
       }
     }
+    for (Id volume : VolumeRegistrar.listActiveVolumes(getHousehold()).keySet()) {
+      // Another device restored it while this one added an overlapping volume.
+      if (!scanners.containsKey(volume) && VolumeRetirement.hasOwnFinalRemoval(replica, volume)) {
+        VolumeRetirement.retireVolume(replica, volume, false);
+      }
+    }
+    return reattachVolumes();
+  }
+
+  /** Returns whether every recorded attachment has a scanner afterwards. */
+  private boolean reattachVolumes() {
     List<Attachment> lost = new ArrayList<>();
     for (Map.Entry<Id, Volume> volume :
         VolumeRegistrar.listActiveVolumes(getHousehold()).entrySet()) {

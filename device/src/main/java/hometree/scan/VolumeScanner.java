@@ -61,6 +61,7 @@ final class VolumeScanner implements ScannedVolume, ScannerLoop.Handler, AutoClo
   private final List<CompletableFuture<Boolean>> dateWaiters = new ArrayList<>();
   private final ScannerLoop loop;
   private final Runnable onUnavailable;
+  private final BooleanSupplier isRecovering;
   private volatile Activity activity = new Activity(State.SCANNING, null);
 
   private boolean isRunning;
@@ -77,6 +78,7 @@ final class VolumeScanner implements ScannedVolume, ScannerLoop.Handler, AutoClo
       DriveBundles bundles,
       Runnable onUnavailable) {
     this.onUnavailable = onUnavailable;
+    this.isRecovering = isRecovering;
     this.attachment = attachment;
     loop = new ScannerLoop(environment, "scan-" + attachment.volume(), this);
     dirtyPaths = new DirtyPaths(environment, () -> loop.post(() -> {}));
@@ -194,6 +196,12 @@ final class VolumeScanner implements ScannedVolume, ScannerLoop.Handler, AutoClo
 
   @Override
   public boolean isFileExcluded(VolumePath file) throws IOException {
+    // A restore may have undone a restriction of the options, which a peer is about to return.
+    if ((attachment.options().includesCredentials() || attachment.options().includesClutter())
+        && isRecovering.getAsBoolean()
+        && scheduler.getRules().isFileExcludedByDefault(attachment.root(), file)) {
+      throw new IOException("this device is catching up with its peers");
+    }
     boolean isSettled =
         (getState() == State.IDLE || getState() == State.READING_DATES)
             && isFullyWatched()

@@ -30,7 +30,7 @@ class MultipleHostsTest extends ScanTestBase {
     Id volume = attachFiles("a/one", "two").id();
     Map<String, Revision> before = laptop.listEntries();
     laptop.close();
-    TestDevice rejoined = createDevice("new-laptop");
+    TestDevice rejoined = createDevice("laptop");
     rejoined.faults.isReadOnly = isReadOnly;
     rejoined.receiveFrom(laptop);
 

@@ -2,9 +2,12 @@ package hometree.scan;
 
 import static hometree.testing.Waiting.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import hometree.model.ErrorCode;
+import hometree.model.HometreeException;
 import hometree.model.Id;
+import hometree.model.Revision;
 import hometree.scan.ignore.IgnoreOptions;
 import hometree.store.KeyValueStore;
 import java.io.IOException;
@@ -35,11 +38,14 @@ class RestoredAttachmentsTest extends ScanTestBase {
     writeFile(KEY_PATH, "replacement key");
     restoreLaptop(backup);
     laptop.rescan();
+    Revision key = laptop.findEntry(KEY_PATH);
 
     laptop.isRecovering = true;
+    assertThatThrownBy(() -> laptop.readText(key)).isInstanceOf(HometreeException.class);
     laptop.receiveFrom(nas);
     laptop.isRecovering = false;
 
+    assertThatThrownBy(() -> laptop.readText(key)).isInstanceOf(HometreeException.class);
     waitUntil(
         "the options are restricted",
         () -> laptop.volumes.listVolumes().getFirst().options().equals(restricted));

@@ -1,10 +1,16 @@
 package hometree.scan;
 
+import static hometree.testing.Waiting.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hometree.model.Body;
 import hometree.model.ErrorCode;
+import hometree.model.Fields;
 import hometree.model.Id;
+import hometree.model.RecordKey;
+import hometree.scan.volume.VolumeRegistrar;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -25,6 +31,70 @@ class VolumeAdoptionTest extends ScanTestBase {
 
     assertThat(nas.addVolume(copyDisk("new-disk"), "photos", false).id()).isEqualTo(volume);
     assertThat(nas.listIds()).isEqualTo(oldNas.listIds());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void equalRootUnderAnotherNameOnAnotherDeviceIsANewVolume(boolean isReadOnly) throws IOException {
+    laptop.faults.isReadOnly = isReadOnly;
+    Id original = attachFiles("photo").id();
+    TestDevice nas = createSyncedDevice("nas");
+
+    // A moved directory keeps its inode and birth time, as a clone of its disk does.
+    assertThat(nas.addVolume(unplugDisk(), "backup", false).id()).isNotEqualTo(original);
+  }
+
+  @Test
+  void reinstalledDeviceAdoptsItsBackupDespiteACopiedMarker() throws IOException {
+    attachFiles("photo");
+    Path backup = copyDisk("backup");
+    Path marker = backup.resolve(VolumeRegistrar.MARKER_FILE);
+    Files.delete(marker);
+    TestDevice oldNas = createSyncedDevice("nas-old");
+    Id volume = oldNas.addVolume(backup, "disk", false).id();
+    oldNas.close();
+    Files.write(marker, Files.readAllBytes(disk.resolve(VolumeRegistrar.MARKER_FILE)));
+    TestDevice nas = createDevice("nas");
+    nas.receiveFrom(oldNas);
+
+    assertThat(nas.addVolume(backup, "disk", false).id()).isEqualTo(volume);
+  }
+
+  @Test
+  void lateScansOfARetiredHostDoNotOutdateItsReplacement() throws IOException {
+    attachFiles("photo");
+    Path backup = copyDisk("backup");
+    TestDevice replacement = createSyncedDevice("replacement");
+    RecordKey retirement =
+        RecordKey.ofHousehold(Fields.RETIRED_PREFIX + laptop.replica.getDeviceId());
+    replacement.replica.write(transaction -> transaction.put(retirement, Body.ofText("")));
+    replacement.addVolume(backup, "disk", false);
+    for (int scanIndex = 0; scanIndex < 5; scanIndex++) {
+      writeFile("late-" + scanIndex, "");
+      laptop.rescan();
+    }
+
+    replacement.receiveFrom(laptop);
+
+    assertThat(replacement.rescan().state()).isEqualTo(VolumeStatus.State.IDLE);
+    assertThat(replacement.listEntries()).containsOnlyKeys("photo");
+  }
+
+  @Test
+  void restorationThatMissedAnOverlappingAdditionIsUndone() throws IOException {
+    Id removed = attachFiles("photo").id();
+    laptop.volumes.removeVolume("disk");
+    TestDevice nas = createSyncedDevice("nas");
+    laptop.addVolume(disk, "again", false);
+    RecordKey key = new RecordKey(removed, Fields.RETIRED);
+    long removalMillis = laptop.replica.getSnapshot().findWinner(key).timestamp();
+    waitUntil("the clock advances", () -> System.currentTimeMillis() > removalMillis);
+    nas.volumes.restoreVolume("disk");
+
+    laptop.receiveFrom(nas);
+    laptop.rescan();
+
+    assertThat(laptop.replica.getSnapshot().getHousehold().retiredVolumes()).containsOnly(removed);
   }
 
   @Test

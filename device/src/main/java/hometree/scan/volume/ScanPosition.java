@@ -8,9 +8,11 @@ import hometree.model.Fields;
 import hometree.model.Id;
 import hometree.model.RecordKey;
 import hometree.model.Revision;
+import hometree.model.Volume;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.regex.Pattern;
 
 /**
@@ -43,8 +45,20 @@ public record ScanPosition(long generation, long rootIdentity) implements Compar
     return revisions;
   }
 
+  /**
+   * Once an active host has a position, those of retired devices do not count: a later one is that
+   * of a disk which the host has replaced.
+   */
   public static ScanPosition findLatest(ReplicaSnapshot snapshot, Id volume) {
+    Set<DeviceId> retiredDevices = snapshot.getHousehold().retiredDevices();
+    Volume record = snapshot.getHousehold().volumes().get(volume);
+    boolean hasActiveHost =
+        record != null
+            && !retiredDevices.contains(record.host())
+            && snapshot.findRow(createKey(volume, record.host())) != RecordTable.NONE;
     return listRevisions(snapshot, volume).stream()
+        .filter(revision ->
+            !hasActiveHost || !retiredDevices.contains(snapshot.getAuthor(revision.id())))
         .map(revision -> revision.body().decodeText())
         .filter(text -> FORMAT.matcher(text).matches())
         .map(ScanPosition::parse)

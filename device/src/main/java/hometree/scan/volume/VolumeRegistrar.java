@@ -77,14 +77,17 @@ public final class VolumeRegistrar {
   public @Nullable Id findKnownVolume() throws IOException {
     Map<Id, Volume> volumes = listActiveVolumes(household);
     Marker marker = Marker.readFrom(fileSystem);
+    // A backup program may have replaced this directory's marker with that of its source.
+    for (Map.Entry<Id, Volume> volume : volumes.entrySet()) {
+      if (isSameName(volume.getValue().name(), requested.name())
+          && isOwnRoot(volume.getKey(), volume.getValue())) {
+        return volume.getKey();
+      }
+    }
     if (marker != null) {
       requireSynced(marker);
       Volume marked = volumes.get(marker.volume());
-      if (marked != null
-          && (marked.portable()
-              || isSameName(marked.name(), requested.name())
-              || household.retiredDevices().contains(marked.host())
-              || isSameRoot(ScanPosition.findLatest(snapshot, marker.volume())))) {
+      if (marked != null && (isTransferable(marked) || isOwnRoot(marker.volume(), marked))) {
         requireCurrentOrSameName(marker, marked);
         return marker.volume();
       }
@@ -92,7 +95,9 @@ public final class VolumeRegistrar {
     for (Map.Entry<Id, Volume> volume : volumes.entrySet()) {
       ScanPosition position = ScanPosition.findLatest(snapshot, volume.getKey());
       if (position.generation() == 0
-          && (isSameRoot(position) || isSameUnmarkedDisk(volume.getKey(), volume.getValue()))) {
+          && ((isSameRoot(position) && isTransferable(volume.getValue()))
+              || isOwnRoot(volume.getKey(), volume.getValue())
+              || isSameUnmarkedDisk(volume.getKey(), volume.getValue()))) {
         return volume.getKey();
       }
     }
@@ -135,6 +140,19 @@ public final class VolumeRegistrar {
     new Marker(attachment.volume(), new ScanPosition(1, root.identity()), device)
         .tryWriteTo(fileSystem);
     return attachment;
+  }
+
+  /** Returns whether the request may take {@code volume} from its host. */
+  private boolean isTransferable(Volume volume) {
+    return volume.portable()
+        || isSameName(volume.name(), requested.name())
+        || household.retiredDevices().contains(volume.host());
+  }
+
+  /** On another device an equal root proves nothing: a cloned disk or a snapshot has one too. */
+  private boolean isOwnRoot(Id id, Volume volume) {
+    return hasOrHadThisDevicesName(volume.host())
+        && isSameRoot(ScanPosition.findLatest(snapshot, id));
   }
 
   private boolean isSameRoot(ScanPosition position) {

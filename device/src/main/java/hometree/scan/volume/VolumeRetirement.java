@@ -5,6 +5,7 @@ import hometree.model.Body;
 import hometree.model.Fields;
 import hometree.model.Id;
 import hometree.model.RecordKey;
+import hometree.model.RecordState;
 import hometree.model.Revision;
 import hometree.model.Volume;
 import hometree.replica.Replica;
@@ -24,6 +25,19 @@ public final class VolumeRetirement {
 
   public static void restoreVolume(Replica replica, Id volume) {
     writeRecord(replica, volume, Body.ofText("").asDeleted());
+  }
+
+  /**
+   * Returns whether this device has removed {@code volume} for good, and no restoration saw that.
+   */
+  public static boolean hasOwnFinalRemoval(Replica replica, Id volume) {
+    ReplicaSnapshot snapshot = replica.getSnapshot();
+    RecordState state = snapshot.findState(new RecordKey(volume, Fields.RETIRED));
+    return state != null
+        && state.leaves().stream()
+            .anyMatch(leaf ->
+                leaf.body().equals(Body.ofText(""))
+                    && snapshot.getAuthor(leaf.id()).equals(replica.getDeviceId()));
   }
 
   public static Map<Id, Volume> listRestorableVolumes(ReplicaSnapshot snapshot) {
