@@ -6,10 +6,15 @@ interface Stores {
   /** Compressed JSON, by hash. */
   chunks: ArrayBuffer;
   outbox: Omit<QueuedEdit, "deliveryId"> & { deliveryId?: string };
-  pins: Pin & { queuedCount: number; pathIds?: string[] };
+  /** `syncMillis` is that of the manifest on which the pin was last planned completely. */
+  pins: Pin & { queuedCount: number; pathIds?: string[]; syncMillis?: number };
   /** Null records that a picture has no thumbnail. */
   files: { blob: Blob; headers: [string, string][] } | null;
 }
+
+type PinTarget = Pick<Pin, "path" | "thumbnails" | "entryId">;
+type PinDownload = { entry: Entry; operations: string[] };
+type FileVersion = Pick<StoredEntry, "id" | "revision" | "contentVersion">;
 
 /** The device's manifest, and in camel case the circumstances of its sync. */
 interface Manifest {
@@ -44,7 +49,7 @@ interface Run {
 }
 
 /** What a listing has of an entry's details. If `oversized`, they are only in `details_chunks`. */
-type Summary = Partial<Details> & { oversized?: boolean };
+type Summary = Partial<Details> & { oversized?: boolean; hidden?: boolean };
 
 interface ChunkColumns {
   runs: Run[];
@@ -58,6 +63,8 @@ interface ChunkColumns {
   devices: DictionaryColumn;
   ids: IdColumn;
   revisions: IdColumn;
+  /** Absent until the first sync after an upgrade. */
+  content_versions?: IdColumn;
   containers: IdColumn;
   sizes: number[];
   copy_counts: number[];
@@ -69,6 +76,8 @@ interface ChunkColumns {
 
 interface StoredEntry extends Entry {
   parentPath: string;
+  /** Absent if the device listed the entry. */
+  contentVersion?: string | null;
   /** The directory of an entry of a virtual folder. Absent if the device listed the entry. */
   containerId?: string | null;
   /** In `listedEntries`, the `syncMillis` of the manifest that was current for the listing. */

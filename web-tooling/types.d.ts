@@ -12,6 +12,7 @@ type RequestOptions = {
   body?: BodyInit;
   headers?: Record<string, string>;
   signal?: AbortSignal;
+  cache?: RequestCache;
 };
 /** Resolves to a successful response; rejects with an ApiError, or the abort reason of `signal`. */
 type Transport = (method: string, operation: string, options: RequestOptions) => Promise<Response>;
@@ -116,7 +117,12 @@ interface Details extends Entry {
   conflicts: FieldRevision[];
   history: FieldRevision[];
   taken_source?: "metadata" | "sidecar" | "name" | "modified";
-  annotated_copies: { id: string; tags: string[]; attributes: Record<string, string> }[];
+  annotated_copies: {
+    id: string;
+    path: string;
+    tags: string[];
+    attributes: Record<string, string>;
+  }[];
   rule?: string;
   group_by?: string[];
 }
@@ -175,6 +181,8 @@ interface Usage extends Page<Entry & { byte_count: number; file_count: number }>
 }
 
 interface PinReport {
+  /** On a phone: whether a pin has not been compared with the current tree yet. */
+  isChecking?: boolean;
   ready: boolean;
   total_bytes: number;
   missing_bytes: number;
@@ -183,6 +191,9 @@ interface PinReport {
 }
 
 interface Pin {
+  /** On a phone: the pinned entry, and where a limited phone lists it if not at `path`. */
+  entryId?: string;
+  listedPath?: string;
   thumbnails: boolean;
   path: string;
   ready: boolean;

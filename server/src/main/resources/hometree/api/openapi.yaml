@@ -894,6 +894,14 @@ paths:
       responses:
         "200": { description: The edit is durable, content: { application/json: { schema: { type: object, properties: { duplicate: { type: boolean } } } } } }
         default: { $ref: "#/components/responses/Problem" }
+  /v1/offline/http-cache:
+    delete:
+      summary: Make the calling browser clear its HTTP cache of this origin, as a revoked page does
+      security: []
+      x-always-answers: true
+      responses:
+        "200": { description: "Has `Clear-Site-Data`", content: { application/json: {} } }
+        default: { $ref: "#/components/responses/Problem" }
   /service-worker.js:
     get:
       summary: The web page's service worker

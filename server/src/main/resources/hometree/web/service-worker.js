@@ -29,6 +29,9 @@ async function installRelease() {
 }
 
 async function activateRelease() {
-  for (const name of await caches.keys()) if (name !== cacheName) await caches.delete(name);
+  // The caches of other scopes belong to other pairings, of which one may be the current one.
+  for (const name of await caches.keys()) {
+    if (name.startsWith(`${scope} `) && name !== cacheName) await caches.delete(name);
+  }
   await worker.clients.claim();
 }

@@ -6,6 +6,7 @@ import static hometree.tree.view.EntrySource.ITERATION_BATCH_ROWS;
 import hometree.model.Id;
 import hometree.tree.Entry;
 import hometree.tree.EntryDetails;
+import hometree.tree.EntryType;
 import hometree.tree.PageRequest;
 import hometree.tree.SortKey;
 import hometree.tree.TreeReader;
@@ -61,19 +62,27 @@ public final class TreeWalker {
    */
   public record Segment(Span span, Header header, int cost, Supplier<List<Entry>> reader) {}
 
-  private record PendingListing(String path, Location location) {}
+  /** {@code isLinked}: a directory whose {@code path} leads through a virtual folder. */
+  private record PendingListing(String path, Location location, boolean isLinked) {}
 
   final TreeState state;
   private final TreeReader reader;
   private final Function<Location, @Nullable Contents> findContents;
   private final IntPredicate isRowVisible;
+  private final boolean visitsLinkedDirectories;
   final RoaringBitmap annotatedRows = new RoaringBitmap();
 
+  /**
+   * {@code visitsLinkedDirectories} repeats the listings of a virtual folder's directories below
+   * that folder, for a view that may lack their canonical paths.
+   */
   public TreeWalker(
       TreeState state,
       TreeReader reader,
       Function<Location, @Nullable Contents> findContents,
-      IntPredicate isRowVisible) {
+      IntPredicate isRowVisible,
+      boolean visitsLinkedDirectories) {
+    this.visitsLinkedDirectories = visitsLinkedDirectories;
     this.isRowVisible = isRowVisible;
     this.state = state;
     this.reader = reader;
@@ -87,14 +96,12 @@ public final class TreeWalker {
     state.getCopyGroups().forEachGroupOf(annotatedRows.clone(), annotatedRows::add);
   }
 
-  /**
-   * Visits the entries of {@code spans}, which must be disjoint and in order. A linked directory's
-   * listing exists only at its canonical path.
-   */
+  /** Visits the entries of {@code spans}, which must be disjoint and in order. */
   public void visitSpans(List<Span> spans, Consumer<Segment> visitor) {
     Deque<Span> remainingSpans = new ArrayDeque<>(spans);
     Deque<PendingListing> stack = new ArrayDeque<>();
-    stack.push(new PendingListing(TreePaths.ROOT, new Location.OfFolder(state.folders.root)));
+    stack.push(
+        new PendingListing(TreePaths.ROOT, new Location.OfFolder(state.folders.root), false));
     while (!stack.isEmpty() && !remainingSpans.isEmpty()) {
       Span span = remainingSpans.getFirst();
       String path = stack.getFirst().path();
@@ -107,7 +114,12 @@ public final class TreeWalker {
           || Position.comparePaths(span.start().path(), Position.getSubtreeEnd(path)) < 0) {
         visitListing(listing, remainingSpans, visitor).stream()
             .sorted(Comparator.comparing(Location::name).reversed())
-            .map(child -> new PendingListing(TreePaths.joinPath(path, child.name()), child))
+            .map(child ->
+                new PendingListing(
+                    TreePaths.joinPath(path, child.name()),
+                    child,
+                    listing.isLinked()
+                        || (child instanceof Location.OfRow row && row.isInFolder())))
             .forEachOrdered(stack::push);
       }
     }
@@ -125,9 +137,19 @@ public final class TreeWalker {
         EntryKey.ofName(header.path(), entry.isDirectory(), name), offset);
   }
 
-  /** Returns the details that the ID of {@code entry} has, or null if it has no record. */
+  /**
+   * Returns the details that the ID of {@code entry} has, or null if it has no record. They name
+   * the annotated copies if {@code entry} has a count of copies.
+   */
   public @Nullable EntryDetails findDetails(Entry entry) {
-    return reader.findDetails(entry.withCopyCount(0));
+    return entry.copyCount() > 1 && hasAnnotatedCopy(entry)
+        ? reader.statById(entry.id())
+        : reader.findDetails(entry.withCopyCount(0));
+  }
+
+  /** Returns whether the own {@code hidden} attribute of the disk entry {@code id} is true. */
+  public boolean isHidden(Id id) {
+    return state.annotations.getHiddenRecords().contains(state.table.findRecord(id));
   }
 
   /** Visits at least the IDs that have {@link #findAnnotations}. */
@@ -144,7 +166,10 @@ public final class TreeWalker {
   public @Nullable EntryDetails findAnnotations(Id id) {
     int row = findDiskRow(id);
     return annotatedRows.contains(row) && isRowVisible.test(row)
-        ? findDetails(new EntryFactory(state).createEntry(new Location.OfRow("", row, false)))
+        ? findDetails(
+            new EntryFactory(state)
+                .createEntry(new Location.OfRow("", row, false))
+                .withCopyCount(state.getCopyGroups().getCopyCount(row)))
         : null;
   }
 
@@ -183,6 +208,13 @@ public final class TreeWalker {
     return Objects.requireNonNull(findContents.apply(location));
   }
 
+  private boolean hasAnnotatedCopy(Entry entry) {
+    int row = entry.type() == EntryType.FILE ? findDiskRow(entry.recordId()) : NONE;
+    return row != NONE
+        && IntStream.of(state.getCopyGroups().getMembers(row))
+            .anyMatch(copy -> copy != row && state.getCopyGroups().isAnnotated(copy));
+  }
+
   private int findDiskRow(Id id) {
     int row = id.isNone() ? NONE : state.snapshot.findRow(state.table.findRecord(id));
     return row != NONE && state.table.getType(row).isDiskEntry() ? row : NONE;
@@ -200,11 +232,14 @@ public final class TreeWalker {
             pending.path(),
             contents.getSize(),
             children.size() + directoryRows.length,
-            listing == null || listing.isDirectory());
-    if (listing != null && header.isCanonical() && directoryRows.length > 0) {
-      String[] names = contents.getNames(listing).getUniqueNames(directoryRows);
+            !pending.isLinked() && (listing == null || listing.isDirectory()));
+    if (listing != null
+        && (header.isCanonical() || visitsLinkedDirectories)
+        && directoryRows.length > 0) {
+      String[] names =
+          contents.getNames(listing).getUniqueNames(listing.getNameRows(directoryRows));
       for (int index = 0; index < names.length; index++) {
-        children.add(new Location.OfRow(names[index], directoryRows[index], false));
+        children.add(listing.createChild(pending.location(), names[index], directoryRows[index]));
       }
     }
     for (Span span : spans) {

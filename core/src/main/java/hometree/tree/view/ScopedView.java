@@ -87,7 +87,7 @@ final class ScopedView extends AbstractView {
 
   @Override
   public TreeWalker createWalker() {
-    return new TreeWalker(state, this, this::findContents, scope.rows::contains);
+    return new TreeWalker(state, this, this::findContents, scope.rows::contains, true);
   }
 
   @Override

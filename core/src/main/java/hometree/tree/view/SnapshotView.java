@@ -88,7 +88,8 @@ public final class SnapshotView extends AbstractView implements TreeView {
 
   @Override
   public TreeWalker createWalker() {
-    return new TreeWalker(state, this, new Navigator(state, false)::findContents, state::isShown);
+    return new TreeWalker(
+        state, this, new Navigator(state, false)::findContents, state::isShown, false);
   }
 
   @Override

@@ -81,6 +81,18 @@ abstract class PairedPhoneFixture {
     browser.waitForText(".details-content:not([inert]) h2", path.substring(separator + 1));
   }
 
+  void pinEntry(String path) {
+    selectEntry(path);
+    browser.clickElement(".details button", "Keep offline");
+    browser.waitForText(".details", "Unpin");
+    waitUntilReady();
+  }
+
+  void waitUntilReady() {
+    browser.openPage("pins");
+    browser.waitForText("#readiness", "Ready for your trip");
+  }
+
   void assertPreview(String path, String expectedText) {
     selectEntry(path);
     browser.typeKeys("#entries", Keys.ENTER);

@@ -76,7 +76,7 @@ public final class RequestGuard {
               : "the token is missing or wrong; send \"Authorization: Bearer\" with the token from"
                   + " api.json, or run \"hometree open\" to sign a browser in",
           "WWW-Authenticate",
-          isWebDav ? "Basic realm=\"hometree\", charset=\"UTF-8\"" : "Bearer");
+          isWebDav ? "Basic realm=\"hometree\", charset=\"UTF-8\"" : createChallenge(request));
     }
     // Browsers omit Origin when another page embeds an image, but they do send this header.
     String site = request.getHeaders().get("Sec-Fetch-Site");
@@ -93,6 +93,17 @@ public final class RequestGuard {
     }
     GrantPolicy.authorizeRoute(credential.grant(), route);
     return credential.grant();
+  }
+
+  /** Tells a page whose token was revoked from one that has only lost its cookie; see RFC 6750. */
+  private String createChallenge(Request request) {
+    String path = String.valueOf(request.getHttpURI().getPath());
+    String browserPath = path.substring(0, path.length() - getRoutePath(request).length()) + "/";
+    boolean isRevoked =
+        browserPath.startsWith(Credential.BROWSER_PATH_PREFIX)
+            && credentials.get().stream()
+                .noneMatch(known -> Credential.isSameSecret(browserPath, known.getBrowserPath()));
+    return isRevoked ? "Bearer error=\"invalid_token\"" : "Bearer";
   }
 
   private Credential authenticateClient(Request request, boolean allowsBasic) {

@@ -54,17 +54,27 @@ final class DetailsEncoder {
     if (!walker.isAnnotated(entry.recordId())) {
       return "";
     }
-    if (oversizedIds.contains(entry.recordId())) {
-      return "{\"oversized\":true}";
-    }
-    EntryDetails details = walker.findDetails(entry);
-    return details == null
-        ? ""
-        : encodeText(json -> {
-          writeSummary(json, details);
-          Json.writeObjects(
-              json, "annotated_copies", details.annotatedCopies(), DetailsEncoder::writeSummary);
-        });
+    return encodeText(json -> {
+      if (walker.isHidden(entry.recordId())) {
+        json.writeBooleanField("hidden", true);
+      }
+      if (oversizedIds.contains(entry.recordId())) {
+        json.writeBooleanField("oversized", true);
+        return;
+      }
+      EntryDetails details = walker.findDetails(entry);
+      if (details != null) {
+        writeSummary(json, details);
+        Json.writeObjects(
+            json,
+            "annotated_copies",
+            details.annotatedCopies(),
+            (item, copy) -> {
+              item.writeStringField("id", copy.entry().id());
+              writeSummary(item, copy);
+            });
+      }
+    });
   }
 
   private void writeFolderDetails(JsonGenerator json, Entry entry) throws IOException {

@@ -40,6 +40,11 @@ final class EntryColumns {
         "revisions",
         mapEntries(
             entry -> entry.revision().equals(entry.recordId()) ? Id.NONE : entry.revision()));
+    writeIds(
+        json,
+        "content_versions",
+        mapEntries(entry ->
+            entry.contentVersion().equals(entry.revision()) ? Id.NONE : entry.contentVersion()));
     writeIds(json, "containers", exported.stream().map(ExportedEntry::containerId).toList());
     writeNumbers(json, "sizes", Entry::size);
     writeNumbers(json, "copy_counts", Entry::copyCount);

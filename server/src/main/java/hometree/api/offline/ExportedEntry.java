@@ -36,7 +36,7 @@ record ExportedEntry(Entry entry, Id containerId, String detailsJson, String fol
       hashText(entry.name()), hashText(entry.device()),
       hashText(detailsJson), folderPath.hashCode()
     };
-    return combineHashes(0, values); // The revision determines the type, size and mtime.
+    return combineHashes(0, values); // The revision determines the other columns.
   }
 
   static long combineHashes(long seed, long[] values) {

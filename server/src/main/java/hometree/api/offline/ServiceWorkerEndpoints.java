@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Serves the service worker with the names and the digest of the page's files, so that browsers
- * install each release as a whole.
+ * install each release as a whole, and lets a revoked page clear its browser's HTTP cache.
  */
 public final class ServiceWorkerEndpoints implements Endpoints {
   private static final String FILE_NAME = "service-worker.js";
@@ -36,7 +36,16 @@ public final class ServiceWorkerEndpoints implements Endpoints {
     return List.of(
         Route.of("GET", "/" + FILE_NAME, this::sendScript)
             .withRequiredRole(Route.Role.ANONYMOUS)
+            .withoutSessionCheck(),
+        Route.of("DELETE", "/v1/offline/http-cache", ServiceWorkerEndpoints::clearHttpCache)
+            .withRequiredRole(Route.Role.ANONYMOUS)
             .withoutSessionCheck());
+  }
+
+  /** This is not a header of the 401 itself, because a browser may delay the response for long. */
+  private static void clearHttpCache(Exchange exchange) throws IOException {
+    exchange.getResponseHeaders().put("Clear-Site-Data", "\"cache\"");
+    exchange.sendJson(_ -> {});
   }
 
   private void sendScript(Exchange exchange) throws IOException {

@@ -1,6 +1,7 @@
 // Sends API requests and carries the session token from each response to the next request.
 export const SESSION_HEADER = "Hometree-Session";
-const SESSION_STORAGE_KEY = `session:${location.pathname}`;
+const SESSION_KEY_PREFIX = "session:";
+const SESSION_STORAGE_KEY = SESSION_KEY_PREFIX + location.pathname;
 /** Only the LAN listener has TLS. */
 export const IS_PAIRED = location.protocol === "https:";
 /** A phone's session lasts as long as its stored tree. */
@@ -78,13 +79,20 @@ export function getSessionToken() {
   return tokenStorage.getItem(SESSION_STORAGE_KEY);
 }
 
+/** Returns the paths of this origin's pages that have been signed in. */
+export function listSessionPaths() {
+  return Object.keys(tokenStorage)
+    .filter((key) => key.startsWith(SESSION_KEY_PREFIX))
+    .map((key) => key.slice(SESSION_KEY_PREFIX.length));
+}
+
 /** @type {Transport} */
 export function sendRequest(method, operation, options) {
   return transport(method, operation, options);
 }
 
 /** @type {Transport} */
-export async function sendToDevice(method, operation, { query, body, headers, signal }) {
+export async function sendToDevice(method, operation, { query, body, headers, signal, cache }) {
   const sentToken = headers?.[SESSION_HEADER] ?? getSessionToken();
   let response;
   try {
@@ -93,7 +101,7 @@ export async function sendToDevice(method, operation, { query, body, headers, si
       body,
       signal,
       // A browser's cache shortens a range to the length of the version that it holds.
-      cache: headers?.Range ? "no-store" : "default",
+      cache: headers?.Range ? "no-store" : cache,
       headers: sentToken ? { ...headers, [SESSION_HEADER]: sentToken } : headers,
     });
   } catch {

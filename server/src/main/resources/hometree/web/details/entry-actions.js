@@ -1,4 +1,4 @@
-import { sendJson } from "../core/api.js";
+import { IS_PAIRED, sendJson } from "../core/api.js";
 import { DEVICES_PATH, isWithin } from "../core/paths.js";
 import { buildLink } from "../core/router.js";
 import { confirmDeleteFolder, openLinkDialog, openMoveDialog } from "../folders/folder-actions.js";
@@ -88,14 +88,18 @@ export function createEntryActions(details, pins) {
  * @param {Details} details
  * @param {PinReport} report
  */
-function createPinButtons({ path, type }, { pins }) {
-  const pin = pins.find((pin) => pin.path === path);
+function createPinButtons({ id, path, type }, { pins }) {
+  const pin = pins.find((pin) => pin.path === path || (pin.listedPath && pin.entryId === id));
   const addPin = async (/** @type {boolean} */ thumbnails) => {
-    await sendJson("PUT", "pins", { path, thumbnails });
+    await sendJson("PUT", "pins", {
+      path: pin?.path ?? path,
+      thumbnails,
+      id: IS_PAIRED ? id : undefined,
+    });
     showToast("Pinned. “Offline” shows when it is ready.");
   };
   const removePin = async () => {
-    await sendJson("DELETE", "pins", { path });
+    await sendJson("DELETE", "pins", { path: pin?.path });
     showToast("Unpinned");
   };
   return [

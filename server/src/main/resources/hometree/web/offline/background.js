@@ -2,12 +2,14 @@
 import { getSessionToken, setTransport } from "../core/api.js";
 import { liveState, subscribe } from "../core/live.js";
 import { coalesceCalls, sleep } from "../core/tasks.js";
-import { listStoreNames, readValues, runTransaction } from "./database.js";
+import { readValues } from "./database.js";
 import { deliverEdits, isPending, readEdits } from "./outbox.js";
 import { syncPins } from "./phone-pins.js";
+import { pinState } from "./pin-store.js";
 import { registerServiceWorker } from "./registration.js";
+import { deleteDataIfRevoked } from "./revocation.js";
 import { routeRequest } from "./transport.js";
-import { deleteManifest, loadManifest, syncTree } from "./tree-sync.js";
+import { loadManifest, syncTree } from "./tree-sync.js";
 
 const RETRY_DELAY_MILLIS = 3000;
 const PIN_RETRY_DELAY_MILLIS = 30_000;
@@ -23,6 +25,8 @@ export const phoneState = {
 /** Counts changes of the tree, and reconnections, after which the pairing's folders may differ. */
 let changeCount = 0;
 let syncedChangeCount = -1;
+/** Counts the reconnections and the returns to the page, before which changes went unnoticed. */
+let resumeCount = 0;
 let lastDerivationMillis = 0;
 let lastPinSync = { key: "", millis: 0 };
 
@@ -36,7 +40,13 @@ export function startOfflineSupport() {
   scheduleTask("edits", async () => liveState.errorCode || deliverEdits());
   subscribe("records", () => changeCount++);
   subscribe("records", scheduleTask("tree", updateTree));
-  scheduleTask("pins", updatePins);
+  subscribe("change", scheduleTask("pins", updatePins));
+  const requireSync = () => {
+    resumeCount++;
+    pinState.isTreeCurrent = false;
+  };
+  subscribe("connection", requireSync);
+  document.addEventListener("visibilitychange", requireSync);
 }
 
 /**
@@ -61,14 +71,7 @@ function scheduleTask(name, task) {
 }
 
 async function refreshState() {
-  if (liveState.errorCode === "unauthorized") {
-    // The phone was unpaired. Its edits exist nowhere else, and are delivered if it pairs again.
-    await deleteManifest();
-    for (const name of await listStoreNames()) {
-      if (name !== "outbox" && name !== "state")
-        await runTransaction(name, "readwrite", (store) => store.clear());
-    }
-  }
+  if (liveState.errorCode === "unauthorized") await deleteDataIfRevoked();
   const edits = await readEdits();
   phoneState.pendingCount = edits.filter(isPending).length;
   phoneState.refusedCount = edits.filter((edit) => edit.error).length;
@@ -83,9 +86,11 @@ async function updateTree() {
   if (!status || errorCode) return;
   const startCount = changeCount;
   const isCurrent = (await loadManifest())?.sessionToken === getSessionToken();
-  if (isCurrent && syncedChangeCount === startCount) return;
+  if (isCurrent && pinState.isTreeCurrent && syncedChangeCount === startCount) return;
+  const startResumeCount = resumeCount;
   const derivationMillis = await syncTree();
   syncedChangeCount = startCount;
+  pinState.isTreeCurrent = resumeCount === startResumeCount;
   // A phone must not keep the device busy all the time, but one slow sync needs no pause.
   await sleep(Math.min(derivationMillis, lastDerivationMillis));
   lastDerivationMillis = derivationMillis;
@@ -93,11 +98,14 @@ async function updateTree() {
 
 async function updatePins() {
   const manifest = await loadManifest();
-  if (!manifest || !liveState.status || liveState.errorCode) return;
+  if (!manifest) return;
+  const isOnline = liveState.status !== null && !liveState.errorCode;
   const pins = await readValues("pins");
-  const key = JSON.stringify([manifest.syncMillis, pins.map((pin) => [pin.path, pin.thumbnails])]);
-  const isRetryDue = performance.now() - lastPinSync.millis > PIN_RETRY_DELAY_MILLIS;
-  if (key === lastPinSync.key && (!isRetryDue || pins.every((pin) => pin.ready))) return;
-  await syncPins(manifest);
+  const targets = pins.map((pin) => [pin.path, pin.thumbnails]);
+  const key = JSON.stringify([manifest.syncMillis, isOnline, targets]);
+  const isRetryDue = isOnline && performance.now() - lastPinSync.millis > PIN_RETRY_DELAY_MILLIS;
+  const isDue = pins.some((pin) => (isRetryDue ? !pin.ready : !pin.syncMillis && !pin.problem));
+  if (key === lastPinSync.key && !isDue) return;
+  await syncPins(isOnline);
   lastPinSync = { key, millis: performance.now() };
 }

@@ -1,7 +1,5 @@
 // The phone's IndexedDB database. `Stores` in offline-types.d.ts describes its object stores.
 const STORE_NAMES = /** @type {const} */ (["state", "chunks", "outbox", "pins", "files"]);
-/** What these hold cannot be loaded again, or must not return to an older value. */
-const DURABLE_STORE_NAMES = ["state", "outbox", "pins"];
 
 let connection = /** @type {Promise<IDBDatabase> | null} */ (null);
 
@@ -37,8 +35,8 @@ export async function listStoreNames() {
  * @returns {Promise<Result>}
  */
 export async function runTransaction(name, mode, action) {
-  const durability = DURABLE_STORE_NAMES.includes(name) ? "strict" : "relaxed";
-  const transaction = (await openDatabase()).transaction(name, mode, { durability });
+  // A relaxed transaction does not sync large values, yet a later strict one makes its keys durable.
+  const transaction = (await openDatabase()).transaction(name, mode, { durability: "strict" });
   const result = action(transaction.objectStore(name));
   return new Promise((resolve, reject) => {
     transaction.oncomplete = () => resolve(result);

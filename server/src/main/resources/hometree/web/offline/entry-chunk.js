@@ -55,6 +55,12 @@ export class EntryChunk {
     return part.details[row]?.id ?? getId(part.ids, row);
   }
 
+  /** @param {number} index */
+  isHidden(index) {
+    const { part, row } = this.#locateEntry(index);
+    return part.details[row]?.hidden === true;
+  }
+
   /**
    * @param {number} index
    * @param {string} sort `size`, `modified` or `taken`
@@ -75,6 +81,7 @@ export class EntryChunk {
     const type = /** @type {Entry["type"]} */ (getValue(part.types, row));
     const findId = (/** @type {IdColumn} */ column) =>
       getId(column, row) === NO_ID ? null : getId(column, row);
+    const revision = findId(part.revisions) ?? findId(part.ids);
     return {
       id: this.getEntryId(index),
       name: this.getName(index),
@@ -85,7 +92,8 @@ export class EntryChunk {
       size: this.getSortValue(index, "size"),
       modified: `${formatSeconds(this.getSortValue(index, "modified"))}Z`,
       taken: type === "directory" ? null : formatSeconds(this.getSortValue(index, "taken")),
-      revision: findId(part.revisions) ?? findId(part.ids),
+      revision,
+      contentVersion: (part.content_versions && findId(part.content_versions)) ?? revision,
       device: getValue(part.devices, row) || null,
       availability: "offline",
       copy_count: part.copy_counts[row] || undefined,
@@ -107,8 +115,8 @@ export class EntryChunk {
  */
 function expandColumns(part) {
   if (part.isExpanded) return;
-  const { ids, revisions, containers, modified } = part;
-  for (const column of [ids?.sequences, revisions?.sequences, containers?.sequences, modified]) {
+  const idColumns = [part.ids, part.revisions, part.content_versions, part.containers];
+  for (const column of [...idColumns.map((ids) => ids?.sequences), part.modified]) {
     let sum = 0;
     column?.forEach((delta, row) => (column[row] = sum += delta));
   }

@@ -11,6 +11,29 @@ export function wrapEntries(entries) {
 }
 
 /**
+ * @param {EntryRows} rows
+ * @param {number[]} omittedIndexes in ascending order
+ * @returns {EntryRows}
+ */
+export function omitRows(rows, omittedIndexes) {
+  const omitted = new Set(omittedIndexes);
+  const getSourceIndex = (/** @type {number} */ index) =>
+    omittedIndexes.reduce((result, other) => result + Number(other <= result), index);
+  return {
+    count: rows.count - omitted.size,
+    readEntries: async (start, end) => {
+      const sourceStart = getSourceIndex(start);
+      const entries = await rows.readEntries(sourceStart, getSourceIndex(end));
+      return entries.filter((_, index) => !omitted.has(sourceStart + index));
+    },
+    findIndex: async (id) => {
+      const index = await rows.findIndex(id);
+      return index - omittedIndexes.filter((other) => other < index).length;
+    },
+  };
+}
+
+/**
  * Resolves to the distance that the first of `anchors` has moved.
  * @param {EntryRows} rows
  * @param {string} anchors

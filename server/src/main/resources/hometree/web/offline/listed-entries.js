@@ -1,3 +1,5 @@
+import { getParentPath } from "../core/paths.js";
+
 const MAX_LISTED_ENTRIES = 30_000;
 
 /**
@@ -18,5 +20,20 @@ export function rememberEntries(entries, manifest) {
   for (const id of listedEntries.keys()) {
     if (listedEntries.size <= MAX_LISTED_ENTRIES) break;
     listedEntries.delete(id);
+  }
+}
+
+/**
+ * Keeps the paths of the copies that `details` names, because an edit may extend to them.
+ * @param {Details} details
+ */
+export function rememberCopies(details) {
+  for (const { id, path } of details.annotated_copies) {
+    const known = listedEntries.get(id);
+    const parentPath = getParentPath(path);
+    listedEntries.set(id, {
+      ...(known ?? { ...details, id, parentPath, syncMillis: undefined }),
+      path,
+    });
   }
 }

@@ -4,7 +4,7 @@ import { getBaseName, getParentPath, joinPath, normalizePath } from "../core/pat
 import { getRating, getTags, scopeDetails } from "../details/entry-edits.js";
 import { findTableValue } from "./chunks.js";
 import { findAnchorShift, wrapEntries } from "./entry-rows.js";
-import { listedEntries, rememberEntries } from "./listed-entries.js";
+import { listedEntries, rememberCopies, rememberEntries } from "./listed-entries.js";
 import { searchNames } from "./name-search.js";
 import { applyQueuedEdits, readEdits, selectLaterEdits } from "./outbox.js";
 import { checkStoredContent } from "./stored-files.js";
@@ -72,6 +72,7 @@ export class LocalView {
       path: await loadCanonicalPath(this.#manifest, entry),
     });
     rememberEntries([{ ...entry, path: details.path }], this.#manifest);
+    rememberCopies(details);
     await setAvailability([details]);
     return details;
   }

@@ -132,6 +132,13 @@ export function applyQueuedEdits(original, edits) {
     ...original,
     attributes: { ...original.attributes },
     attribute_revisions: { ...original.attribute_revisions },
+    annotated_copies: original.annotated_copies.map((copy) => {
+      const { tags, attributes } = applyQueuedEdits(
+        { ...original, ...copy, annotated_copies: [] },
+        edits,
+      );
+      return { ...copy, tags, attributes };
+    }),
   };
   for (const edit of edits.filter(({ request }) => request.id === details.id)) {
     const {

@@ -2,34 +2,96 @@
 import { readValues, runTransaction } from "./database.js";
 
 /**
+ * Returns the key under which a download of `entry` is stored.
  * @param {string} operation `content` or `thumbnail`
- * @param {Pick<Entry, "id" | "revision">} entry
+ * @param {FileVersion} entry
  */
 export function getFileKey(operation, { id, revision }) {
   return `${operation} ${id} ${revision}`;
 }
 
 /**
+ * Returns the part of `key` that all revisions of its file share.
+ * @param {string} key
+ */
+export function getKeyPrefix(key) {
+  return key.slice(0, key.lastIndexOf(" ") + 1);
+}
+
+/** @param {string} key */
+function createRevisionRange(key) {
+  return IDBKeyRange.bound(getKeyPrefix(key), `${getKeyPrefix(key)}\uffff`);
+}
+
+/**
+ * Stores `file`, and in the same transaction deletes its other revisions.
+ * @param {string} key
+ * @param {Stores["files"]} file
+ */
+export function replaceFile(key, file) {
+  return runTransaction("files", "readwrite", (store) => {
+    store.delete(createRevisionRange(key));
+    store.put(file, key);
+  });
+}
+
+/**
+ * Resolves, for each entry, to the key of a stored file with its content version, or to undefined.
+ * A rename changes the revision but not that version, with which every entity tag begins.
+ * @param {string} operation
+ * @param {FileVersion[]} entries
+ */
+export async function findFileKeys(operation, entries) {
+  const lookups = await runTransaction("files", "readonly", (store) =>
+    entries.map((entry) => {
+      const range = createRevisionRange(getFileKey(operation, entry));
+      return { entry, keys: store.getAllKeys(range), files: store.getAll(range) };
+    }),
+  );
+  return lookups.map(({ entry, keys, files }) =>
+    keys.result.map(String).find((key, index) => {
+      const entityTag = new Headers(files.result[index]?.headers).get("ETag") ?? "";
+      const version = /[0-9a-f]{16}-\d+/.exec(entityTag)?.[0];
+      return key === getFileKey(operation, entry) || (version && version === entry.contentVersion);
+    }),
+  );
+}
+
+/**
  * Resolves to whether the content of each entry is stored.
- * @param {Entry[]} entries
+ * @param {FileVersion[]} entries
  */
 export async function checkStoredContent(entries) {
   const firstKeys = await runTransaction("files", "readonly", (store) => store.getAllKeys(null, 1));
   if (firstKeys.result.length === 0) return entries.map(() => false);
-  const requests = await runTransaction("files", "readonly", (store) =>
-    entries.map((entry) => store.count(getFileKey("content", entry))),
-  );
-  return requests.map((request) => request.result > 0);
+  return (await findFileKeys("content", entries)).map(Boolean);
+}
+
+/**
+ * Resolves to whether the file `key` has fewer bytes than its record says.
+ * @param {string} key
+ */
+export async function isFileTruncated(key) {
+  const [file] = await readValues("files", key);
+  if (!file || file.blob.size === 0) return false;
+  return file.blob
+    .slice(-1)
+    .arrayBuffer()
+    .then(
+      (bytes) => bytes.byteLength === 0,
+      () => true,
+    );
 }
 
 /**
  * Resolves to a response with the device's headers, which include its sandbox policy, or to null.
  * @param {string} operation
- * @param {Pick<Entry, "id" | "revision">} entry
+ * @param {FileVersion} entry
  * @param {string | null} [range] a `Range` header
  */
 export async function findStoredFile(operation, entry, range) {
-  const [file] = await readValues("files", getFileKey(operation, entry));
+  const [key] = await findFileKeys(operation, [entry]);
+  const [file] = key ? await readValues("files", key) : [];
   if (!file) return null;
   const headers = new Headers(file.headers);
   const [, first, last] = /^bytes=(\d+)-(\d*)$/.exec(range ?? "") ?? [];

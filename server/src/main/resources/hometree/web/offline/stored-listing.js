@@ -4,15 +4,20 @@ import { getBaseName, getParentPath, joinPath } from "../core/paths.js";
 import { scanChunks } from "./chunk-scan.js";
 import { findTableValue, readChunk } from "./chunks.js";
 import { EntryChunk } from "./entry-chunk.js";
+import { omitRows } from "./entry-rows.js";
 import { PackedOrder } from "./packed-order.js";
 
 const MAX_CHUNKS_WITHOUT_WORKERS = 2;
 
 /** Sorting by size or date reads every chunk of a listing, so the last such order is kept. */
 let recentOrder = { key: "", positions: new PackedOrder(0) };
+/** Likewise for the positions of hidden entries. */
+let recentHidden = { key: "", positions: /** @type {Set<number>} */ (new Set()) };
 
 /** A position is an index in the stored order: directories by name, then files by name. */
-class StoredListing {
+export class StoredListing {
+  /** True for a directory that was reached through a virtual folder. */
+  omitsHidden = false;
   #references;
   #directoryCount;
 
@@ -32,7 +37,9 @@ class StoredListing {
   async *iterateEntries() {
     for (const reference of this.#references) {
       const { chunk, start, end } = await this.#readSlice(reference);
-      for (let index = start; index < end; index++) yield chunk.decodeEntry(index, this.path);
+      for (let index = start; index < end; index++) {
+        if (!(this.omitsHidden && chunk.isHidden(index))) yield chunk.decodeEntry(index, this.path);
+      }
     }
   }
 
@@ -41,7 +48,7 @@ class StoredListing {
     for (const reference of this.#references) {
       const { chunk, start, end } = await this.#readSlice(reference);
       for (let index = start; index < end; index++) {
-        if (isMatch(chunk, index))
+        if (isMatch(chunk, index) && !(this.omitsHidden && chunk.isHidden(index)))
           return {
             entry: chunk.decodeEntry(index, this.path),
             position: reference.offset + index - start,
@@ -70,7 +77,8 @@ class StoredListing {
         : index;
     const getPosition = (/** @type {number} */ index) =>
       sorted?.getPosition(orientIndex(index)) ?? orientIndex(index);
-    return {
+    /** @type {EntryRows} */
+    const rows = {
       count: this.count,
       readEntries: (start, end) =>
         this.#readPositions(
@@ -83,6 +91,26 @@ class StoredListing {
         return match ? orientIndex(sorted?.findIndex(match.position) ?? match.position) : -1;
       },
     };
+    const hiddenPositions = this.omitsHidden ? await this.#findHiddenPositions() : new Set();
+    const hiddenIndexes = [];
+    for (let index = 0; hiddenIndexes.length < hiddenPositions.size; index++) {
+      if (hiddenPositions.has(getPosition(index))) hiddenIndexes.push(index);
+    }
+    return omitRows(rows, hiddenIndexes);
+  }
+
+  async #findHiddenPositions() {
+    const key = JSON.stringify(this.#references);
+    if (recentHidden.key === key) return recentHidden.positions;
+    const positions = new Set();
+    for (const reference of this.#references) {
+      const { chunk, start, end } = await this.#readSlice(reference);
+      for (let index = start; index < end; index++) {
+        if (chunk.isHidden(index)) positions.add(reference.offset + index - start);
+      }
+    }
+    recentHidden = { key, positions };
+    return positions;
   }
 
   /** @param {string} sort */
@@ -175,13 +203,38 @@ async function findListing({ entry_chunks: references }, path) {
  */
 export async function openListing(manifest, path) {
   const listing = await findListing(manifest, path);
-  if (listing) return listing;
-  const canonicalPath =
-    path === "/" ? path : await loadCanonicalPath(manifest, await resolvePath(manifest, path));
-  return (
-    (await findListing(manifest, canonicalPath)) ??
-    new StoredListing(canonicalPath, [], { count: 0 })
-  );
+  if (listing || path === "/") return listing ?? new StoredListing(path, [], { count: 0 });
+  const parent = await openListing(manifest, getParentPath(path));
+  return openChildListing(manifest, parent, await resolveChild(parent, path));
+}
+
+/**
+ * A directory in a virtual folder is stored at its canonical path, except for a limited phone.
+ * @param {Manifest} manifest
+ * @param {StoredListing} parent
+ * @param {StoredEntry} entry of `parent`
+ */
+export async function openChildListing(manifest, parent, entry) {
+  const path = joinPath(parent.path, entry.name);
+  let listing = await findListing(manifest, path);
+  if (listing) listing.omitsHidden = parent.omitsHidden;
+  else if (entry.containerId) {
+    listing = await findListing(manifest, await loadCanonicalPath(manifest, entry));
+    // A rule that lists a hidden directory has asked for hidden entries.
+    if (listing) listing.omitsHidden = !(await isPathHidden(manifest, listing.path));
+  }
+  return listing ?? new StoredListing(path, [], { count: 0 });
+}
+
+/**
+ * @param {Manifest} manifest
+ * @param {string} canonicalPath
+ */
+async function isPathHidden(manifest, canonicalPath) {
+  for (let path = canonicalPath; path !== "/"; path = getParentPath(path)) {
+    if ((await resolvePath(manifest, path)).details?.hidden) return true;
+  }
+  return false;
 }
 
 /**
@@ -189,13 +242,37 @@ export async function openListing(manifest, path) {
  * @param {string} path not the root
  */
 export async function resolvePath(manifest, path) {
-  const parent = await openListing(manifest, getParentPath(path));
+  return resolveChild(await openListing(manifest, getParentPath(path)), path);
+}
+
+/**
+ * @param {StoredListing} parent
+ * @param {string} path
+ */
+async function resolveChild(parent, path) {
   const name = getBaseName(path).toLowerCase();
   const match = await parent.findEntry(
     (chunk, index) => chunk.getName(index).toLowerCase() === name,
   );
   if (!match) throw new ApiError("not_found", `this phone's copy of the tree has no entry ${path}`);
   return match.entry;
+}
+
+/**
+ * Resolves to the entry `id` of any listing, or to null. Reads every chunk in the worst case.
+ * @param {Manifest} manifest
+ * @param {string} id
+ */
+export async function findListedEntry(manifest, id) {
+  for (const reference of manifest.entry_chunks) {
+    const chunk = await loadChunk(reference);
+    for (const { path, start, end } of chunk.runs) {
+      for (let index = start; index < end; index++) {
+        if (chunk.getEntryId(index) === id) return chunk.decodeEntry(index, path);
+      }
+    }
+  }
+  return null;
 }
 
 /**

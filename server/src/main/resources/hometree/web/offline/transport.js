@@ -4,7 +4,7 @@ import { sleep } from "../core/tasks.js";
 import { isStorageFull } from "./database.js";
 import { buildAnnotationRequest, convertWrite } from "./edit-requests.js";
 import { appendEdits, deliverEdits, isPending, readEdits, sendEdit } from "./outbox.js";
-import { answerPinRequest } from "./phone-pins.js";
+import { answerPinRequest } from "./pin-store.js";
 import {
   createOfflineError,
   readBeforeFirstSync,

@@ -4,7 +4,7 @@
 import { ApiError, SESSION_HEADER, hasErrorCode, sendToDevice } from "../core/api.js";
 import { liveState } from "../core/live.js";
 import { getParentPath, normalizePath } from "../core/paths.js";
-import { rememberEntries } from "./listed-entries.js";
+import { rememberCopies, rememberEntries } from "./listed-entries.js";
 import { openLocalView } from "./local-view.js";
 import { applyQueuedEdits, isPending, readEdits, selectLaterEdits } from "./outbox.js";
 import { findStoredFile } from "./stored-files.js";
@@ -61,7 +61,13 @@ export async function readOnline(manifest, operation, options) {
     const stored = await readLocally(operation, options).catch(() => null);
     if (stored) return Response.json(copyAvailability(json, await stored.json()));
   }
-  if (!isCovered) await syncTree();
+  try {
+    if (!isCovered) await syncTree();
+  } catch (error) {
+    // Full storage has deleted the snapshot. After any other failure, names can still be searched.
+    if (await loadManifest())
+      return readLocally(operation, options).catch(() => Promise.reject(error));
+  }
   rememberResponse(isCovered ? manifest : null, json, options);
   return Response.json(operation === "stat" ? applyQueuedEdits(json, edits) : json);
 }
@@ -148,6 +154,7 @@ function rememberResponse(manifest, json, { query = {} }) {
   if (!("entries" in json)) {
     const parentPath = getParentPath(json.path);
     rememberEntries([{ ...json, parentPath, containerId: null, details: json }], manifest);
+    rememberCopies(json);
   } else if (query.annotations && query.limit !== 1) {
     // The other requests, such as those for the cover of a folder, show no list of files.
     const path = normalizePath(String(query.path ?? "/"));

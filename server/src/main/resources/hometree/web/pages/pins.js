@@ -88,6 +88,7 @@ function createReadiness(report) {
 function describeReadiness({
   pins,
   ready,
+  isChecking,
   queued_file_count: queuedCount,
   missing_bytes: missingBytes,
 }) {
@@ -121,6 +122,13 @@ function describeReadiness({
       "Getting ready",
       `${formatCount(queuedCount, "file")} to fetch; ${formatBytes(missingBytes)} is missing.`,
     ];
+  if (isChecking)
+    return [
+      "neutral",
+      "refresh",
+      "Checking for changes",
+      "The list of files has to be saved first.",
+    ];
   return [
     "warning",
     "warning",
@@ -132,7 +140,8 @@ function describeReadiness({
 /** @param {Pin} pin */
 function createPinRow(pin) {
   // A pin of one file may be that file or its folder, and the parent can be listed in both cases.
-  const link = buildPathLink(pin.file_count === 1 ? getParentPath(pin.path) : pin.path);
+  const { listedPath = pin.path } = pin;
+  const link = buildPathLink(pin.file_count === 1 ? getParentPath(listedPath) : listedPath);
   return createKeyedBox(
     pin.path,
     "pin",

@@ -17,23 +17,32 @@ export async function readPrefix(entry, byteCount, signal) {
     headers,
     signal,
   });
-  const query = { id: entry.id, revision: response.headers.get("Hometree-Revision") ?? undefined };
+  const revision = response.headers.get("Hometree-Revision");
+  const query = { id: entry.id, revision: revision ?? undefined };
   const bytes = new Uint8Array(await response.arrayBuffer());
   const size = Number(response.headers.get("Content-Range")?.split("/")[1] ?? bytes.length);
-  return { bytes, isTruncated: size > bytes.length, url: buildUrl("content", query) };
+  return { bytes, isTruncated: size > bytes.length, revision, url: buildUrl("content", query) };
 }
 
 /** @param {Entry} entry */
 export async function downloadFile(entry) {
-  // Downloads bypass the service worker. The type keeps the file from running in this origin.
+  if (await saveStoredFile(entry)) return;
+  // A file that was renamed is stored under an earlier revision, which the response names.
+  const { url, revision } = await readPrefix(entry, 1);
+  if (!(await saveStoredFile({ ...entry, revision }))) saveFile(`${url}&download=true`);
+}
+
+/**
+ * Resolves to false unless this phone has stored `entry`. Downloads bypass the service worker.
+ * @param {Entry} entry
+ */
+async function saveStoredFile(entry) {
   const stored = IS_PAIRED && (await findStoredFile("content", entry));
-  if (stored) {
-    const blob = new Blob([await stored.blob()], { type: "application/octet-stream" });
-    saveFile(URL.createObjectURL(blob), entry.name);
-    return;
-  }
-  const { url } = await readPrefix(entry, 1);
-  saveFile(`${url}&download=true`);
+  if (!stored) return false;
+  // The type keeps the file from running in this origin.
+  const blob = new Blob([await stored.blob()], { type: "application/octet-stream" });
+  saveFile(URL.createObjectURL(blob), entry.name);
+  return true;
 }
 
 /**

@@ -1,0 +1,117 @@
+package hometree.harness.web;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** When a phone keeps and deletes its files, and calls them ready. */
+class PhonePinsIT extends PairedPhoneFixture {
+  private static final String TRIP = VOLUME + "/trip";
+
+  @Test
+  void everyWriteIsDurable() {
+    runScript(
+        """
+        const begin = IDBDatabase.prototype.transaction;
+        window.writes = new Set();
+        IDBDatabase.prototype.transaction = function (name, mode, options) {
+          const transaction = begin.call(this, name, mode, options);
+          if (mode === "readwrite") writes.add(`${name} ${transaction.durability}`);
+          return transaction;
+        }
+        """);
+    pinEntry(TRIP);
+    assertThat(runScript("return [...writes].join()").toString())
+        .contains("files strict")
+        .doesNotContain("relaxed", "default");
+  }
+
+  @Test
+  void failedPlanDeletesNoFile() {
+    pinEntry(TRIP);
+    browser.blockUrls("*/v1/offline/*");
+    runScript("await database.deleteValues('chunks', await database.readKeys('chunks'))");
+    browser.getDriver().navigate().refresh();
+    browser.waitForText(".pin", "damaged");
+    runScript("await navigator.locks.request('pins', () => null)");
+    assertThat(countFiles()).isOne();
+  }
+
+  @Test
+  void renamedFileStaysAndNewFileEndsReadiness() throws IOException {
+    pinEntry(TRIP);
+    browser.blockUrls("*/v1/offline/manifest");
+    Files.move(disk.resolve("trip/ticket.txt"), disk.resolve("trip/train.txt"));
+    writeFile("trip/hotel.txt", "room 7");
+    client.rescanVolumes();
+    browser.getDriver().navigate().refresh();
+    browser.waitForText("#readiness", "Checking for changes");
+
+    runScript("navigator.storage.estimate = async () => ({ quota: 0, usage: 0 })");
+    browser.blockUrls();
+    browser.waitForText("#readiness", "Not ready yet", "6 B is missing");
+    reloadOffline();
+    assertPreview(TRIP + "/train.txt", "seat 12A");
+  }
+
+  @Test
+  void pinOfTheReleasedVersionIsReadyOffline() {
+    reloadOffline();
+    JsonNode ticket = client.statId(client.getFileId(TICKET));
+    runScript(
+        """
+        const [path, id, revision] = arguments;
+        const headers = [["etag", `"${revision}"`], ["hometree-revision", revision]];
+        await database.writeValue("files", { blob: new Blob(["seat 12A"]), headers }, `content ${id} ${revision}`);
+        await database.writeValue("pins", {
+          path, thumbnails: false, ready: true, problem: null, missing: [], pathIds: [],
+          file_count: 1, total_bytes: 8, missing_bytes: 0, queuedCount: 0,
+        }, path)
+        """,
+        TRIP,
+        ticket.path("id").asText(),
+        ticket.path("revision").asText());
+    waitUntilReady();
+    assertPreview(TICKET, "seat 12A");
+  }
+
+  @Test
+  void onlyTheRevocationOfItsCurrentPairingDeletesItsData() {
+    pinEntry(TRIP);
+    String oldUrl = getPageUrl();
+    String contentUrl = "v1/content?id=" + client.getFileId(TICKET);
+    runScript("await (await fetch(arguments[0])).text()", contentUrl);
+    assertThat(isInHttpCache(contentUrl)).isTrue();
+    client.sendRequest("DELETE", "/v1/lan/clients?name=phone", null).requireSuccess();
+    browser.waitUntil("the deletion", () -> countFiles() == 0 && !isInHttpCache(contentUrl));
+
+    phone.pairAndSync(browser);
+    pinEntry(TRIP);
+    String newUrl = getPageUrl();
+    assertSignedOutPageKeepsFile(oldUrl);
+    browser.sendDevToolsCommand("Network.clearBrowserCookies", Map.of());
+    assertSignedOutPageKeepsFile(newUrl);
+  }
+
+  private void assertSignedOutPageKeepsFile(String url) {
+    browser.openSignInLink(url);
+    browser.waitForText("#banner", "signed out");
+    runScript("await navigator.locks.request('state', () => null)");
+    assertThat(countFiles()).isOne();
+  }
+
+  private boolean isInHttpCache(String url) {
+    return runScript(
+            "return fetch(arguments[0], { cache: 'only-if-cached', mode: 'same-origin' }).then(() => true, () => false)",
+            url)
+        .equals(true);
+  }
+
+  private long countFiles() {
+    return (Long) runScript("return (await database.readKeys('files')).size");
+  }
+}

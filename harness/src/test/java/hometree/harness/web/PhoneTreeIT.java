@@ -1,0 +1,92 @@
+package hometree.harness.web;
+
+import hometree.harness.client.Edit;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** The stored tree shows linked directories and copies as the device does. */
+class PhoneTreeIT extends PairedPhoneFixture {
+  @Test
+  void limitedPhonePinsALinkedDirectoryAndAFileOfARuleFolder() throws IOException {
+    writeFile("trip/day 1/hotel.txt", "room 7");
+    writeFile("series/episode.txt", "episode 1");
+    linkTrip();
+    client.putFolder("/Album/Series", "episode");
+    phone.pairClient("/Album");
+    browser.waitForExpression(
+        "import(new URL('offline/tree-sync.js', location)).then(async (sync) => (await sync.loadManifest()).isScoped)");
+    pinEntry("/Album/trip");
+    pinEntry("/Album/Series/episode.txt");
+    reloadOffline();
+    assertPreview("/Album/trip/day 1/hotel.txt", "room 7");
+    assertPreview("/Album/Series/episode.txt", "episode 1");
+  }
+
+  @Test
+  void linkedDirectoryOmitsHiddenEntries() throws IOException {
+    for (String name : List.of("a", "b", "c", "d")) {
+      writeFile("trip/day/" + name, name);
+    }
+    linkTrip();
+    for (String name : List.of("a", "c")) {
+      client.applyEdit(
+          Edit.setField(client.getFileId(VOLUME + "/trip/day/" + name), "hidden", "true"));
+    }
+    phone.pairAndSync(browser);
+    reloadOffline();
+    browser.openPath("/Album/trip/day");
+    browser.waitForExactTexts(".entry-name", "b", "d");
+    browser.openPath(VOLUME + "/trip/day");
+    browser.waitForExactTexts(".entry-name", "a", "b", "c", "d");
+  }
+
+  @Test
+  void removalOfATagReachesTheCopies() throws IOException {
+    writeFile("mirror/ticket.txt", "seat 12A");
+    client.rescanVolumes();
+    client.putFolder("/Texts", "ext:txt");
+    List<String> ids =
+        List.of(client.getFileId(TICKET), client.getFileId(VOLUME + "/mirror/ticket.txt"));
+    ids.forEach(id -> client.applyEdit(Edit.addTag(id, "unpaid")));
+    client.applyEdit(Edit.addTag(ids.getFirst(), "tax"));
+    client.applyEdit(Edit.addTag(ids.getLast(), "car"));
+    browser.waitUntil(
+        "the comparison", () -> client.statId(ids.getFirst()).path("copy_count").asInt() == 2);
+    phone.pairAndSync(browser);
+    reloadOffline();
+    selectEntry("/Texts/ticket.txt");
+    browser.waitForExactTexts(".details .tag a", "car", "tax", "unpaid");
+    browser.clickElement("[aria-label='Remove tag unpaid']");
+    browser.waitForExactTexts(".details .tag a", "car", "tax");
+    browser.blockUrls();
+    browser.waitUntil(
+        "the removals",
+        () -> ids.stream().allMatch(id -> client.statId(id).path("tags").size() == 1));
+  }
+
+  @Test
+  void searchesStoredNamesWhileTheDeviceCannotExport() throws IOException {
+    runScript(
+        """
+        const send = fetch;
+        const problem = { code: "storage_failure", detail: "the disk is full" };
+        window.fetch = async (url, options) =>
+          url === "v1/offline/manifest" ? Response.json(problem, { status: 507 }) : send(url, options)
+        """);
+    writeFile("new.txt", "new");
+    client.rescanVolumes();
+    browser.openPage("files?rule=ticket");
+    browser.waitForExactTexts(".entry-name", "ticket.txt");
+  }
+
+  private void linkTrip() {
+    client.rescanVolumes();
+    client.putFolder("/Album", "");
+    List<String> ids = List.of(client.getFileId(VOLUME + "/trip"));
+    client
+        .sendRequest("POST", "/v1/folders/link", Map.of("folder", "/Album", "ids", ids))
+        .requireSuccess();
+  }
+}

@@ -1,0 +1,145 @@
+// Finds the files of a pin in one snapshot, and those among them that the phone lacks.
+/** @import { StoredListing } from "./stored-listing.js" */
+import { hasErrorCode, ignoreErrorCode } from "../core/api.js";
+import { mayHaveThumbnail } from "../core/file-types.js";
+import { getParentPath, joinPath } from "../core/paths.js";
+import { readValues } from "./database.js";
+import { updatePin } from "./pin-store.js";
+import { findFileKeys, getFileKey, getKeyPrefix, isFileTruncated } from "./stored-files.js";
+import { findListedEntry, openChildListing, openListing, resolvePath } from "./stored-listing.js";
+
+export class PinPlanner {
+  #manifest;
+  #storedKeys;
+  #storedPrefixes;
+  #usedKeys = /** @type {Set<string>} */ (new Set());
+  #missingPrefixes = /** @type {Set<string>} */ (new Set());
+
+  /**
+   * @param {Manifest} manifest
+   * @param {Set<string>} storedKeys
+   */
+  constructor(manifest, storedKeys) {
+    this.#manifest = manifest;
+    this.#storedKeys = storedKeys;
+    this.#storedPrefixes = new Set([...storedKeys].map(getKeyPrefix));
+  }
+
+  /**
+   * @param {Stores["pins"]} pin receives its current path and the totals
+   * @returns {Promise<PinDownload[]>}
+   */
+  async planDownloads(pin) {
+    const downloads = [];
+    for await (const entry of iteratePinnedFiles(this.#manifest, pin)) {
+      const needed = [
+        ...(pin.thumbnails ? [] : ["content"]),
+        ...(mayHaveThumbnail(entry) ? ["thumbnail"] : []),
+      ];
+      const operations = [];
+      for (const operation of needed) {
+        const key = await this.#findKey(operation, entry);
+        // Version 0.2.0 did not sync files, so a power loss may have truncated one.
+        if (key && (pin.syncMillis || !(await isFileTruncated(key)))) this.#usedKeys.add(key);
+        else {
+          this.#missingPrefixes.add(getKeyPrefix(getFileKey(operation, entry)));
+          operations.push(operation);
+        }
+      }
+      if (needed.length > 0) pin.file_count++;
+      if (needed.includes("content")) pin.total_bytes += entry.size;
+      if (operations.includes("content")) pin.missing_bytes += entry.size;
+      if (operations.length > 0) downloads.push({ entry, operations });
+    }
+    pin.queuedCount = downloads.length;
+    pin.ready = downloads.length === 0;
+    pin.syncMillis = this.#manifest.syncMillis;
+    return downloads;
+  }
+
+  /** Returns the stored keys that no planned pin needs, except those that await a replacement. */
+  listUnusedKeys() {
+    return [...this.#storedKeys].filter(
+      (key) => !this.#usedKeys.has(key) && !this.#missingPrefixes.has(getKeyPrefix(key)),
+    );
+  }
+
+  /**
+   * @param {string} operation
+   * @param {StoredEntry} entry
+   */
+  async #findKey(operation, entry) {
+    const key = getFileKey(operation, entry);
+    if (this.#storedKeys.has(key)) return key;
+    if (!this.#storedPrefixes.has(getKeyPrefix(key))) return undefined;
+    return (await findFileKeys(operation, [entry]))[0];
+  }
+}
+
+/**
+ * @param {Manifest} manifest
+ * @param {Stores["pins"]} pin
+ */
+async function* iteratePinnedFiles(manifest, pin) {
+  const path = await resolveListedPath(manifest, pin);
+  const top = await resolvePath(manifest, path);
+  if (top.type === "file") yield top;
+  else yield* iterateFiles(manifest, await openListing(manifest, path));
+}
+
+/**
+ * @param {Manifest} manifest
+ * @param {StoredListing} listing
+ * @returns {AsyncGenerator<StoredEntry>}
+ */
+async function* iterateFiles(manifest, listing) {
+  for await (const entry of listing.iterateEntries()) {
+    if (entry.type === "directory")
+      yield* iterateFiles(manifest, await openChildListing(manifest, listing, entry));
+    else if (entry.type === "file") yield entry;
+  }
+}
+
+/**
+ * A disk entry is pinned by its canonical path, but a limited phone may have it only in a folder.
+ * @param {Manifest} manifest
+ * @param {Stores["pins"]} pin
+ */
+async function resolveListedPath(manifest, pin) {
+  try {
+    await followRenames(manifest, pin);
+    return pin.path;
+  } catch (error) {
+    if (!hasErrorCode(error, "not_found") || !manifest.isScoped || !pin.entryId) throw error;
+    const previousListing = await openListing(manifest, getParentPath(pin.listedPath ?? "/")).catch(
+      ignoreErrorCode("not_found"),
+    );
+    const entry =
+      (await previousListing?.findById(pin.entryId))?.entry ??
+      (await findListedEntry(manifest, pin.entryId));
+    if (!entry) throw error;
+    return (pin.listedPath = joinPath(entry.parentPath, entry.name));
+  }
+}
+
+/**
+ * Replaces each name in `pin.path` whose entry was renamed, and stores the pin under that path.
+ * @param {Manifest} manifest
+ * @param {Stores["pins"]} pin
+ */
+async function followRenames(manifest, pin) {
+  let path = "/";
+  const pathIds = [];
+  for (const [index, name] of pin.path.split("/").filter(Boolean).entries()) {
+    const id = pin.pathIds?.[index];
+    const match = id ? await (await openListing(manifest, path)).findById(id) : null;
+    /** @type {StoredEntry} */
+    const entry = match?.entry ?? (await resolvePath(manifest, joinPath(path, name)));
+    path = joinPath(path, entry.name);
+    pathIds.push(entry.id);
+  }
+  // After a swap of two pinned names, each pin keeps its path.
+  const isPathTaken = path !== pin.path && (await readValues("pins", path)).length > 0;
+  pin.pathIds = isPathTaken ? [] : pathIds;
+  if (path !== pin.path && !isPathTaken) await updatePin(pin, path);
+}

@@ -1,0 +1,31 @@
+// Deletes a revoked phone's data. Each pairing has its own path, but all share this origin's data.
+import { listSessionPaths } from "../core/api.js";
+import { listStoreNames, runTransaction } from "./database.js";
+import { deleteManifest } from "./tree-sync.js";
+
+const PROBE_TIMEOUT_MILLIS = 5000;
+
+let isHttpCacheCleared = false;
+
+/** Deletes everything but the edits, which exist nowhere else and are delivered after a new pairing. */
+export async function deleteDataIfRevoked() {
+  const paths = new Set([new URL(".", location.href).pathname, ...listSessionPaths()]);
+  if (!(await Promise.all([...paths].map(isRevoked))).every(Boolean)) return;
+  await deleteManifest();
+  for (const name of await listStoreNames()) {
+    if (name !== "outbox" && name !== "state")
+      await runTransaction(name, "readwrite", (store) => store.clear());
+  }
+  isHttpCacheCleared ||= (await fetch("v1/offline/http-cache", { method: "DELETE" })).ok;
+}
+
+/**
+ * A missing or expired cookie also gets 401, but without `invalid_token`.
+ * @param {string} pagePath
+ */
+async function isRevoked(pagePath) {
+  const response = await fetch(new URL("v1/status", location.origin + pagePath), {
+    signal: AbortSignal.timeout(PROBE_TIMEOUT_MILLIS),
+  });
+  return response.headers.get("WWW-Authenticate")?.includes("invalid_token") ?? false;
+}
