@@ -51,6 +51,7 @@ class GuardTest {
             "/v1/login",
             "/v1/openapi.yaml",
             "/service-worker.js",
+            "/v1/offline/http-cache",
             "/v1/lan/authority.crt");
     TestClient anonymous = device.getAnonymousClient();
     String token = device.server().getToken();
