@@ -8,7 +8,6 @@ false. --control omits the restore.
 Found by: the independent test of phones and access, on bf24f69.
 """
 
-# Expected failure: the phone's single edit was applied again after the laptop had removed it: tags=
 
 import shutil
 

@@ -7,7 +7,6 @@ back to the stored tree. --control does not fill the disk.
 Found by: the independent test of phones and access, on bf24f69.
 """
 
-# Expected failure: but the phone shows
 
 import contextlib
 import os

@@ -44,6 +44,12 @@ public final class Fields {
   /** On a directory: it was a mount point when its owner last saw it. The value is empty. */
   public static final String MOUNT_POINT = "mount_point";
 
+  /**
+   * Followed by the ID of a client's queue: the last of its offline edits of the subject that was
+   * applied, and the revisions that it wrote. The subject of a new folder is the household.
+   */
+  public static final String DELIVERY_PREFIX = "delivery:";
+
   /** On a virtual folder: replaces the rule that the folder was created with. */
   public static final String RULE = "rule";
 
@@ -98,8 +104,8 @@ public final class Fields {
   /** On the household: the UTC offsets of that zone, which every device uses. */
   public static final String ZONE_OFFSETS = "zone_offsets";
 
-/** On the household: an ISO date that the reference date has reached. */
-public static final String REACHED_DATE = "reached_date";
+  /** On the household: an ISO date that the reference date has reached. */
+  public static final String REACHED_DATE = "reached_date";
 
   /** On the household, followed by a pattern: {@code true} adds it, {@code false} removes it. */
   public static final String CLUTTER_PREFIX = "clutter:";

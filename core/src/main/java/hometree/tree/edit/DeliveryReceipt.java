@@ -4,6 +4,7 @@ import hometree.codec.ByteReader;
 import hometree.codec.ByteWriter;
 import hometree.index.ReplicaSnapshot;
 import hometree.model.Body;
+import hometree.model.Fields;
 import hometree.model.Id;
 import hometree.model.RecordKey;
 import hometree.model.RecordState;
@@ -23,12 +24,11 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads and writes {@link #DELIVERY_PREFIX} for one delivery. The receipt is a change of the edit's
- * own transaction, so a device that loses or regains one of them does the same with the other.
+ * Reads and writes {@link Fields#DELIVERY_PREFIX} for one delivery. The receipt is a change of the
+ * edit's own transaction, so a device that loses or regains one of them does the same with the
+ * other.
  */
 final class DeliveryReceipt {
-  private static final String DELIVERY_PREFIX = "delivery:";
-
   /** The delivery {@code sequence} wrote {@code count} revisions, starting at {@code first}. */
   private record Range(long sequence, Id first, long count) {
     static Range decodeBody(Body body) {
@@ -112,7 +112,7 @@ final class DeliveryReceipt {
   }
 
   private RecordKey createKey(UUID queueId) {
-    return new RecordKey(delivery.subject(), DELIVERY_PREFIX + queueId);
+    return new RecordKey(delivery.subject(), Fields.DELIVERY_PREFIX + queueId);
   }
 
   /** Returns the last sequence that version 0.2.0 applied, which it stored on the device alone. */
