@@ -1,5 +1,6 @@
 package hometree.content;
 
+import java.util.function.BooleanSupplier;
 import hometree.codec.BodyCodec;
 import hometree.content.peer.NegativeCache;
 import hometree.content.pin.PinManager;
@@ -101,6 +102,7 @@ public final class ContentHousehold implements AutoCloseable {
     final AtomicInteger acceptedStreamCount = new AtomicInteger();
     volatile ContentService content;
     volatile PinManager pins;
+    volatile BooleanSupplier isRecovering = () -> false;
 
     final AtomicInteger receivedPingCount = new AtomicInteger();
     public final AtomicLong metadataBytes = new AtomicLong();
@@ -135,13 +137,13 @@ public final class ContentHousehold implements AutoCloseable {
       tree = new Tree(replica);
       cacheDirectory = directory.resolve(name);
       content = createService();
-      pins = PinManager.start(Scheduler.ofSystem(), replica, tree::getView, content);
+      pins = PinManager.start(Scheduler.ofSystem(), replica, tree::getView, content, () -> isRecovering.getAsBoolean());
     }
 
     void restart() {
       stop();
       content = createService();
-      pins = PinManager.start(Scheduler.ofSystem(), replica, tree::getView, content);
+      pins = PinManager.start(Scheduler.ofSystem(), replica, tree::getView, content, () -> isRecovering.getAsBoolean());
     }
 
     void setConnected(boolean value) {

@@ -155,7 +155,7 @@ public final class Node implements AutoCloseable {
                 transport,
                 cacheDirectory,
                 Platform.detectPlatform().getProgramRunner()));
-    pins = registerForClose(PinManager.start(scheduler, replica, tree::getBackgroundView, content));
+    pins = registerForClose(PinManager.start(scheduler, replica, tree::getBackgroundView, content, engine::isRecovering));
     startSyncing(Futures.awaitResult(key).getPublicKey());
   }
 

@@ -1,5 +1,6 @@
 package hometree.tree.view;
 
+import hometree.tree.name.EntryNames;
 import static hometree.index.RecordTable.NONE;
 
 import hometree.model.ErrorCode;
@@ -44,11 +45,20 @@ public final class Identities {
         if (slash < 0 || location == null) {
           yield location;
         }
-        Location group =
-            navigator.findDescendant(location, TreePaths.splitPath(text.substring(slash)));
-        yield group instanceof Location.OfGroup ? group : null;
+        for (String name : TreePaths.splitPath(text.substring(slash))) {
+          location = location == null ? null : findGroup(navigator, location, name);
+        }
+        yield location instanceof Location.OfGroup ? location : null;
       }
     };
+  }
+
+  /** Returns the group {@code name} of {@code parent}, also after a subfolder took that name. */
+  private static @Nullable Location findGroup(Navigator navigator, Location parent, String name) {
+    Location child = navigator.findChild(parent, name);
+    return child instanceof Location.OfGroup
+        ? child
+        : navigator.findChild(parent, EntryNames.appendSuffix(name, Location.OfGroup.getSuffixId(name)));
   }
 
   static @Nullable Location findLocation(TreeState state, Id id) {

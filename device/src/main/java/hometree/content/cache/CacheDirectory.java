@@ -1,5 +1,7 @@
 package hometree.content.cache;
 
+import hometree.store.DirectorySync;
+import java.nio.file.FileStore;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
@@ -59,6 +61,10 @@ final class CacheDirectory {
     }
   }
 
+  void syncNames() throws IOException {
+    DirectorySync.syncDirectory(directory);
+  }
+
   void recordUse(CacheEntry entry) throws IOException {
     Files.setLastModifiedTime(getPath(entry), FileTime.from(Instant.now()));
   }
@@ -72,12 +78,15 @@ final class CacheDirectory {
   }
 
   boolean hasFullLength(CacheEntry entry) {
-    return getPath(entry).toFile().length() >= entry.key.size();
+    return getPath(entry).toFile().length() >= ChunkFile.getCompleteLength(entry.key);
   }
 
   boolean isOnSameDisk(Path path) {
     try {
-      return Files.getFileStore(path).name().equals(Files.getFileStore(directory).name());
+      FileStore other = Files.getFileStore(path);
+      FileStore own = Files.getFileStore(directory);
+      // Bind mounts and subvolumes share a block device. Other names, such as tmpfs, are not unique.
+      return own.equals(other) || (own.name().startsWith("/dev/") && !own.name().equals("/dev/fuse") && own.name().equals(other.name()));
     } catch (IOException e) {
       return false;
     }

@@ -1,5 +1,8 @@
 package hometree.content.cache;
 
+import static java.nio.file.StandardOpenOption.SPARSE;
+import static java.nio.file.StandardOpenOption.WRITE;
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static hometree.content.cache.ChunkRun.CHUNK_BYTES;
 
 import hometree.scan.disk.VolumeFileSystem;
@@ -38,6 +41,10 @@ final class ChunkFile implements Closeable {
   ChunkFile(Path path, ContentKey key, boolean complete) throws IOException {
     this.key = key;
     this.chunkCount = ChunkRun.countChunks(key.size());
+    if (Files.notExists(path)) {
+      // NTFS allocates the whole length of a file that was not created as sparse.
+      Files.newByteChannel(path, CREATE_NEW, WRITE, SPARSE).close();
+    }
     this.file = new RandomAccessFile(path.toFile(), "rw");
     try {
       if (complete && file.length() >= getDataOffset(key.size())) {
@@ -54,6 +61,11 @@ final class ChunkFile implements Closeable {
       file.close();
       throw e;
     }
+  }
+
+  /** Returns the length of a file with every chunk of {@code key}, without the permissions. */
+  static long getCompleteLength(ContentKey key) {
+    return (long) ChunkRun.countChunks(key.size()) * Integer.BYTES + key.size();
   }
 
   synchronized boolean isComplete() {
@@ -159,11 +171,21 @@ final class ChunkFile implements Closeable {
   }
 
   private void loadPresentChunks() throws IOException {
-    int entryCount = (int) Math.min(chunkCount, file.length() / Integer.BYTES);
+    long length = file.length();
+    int entryCount = (int) Math.min(chunkCount, length / Integer.BYTES);
     for (int first = 0; first < entryCount; first += TABLE_BUFFER_ENTRIES) {
       int[] checksums = readChecksums(first, Math.min(TABLE_BUFFER_ENTRIES, entryCount - first));
+      boolean isTruncated = false;
       for (int index = 0; index < checksums.length; index++) {
+        long end = Math.min(key.size(), (first + index + 1L) * CHUNK_BYTES);
+        if (checksums[index] != 0 && getDataOffset(end) > length) {
+          checksums[index] = 0;
+          isTruncated = true;
+        }
         presentChunks.set(first + index, checksums[index] != 0);
+      }
+      if (isTruncated) {
+        writeChecksums(first, checksums); // A later write may extend the file with zeros.
       }
     }
   }

@@ -166,11 +166,14 @@ public final class ContentCache {
     }
   }
 
-  synchronized void commitPin(CacheEntry entry) throws IOException {
-    if (!entry.complete) {
-      throw new IOException("the cache holds " + entry.storedBytes + " bytes of " + entry.key);
+  void commitPin(CacheEntry entry) throws IOException {
+    directory.syncNames(); // After a power loss the entry exists, at least as PINNING.
+    synchronized (this) {
+      if (!entry.complete) {
+        throw new IOException("the cache holds " + entry.storedBytes + " bytes of " + entry.key);
+      }
+      changeState(entry, State.PINNED);
     }
-    changeState(entry, State.PINNED);
   }
 
   /** Makes room for a write, which {@link #finishWrite} must follow if the result is true. */

@@ -1,5 +1,6 @@
 package hometree.content.pin;
 
+import java.util.stream.Collectors;
 import hometree.content.ContentService;
 import hometree.content.cache.ContentCache;
 import hometree.content.pin.PinPlan.Item;
@@ -45,12 +46,14 @@ final class PinFetcher {
 
   private final ContentService content;
   private final Executor executor;
+  private final RetainedContent retained;
 
   private final Map<Item, String> errors = new ConcurrentHashMap<>();
 
   PinFetcher(ContentService content, Executor executor) {
     this.executor = executor;
     this.content = content;
+    retained = new RetainedContent(content.getCache());
   }
 
   /** Returns a live view of why files have failed. They are skipped until {@link #clearErrors}. */
@@ -74,7 +77,7 @@ final class PinFetcher {
       return;
     }
     Map<String, Outage> outages = new ConcurrentHashMap<>();
-    Runnable worker = () -> fetchQueued(queue, outages, isCancelled);
+    Runnable worker = () -> fetchQueued(plan, queue, outages, isCancelled);
     Futures.awaitResult(
         CompletableFuture.allOf(
             Stream.generate(() -> CompletableFuture.runAsync(worker, executor))
@@ -86,10 +89,17 @@ final class PinFetcher {
   private void releaseUnneeded(PinPlan plan) {
     for (PinStore store : PinStore.listAll(content)) {
       ContentCache cache = store.getCache();
-      cache.listUnevictable().stream()
-          .filter(key -> !plan.isNeeded(store, key))
-          .forEach(cache::unpin);
+      PinRetention retention = new PinRetention(plan, store);
+      cache.listUnevictable().stream().filter(key -> !retention.isNeeded(key)).forEach(cache::unpin);
     }
+    PinStore originals = new PinStore.Originals(content);
+    retained.setKeys(
+        originals.getCache().listUnevictable().stream()
+            .filter(key -> {
+              PlannedFile file = plan.findFile(originals, key.file());
+              return file == null || !file.key().equals(key);
+            })
+            .collect(Collectors.toSet()));
   }
 
   private Queue<PlannedFile> selectMissing(PinPlan plan) {
@@ -117,10 +127,14 @@ final class PinFetcher {
   }
 
   private void fetchQueued(
-      Queue<PlannedFile> queue, Map<String, Outage> outages, BooleanSupplier isCancelled) {
+      PinPlan plan, Queue<PlannedFile> queue, Map<String, Outage> outages, BooleanSupplier isCancelled) {
     for (PlannedFile file = queue.poll();
         file != null && !isCancelled.getAsBoolean();
         file = queue.poll()) {
+      if (file.item().store() instanceof PinStore.Originals
+          && retained.tryCopyPinned(plan.getView().getSnapshot(), file.key())) {
+        continue;
+      }
       Outage outage = outages.get(file.device());
       if (outage != null && outage.shouldSkipFile()) {
         errors.put(file.getVersionItem(), outage.message());

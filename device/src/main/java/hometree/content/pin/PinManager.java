@@ -1,5 +1,8 @@
 package hometree.content.pin;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
+import java.util.function.BooleanSupplier;
 import hometree.content.ContentService;
 import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
@@ -20,6 +23,8 @@ import org.jspecify.annotations.Nullable;
 public final class PinManager implements AutoCloseable {
   public static final int MAX_PIN_COUNT = 1000;
 
+  private static final Logger LOG = LoggerFactory.getLogger(PinManager.class);
+
   private final KeyValueStore store;
   private final Supplier<TreeView> views;
   private final ContentService content;
@@ -27,20 +32,24 @@ public final class PinManager implements AutoCloseable {
   private final PinWorker worker;
 
   private PinManager(
-      Scheduler scheduler, Replica replica, Supplier<TreeView> views, ContentService content) {
+      Scheduler scheduler, Replica replica, Supplier<TreeView> views, ContentService content, BooleanSupplier isRecovering) {
     this.store = replica.getStore();
     this.views = views;
     this.content = content;
 
     PinFetcher fetcher = new PinFetcher(content, scheduler.getExecutor(WorkClass.BLOCKING));
     reporter = new PinReporter(fetcher.getErrors());
-    worker = new PinWorker(scheduler, views, content, fetcher, Pin.loadAll(store, views));
+    worker = new PinWorker(scheduler, views, content, fetcher, Pin.loadAll(store, views), isRecovering, this::updateTargets);
   }
 
-  /** Loads the pins from the store of {@code replica} and resumes their downloads. */
+  /**
+   * Loads the pins from the store of {@code replica} and resumes their downloads.
+   *
+   * @param isRecovering whether the tree is incomplete, so that nothing may be released
+   */
   public static PinManager start(
-      Scheduler scheduler, Replica replica, Supplier<TreeView> views, ContentService content) {
-    PinManager manager = new PinManager(scheduler, replica, views, content);
+      Scheduler scheduler, Replica replica, Supplier<TreeView> views, ContentService content, BooleanSupplier isRecovering) {
+    PinManager manager = new PinManager(scheduler, replica, views, content, isRecovering);
     replica.addListener(_ -> manager.worker.signalChange());
     content.setSettingsListener(manager.worker::signalChange);
     manager.worker.start();
@@ -64,6 +73,7 @@ public final class PinManager implements AutoCloseable {
     List<Pin> pins = new ArrayList<>(worker.getPins());
     if (pins.stream()
         .anyMatch(pin -> pin.thumbnailsOnly() == thumbnailsOnly && isPinOf(pin, entry, view))) {
+      updateTargets();
       return;
     }
     pins.removeIf(pin -> isPinOf(pin, entry, view));
@@ -81,7 +91,7 @@ public final class PinManager implements AutoCloseable {
     Entry entry = view.find(path);
     List<Pin> pins = new ArrayList<>(worker.getPins());
     boolean removed = entry != null && pins.removeIf(pin -> isPinOf(pin, entry, view));
-    if (!removed && !pins.removeIf(pin -> normalizePath(pin.path()).equals(normalizePath(path)))) {
+    if (!removed && !pins.removeIf(pin -> normalizePath(pin.path()).equals(normalizePath(path)) && pin.findEntry(view) == null)) {
       throw new HometreeException(
           ErrorCode.NOT_FOUND,
           "cannot unpin " + path + ": it is not a pin; `hometree pin` lists the pinned paths");
@@ -106,6 +116,19 @@ public final class PinManager implements AutoCloseable {
   @Override
   public void close() {
     worker.close();
+  }
+
+  /** Binds each pin whose target was replaced to the entry that it now covers. */
+  private synchronized void updateTargets() {
+    List<Pin> pins = worker.getPins().stream().map(pin -> pin.resolveTarget(views.get())).distinct().toList();
+    if (!pins.equals(worker.getPins())) {
+      try {
+        Pin.saveAll(store, pins);
+      } catch (HometreeException e) {
+        LOG.warn("cannot save the new targets of the pins: {}", e.getMessage());
+      }
+      worker.setPins(pins);
+    }
   }
 
   private void savePins(List<Pin> pins) {

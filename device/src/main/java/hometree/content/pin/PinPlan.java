@@ -1,5 +1,6 @@
 package hometree.content.pin;
 
+import org.jspecify.annotations.Nullable;
 import hometree.content.Availability;
 import hometree.content.ContentService;
 import hometree.content.cache.ContentCache;
@@ -95,17 +96,12 @@ final class PinPlan {
     return truncated;
   }
 
-  /**
-   * Returns whether the cached {@code key} must stay: it is a planned version, or the previous
-   * bytes of a planned file whose current version has not arrived.
-   */
-  boolean isNeeded(PinStore store, ContentKey key) {
-    PlannedFile file = filesById.get(new Item(store, key.file()));
-    if (file == null) {
-      return truncated;
-    }
-    return store.getStoredKey(file.key()).equals(key)
-        || (store.getCache().isPinned(key) && !file.isPinned());
+  TreeView getView() {
+    return view;
+  }
+
+  @Nullable PlannedFile findFile(PinStore store, Id file) {
+    return filesById.get(new Item(store, file));
   }
 
   private PlannedPin planPin(Entry root, String rootPath, boolean thumbnailsOnly) {
@@ -144,9 +140,12 @@ final class PinPlan {
   private boolean addFile(PinStore store, Entry entry, String path, Map<Id, PlannedFile> files) {
     Availability availability = content.getAvailability(entry);
     Volume volume = view.getSnapshot().getHousehold().volumes().get(entry.volume());
+    ContentKey key = new ContentKey(entry.recordId(), entry.contentVersion(), entry.size());
+    // An existing copy stays, because a disk can be mounted or unmounted during the test.
     if (volume != null
         && !volume.portable()
         && availability == Availability.LOCAL
+        && !store.getCache().isPinned(store.getStoredKey(key))
         && isOnSystemDisk.test(entry.recordId())) {
       return false;
     }
@@ -155,7 +154,6 @@ final class PinPlan {
       truncated = true;
       return true;
     }
-    ContentKey key = new ContentKey(entry.recordId(), entry.contentVersion(), entry.size());
     files.put(
         key.file(),
         filesById.computeIfAbsent(

@@ -45,7 +45,7 @@ final class PinReporter {
     }
     String problem = null;
     if (!pin.exists()) {
-      problem = "the path no longer exists; unpin it";
+      problem = "the path no longer exists; unpin it, after pinning its new path if it has moved";
     } else if (truncated) {
       problem = "the pins cover more than " + PinPlan.MAX_FILE_COUNT + " files; unpin some";
     }

@@ -1,5 +1,6 @@
 package hometree.content.pin;
 
+import java.util.function.BooleanSupplier;
 import hometree.content.ContentService;
 import hometree.content.ContentSettings;
 import hometree.content.Sources;
@@ -32,6 +33,8 @@ final class PinWorker implements AutoCloseable {
   private final Supplier<TreeView> views;
   private final ContentService content;
   private final PinFetcher fetcher;
+  private final BooleanSupplier isRecovering;
+  private final Runnable targetUpdater;
   private final AtomicBoolean hasNewPins = new AtomicBoolean(true);
   private volatile List<Pin> pins;
   private volatile boolean closed;
@@ -53,12 +56,14 @@ final class PinWorker implements AutoCloseable {
       Supplier<TreeView> views,
       ContentService content,
       PinFetcher fetcher,
-      List<Pin> pins) {
+      List<Pin> pins, BooleanSupplier isRecovering, Runnable targetUpdater) {
     job = scheduler.createJob("updating the pinned content", WorkClass.BLOCKING, this::runJob);
     this.views = views;
     this.content = content;
     this.fetcher = fetcher;
     this.pins = pins;
+    this.isRecovering = isRecovering;
+    this.targetUpdater = targetUpdater;
   }
 
   void start() {
@@ -99,6 +104,11 @@ final class PinWorker implements AutoCloseable {
   }
 
   private void runJob() {
+    if (isRecovering.getAsBoolean()) {
+      job.signalAfter(POLL_INTERVAL);
+      return;
+    }
+    targetUpdater.run();
     boolean pinsChanged = hasNewPins.getAndSet(false);
     runPassIfDue(pins, pinsChanged);
     if (!fetcher.getErrors().isEmpty()) {
@@ -132,6 +142,11 @@ final class PinWorker implements AutoCloseable {
     plannedSnapshot = new WeakReference<>(view.getSnapshot());
     PinPlan plan = new PinPlan(view, content, current);
     planningNanos = System.nanoTime() - startNanos;
+    if (isRecovering.getAsBoolean()) { // Recovery began while this pass was planning.
+      passRequested.set(true);
+      job.signal();
+      return;
+    }
     long replanNanos = startNanos + REPLAN_INTERVAL.toNanos();
     fetcher.applyPlan(
         plan,
