@@ -9,7 +9,6 @@ RENDERING_BYTES (32 MB) of HeapShare.JOBS and reserves nothing from that pool.
 Found by: the independent test of the design, on bf24f69.
 """
 
-# Expected failure: the device exited with status
 
 import concurrent.futures
 import http.client

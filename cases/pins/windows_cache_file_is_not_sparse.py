@@ -9,7 +9,6 @@ WineMachine does; HOMETREE_WINDOWS_PACKAGES must be set (see .ci/run).
 Found by: the independent test of outside specifications, on bf24f69.
 """
 
-# Expected failure: reading 1000 bytes made a cache file of
 
 import contextlib
 import http.client

@@ -19,11 +19,11 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /** Thumbnails by content version, in one cache per size so that no download displaces them. */
-final class ThumbnailCache {
+public final class ThumbnailCache {
   private static final long CAPACITY_BYTES = 1L << 30;
 
   /** The length of an entry that records a pinned file without a thumbnail. */
-  private static final int ABSENCE_BYTES = 1;
+  public static final int ABSENCE_BYTES = 1;
 
   private final Map<ThumbnailSize, ContentCache> caches;
   private final ThumbnailRenderer renderer;

@@ -1,29 +1,30 @@
 package hometree.media;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import com.drew.imaging.FileType;
 import com.drew.imaging.FileTypeDetector;
-import com.drew.imaging.ImageMetadataReader;
-import com.drew.imaging.ImageProcessingException;
-import com.drew.imaging.tiff.TiffMetadataReader;
-import com.drew.lang.BufferBoundsException;
-import com.drew.lang.RandomAccessReader;
+import com.drew.imaging.jpeg.JpegProcessingException;
+import com.drew.imaging.jpeg.JpegSegmentData;
+import com.drew.imaging.jpeg.JpegSegmentReader;
+import com.drew.imaging.jpeg.JpegSegmentType;
+import com.drew.lang.StreamReader;
 import com.drew.metadata.Metadata;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.SequenceInputStream;
-import java.nio.ByteBuffer;
-import java.util.HexFormat;
+import java.util.List;
 
-/** Reads the metadata of an image with metadata-extractor, without reading its pixels. */
+/** Reads the metadata of an image in bounded memory, without reading its pixels. */
 public final class MediaMetadata {
-  private static final int PNG_SIGNATURE_BYTES = 8;
-  private static final int PNG_CHUNK_OVERHEAD_BYTES = 12;
-  private static final int PNG_DATA_CHUNK_TYPE = 0x49444154;
-  private static final byte[] PNG_END_CHUNK = HexFormat.of().parseHex("0000000049454e44ae426082");
+  /** Bounds what one parser gets at a time. Parsed XMP takes tens of times its length. */
+  static final int MAX_BLOCK_BYTES = 512 << 10;
 
-  /** Metadata that follows the pixels of a PNG is read only within this prefix of the file. */
-  private static final int PNG_PREFIX_BYTES = 256 << 10;
+  private static final int MAX_SEGMENT_COUNT = 4096;
+  private static final int RAF_HEADER_BYTES = 512;
+  private static final int RIFF_HEADER_BYTES = 12;
+  private static final int PSD_HEADER_BYTES = 26;
+  private static final String JPEG_SIGNATURE = "\377\330\377";
+  private static final String XMP_START = "<x:xmpmeta";
+  private static final String XMP_END = "</x:xmpmeta>";
 
   private MediaMetadata() {}
 
@@ -38,91 +39,92 @@ public final class MediaMetadata {
   }
 
   /**
-   * Returns the metadata of {@code source}, which is empty if the file is damaged or the library
-   * has no reader for {@code type}.
+   * Returns the dates, orientation and maker in {@code source}, as far as it is undamaged.
    *
    * @throws IOException only if reading {@code source} fails
    */
   public static Metadata readMetadata(MediaSource source, FileType type) throws IOException {
-    Metadata metadata;
+    MetadataBlocks blocks = new MetadataBlocks(new Metadata());
     try {
-      metadata =
-          switch (type) {
-            // The library's stream reader would buffer the file up to its last directory.
-            case Tiff, Dng, Arw, Cr2, Nef, Orf, Rw2, GoPro, Kdc, ThreeFR, Pef, Srw ->
-                TiffMetadataReader.readMetadata(new SeekingReader(source));
-            case Png -> ImageMetadataReader.readMetadata(openPngPrefix(source), -1, type);
-            default ->
-                ImageMetadataReader.readMetadata(
-                    new MediaInputStream(source), source.getSize(), type);
-          };
-    } catch (ImageProcessingException | IOException | RuntimeException | StackOverflowError e) {
-      // The library recurses once per nested box or directory, which a file can nest without limit.
-      metadata = new Metadata();
+      switch (type) {
+        case Jpeg -> blocks.addJpeg(source);
+        case Raf ->
+            blocks.addJpeg(
+                source.slice(source.readLatin1(0, RAF_HEADER_BYTES).indexOf(JPEG_SIGNATURE)));
+        case Tiff, Dng, Arw, Cr2, Nef, Orf, Rw2, GoPro, Kdc, ThreeFR, Pef, Srw ->
+            blocks.addExif(source);
+        case Png -> PngMetadata.addBlocks(source, blocks);
+        case Heif, Avif -> BoxMetadata.addHeifBlocks(source, blocks);
+        case Crx -> BoxMetadata.addCr3Blocks(source, blocks);
+        case WebP -> addWebpBlocks(source, blocks);
+        case Psd -> addPsdBlocks(source, blocks);
+        case Gif, Eps ->
+            blocks.addXmp(
+                MediaSource.of(
+                    findXmpPacket(source.readLatin1(0, MAX_BLOCK_BYTES)).getBytes(ISO_8859_1)));
+        default -> {}
+      }
+    } catch (IOException | RuntimeException | StackOverflowError _) {
+      // The parsers recurse once per nested element or block, which a file can nest without limit.
     }
     source.rethrowReadFailure();
-    return metadata;
+    return blocks.getMetadata();
   }
 
-  /** Returns the PNG without the pixel chunks beyond {@link #PNG_PREFIX_BYTES}. */
-  private static InputStream openPngPrefix(MediaSource source) throws IOException {
-    long end = PNG_SIGNATURE_BYTES;
-    while (end < Math.min(source.getSize(), MediaInputStream.MAX_READ_BYTES) - Long.BYTES) {
-      ByteBuffer header = ByteBuffer.wrap(source.readBytes(end, Long.BYTES));
-      long next = end + PNG_CHUNK_OVERHEAD_BYTES + Integer.toUnsignedLong(header.getInt());
-      if (next > source.getSize()
-          || (next > PNG_PREFIX_BYTES && header.getInt() == PNG_DATA_CHUNK_TYPE)) {
-        break;
-      }
-      end = next;
-    }
-    return new SequenceInputStream(
-        new MediaInputStream(source.slice(0, end)), new ByteArrayInputStream(PNG_END_CHUNK));
+  /** Returns the first XMP packet in {@code text}; empty if it exceeds {@link #MAX_BLOCK_BYTES}. */
+  public static String findXmpPacket(String text) {
+    int start = text.indexOf(XMP_START);
+    int end = text.indexOf(XMP_END, start);
+    return start < 0 || end < 0 || end - start > MAX_BLOCK_BYTES
+        ? ""
+        : text.substring(start, end + XMP_END.length());
   }
 
-  private static final class SeekingReader extends RandomAccessReader {
-    private final long length;
-    private final MediaInputStream input;
+  /** Returns {@code text} without its first XMP packet, which may lack its end. */
+  public static String removeXmpPacket(String text) {
+    int start = text.indexOf(XMP_START);
+    int end = text.indexOf(XMP_END, start);
+    return start < 0 ? text : text.substring(0, start) + (end < 0 ? "" : text.substring(end));
+  }
 
-    SeekingReader(MediaSource source) {
-      length = Math.min(source.getSize(), Integer.MAX_VALUE);
-      input = new MediaInputStream(source);
-    }
+  /** Returns the segments of {@code jpeg} that have one of {@code types}. */
+  public static JpegSegmentData readJpegSegments(MediaSource jpeg, JpegSegmentType... types)
+      throws IOException, JpegProcessingException {
+    StreamReader reader =
+        new StreamReader(new MediaInputStream(jpeg)) {
+          private int segmentCount;
 
-    @Override
-    public int toUnshiftedOffset(int localOffset) {
-      return localOffset;
-    }
+          @Override
+          public byte[] getBytes(int byteCount) throws IOException {
+            if (++segmentCount > MAX_SEGMENT_COUNT) {
+              throw new IOException("the metadata exceeds " + MAX_SEGMENT_COUNT + " segments");
+            }
+            return super.getBytes(byteCount);
+          }
+        };
+    return JpegSegmentReader.readSegments(reader, List.of(types));
+  }
 
-    @Override
-    public byte getByte(int index) throws IOException {
-      input.setPosition(index);
-      return (byte) input.read();
-    }
-
-    @Override
-    public byte[] getBytes(int index, int count) throws IOException {
-      validateIndex(index, count);
-      input.setPosition(index);
-      // A longer value, such as the layers of a Photoshop TIFF, holds no date or orientation.
-      return input.readNBytes(Math.min(count, MediaInputStream.MAX_READ_BYTES / 16));
-    }
-
-    @Override
-    protected void validateIndex(int index, int count) throws IOException {
-      if (!isValidIndex(index, count)) {
-        throw new BufferBoundsException(index, count, length);
+  private static void addWebpBlocks(MediaSource source, MetadataBlocks blocks) throws IOException {
+    long position = RIFF_HEADER_BYTES;
+    for (int count = 0; count < MAX_SEGMENT_COUNT && position < source.getSize(); count++) {
+      String type = source.readLatin1(position, Integer.BYTES);
+      long length =
+          Long.reverseBytes(source.readUnsignedInt(position + Integer.BYTES)) >>> Integer.SIZE;
+      long start = position + Long.BYTES;
+      switch (type) {
+        case "EXIF" -> blocks.addExif(source.slice(start, start + length));
+        case "XMP " -> blocks.addXmp(source.slice(start, start + length));
+        default -> {}
       }
+      position = start + length + length % 2;
     }
+  }
 
-    @Override
-    protected boolean isValidIndex(int index, int count) {
-      return index >= 0 && count >= 0 && (long) index + count <= length;
-    }
-
-    @Override
-    public long getLength() {
-      return length;
-    }
+  /** The colour data and then the resources follow the header, each after its length. */
+  private static void addPsdBlocks(MediaSource source, MetadataBlocks blocks) throws IOException {
+    long start = PSD_HEADER_BYTES + source.readUnsignedInt(PSD_HEADER_BYTES) + 2 * Integer.BYTES;
+    blocks.addPhotoshopResources(
+        source.slice(start, start + source.readUnsignedInt(start - Integer.BYTES)));
   }
 }

@@ -1,6 +1,8 @@
 package hometree.media;
 
+import java.io.EOFException;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -44,11 +46,16 @@ public final class MediaSource {
         });
   }
 
-  /** Returns the bytes from {@code start} up to {@code end}. */
+  /** Returns the bytes from {@code start} up to {@code end}, as far as they are in the file. */
   public MediaSource slice(long start, long end) {
+    long first = Math.clamp(start, 0, size);
     return new MediaSource(
-        end - start,
-        (position, target, offset, length) -> read(start + position, target, offset, length));
+        Math.clamp(end, first, size) - first,
+        (position, target, offset, length) -> read(first + position, target, offset, length));
+  }
+
+  MediaSource slice(long start) {
+    return slice(start, size);
   }
 
   public long getSize() {
@@ -88,6 +95,19 @@ public final class MediaSource {
   /** Returns {@link #readBytes} with one character per byte. */
   public String readLatin1(long position, int length) throws IOException {
     return new String(readBytes(position, length), StandardCharsets.ISO_8859_1);
+  }
+
+  boolean startsWith(String latin1Prefix) throws IOException {
+    return readLatin1(0, latin1Prefix.length()).equals(latin1Prefix);
+  }
+
+  /** Returns the big-endian 32 bits at {@code position}. */
+  long readUnsignedInt(long position) throws IOException {
+    byte[] bytes = readBytes(position, Integer.BYTES);
+    if (bytes.length < Integer.BYTES) {
+      throw new EOFException("the file ends within the integer at position " + position);
+    }
+    return Integer.toUnsignedLong(ByteBuffer.wrap(bytes).getInt());
   }
 
   /** Throws the exception of the last failed read, if there was one. */

@@ -1,10 +1,10 @@
 package hometree.content;
 
-import java.util.function.BooleanSupplier;
 import hometree.codec.BodyCodec;
 import hometree.content.peer.NegativeCache;
 import hometree.content.pin.PinManager;
 import hometree.media.TestPrograms;
+import hometree.media.thumbnail.ProgramRunner;
 import hometree.model.DeviceId;
 import hometree.model.Fields;
 import hometree.model.Id;
@@ -40,6 +40,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 
 /** Devices whose content travels over loopback sockets and whose metadata moves only on request. */
 public final class ContentHousehold implements AutoCloseable {
@@ -102,6 +103,10 @@ public final class ContentHousehold implements AutoCloseable {
     final AtomicInteger acceptedStreamCount = new AtomicInteger();
     volatile ContentService content;
     volatile PinManager pins;
+
+    /** Takes effect at the next {@link #restart}. */
+    volatile ProgramRunner programs = TestPrograms.NONE;
+
     volatile BooleanSupplier isRecovering = () -> false;
 
     final AtomicInteger receivedPingCount = new AtomicInteger();
@@ -137,13 +142,25 @@ public final class ContentHousehold implements AutoCloseable {
       tree = new Tree(replica);
       cacheDirectory = directory.resolve(name);
       content = createService();
-      pins = PinManager.start(Scheduler.ofSystem(), replica, tree::getView, content, () -> isRecovering.getAsBoolean());
+      pins =
+          PinManager.start(
+              Scheduler.ofSystem(),
+              replica,
+              tree::getView,
+              content,
+              () -> isRecovering.getAsBoolean());
     }
 
     void restart() {
       stop();
       content = createService();
-      pins = PinManager.start(Scheduler.ofSystem(), replica, tree::getView, content, () -> isRecovering.getAsBoolean());
+      pins =
+          PinManager.start(
+              Scheduler.ofSystem(),
+              replica,
+              tree::getView,
+              content,
+              () -> isRecovering.getAsBoolean());
     }
 
     void setConnected(boolean value) {
@@ -247,13 +264,7 @@ public final class ContentHousehold implements AutoCloseable {
     /** Its refusals never expire, so that no test depends on how soon it asks again. */
     private ContentService createService() {
       return new ContentService(
-          replica,
-          tree,
-          volume,
-          this,
-          cacheDirectory,
-          TestPrograms.NONE,
-          new NegativeCache(() -> 0));
+          replica, tree, volume, this, cacheDirectory, programs, new NegativeCache(() -> 0));
     }
 
     private void stop() {

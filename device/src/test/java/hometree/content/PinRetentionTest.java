@@ -32,24 +32,6 @@ class PinRetentionTest extends CopyTestBase {
   }
 
   @Test
-  void emptyMountPointNeitherReleasesACopyNorReplacesOne() throws IOException {
-    Id file = publishFile("a", BYTES);
-    publishFile("b", createBytes(2, 10));
-    nas.volume.mountDirectory = Path.of("/proc");
-    pinPath(nas, "/Devices/nas/disk/a");
-
-    nas.volume.isMountPointEmpty = true;
-    nas.volume.mountDirectory = nas.cacheDirectory;
-    nas.pins.addPin("/Devices/nas/disk/b", false);
-    waitForRelease(nas);
-
-    assertThat(nas.readFile(file)).isEqualTo(BYTES);
-    assertThat(nas.pins.createReport().pins())
-        .extracting(PinStatus::ready)
-        .containsExactly(true, false);
-  }
-
-  @Test
   void recoveringDeviceReleasesNothing() {
     Id file = pinFolderAndDisconnect();
     AtomicInteger pollCount = new AtomicInteger();

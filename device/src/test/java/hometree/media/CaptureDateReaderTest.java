@@ -6,12 +6,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.management.ThreadMXBean;
 import hometree.media.date.CaptureDate;
 import hometree.media.date.CaptureDateReader;
 import hometree.media.date.Evidence;
 import hometree.media.date.Sidecars;
 import hometree.model.HouseholdZone;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -25,11 +28,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.Stream;
+import java.util.zip.DeflaterOutputStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CaptureDateReaderTest {
   private static final ZoneId ZONE = ZoneId.of("America/Los_Angeles");
@@ -203,6 +208,56 @@ class CaptureDateReaderTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "camera.mp4",
+        "apple.mov",
+        "exif.heic",
+        "exif.avif",
+        "exif.webp",
+        "exif.png",
+        "exif.tif",
+        "iptc.jpg"
+      })
+  void damagedLengthIsNotAllocated(String name) throws IOException {
+    byte[] bytes = readSample("dated/" + name);
+    for (int index = 0; index < bytes.length; index++) {
+      if (Math.min(index, bytes.length - index) < 1024) {
+        bytes[index] ^= 4; // Adds 64 MiB to a 32-bit length whose highest byte this is.
+        assertThat(measureAllocatedBytes(bytes)).as("index %d", index).isLessThan(32 << 20);
+        bytes[index] ^= 4;
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Comment", "XML:com.adobe.xmp", "Raw profile type exif", "Creation Time"})
+  void compressedTextIsNotExpandedWithoutBound(String keyword) throws IOException {
+    ByteArrayOutputStream chunk = new ByteArrayOutputStream();
+    chunk.write(("zTXt" + keyword + "\0\0").getBytes(ISO_8859_1));
+    try (DeflaterOutputStream text = new DeflaterOutputStream(chunk)) {
+      for (int count = 0; count < 48; count++) {
+        text.write(new byte[1 << 20]);
+      }
+    }
+    byte[] png = readSample("dated/exif.png");
+    int headerBytes = 33;
+    byte[] bytes =
+        ByteBuffer.allocate(png.length + chunk.size() + 8)
+            .put(png, 0, headerBytes)
+            .putInt(chunk.size() - 4)
+            .put(chunk.toByteArray())
+            .putInt(0)
+            .put(png, headerBytes, png.length - headerBytes)
+            .array();
+
+    assertThat(
+            new CaptureDateReader(HouseholdZone.UTC, null).readDate("a", 0, MediaSource.of(bytes)))
+        .isEqualTo(new CaptureDate(LocalDateTime.parse(DATE), Evidence.ORIGINAL_TIME));
+    assertThat(measureAllocatedBytes(bytes)).isLessThan(32 << 20);
+  }
+
   @Test
   void cameraJpegNeedsOneRead() throws IOException {
     MediaSource file = MediaSource.of(Arrays.copyOf(readSample("dated/exif.jpg"), 100_000));
@@ -219,6 +274,13 @@ class CaptureDateReaderTest {
         .isEqualTo(new CaptureDate(LocalDateTime.parse(DATE), Evidence.ORIGINAL_TIME));
 
     assertThat(positions).containsExactly(0L);
+  }
+
+  private static long measureAllocatedBytes(byte[] file) throws IOException {
+    ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long initialBytes = threads.getCurrentThreadAllocatedBytes();
+    var _ = new CaptureDateReader(HouseholdZone.UTC, null).readDate("a", 0, MediaSource.of(file));
+    return threads.getCurrentThreadAllocatedBytes() - initialBytes;
   }
 
   private static String readDate(String name, String sample, Map<String, byte[]> sidecars)

@@ -2,9 +2,10 @@ package hometree.platform;
 
 import hometree.media.thumbnail.MediaProgram;
 import hometree.media.thumbnail.ProgramRunner;
+import hometree.model.ErrorCode;
+import hometree.model.HometreeException;
 import java.io.File;
 import java.io.IOException;
-import java.io.InterruptedIOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -13,10 +14,14 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 
 /** Runs the programs of a search path under the resource limits of a POSIX shell. */
 public class LimitedProgramRunner implements ProgramRunner {
   private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(30);
+
+  /** SIGKILL and SIGTERM come from outside, and so prove nothing about the decoded file. */
+  private static final Set<Integer> TERMINATION_STATUSES = Set.of(128 + 9, 128 + 15);
 
   public static final long MAX_DATA_KIBIBYTES = 1 << 20;
 
@@ -59,12 +64,18 @@ public class LimitedProgramRunner implements ProgramRunner {
       if (!process.waitFor(timeout)) {
         throw new IOException(name + " did not finish within " + timeout.toSeconds() + " s");
       }
+      if (TERMINATION_STATUSES.contains(process.exitValue())) {
+        throw new HometreeException(
+            ErrorCode.OWNER_UNREACHABLE,
+            name + " was terminated with status " + process.exitValue() + "; try again");
+      }
       if (process.exitValue() != 0) {
         throw new ExitStatusException(name + " exited with status " + process.exitValue());
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
-      throw new InterruptedIOException(name + " was interrupted");
+      throw new HometreeException(
+          ErrorCode.OWNER_UNREACHABLE, name + " was interrupted; try again");
     } finally {
       process.destroyForcibly();
     }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import hometree.media.thumbnail.MediaProgram;
+import hometree.model.HometreeException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -28,6 +29,13 @@ class LimitedProgramRunnerTest {
     assertThat(directory.resolve("output")).exists();
     assertThatThrownBy(() -> runScript("dd if=/dev/null of=output bs=1500M", Duration.ofMinutes(1)))
         .hasMessage("vips exited with status 1");
+  }
+
+  @Test
+  void killedProgramIsNotADecodingFailure() {
+    assertThatThrownBy(() -> runScript("kill -9 $$", Duration.ofMinutes(1)))
+        .isInstanceOf(HometreeException.class)
+        .hasMessage("vips was terminated with status 137; try again");
   }
 
   private void runScript(String script, Duration timeout) throws IOException {

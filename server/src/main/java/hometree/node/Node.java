@@ -155,7 +155,10 @@ public final class Node implements AutoCloseable {
                 transport,
                 cacheDirectory,
                 Platform.detectPlatform().getProgramRunner()));
-    pins = registerForClose(PinManager.start(scheduler, replica, tree::getBackgroundView, content, engine::isRecovering));
+    pins =
+        registerForClose(
+            PinManager.start(
+                scheduler, replica, tree::getBackgroundView, content, engine::isRecovering));
     startSyncing(Futures.awaitResult(key).getPublicKey());
   }
 

@@ -1,6 +1,5 @@
 package hometree.tree.view;
 
-import hometree.tree.name.EntryNames;
 import static hometree.index.RecordTable.NONE;
 
 import hometree.model.ErrorCode;
@@ -13,6 +12,7 @@ import hometree.tree.listing.Location;
 import hometree.tree.listing.Navigator;
 import hometree.tree.listing.TreeState;
 import hometree.tree.name.DeviceNamespace;
+import hometree.tree.name.EntryNames;
 import hometree.tree.name.TreePaths;
 import hometree.tree.structure.FolderTree;
 import java.util.HashSet;
@@ -58,7 +58,8 @@ public final class Identities {
     Location child = navigator.findChild(parent, name);
     return child instanceof Location.OfGroup
         ? child
-        : navigator.findChild(parent, EntryNames.appendSuffix(name, Location.OfGroup.getSuffixId(name)));
+        : navigator.findChild(
+            parent, EntryNames.appendSuffix(name, Location.OfGroup.getSuffixId(name)));
   }
 
   static @Nullable Location findLocation(TreeState state, Id id) {

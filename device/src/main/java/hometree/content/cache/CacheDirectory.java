@@ -1,9 +1,9 @@
 package hometree.content.cache;
 
 import hometree.store.DirectorySync;
-import java.nio.file.FileStore;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
+import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -85,8 +85,12 @@ final class CacheDirectory {
     try {
       FileStore other = Files.getFileStore(path);
       FileStore own = Files.getFileStore(directory);
-      // Bind mounts and subvolumes share a block device. Other names, such as tmpfs, are not unique.
-      return own.equals(other) || (own.name().startsWith("/dev/") && !own.name().equals("/dev/fuse") && own.name().equals(other.name()));
+      // Bind mounts and subvolumes share a block device. Other names, such as tmpfs, are not
+      // unique.
+      return own.equals(other)
+          || (own.name().startsWith("/dev/")
+              && !own.name().equals("/dev/fuse")
+              && own.name().equals(other.name()));
     } catch (IOException e) {
       return false;
     }

@@ -1,9 +1,9 @@
 package hometree.content.cache;
 
+import static hometree.content.cache.ChunkRun.CHUNK_BYTES;
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.SPARSE;
 import static java.nio.file.StandardOpenOption.WRITE;
-import static java.nio.file.StandardOpenOption.CREATE_NEW;
-import static hometree.content.cache.ChunkRun.CHUNK_BYTES;
 
 import hometree.scan.disk.VolumeFileSystem;
 import java.io.Closeable;
@@ -49,6 +49,8 @@ final class ChunkFile implements Closeable {
     try {
       if (complete && file.length() >= getDataOffset(key.size())) {
         presentChunks.set(0, chunkCount);
+      } else if (complete) {
+        file.setLength(0); // It was truncated, so its checksums do not tell what is present.
       } else {
         loadPresentChunks();
       }
@@ -171,21 +173,11 @@ final class ChunkFile implements Closeable {
   }
 
   private void loadPresentChunks() throws IOException {
-    long length = file.length();
-    int entryCount = (int) Math.min(chunkCount, length / Integer.BYTES);
+    int entryCount = (int) Math.min(chunkCount, file.length() / Integer.BYTES);
     for (int first = 0; first < entryCount; first += TABLE_BUFFER_ENTRIES) {
       int[] checksums = readChecksums(first, Math.min(TABLE_BUFFER_ENTRIES, entryCount - first));
-      boolean isTruncated = false;
       for (int index = 0; index < checksums.length; index++) {
-        long end = Math.min(key.size(), (first + index + 1L) * CHUNK_BYTES);
-        if (checksums[index] != 0 && getDataOffset(end) > length) {
-          checksums[index] = 0;
-          isTruncated = true;
-        }
         presentChunks.set(first + index, checksums[index] != 0);
-      }
-      if (isTruncated) {
-        writeChecksums(first, checksums); // A later write may extend the file with zeros.
       }
     }
   }

@@ -83,7 +83,9 @@ record Pin(String entryId, String path, boolean thumbnailsOnly) {
     }
   }
 
-  /** Returns this pin with the ID of {@link #findEntry}, so that it follows that entry's renames. */
+  /**
+   * Returns this pin with the ID of {@link #findEntry}, so that it follows that entry's renames.
+   */
   Pin resolveTarget(TreeView view) {
     Entry entry = findEntry(view);
     return entry == null ? this : new Pin(entry.id(), path, thumbnailsOnly);

@@ -1,6 +1,5 @@
 package hometree.content.pin;
 
-import java.util.stream.Collectors;
 import hometree.content.ContentService;
 import hometree.content.cache.ContentCache;
 import hometree.content.pin.PinPlan.Item;
@@ -10,12 +9,14 @@ import hometree.model.HometreeException;
 import hometree.replica.Futures;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -50,6 +51,9 @@ final class PinFetcher {
 
   private final Map<Item, String> errors = new ConcurrentHashMap<>();
 
+  /** The versions whose owner has been asked again; it may have got a decoder meanwhile. */
+  private final Set<Item> confirmedAbsences = ConcurrentHashMap.newKeySet();
+
   PinFetcher(ContentService content, Executor executor) {
     this.executor = executor;
     this.content = content;
@@ -59,6 +63,11 @@ final class PinFetcher {
   /** Returns a live view of why files have failed. They are skipped until {@link #clearErrors}. */
   Map<Item, String> getErrors() {
     return errors;
+  }
+
+  /** Makes the next plan request the thumbnails again that their owners could not decode. */
+  void retryAbsentThumbnails() {
+    confirmedAbsences.clear();
   }
 
   void clearErrors() {
@@ -90,7 +99,9 @@ final class PinFetcher {
     for (PinStore store : PinStore.listAll(content)) {
       ContentCache cache = store.getCache();
       PinRetention retention = new PinRetention(plan, store);
-      cache.listUnevictable().stream().filter(key -> !retention.isNeeded(key)).forEach(cache::unpin);
+      cache.listUnevictable().stream()
+          .filter(key -> !retention.isNeeded(key))
+          .forEach(cache::unpin);
     }
     PinStore originals = new PinStore.Originals(content);
     retained.setKeys(
@@ -110,6 +121,11 @@ final class PinFetcher {
     Queue<PlannedFile> queue = new ConcurrentLinkedQueue<>();
     for (PlannedFile file : plan.getFiles()) {
       if (file.isPinned()) {
+        if (file.lacksThumbnail()
+            && !confirmedAbsences.contains(file.getVersionItem())
+            && !errors.containsKey(file.getVersionItem())) {
+          queue.add(file);
+        }
         continue;
       }
       if (file.getTotalBytes() > remainingBytes) {
@@ -127,7 +143,10 @@ final class PinFetcher {
   }
 
   private void fetchQueued(
-      PinPlan plan, Queue<PlannedFile> queue, Map<String, Outage> outages, BooleanSupplier isCancelled) {
+      PinPlan plan,
+      Queue<PlannedFile> queue,
+      Map<String, Outage> outages,
+      BooleanSupplier isCancelled) {
     for (PlannedFile file = queue.poll();
         file != null && !isCancelled.getAsBoolean();
         file = queue.poll()) {
@@ -143,6 +162,9 @@ final class PinFetcher {
       try {
         file.item().store().copyPinned(file.key(), isCancelled);
         outages.remove(file.device());
+        if (file.lacksThumbnail()) {
+          confirmedAbsences.add(file.getVersionItem());
+        }
       } catch (HometreeException e) {
         LOG.debug("cannot fetch pinned {}: {}", file.path(), e.getMessage());
         // A changed file stays queued: its new revision is about to be listed.

@@ -1,8 +1,5 @@
 package hometree.content.pin;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
-import java.util.function.BooleanSupplier;
 import hometree.content.ContentService;
 import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
@@ -16,8 +13,11 @@ import hometree.tree.TreeView;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Adds, removes and reports this device's pins, whose content arrives in the background. */
 public final class PinManager implements AutoCloseable {
@@ -32,14 +32,26 @@ public final class PinManager implements AutoCloseable {
   private final PinWorker worker;
 
   private PinManager(
-      Scheduler scheduler, Replica replica, Supplier<TreeView> views, ContentService content, BooleanSupplier isRecovering) {
+      Scheduler scheduler,
+      Replica replica,
+      Supplier<TreeView> views,
+      ContentService content,
+      BooleanSupplier isRecovering) {
     this.store = replica.getStore();
     this.views = views;
     this.content = content;
 
     PinFetcher fetcher = new PinFetcher(content, scheduler.getExecutor(WorkClass.BLOCKING));
     reporter = new PinReporter(fetcher.getErrors());
-    worker = new PinWorker(scheduler, views, content, fetcher, Pin.loadAll(store, views), isRecovering, this::updateTargets);
+    worker =
+        new PinWorker(
+            scheduler,
+            views,
+            content,
+            fetcher,
+            Pin.loadAll(store, views),
+            isRecovering,
+            this::updateTargets);
   }
 
   /**
@@ -48,7 +60,11 @@ public final class PinManager implements AutoCloseable {
    * @param isRecovering whether the tree is incomplete, so that nothing may be released
    */
   public static PinManager start(
-      Scheduler scheduler, Replica replica, Supplier<TreeView> views, ContentService content, BooleanSupplier isRecovering) {
+      Scheduler scheduler,
+      Replica replica,
+      Supplier<TreeView> views,
+      ContentService content,
+      BooleanSupplier isRecovering) {
     PinManager manager = new PinManager(scheduler, replica, views, content, isRecovering);
     replica.addListener(_ -> manager.worker.signalChange());
     content.setSettingsListener(manager.worker::signalChange);
@@ -74,6 +90,7 @@ public final class PinManager implements AutoCloseable {
     if (pins.stream()
         .anyMatch(pin -> pin.thumbnailsOnly() == thumbnailsOnly && isPinOf(pin, entry, view))) {
       updateTargets();
+      worker.retryAbsentThumbnails();
       return;
     }
     pins.removeIf(pin -> isPinOf(pin, entry, view));
@@ -91,7 +108,9 @@ public final class PinManager implements AutoCloseable {
     Entry entry = view.find(path);
     List<Pin> pins = new ArrayList<>(worker.getPins());
     boolean removed = entry != null && pins.removeIf(pin -> isPinOf(pin, entry, view));
-    if (!removed && !pins.removeIf(pin -> normalizePath(pin.path()).equals(normalizePath(path)) && pin.findEntry(view) == null)) {
+    if (!removed
+        && !pins.removeIf(pin ->
+            normalizePath(pin.path()).equals(normalizePath(path)) && pin.findEntry(view) == null)) {
       throw new HometreeException(
           ErrorCode.NOT_FOUND,
           "cannot unpin " + path + ": it is not a pin; `hometree pin` lists the pinned paths");
@@ -120,7 +139,8 @@ public final class PinManager implements AutoCloseable {
 
   /** Binds each pin whose target was replaced to the entry that it now covers. */
   private synchronized void updateTargets() {
-    List<Pin> pins = worker.getPins().stream().map(pin -> pin.resolveTarget(views.get())).distinct().toList();
+    List<Pin> pins =
+        worker.getPins().stream().map(pin -> pin.resolveTarget(views.get())).distinct().toList();
     if (!pins.equals(worker.getPins())) {
       try {
         Pin.saveAll(store, pins);

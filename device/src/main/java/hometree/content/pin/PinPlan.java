@@ -1,8 +1,8 @@
 package hometree.content.pin;
 
-import org.jspecify.annotations.Nullable;
 import hometree.content.Availability;
 import hometree.content.ContentService;
+import hometree.content.ThumbnailCache;
 import hometree.content.cache.ContentCache;
 import hometree.content.cache.ContentKey;
 import hometree.model.Id;
@@ -20,6 +20,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** The files that a list of pins covers in one view of the tree. */
 final class PinPlan {
@@ -31,6 +32,12 @@ final class PinPlan {
       Item item, ContentKey key, String path, String device, boolean isOwnerReachable) {
     boolean isPinned() {
       return item.store().getCache().isPinned(item.store().getStoredKey(key));
+    }
+
+    /** Returns whether the stored entry only records that the owner could not decode the file. */
+    boolean lacksThumbnail() {
+      return item.store() instanceof PinStore.Thumbnails
+          && getTotalBytes() == ThumbnailCache.ABSENCE_BYTES;
     }
 
     long getTotalBytes() {

@@ -1,6 +1,5 @@
 package hometree.content.pin;
 
-import java.util.function.BooleanSupplier;
 import hometree.content.ContentService;
 import hometree.content.ContentSettings;
 import hometree.content.Sources;
@@ -13,6 +12,7 @@ import java.lang.ref.WeakReference;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -56,7 +56,9 @@ final class PinWorker implements AutoCloseable {
       Supplier<TreeView> views,
       ContentService content,
       PinFetcher fetcher,
-      List<Pin> pins, BooleanSupplier isRecovering, Runnable targetUpdater) {
+      List<Pin> pins,
+      BooleanSupplier isRecovering,
+      Runnable targetUpdater) {
     job = scheduler.createJob("updating the pinned content", WorkClass.BLOCKING, this::runJob);
     this.views = views;
     this.content = content;
@@ -95,6 +97,11 @@ final class PinWorker implements AutoCloseable {
   void requestPass() {
     passRequested.set(true);
     signalChange();
+  }
+
+  void retryAbsentThumbnails() {
+    fetcher.retryAbsentThumbnails();
+    requestPass();
   }
 
   @Override

@@ -1,6 +1,7 @@
 package hometree.media.thumbnail;
 
 import hometree.media.MediaSource;
+import hometree.runtime.BytePool;
 import hometree.runtime.HeapShare;
 import hometree.runtime.ResourceBudget;
 import java.awt.Color;
@@ -13,6 +14,7 @@ import java.awt.image.BufferedImage;
 import java.awt.image.ColorConvertOp;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Iterator;
 import javax.imageio.ImageIO;
 import javax.imageio.ImageReadParam;
@@ -29,6 +31,7 @@ final class JvmImages {
   private static final long MAX_SOURCE_PIXELS =
       Math.min(128L << 20, ResourceBudget.PROCESS.getShareBytes(HeapShare.JOBS) / 2);
 
+  private static final Duration RESERVATION_TIMEOUT = Duration.ofMinutes(1);
   private static final float JPEG_QUALITY = 0.8f;
 
   static {
@@ -62,7 +65,12 @@ final class JvmImages {
         int step = Math.max(1, Math.max(width, height) / decodedPixels);
         ImageReadParam parameters = reader.getDefaultReadParam();
         parameters.setSourceSubsampling(step, step, 0, 0);
-        return reader.read(0, parameters);
+        BytePool pool = ResourceBudget.PROCESS.getPool(HeapShare.JOBS);
+        // An image that exceeds the pool is decoded alone.
+        long byteCount = Math.min((long) width * height * Integer.BYTES, pool.getCapacityBytes());
+        try (var _ = pool.reserveBytes(byteCount, RESERVATION_TIMEOUT)) {
+          return reader.read(0, parameters);
+        }
       } finally {
         reader.dispose();
       }

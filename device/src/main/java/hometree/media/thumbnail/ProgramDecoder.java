@@ -5,6 +5,8 @@ import static java.nio.file.StandardOpenOption.SPARSE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import hometree.media.MediaSource;
+import hometree.model.ErrorCode;
+import hometree.model.HometreeException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -24,6 +26,9 @@ final class ProgramDecoder {
   private static final int VIDEO_BYTES_PER_INDEX_BYTE = 128;
   private static final int COPY_BUFFER_BYTES = 256 << 10;
   private static final String INPUT = "input";
+
+  /** A JPEG that declares 65,000 pixels per edge gives a bitmap of 200 MB at the smallest scale. */
+  private static final long MAX_OUTPUT_BYTES = 32L << 20;
 
   private final ProgramRunner runner;
   private final Path directory;
@@ -83,24 +88,51 @@ final class ProgramDecoder {
   private byte[] convert(
       MediaProgram program, String arguments, MediaSource source, long endBytes, String outputName)
       throws IOException {
-    Path input = Files.createDirectories(directory).resolve(INPUT);
+    Path input = directory.resolve(INPUT);
     Path output = directory.resolve(outputName);
     try {
-      // A killed process leaves its files behind.
-      Files.deleteIfExists(input);
+      writeInput(source, endBytes, input);
       Files.deleteIfExists(output);
+      try {
+        runner.runProgram(program, List.of(arguments.split(" ")), directory);
+      } catch (ProgramRunner.ExitStatusException e) {
+        if (directory.toFile().getUsableSpace() < COPY_BUFFER_BYTES) {
+          throw createStorageFailure(e);
+        }
+        throw e;
+      }
+      if (Files.size(output) > MAX_OUTPUT_BYTES) {
+        throw new IOException("its scaled image exceeds " + MAX_OUTPUT_BYTES + " bytes");
+      }
+      return Files.readAllBytes(output);
+    } finally {
+      // An exception here would replace the cause; the next conversion deletes what remains.
+      input.toFile().delete();
+      output.toFile().delete();
+    }
+  }
+
+  private void writeInput(MediaSource source, long endBytes, Path input) {
+    try {
+      Files.createDirectories(directory);
+      Files.deleteIfExists(input); // A killed process leaves its files behind.
       try (FileChannel channel = FileChannel.open(input, CREATE_NEW, WRITE, SPARSE)) {
         long headEnd = Math.min(endBytes, source.getSize());
         copyRange(source, 0, headEnd, channel);
         copyRange(
             source, Math.max(headEnd, source.getSize() - endBytes), source.getSize(), channel);
       }
-      runner.runProgram(program, List.of(arguments.split(" ")), directory);
-      return Files.readAllBytes(output);
-    } finally {
-      Files.deleteIfExists(input);
-      Files.deleteIfExists(output);
+    } catch (IOException e) {
+      throw createStorageFailure(e);
     }
+  }
+
+  private static HometreeException createStorageFailure(IOException cause) {
+    return new HometreeException(
+        ErrorCode.STORAGE_FAILURE,
+        "the decoder's temporary files cannot be written (%s); free space on the state directory's disk of the device that holds the file"
+            .formatted(cause.getMessage()),
+        cause);
   }
 
   private static void copyRange(MediaSource source, long start, long end, FileChannel target)

@@ -21,6 +21,7 @@ public interface ProgramRunner {
    * Runs {@code program} in the working directory {@code directory} until it exits.
    *
    * @throws IOException if it fails or exceeds a limit
+   * @throws hometree.model.HometreeException if it is terminated from outside
    */
   void runProgram(MediaProgram program, List<String> arguments, Path directory) throws IOException;
 }

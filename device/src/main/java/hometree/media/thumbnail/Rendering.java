@@ -2,13 +2,10 @@ package hometree.media.thumbnail;
 
 import com.drew.imaging.FileType;
 import com.drew.imaging.jpeg.JpegProcessingException;
-import com.drew.imaging.jpeg.JpegSegmentReader;
 import com.drew.imaging.jpeg.JpegSegmentType;
-import com.drew.lang.StreamReader;
 import com.drew.metadata.Metadata;
 import com.drew.metadata.exif.ExifIFD0Directory;
 import com.drew.metadata.exif.PanasonicRawIFD0Directory;
-import hometree.media.MediaInputStream;
 import hometree.media.MediaMetadata;
 import hometree.media.MediaSource;
 import java.awt.image.BufferedImage;
@@ -16,7 +13,6 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
-import java.util.List;
 
 /** Renders one file with the cheapest decoder that is available for its format. */
 final class Rendering {
@@ -146,9 +142,8 @@ final class Rendering {
   private static byte[] readIccProfile(MediaSource jpeg)
       throws IOException, JpegProcessingException {
     ByteArrayOutputStream profile = new ByteArrayOutputStream();
-    StreamReader reader = new StreamReader(new MediaInputStream(jpeg));
     for (byte[] segment :
-        JpegSegmentReader.readSegments(reader, List.of(JpegSegmentType.APP2))
+        MediaMetadata.readJpegSegments(jpeg, JpegSegmentType.APP2)
             .getSegments(JpegSegmentType.APP2)) {
       if (segment.length > ICC_HEADER_BYTES
           && Arrays.equals(segment, 0, ICC_PREAMBLE.length, ICC_PREAMBLE, 0, ICC_PREAMBLE.length)) {

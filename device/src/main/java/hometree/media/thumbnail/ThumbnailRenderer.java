@@ -50,7 +50,8 @@ public final class ThumbnailRenderer {
    * Returns an upright sRGB JPEG of {@code source}, which is never enlarged.
    *
    * @throws HometreeException with {@code UNSUPPORTED_MEDIA} if {@code source} cannot be decoded
-   *     within the limits; or as a read of {@code source} throws it
+   *     within the limits; with another code if this device fails, such as for a full disk; or as a
+   *     read of {@code source} throws it
    */
   public byte[] renderThumbnail(MediaSource source, ThumbnailSize size) {
     permits.acquireUninterruptibly();
@@ -58,6 +59,8 @@ public final class ThumbnailRenderer {
     try {
       try {
         return new Rendering(runner, decoder, source, size.getEdgePixels()).renderFile();
+      } catch (HometreeException e) {
+        throw e;
       } catch (IOException | RuntimeException e) {
         throw new HometreeException(
             ErrorCode.UNSUPPORTED_MEDIA,
