@@ -43,6 +43,7 @@ final class StoreOpener {
     // The primary copy receives each write first, so its values are salvaged last.
     List<Path> copies = Stream.of(mirrorPath, storePath).filter(Files::exists).toList();
     try {
+      StateSync.syncRequiredFiles(directory);
       if (Files.notExists(salvaged)) {
         try {
           return RocksStoreCopy.openMirroredStore(storePath, mirrorPath, onReplacement);

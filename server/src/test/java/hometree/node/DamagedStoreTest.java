@@ -28,6 +28,7 @@ import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The founder holds 100 synced changes and then 5 unsynced ones when its store is damaged. */
@@ -69,12 +70,19 @@ class DamagedStoreTest {
     assertThat(restarted.getStatus().warnings()).anyMatch(line -> line.contains("one copy"));
   }
 
-  @Test
-  void salvagesLocalStateIfNeitherCopyOpens() throws IOException {
+  @ParameterizedTest
+  @CsvSource({"store, store-mirror", "store-mirror, store"})
+  void salvagesFromBothCopiesIfNeitherOpens(String withoutCurrent, String withoutTables)
+      throws IOException {
     addPinnedVolume();
     nas.close();
-    Files.delete(household.getHome("nas").resolve("store/CURRENT"));
-    Files.delete(household.getHome("nas").resolve("store-mirror/CURRENT"));
+    Files.delete(household.getHome("nas").resolve(withoutCurrent).resolve("CURRENT"));
+    try (DirectoryStream<Path> tables =
+        Files.newDirectoryStream(household.getHome("nas").resolve(withoutTables), "*.sst")) {
+      for (Path table : tables) {
+        Files.delete(table);
+      }
+    }
 
     Node restarted = household.start("nas");
     laptop.setPaused(false);
