@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -53,9 +54,10 @@ public final class StateDirectory implements AutoCloseable {
 
   /**
    * Subsets of {@link #FORMAT}. Their programs would take newer records for damage and drop them.
+   * The empty text is left by an upgrade on a full disk, and those programs refuse it too.
    */
   private static final List<String> PREVIOUS_FORMATS =
-      List.of("hometree state 1", "hometree state 2", "hometree state 3");
+      List.of("hometree state 1", "hometree state 2", "hometree state 3", "");
 
   private final Path path;
   private final StateLock lock;
@@ -90,7 +92,8 @@ public final class StateDirectory implements AutoCloseable {
       }
       StateDirectory directory = lock(home);
       if (isPrevious) {
-        directory.overwriteFormat(format.replace(format.strip(), FORMAT));
+        directory.overwriteFormat(FORMAT + "\n");
+        directory.createInitialReserve();
       }
       return directory;
     } catch (IOException e) {
@@ -98,14 +101,39 @@ public final class StateDirectory implements AutoCloseable {
     }
   }
 
-  /** Changes one byte in place, which is atomic and needs no free space. Unlocks on a failure. */
+  /**
+   * Changes one byte in place, which is atomic. Where that needs free space, as on btrfs, and there
+   * is none, empties the file instead. Unlocks on a failure.
+   */
   private void overwriteFormat(String format) throws IOException {
     try (FileChannel channel = FileChannel.open(path.resolve(FORMAT_FILE), WRITE)) {
-      Channels.newOutputStream(channel).write(format.getBytes(UTF_8));
+      try {
+        Channels.newOutputStream(channel).write(format.getBytes(UTF_8));
+      } catch (IOException e) {
+        channel.truncate(0);
+      }
       channel.force(true);
     } catch (IOException e) {
       close();
       throw e;
+    }
+  }
+
+  /**
+   * Version 0.1.0 kept no reserve, so a dump of the store's options, which is never read, is used.
+   */
+  private void createInitialReserve() {
+    Path reserve = path.resolve(RESERVE_FILE);
+    try (DirectoryStream<Path> dumps = Files.newDirectoryStream(getStorePath(), "OPTIONS-*")) {
+      for (Path dump : dumps) {
+        if (!Files.exists(reserve)) {
+          Platform.detectPlatform().restrictToOwner(dump);
+          Files.move(dump, reserve);
+        }
+      }
+    } catch (IOException e) {
+      LoggerFactory.getLogger(StateDirectory.class)
+          .debug("cannot create {}: {}", reserve, e.toString());
     }
   }
 

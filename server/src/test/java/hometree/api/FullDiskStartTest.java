@@ -13,21 +13,24 @@ import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FullDiskStartTest {
   private static final int DISK_BYTES = 8 << 20;
 
-  @Test
-  void startsRepeatedlyOnAFullDisk(@TempDir Path mountPoint) throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void startsRepeatedlyOnAFullDisk(boolean isUpgrade, @TempDir Path mountPoint) throws Exception {
     Namespaces.assumeSupported();
     String script = "mount -t tmpfs -o size=" + DISK_BYTES + " tmpfs \"$0\" && exec \"$@\"";
     Process process =
         Namespaces.startJava(
             List.of("unshare", "-rm", "sh", "-c", script, mountPoint.toString()),
             Scenario.class,
-            mountPoint.toString());
+            mountPoint.toString(),
+            String.valueOf(isUpgrade));
     String output = new String(process.getInputStream().readAllBytes(), UTF_8);
     assertThat(process.waitFor()).as(output).isZero();
   }
@@ -45,6 +48,10 @@ class FullDiskStartTest {
               .contains(server.getUrl())
               .endsWith("}");
           assertThat(node.getTree().getView().find("/Devices/laptop")).isNotNull();
+        }
+        if (round == 0 && Boolean.parseBoolean(arguments[1])) {
+          Files.writeString(home.resolve("format"), "hometree state 1\n");
+          Files.delete(home.resolve("reserve"));
         }
         Path filler = Path.of(arguments[0], "filler" + round);
         assertThatThrownBy(() -> Files.write(filler, new byte[DISK_BYTES]))
