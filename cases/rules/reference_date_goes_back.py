@@ -9,8 +9,6 @@ date. Either way, files that had left `modified:past-14d` return, and `modified:
 Found by: the independent test of networks, clocks and power, on bf24f69.
 """
 
-# Expected failure: the NAS's start in 1970
-
 import os
 import time
 

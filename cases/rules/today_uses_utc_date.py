@@ -9,8 +9,6 @@ libfaketime only selects the time of day: both devices agree on Sunday 31 Januar
 Found by: the independent test of networks, clocks and power, on bf24f69.
 """
 
-# Expected failure: yesterday.txt
-
 import datetime
 import os
 import time

@@ -13,6 +13,7 @@ import hometree.model.RecordType;
 import hometree.model.VersionVector;
 import hometree.model.Volume;
 import java.time.LocalDate;
+import java.time.format.DateTimeParseException;
 import java.util.Base64;
 
 /** Converts the structured record values to and from {@link Body}. */
@@ -101,6 +102,14 @@ public final class BodyCodec {
     }
   }
 
+  public static LocalDate decodeDate(Body body) {
+    try {
+      return LocalDate.parse(body.decodeText());
+    } catch (DateTimeParseException e) {
+      throw new MalformedDataException(String.valueOf(e.getMessage()));
+    }
+  }
+
   /** Returns the device that a member, presence or retirement field names. */
   public static DeviceId parseDevice(String field) {
     return DeviceId.parse(field.substring(field.indexOf(':') + 1));
@@ -116,6 +125,8 @@ public final class BodyCodec {
       decodePresence(body);
     } else if (field.equals(Fields.ZONE_OFFSETS) && !body.deleted()) {
       ZoneOffsets.decode(body);
+    } else if (field.equals(Fields.REACHED_DATE)) {
+      decodeDate(body);
     }
   }
 

@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The winners of the records that describe the household. Maps and sets iterate in key order.
@@ -30,7 +31,8 @@ import java.util.TreeSet;
  * @param volumes every volume that is not deleted, retired ones included
  * @param timeZone the zone in which mtimes become dates; UTC until one is set
  * @param referenceDate "today" for relative rules: the second-latest date that active devices have
- *     published, so that one wrong clock cannot advance it
+ *     published, so that one wrong clock cannot advance it. It stays at a date that it has reached
+ *     while any clock agrees
  */
 public record Household(
     Map<DeviceId, Member> members,
@@ -104,11 +106,11 @@ public record Household(
         Collections.unmodifiableSet(retiredVolumes),
         ZoneOffsets.resolveZone(
             properties.get(Fields.TIME_ZONE), properties.get(Fields.ZONE_OFFSETS)),
-        computeReferenceDate(presences, retiredDevices));
+        computeReferenceDate(presences, retiredDevices, properties.get(Fields.REACHED_DATE)));
   }
 
   private static LocalDate computeReferenceDate(
-      Map<DeviceId, Presence> presences, Set<DeviceId> retiredDevices) {
+      Map<DeviceId, Presence> presences, Set<DeviceId> retiredDevices, @Nullable Body reached) {
     List<LocalDate> latestDates =
         presences.entrySet().stream()
             .filter(entry -> !retiredDevices.contains(entry.getKey()))
@@ -116,6 +118,12 @@ public record Household(
             .sorted(Comparator.reverseOrder())
             .limit(2)
             .toList();
-    return latestDates.isEmpty() ? LocalDate.EPOCH : latestDates.getLast();
+    if (latestDates.isEmpty()) {
+      return LocalDate.EPOCH;
+    }
+    LocalDate reachedDate = reached == null ? LocalDate.MIN : BodyCodec.decodeDate(reached);
+    return Collections.max(
+        List.of(
+            latestDates.getLast(), Collections.min(List.of(reachedDate, latestDates.getFirst()))));
   }
 }

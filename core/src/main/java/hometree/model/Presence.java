@@ -7,6 +7,6 @@ import java.util.List;
  * What a device last published about itself.
  *
  * @param addresses where it accepts peer connections, each as {@code HOST:PORT}
- * @param date the UTC date on its clock
+ * @param date the date on its clock, in the household's time zone
  */
 public record Presence(List<String> addresses, LocalDate date) {}

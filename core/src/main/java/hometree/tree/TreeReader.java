@@ -34,6 +34,9 @@ public interface TreeReader {
    */
   @Nullable EntryDetails findDetails(Entry entry);
 
+  /** As {@link #findDetails(Entry)}, but in the snapshot of {@code cursor} unless that is null. */
+  @Nullable EntryDetails findDetails(Entry entry, @Nullable String cursor);
+
   /** Returns a page of the directory at {@code path}. Virtual subfolders precede other entries. */
   Page<Entry> list(String path, PageRequest request);
 

@@ -302,6 +302,20 @@ class ConcurrentFoldersTest {
         .hasMessageContaining("resolve them first");
   }
 
+  @Test
+  void concurrentDeletionsKeepAnAlbumThatNeitherHadInItsSubtree() {
+    desktop.editor.createFolder("/Old", "", List.of());
+    syncDevices();
+    desktop.editor.createFolder("/Album/New", "", List.of());
+    desktop.editor.createFolder("/Old/Draft", "", List.of());
+    desktop.editor.deleteFolder("/Old");
+    laptop.editor.moveFolder("/Album", "/Old/Album");
+    laptop.editor.deleteFolder("/Old");
+    syncDevices();
+
+    assertThat(desktop.listNames("/Old/Album")).containsExactly("New");
+  }
+
   /** A link that no deletion has seen keeps its folder's subfolders, whatever else happens. */
   @ParameterizedTest
   @MethodSource("streamSeeds")

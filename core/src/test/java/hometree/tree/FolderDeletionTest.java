@@ -12,6 +12,7 @@ import hometree.model.RecordKey;
 import hometree.model.RecordType;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -106,6 +107,20 @@ class FolderDeletionTest extends TreeFixture {
     assertThat(listNames("/Trip/Day 1")).containsExactly("late.jpg", "linked.jpg");
     editor.deleteFolder("/Trip");
     assertThat(listNames("/")).containsExactly("Devices");
+  }
+
+  @Test
+  void newAncestorsCountTowardsTheLimit() {
+    replica.write(transaction ->
+        IntStream.range(0, 9998)
+            .mapToObj(index ->
+                transaction.create(
+                    BodyCodec.encodeFolder(Id.NONE, new Folder("folder " + index, "", List.of()))))
+            .toList());
+
+    assertRefused(
+        ErrorCode.LIMIT_EXCEEDED, "10000", () -> editor.createFolder("/a/b/c", "", List.of()));
+    editor.createFolder("/a/b", "", List.of());
   }
 
   private Id findWinnerId(Id id) {

@@ -2,7 +2,10 @@ package hometree.tree;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hometree.model.Body;
 import hometree.model.DeviceId;
+import hometree.model.Fields;
+import hometree.model.RecordKey;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -61,5 +64,18 @@ class RuleWarningsTest extends TreeFixture {
     assertThat(tree.getView().summarizeFolder("/Tablet").warnings()).hasSize(1);
     addMember(new DeviceId(7, 7), "tablet");
     assertThat(tree.getView().summarizeFolder("/Tablet").warnings()).isEmpty();
+  }
+
+  @Test
+  void countOfCopiesSaysThatItLeavesOutHiddenFiles() {
+    assertThat(tree.getView().summarizeSearch("copies:1").warnings()).isEmpty();
+    put(new RecordKey(createPath("will.pdf"), Fields.HIDDEN), Body.ofText("true"));
+
+    assertThat(tree.getView().summarizeSearch("copies:1").warnings())
+        .singleElement()
+        .asString()
+        .contains("hidden:true,false");
+    assertThat(searchPaths("copies:1 hidden:true,false"))
+        .containsExactly("Papers/Tax return.pdf", "will.pdf");
   }
 }

@@ -13,6 +13,8 @@ import hometree.model.RecordType;
 import hometree.tree.column.Names;
 import java.time.LocalDate;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -212,5 +214,55 @@ class SearchTest extends TreeFixture {
     createPath("video still.jpg");
     create(BodyCodec.encodeFolder(Id.NONE, new Folder("Old", "kind:photo video", List.of())));
     assertThat(listNames("/Old")).containsExactly("video still.jpg");
+  }
+
+  @Test
+  void underSelectsTheDirectoryWithItsSpelling() {
+    for (String name : List.of("Photos", "photos")) {
+      createFile(create(createBody(RecordType.DIRECTORY, volume, name)), "beach.jpg");
+    }
+
+    assertThat(searchPaths("under:" + MEDIA + "/Photos"))
+        .singleElement()
+        .asString()
+        .startsWith("Photos~");
+  }
+
+  @Test
+  void wordWithSeparatorsMatchesAlikeInAnUpdatedListing() {
+    createPath("report (1).pdf");
+    for (int index = 0; index < 200; index++) {
+      createFile(volume, "other" + index + "x.txt");
+    }
+    editor.createFolder("/Duplicates", "\"(1)\"", List.of());
+    assertThat(listNames("/Duplicates")).containsExactly("report (1).pdf");
+
+    createPath("Day 1/beach.jpg");
+
+    assertThat(listNames("/Duplicates")).containsExactly("report (1).pdf");
+  }
+
+  @Test
+  void ruleWithinTheLimitIsAcceptedAlthoughItsCanonicalFormIsLonger() {
+    createPath("holiday-photo-007.jpg");
+    String rule =
+        IntStream.range(0, 180)
+            .mapToObj("holiday-photo-%03d.jpg"::formatted)
+            .collect(Collectors.joining(",", "name:", ""));
+
+    assertThat(searchPaths(rule)).containsExactly("holiday-photo-007.jpg");
+  }
+
+  @Test
+  void detailsOfACursorComeFromItsSnapshot() {
+    createPath("first.cr2");
+    Id second = createPath("second.cr2");
+    String cursor =
+        tree.getView().search("ext:cr2", PageRequest.ofFirst(SortKey.NAME, false, 1)).nextCursor();
+    editor.applyEdits(List.of(createTagEdit(second, List.of("later"), List.of())));
+    Entry entry = tree.getView().findById(second);
+
+    assertThat(tree.getView().findDetails(entry, cursor).tags()).isEmpty();
+    assertThat(tree.getView().findDetails(entry, null).tags()).containsExactly("later");
   }
 }

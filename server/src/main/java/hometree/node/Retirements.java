@@ -26,6 +26,7 @@ final class Retirements {
       Transaction transaction, DeviceId device, Collection<DeviceId> trustedDevices) {
     String text =
         trustedDevices.stream().sorted().map(DeviceId::toString).collect(Collectors.joining(" "));
+    PresencePublisher.putReachedDate(transaction);
     transaction.put(createKey(device), Body.ofText(text));
   }
 

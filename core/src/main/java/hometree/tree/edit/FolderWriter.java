@@ -50,6 +50,7 @@ final class FolderWriter {
   private final TreeState state;
   private final Transaction transaction;
   private final Navigator navigator;
+  private int createdCount;
 
   FolderWriter(TreeState state, Transaction transaction) {
     this.state = state;
@@ -413,7 +414,7 @@ final class FolderWriter {
   }
 
   private Id createFolder(Id parent, Folder folder) {
-    checkFolderCount(1);
+    checkFolderCount(++createdCount);
     checkRuleLengths(folder.rule().length());
     String name = Attributes.normalizeName("folder name", folder.name());
     return transaction.create(

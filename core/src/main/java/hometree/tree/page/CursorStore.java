@@ -103,11 +103,20 @@ public final class CursorStore<T> {
     return () -> Objects.requireNonNullElseGet(reference.get(), recompute);
   }
 
-  public Page<T> readNextPage(String cursor, int limit) {
+  public TreeState getState(String cursor) {
+    return getCursor(HexFormat.fromHexDigitsToLong(parseCursor(cursor).group(1))).state();
+  }
+
+  private static Matcher parseCursor(String cursor) {
     Matcher matcher = CURSOR.matcher(cursor);
     if (!matcher.matches()) {
       throw createMalformedError();
     }
+    return matcher;
+  }
+
+  public Page<T> readNextPage(String cursor, int limit) {
+    Matcher matcher = parseCursor(cursor);
     long number = HexFormat.fromHexDigitsToLong(matcher.group(1));
     int offset = Integer.parseInt(matcher.group(2));
     int previousRow = Integer.parseInt(matcher.group(3)) - 1;

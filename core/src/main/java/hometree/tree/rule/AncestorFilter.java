@@ -3,6 +3,7 @@ package hometree.tree.rule;
 import hometree.index.RecordTable;
 import hometree.index.ReplicaSnapshot;
 import hometree.tree.column.NameBuffer;
+import hometree.tree.column.Names;
 import hometree.tree.column.ParallelBlocks;
 import hometree.tree.column.RowColumns;
 import hometree.tree.rule.Expression.Pattern;
@@ -43,11 +44,14 @@ final class AncestorFilter implements RowFilter {
     String text = term.glob().substring(1, Math.max(1, term.glob().length() - 1));
     Glob glob = new Glob("* " + text + " *", Glob.Matching.WORDS);
     long[] start = glob.advanceState(glob.getInitialState(), new byte[] {' '}, 0, 1);
+    Glob substring = new Glob(term.glob(), Glob.Matching.WORDS);
     NameBuffer buffer = new NameBuffer(table);
     return row -> {
       int length = glob.loadText(buffer, row);
       buffer.getBytes()[length] = ' ';
-      return glob.matchesSuffix(start, buffer.getBytes(), 0, length + 1);
+      // The added spaces must not stand for separators of the text, as in "(1)".
+      return glob.matchesSuffix(start, buffer.getBytes(), 0, length + 1)
+          && substring.matchesText(Names.decodeName(table.readData(row)));
     };
   }
 

@@ -1,5 +1,6 @@
 package hometree.tree.rule;
 
+import hometree.tree.column.Names;
 import hometree.tree.order.SharedBitmaps;
 import hometree.tree.rule.Expression.Literal;
 import hometree.tree.rule.Expression.Pattern;
@@ -56,7 +57,8 @@ public enum ClutterMode {
   private static boolean asksForClutter(
       Term term, Predicate<String> isClutterPath, Predicate<String> isClutterName) {
     return switch (term) {
-      case Literal(Key key, String path) when key == Key.UNDER -> isClutterPath.test(path);
+      case Literal(Key key, String path) when key == Key.UNDER ->
+          isClutterPath.test(Names.foldText(path));
       case Pattern(Key key, String glob) when key == Key.PATH ->
           Stream.of(glob.split("[/*]")).anyMatch(isClutterName);
       case Range range -> range.key() == Key.RATING && range.min() > 0;

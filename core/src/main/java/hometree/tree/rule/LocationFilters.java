@@ -73,7 +73,7 @@ final class LocationFilters {
   }
 
   RowFilter createUnderFilter(Literal term, int container) {
-    String path = term.value();
+    String path = Names.foldText(term.value());
     return createContainerFilter(
         term,
         root -> root == container || Names.foldText(getRootPath(root)).startsWith(path + "/"),

@@ -3,15 +3,17 @@ package hometree.tree.rule;
 import hometree.model.ErrorCode;
 import hometree.model.Fields;
 import hometree.model.HometreeException;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A parsed rule. Immutable. Rules are equal when they differ only in spelling: case, spacing,
- * units, the order or repetition of operands, and redundant parentheses.
+ * A parsed rule. Immutable. Rules are equal when they differ only in spelling: case (except in
+ * {@code under:}), spacing, units, the order or repetition of operands, and redundant parentheses.
  */
 public final class Rule {
-  /** The limit, in UTF-16 units, of the text of a rule and of its canonical form. */
+  /** The limit, in UTF-16 units, of the text of a rule. */
   public static final int MAX_LENGTH = 4096;
 
   /** The limit of the number of terms; each value in a list counts. */
@@ -39,7 +41,7 @@ public final class Rule {
     this.excludesByCopies = excludesByCopies;
     this.listsDirectories = listsDirectories;
     this.expression = expression;
-    this.canonicalText = requireLength(CanonicalForm.formatExpression(expression));
+    this.canonicalText = CanonicalForm.formatExpression(expression);
   }
 
   /**
@@ -120,6 +122,18 @@ public final class Rule {
    */
   public Rule withoutCopyAnnotations() {
     return new Rule(expression, listsDirectories, false);
+  }
+
+  /**
+   * If this rule counts copies and leaves out hidden files, returns the rule that matches those.
+   */
+  public @Nullable Rule findHiddenCopiesRule() {
+    return hasKey(Key.COPIES) && !hasKey(Key.HIDDEN)
+        ? new Rule(
+            CanonicalForm.createAnd(
+                List.of(expression, new Expression.Literal(Key.HIDDEN, "true"))),
+            false)
+        : null;
   }
 
   boolean excludesByCopies() {

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * Explains the terms of a valid rule that select nothing in a household. These are warnings, not
  * errors, because a stored rule must stay valid while devices, directories and tags come and go.
  *
- * @param pathTest whether the tree has an entry at a folded path
+ * @param pathTest whether the tree has an entry at a path
  */
 public record RuleDiagnostics(
     List<String> deviceNames,

@@ -40,7 +40,7 @@ final class TextValueParser {
               Arrays.stream(ClutterMode.values()).anyMatch(mode -> mode.getText().equals(text))
                   ? new Literal(key, text)
                   : null;
-          case UNDER -> createUnder(text);
+          case UNDER -> createUnder(Glob.unescapeText(glob));
           case EXT -> createExtension(Glob.normalizePattern(glob));
           case PATH, NOTE, TEXT -> createSubstring(key, glob);
           default -> new Pattern(key, Glob.normalizePattern(glob));
@@ -72,6 +72,7 @@ final class TextValueParser {
     };
   }
 
+  /** Keeps the spelling, which selects among directories whose names differ only in case. */
   private static @Nullable Term createUnder(String text) {
     String path =
         Arrays.stream(text.split("/"))
@@ -80,7 +81,7 @@ final class TextValueParser {
     if (text.startsWith("/") && path.equals("/")) {
       return new Literal(Key.UNDER, "/devices");
     }
-    return (path + "/").startsWith("/devices/") ? new Literal(Key.UNDER, path) : null;
+    return Names.foldText(path + "/").startsWith("/devices/") ? new Literal(Key.UNDER, path) : null;
   }
 
   /** Accepts {@code .jpg} and {@code *.jpg}, and turns {@code tar.gz} into a name pattern. */

@@ -171,10 +171,12 @@ public record FolderRecord(
 
   /** Returns the union of the vectors in the leaves of {@code state}. */
   public static VersionVector joinVectors(@Nullable RecordState state) {
+    return listVectors(state).stream().reduce(VersionVector.EMPTY, VersionVector::join);
+  }
+
+  static List<VersionVector> listVectors(@Nullable RecordState state) {
     return state == null
-        ? VersionVector.EMPTY
-        : state.leaves().stream()
-            .map(leaf -> BodyCodec.decodeVector(leaf.body()))
-            .reduce(VersionVector.EMPTY, VersionVector::join);
+        ? List.of()
+        : state.leaves().stream().map(leaf -> BodyCodec.decodeVector(leaf.body())).toList();
   }
 }

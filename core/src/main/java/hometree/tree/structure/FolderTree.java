@@ -233,6 +233,8 @@ public final class FolderTree {
   private static MergeKey getMergeKey(FolderRecord record) {
     return new MergeKey(
         Names.foldText(record.folder().name()),
-        record.rule() == null ? record.folder().rule().strip() : record.rule().toString());
+        record.rule() == null
+            ? record.folder().rule().strip()
+            : Names.foldText(record.rule().toString()));
   }
 }

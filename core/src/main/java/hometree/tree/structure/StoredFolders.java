@@ -15,6 +15,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -31,9 +32,9 @@ public final class StoredFolders {
    * The effect of deletions on one folder.
    *
    * @param isCovered whether a deletion covers it, apart from its links and properties
-   * @param deletedEdits what the deletions that reach its children had seen
+   * @param deletedEdits what each deletion that reaches its children had seen
    */
-  record Status(boolean isLive, boolean isCovered, VersionVector deletedEdits) {}
+  record Status(boolean isLive, boolean isCovered, List<VersionVector> deletedEdits) {}
 
   private final ReplicaSnapshot snapshot;
   private final RecordTable table;
@@ -66,7 +67,7 @@ public final class StoredFolders {
 
   /** Returns what the deletions that cover the deleted folder {@code id} had seen. */
   public VersionVector computeDeletedEdits(Id id) {
-    return computeStatus(table.findRecord(id)).deletedEdits();
+    return joinVectors(computeStatus(table.findRecord(id)).deletedEdits());
   }
 
   Status computeStatus(int record) {
@@ -76,9 +77,7 @@ public final class StoredFolders {
       uncached.push(ancestor);
     }
     Status status =
-        ancestor == NONE
-            ? new Status(true, false, VersionVector.EMPTY)
-            : statuses.getAndMoveToLast(ancestor);
+        ancestor == NONE ? new Status(true, false, List.of()) : statuses.getAndMoveToLast(ancestor);
     while (!uncached.isEmpty()) {
       int child = uncached.popInt();
       status = deriveStatus(readFolder(child), status);
@@ -136,7 +135,14 @@ public final class StoredFolders {
   }
 
   private Status deriveStatus(FolderRecord folder, Status parent) {
-    VersionVector seen = parent.deletedEdits().join(folder.deletedEdits());
+    List<VersionVector> deletions = new ArrayList<>(parent.deletedEdits());
+    deletions.removeIf(deletion -> !hasSeenInParent(deletion, folder));
+    if (!folder.deletedEdits().getEntries().isEmpty()) {
+      deletions.addAll(
+          FolderRecord.listVectors(
+              snapshot.findState(new RecordKey(folder.id(), Fields.DELETED_EDITS))));
+    }
+    VersionVector seen = joinVectors(deletions);
     Predicate<Id> isSeen = edit -> SalvagedEdits.isCovered(snapshot, seen, folder.id(), edit);
     boolean isCovered =
         (folder.deleted() || isSeen.test(folder.revision()))
@@ -153,8 +159,24 @@ public final class StoredFolders {
                 .streamRevisions(table, folder.id())
                 .allMatch(link ->
                     SalvagedEdits.isCovered(snapshot, inert, link.key().subject(), link.id()))
-        ? new Status(false, true, seen)
-        : new Status(true, isCovered, VersionVector.EMPTY);
+        ? new Status(false, true, deletions)
+        : new Status(true, isCovered, List.of());
+  }
+
+  /**
+   * A vector also covers earlier changes outside the deleted subtree, which a move can bring in.
+   */
+  private boolean hasSeenInParent(VersionVector deletion, FolderRecord folder) {
+    RecordState location =
+        Objects.requireNonNull(snapshot.findState(RecordKey.ofEntity(folder.id())));
+    return Stream.concat(location.leaves().stream(), location.history().stream())
+        .anyMatch(revision ->
+            revision.body().parent().equals(folder.parent())
+                && SalvagedEdits.isCovered(snapshot, deletion, folder.id(), revision.id()));
+  }
+
+  private static VersionVector joinVectors(List<VersionVector> vectors) {
+    return vectors.stream().reduce(VersionVector.EMPTY, VersionVector::join);
   }
 
   private List<Id> listEditMarkers(Id folder) {

@@ -4,6 +4,7 @@ import hometree.index.ReplicaSnapshot;
 import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
 import hometree.tree.Entry;
+import hometree.tree.EntryDetails;
 import hometree.tree.Page;
 import hometree.tree.PageRequest;
 import hometree.tree.SortKey;
@@ -32,6 +33,18 @@ abstract class AbstractView implements TreeReader {
   abstract Location resolvePath(String path);
 
   abstract boolean isVisible(Location location);
+
+  abstract @Nullable EntryDetails findDetailsIn(TreeState listedState, Entry entry);
+
+  @Override
+  public final @Nullable EntryDetails findDetails(Entry entry) {
+    return findDetailsIn(state, entry);
+  }
+
+  @Override
+  public final @Nullable EntryDetails findDetails(Entry entry, @Nullable String cursor) {
+    return findDetailsIn(cursor == null ? state : entryCursors.getState(cursor), entry);
+  }
 
   abstract @Nullable Contents findContents(Location location);
 

@@ -17,6 +17,7 @@ import hometree.tree.listing.Listing;
 import hometree.tree.listing.ListingKey;
 import hometree.tree.listing.ListingLoader;
 import hometree.tree.listing.Location;
+import hometree.tree.listing.TreeState;
 import hometree.tree.name.TreePaths;
 import hometree.tree.page.CursorStore;
 import hometree.tree.rule.Rule;
@@ -68,9 +69,9 @@ final class ScopedView extends AbstractView {
   }
 
   @Override
-  public @Nullable EntryDetails findDetails(Entry entry) {
+  @Nullable EntryDetails findDetailsIn(TreeState listedState, Entry entry) {
     Location location = Identities.findLocation(state, entry.recordId());
-    EntryDetails details = view.findDetails(entry);
+    EntryDetails details = SnapshotView.readDetails(listedState, entry);
     return location == null || details == null ? null : restrictDetails(location, details);
   }
 

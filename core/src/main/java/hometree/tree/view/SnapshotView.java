@@ -34,6 +34,7 @@ import hometree.tree.rule.Rule;
 import hometree.tree.rule.RuleDiagnostics;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The view of one {@link TreeState}. */
@@ -131,7 +132,11 @@ public final class SnapshotView extends AbstractView implements TreeView {
   }
 
   @Override
-  public @Nullable EntryDetails findDetails(Entry entry) {
+  @Nullable EntryDetails findDetailsIn(TreeState listedState, Entry entry) {
+    return readDetails(listedState, entry);
+  }
+
+  static @Nullable EntryDetails readDetails(TreeState state, Entry entry) {
     Location location = Identities.findLocation(state, entry.recordId());
     if (location == null) {
       return null;
@@ -215,6 +220,15 @@ public final class SnapshotView extends AbstractView implements TreeView {
     ListingLoader loader = new ListingLoader(state, false);
     int clutterCount = isWholeResult ? loader.countClutter(rule) : 0;
     List<String> warnings = createDiagnostics().describeUnknownNames(rule);
+    Rule hiddenMatches = isWholeResult ? rule.findHiddenCopiesRule() : null;
+    if (hiddenMatches != null && loader.hasMatches(hiddenMatches)) {
+      warnings =
+          Stream.concat(
+                  warnings.stream(),
+                  Stream.of(
+                      "hidden files match too, but are left out: add hidden:true,false to list them"))
+              .toList();
+    }
     if (warnings.isEmpty() && isWholeResult && clutterCount == 0 && !loader.hasMatches(rule)) {
       warnings = RuleDiagnostics.explainEmptyResult(rule);
     }

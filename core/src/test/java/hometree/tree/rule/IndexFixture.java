@@ -170,7 +170,7 @@ final class IndexFixture {
 
       @Override
       public int findContainer(String path) {
-        Id id = containersByPath.get(path);
+        Id id = containersByPath.get(Names.foldText(path));
         return id == null ? NONE : table.findRecord(id);
       }
     };

@@ -34,7 +34,7 @@ class RuleTest {
           size:10 budget                         | size:10 text:*budget*
           ext:.JPG , *.png                       | ext:jpg,png
           ext:tar.gz                             | name:*.tar.gz
-          under:“/Devices/NAS/Home videos/”      | under:"/devices/nas/home videos"
+          under:“/Devices/NAS/Home videos/”      | under:"/Devices/NAS/Home videos"
           tag:'a b' or tag:c                     | tag:"a b",c
           modified:past 2 weeks                  | modified:past-14d
           taken:PAST-1y                          | taken:past-12m

@@ -108,9 +108,10 @@ public final class TreeEndpoints implements Endpoints {
 
   private void sendPage(Exchange exchange, TreeReader view, Page<Entry> page, RuleSummary summary)
       throws IOException {
+    String cursor = exchange.getQuery().findString("cursor");
     Json.ItemWriter<Entry> writer =
         exchange.getQuery().getBoolean("annotations")
-            ? (json, entry) -> writeAnnotatedEntry(json, entry, view.findDetails(entry))
+            ? (json, entry) -> writeAnnotatedEntry(json, entry, view.findDetails(entry, cursor))
             : entryWriter;
     exchange.sendJson(
         json -> {

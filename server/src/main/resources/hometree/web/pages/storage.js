@@ -67,8 +67,8 @@ export function createStoragePage(parameters, signal) {
  */
 function buildSingleCopyRule(path) {
   return path.startsWith(`${DEVICES_PATH}/`)
-    ? `copies:1 under:"${path.replace(/[\\"*?]/g, "\\$&")}"`
-    : "copies:1";
+    ? `copies:1 hidden:true,false under:"${path.replace(/[\\"*?]/g, "\\$&")}"`
+    : "copies:1 hidden:true,false";
 }
 
 /** @param {string} path */
