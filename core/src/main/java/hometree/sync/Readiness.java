@@ -41,6 +41,8 @@ final class Readiness {
     this.statusExchange = statusExchange;
     wasRecovering = recovery.isRecovering();
     salvageScheduler = new SalvageScheduler(replica, directory, compactor::requestCheckpoint);
+    // A commit may supply what an orphaned batch waits for.
+    replica.addListener(_ -> salvageIfDue());
   }
 
   /** Thread-safe. */
