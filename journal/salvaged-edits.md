@@ -39,3 +39,8 @@ The seed passes with the property ported to its commit. So do 1,500 seeds of eac
 
 Two cases remain, found by reading the code and by no seed. Until the damaged parent arrives, the revision that it had superseded shows as a conflict, because only the damaged entry names it.
 If the salvaged edit is itself a marker, the parent wins its own record, and shows once that entry is detached.
+
+## Since the store is mirrored
+
+A salvage now needs damage to [both copies](mirrored-store.md), so one damaged place reaches none of the cases above. Orphaned batches with a marker are also kept, and applied
+when the damaged parent reaches the salvaging device, so the parent wins only until then, or if that device's own stream has a gap too. The false conflict and the duplicate folder remain until the same moment.
