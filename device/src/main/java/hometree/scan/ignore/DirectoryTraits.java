@@ -103,16 +103,21 @@ public record DirectoryTraits(
         || countCandidates(SYSTEM_NAMES.getOrDefault(foldedName, List.of())) > 0;
   }
 
-  /**
-   * Looks up text from an ignore file, which the file system may refuse as a name. A failure means
-   * that only if a valid name can be looked up.
-   */
-  boolean hasEntryNamed(String text) {
-    FileName name = FileName.of(text);
+  /** Looks up a relative path from an ignore file, whose names the file system may refuse. */
+  boolean hasEntryAt(String relativePath) {
+    VolumePath target = path;
+    for (String text : relativePath.split("/", -1)) {
+      FileName name = FileName.of(text);
+      if (!name.isValid()) {
+        return false;
+      }
+      target = target.resolve(name);
+    }
     try {
-      return name.isValid() && hasEntry(name);
-    } catch (UncheckedIOException _) {
-      return hasEntry(IgnoreFile.NAME) && fileSystem.tryReadStatus(path.resolve(name)) != null;
+      return fileSystem.readStatus(target) != null;
+    } catch (IOException _) {
+      // hasEntry throws if a valid name fails too; otherwise the failure was due to relativePath.
+      return hasEntry(IgnoreFile.NAME) && fileSystem.tryReadStatus(target) != null;
     }
   }
 

@@ -48,8 +48,7 @@ public final class IgnoreScope {
     List<String> directoryNames = names;
     file =
         rules.loadIgnoreFile(
-            traits,
-            () -> new LineCorrector(directoryNames, traits.isHome(), traits::hasEntryNamed));
+            traits, () -> new LineCorrector(directoryNames, traits.isHome(), traits::hasEntryAt));
   }
 
   List<String> listOwnPatterns() {

@@ -18,7 +18,7 @@ import java.util.regex.Pattern;
  *
  * @param directoryNames the folded absolute path of the file's directory
  * @param isHome whether that is a home directory or a copy of one
- * @param hasEntry whether it has an entry with a given name
+ * @param hasEntry whether it has an entry at a given relative path
  */
 public record LineCorrector(
     List<String> directoryNames, boolean isHome, Predicate<String> hasEntry) {
@@ -133,21 +133,25 @@ public record LineCorrector(
    */
   private List<String> listRelativePaths(String text) {
     List<String> names = List.of(text.replaceFirst("^/", "").split("/", -1));
-    if (names.size() < 2 || directoryNames.isEmpty() || hasEntry.test(names.getFirst())) {
+    if (names.size() < 2 || directoryNames.isEmpty()) {
       return List.of();
     }
     Matcher home = HOME_PREFIX.matcher(text);
-    if (home.lookingAt() && isHome) {
-      return List.of("/" + text.substring(home.end()));
-    }
     List<String> foldedNames = names.stream().map(Names::foldText).toList();
     boolean isAbsolute =
         home.lookingAt()
             || MOUNT_PREFIX.matcher(text).lookingAt()
             || (directoryNames.size() > 1
                 && foldedNames.subList(0, 2).equals(directoryNames.subList(0, 2)));
+    // A drive that is mounted below /media can have a directory "media" too.
+    if (hasEntry.test(String.join("/", names.subList(0, isAbsolute ? 2 : 1)))) {
+      return List.of();
+    }
+    if (home.lookingAt() && isHome) {
+      return List.of("/" + text.substring(home.end()));
+    }
     int ownIndex = foldedNames.subList(0, names.size() - 1).indexOf(directoryNames.getLast());
-    if (isAbsolute ? ownIndex >= 0 : ownIndex == 0) {
+    if ((isAbsolute || text.startsWith("/")) ? ownIndex >= 0 : ownIndex == 0) {
       return List.of(joinSuffix(names, ownIndex + 1));
     }
     List<String> suffixes = new ArrayList<>();

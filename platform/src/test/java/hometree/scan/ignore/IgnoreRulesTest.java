@@ -359,4 +359,13 @@ class IgnoreRulesTest extends ScanTestBase {
     assertThat(laptop.listEntries()).containsOnlyKeys(expected);
     assertThat(status.problems()).anyMatch(problem -> problem.message().contains("open files"));
   }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"/media/jo/TRAVEL/Private", "/share/external/disk/Private"})
+  void absolutePathFromAnotherMountPointStillApplies(String line) throws IOException {
+    writeFile(".hometreeignore", line);
+
+    assertThat(attachFiles("Private/diary", "media/film").warnings()).hasSize(1);
+    assertThat(laptop.listEntries()).containsKey("media/film").doesNotContainKey("Private");
+  }
 }
