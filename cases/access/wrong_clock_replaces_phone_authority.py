@@ -10,7 +10,6 @@ earlier, and LanAccess.restoreListener creates the authority at a start with a l
 Found by: the independent test of networks, clocks and power, on bf24f69.
 """
 
-# Expected failure: ', and with the authority offered now with '
 
 import shutil
 import socket

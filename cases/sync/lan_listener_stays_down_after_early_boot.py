@@ -8,7 +8,6 @@ start.
 Found by: the independent test of networks, clocks and power, on bf24f69.
 """
 
-# Expected failure: is closed 65 s after the address returned; status errors
 
 import time
 

@@ -9,6 +9,7 @@ import hometree.transport.channel.SocketRegistry;
 import hometree.transport.membership.AdmissionChain;
 import hometree.transport.membership.Membership;
 import hometree.transport.membership.PeerDirectory;
+import hometree.transport.membership.RetirementNotice;
 import hometree.transport.membership.TransportStore;
 import hometree.transport.tls.Tls;
 import java.io.IOException;
@@ -17,9 +18,11 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -49,6 +52,7 @@ final class LinkManager {
   private final SocketRegistry sockets = new SocketRegistry();
   private final Map<DeviceId, Peer> peers = new ConcurrentHashMap<>();
   private final Map<DeviceId, Redialer> redialers = new ConcurrentHashMap<>();
+  private final Set<Link> runningLinks = new HashSet<>();
   private final AtomicLong metadataBytes = new AtomicLong();
   private final Dialer dialer;
   private final Acceptor acceptor;
@@ -112,6 +116,9 @@ final class LinkManager {
     Membership previous = directory.getMembership();
     directory.setMembership(membership);
     peers.values().forEach(Peer::closeIfUnauthorized);
+    if (!membership.retired().equals(previous.retired())) {
+      runningLinks.forEach(this::sendRetirements);
+    }
     for (DeviceId device : membership.active().keySet()) {
       if (!device.equals(localDevice)) {
         Redialer redialer = redialers.computeIfAbsent(device, this::createRedialer);
@@ -327,6 +334,7 @@ final class LinkManager {
   private void runLink(Peer peer, Link link, Hello peerHello) {
     try {
       threads.execute(link::runWriter);
+      addRunningLink(link);
       store.recordVerdict(peer.getId(), false);
       directory.rememberAddresses(link.getConnection(), peerHello);
       TransportHandler.Receiver receiver = getHandler().openSession(link);
@@ -337,6 +345,10 @@ final class LinkManager {
         }
         threads.execute(linkListener);
         link.runReader(frame -> {
+          if (RetirementNotice.isNotice(frame)) {
+            getHandler().handleRetirements(RetirementNotice.decode(frame));
+            return;
+          }
           receiver.receive(frame);
           peer.getFirstContact().complete(true);
         });
@@ -348,11 +360,27 @@ final class LinkManager {
       link.close(String.valueOf(e.getMessage()));
     } finally {
       link.close("internal error");
-
+      removeRunningLink(link);
       recordSeen(peer);
       peer.removeLink(link);
       prepareRedialer(peer.getId())
           .handleLinkEnd(System.nanoTime() - link.getStartNanos() > STABLE_LINK_AGE.toNanos());
+    }
+  }
+
+  private synchronized void addRunningLink(Link link) {
+    runningLinks.add(link);
+    sendRetirements(link);
+  }
+
+  private synchronized void removeRunningLink(Link link) {
+    runningLinks.remove(link);
+  }
+
+  private void sendRetirements(Link link) {
+    Membership membership = directory.getMembership();
+    if (!membership.retired().isEmpty()) {
+      link.send(new RetirementNotice(membership.retired(), membership.active().keySet()).encode());
     }
   }
 

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 /** Keeps a link to every reachable member and opens content connections. Thread-safe. */
 public final class Transport implements ContentPeers, AutoCloseable {
   /** Devices with different values refuse each other. */
-  public static final int PROTOCOL_VERSION = 4;
+  public static final int PROTOCOL_VERSION = 5;
 
   private final TaskGroup threads = TaskGroup.ofBlockingTasks("transport");
   private final TransportStore store;
@@ -95,15 +95,21 @@ public final class Transport implements ContentPeers, AutoCloseable {
     return TransportStore.isOwnKey(key);
   }
 
-  /** Stops or resumes all traffic, durably. No peer is connected once a pause has returned. */
+  /**
+   * Stops or resumes all traffic, durably. No peer is connected once a pause has returned, or has
+   * failed to be saved.
+   */
   public void setPaused(boolean paused) {
     // A separate lock, so that setMembership never waits for the disk.
     synchronized (pauseLock) {
-      store.writePaused(paused);
+      if (!paused) {
+        store.writePaused(false);
+      }
       this.paused = paused;
       applySettings();
       if (paused) {
         links.getPeers().forEach(peer -> peer.disconnect("sync is paused on this device"));
+        store.writePaused(true);
       }
     }
   }
@@ -123,6 +129,7 @@ public final class Transport implements ContentPeers, AutoCloseable {
 
   /** Notices a change of network, after which it dials every member. Call it every few seconds. */
   public void refresh() {
+    store.saveVerdicts();
     network.refreshHosts();
     links.refreshLastSeen();
   }

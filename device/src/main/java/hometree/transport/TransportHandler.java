@@ -3,6 +3,7 @@ package hometree.transport;
 import hometree.content.ContentStream;
 import hometree.model.DeviceId;
 import hometree.transport.channel.Link;
+import hometree.transport.membership.RetirementNotice;
 
 /** Serves the connections that a {@link Transport} has authorized, each on a thread of its own. */
 public interface TransportHandler {
@@ -15,6 +16,9 @@ public interface TransportHandler {
   }
 
   Receiver openSession(Link link);
+
+  /** Called on a link's reader thread. */
+  void handleRetirements(RetirementNotice notice);
 
   /** Returns whether this device's link limits a replication backlog. Never blocks. */
   boolean isBacklogOnSlowLink();

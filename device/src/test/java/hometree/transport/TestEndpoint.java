@@ -10,6 +10,7 @@ import hometree.sync.peer.MessageCodec;
 import hometree.transport.channel.Link;
 import hometree.transport.membership.AdmissionChain;
 import hometree.transport.membership.Membership;
+import hometree.transport.membership.RetirementNotice;
 import hometree.transport.tls.DeviceKey;
 import hometree.transport.tls.Tls;
 import java.io.IOException;
@@ -99,6 +100,9 @@ public final class TestEndpoint implements TransportHandler, AutoCloseable {
       }
     };
   }
+
+  @Override
+  public void handleRetirements(RetirementNotice notice) {}
 
   @Override
   public boolean isBacklogOnSlowLink() {

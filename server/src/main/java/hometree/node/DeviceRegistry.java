@@ -16,9 +16,11 @@ import hometree.transport.Address;
 import hometree.transport.PeerState;
 import hometree.transport.Transport;
 import hometree.transport.membership.Membership;
+import hometree.transport.membership.RetirementNotice;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -40,6 +42,7 @@ final class DeviceRegistry {
   private final SyncEngine engine;
 
   private final Transport transport;
+  private final StateDirectory directory;
 
   /** Not the monitor, which the apply thread takes and must never find waiting for the disk. */
   private final Lock saveLock = new ReentrantLock();
@@ -48,7 +51,16 @@ final class DeviceRegistry {
   private volatile Identity identity;
   private Identity savedIdentity;
 
-  DeviceRegistry(Replica replica, SyncEngine engine, Identity identity, Transport transport) {
+  /** The retirements that had no record at the previous {@link #recordMissingRetirements}. */
+  private Set<DeviceId> unrecordedRetirements = Set.of();
+
+  DeviceRegistry(
+      Replica replica,
+      SyncEngine engine,
+      Identity identity,
+      Transport transport,
+      StateDirectory directory) {
+    this.directory = directory;
     this.replica = replica;
     this.engine = engine;
     this.identity = identity;
@@ -75,10 +87,28 @@ final class DeviceRegistry {
     if (household != appliedHousehold) {
       appliedHousehold = household;
       identity = identity.addTrustedDevices(listRetirementSources(snapshot)).mergeWith(snapshot);
-      Membership membership = identity.getMembership();
-      engine.setKnownMembers(membership.active().keySet());
-      transport.setMembership(membership);
+      publishMembership();
     }
+  }
+
+  /** Refuses the retired devices of {@code notice} from now on, whether or not the store works. */
+  synchronized void applyRetirements(RetirementNotice notice) {
+    if (!identity.retired().containsAll(notice.retired())) {
+      Set<DeviceId> known = identity.getMembership().active().keySet();
+      identity =
+          identity
+              .addTrustedDevices(
+                  notice.trusted().stream().filter(device -> !known.contains(device)).toList())
+              .addRetiredDevices(notice.retired())
+              .mergeWith(replica.getSnapshot());
+      publishMembership();
+    }
+  }
+
+  private void publishMembership() {
+    Membership membership = identity.getMembership();
+    engine.setKnownMembers(membership.active().keySet());
+    transport.setMembership(membership);
   }
 
   /**
@@ -104,20 +134,50 @@ final class DeviceRegistry {
   }
 
   /** Updates the identity file if the members have changed. */
-  void saveKnownMembers(StateDirectory directory) {
+  void saveKnownMembers() {
+    try {
+      saveIdentity();
+    } catch (HometreeException e) {
+      // The store or a peer holds the same facts, and the next call tries again.
+      LoggerFactory.getLogger(DeviceRegistry.class).debug("cannot save the known members", e);
+    }
+  }
+
+  private void saveIdentity() {
     saveLock.lock();
     try {
       Identity current = identity;
-      if (!current.equals(savedIdentity)) {
+      if (!current.retired().equals(savedIdentity.retired())) {
+        current.saveUsingReserve(directory);
+      } else if (!current.equals(savedIdentity)) {
         current.save(directory);
-        savedIdentity = current;
       }
-    } catch (HometreeException e) {
-      // The store holds the same facts, and the next call tries again.
-      LoggerFactory.getLogger(DeviceRegistry.class).debug("cannot save the known members", e);
+      savedIdentity = current;
     } finally {
       saveLock.unlock();
     }
+  }
+
+  /**
+   * Writes the record of each retirement that no connected peer has offered since the previous
+   * call, as after one on a full disk. Call it periodically, from one job.
+   */
+  void recordMissingRetirements() {
+    Set<DeviceId> previous = unrecordedRetirements;
+    unrecordedRetirements = new HashSet<>(identity.retired());
+    unrecordedRetirements.removeAll(replica.getSnapshot().getHousehold().retiredDevices());
+    if (engine.isRecovering() || isRetired() || engine.getStatus().missingChanges() > 0) {
+      unrecordedRetirements.clear();
+    }
+    unrecordedRetirements.stream().filter(previous::contains).forEach(this::writeRetirement);
+  }
+
+  private void writeRetirement(DeviceId device) {
+    Set<DeviceId> trustedDevices = getMembership().active().keySet();
+    replica.write(transaction -> {
+      Retirements.putRetirement(transaction, device, trustedDevices);
+      return true;
+    });
   }
 
   /**
@@ -162,11 +222,15 @@ final class DeviceRegistry {
               .formatted(device.name()));
     }
     if (!replica.getSnapshot().getHousehold().retiredDevices().contains(device.id())) {
-      Set<DeviceId> trustedDevices = getMembership().active().keySet();
-      replica.write(transaction -> {
-        Retirements.putRetirement(transaction, device.id(), trustedDevices);
-        return true;
-      });
+      try {
+        writeRetirement(device.id());
+      } catch (HometreeException e) {
+        if (e.getCode() != ErrorCode.STORAGE_FAILURE) {
+          throw e;
+        }
+        applyRetirements(new RetirementNotice(Set.of(device.id()), Set.of()));
+        saveIdentity();
+      }
     }
     return describeDevice(device.id(), device.name());
   }

@@ -89,6 +89,11 @@ record Identity(
     directory.writeFile(IDENTITY_FILE, write(new ByteWriter()).toChecksummedArray());
   }
 
+  /** Like {@link #save}, on a full disk too. */
+  void saveUsingReserve(StateDirectory directory) {
+    directory.writeFileUsingReserve(IDENTITY_FILE, write(new ByteWriter()).toChecksummedArray());
+  }
+
   /**
    * Returns this identity with the members, addresses and retirements of {@code snapshot} added.
    */
@@ -118,6 +123,17 @@ record Identity(
     List<KnownMember> members = new ArrayList<>(knownMembers);
     devices.forEach(device -> members.add(new KnownMember(device, device.toString(), List.of())));
     return new Identity(household, name, admissions, List.copyOf(members), retired);
+  }
+
+  /**
+   * Returns this identity with {@code devices} retired, although their records have not arrived.
+   */
+  Identity addRetiredDevices(Set<DeviceId> devices) {
+    Set<DeviceId> allRetired = new HashSet<>(retired);
+    allRetired.addAll(devices);
+    List<KnownMember> members =
+        knownMembers.stream().filter(member -> !allRetired.contains(member.id())).toList();
+    return new Identity(household, name, admissions, members, allRetired);
   }
 
   Membership getMembership() {

@@ -58,6 +58,7 @@ public final class Node implements AutoCloseable {
   private final SessionGate gate;
   private final Transport transport;
   private final DeviceRegistry devices;
+  private final PauseSwitch pause;
   private final InvitationService invitations;
   private final Tree tree;
   private final BundleService bundles;
@@ -104,7 +105,8 @@ public final class Node implements AutoCloseable {
                 identity.admissions(),
                 store,
                 options));
-    devices = new DeviceRegistry(replica, engine, identity, transport);
+    devices = new DeviceRegistry(replica, engine, identity, transport, directory);
+    pause = new PauseSwitch(transport, directory);
     invitations =
         new InvitationService(
             replica, identity, Futures.awaitResult(key), transport, gate, InstantSource.system());
@@ -291,7 +293,7 @@ public final class Node implements AutoCloseable {
 
   /** Stops or resumes all peer traffic. The setting survives a restart. */
   public void setPaused(boolean paused) {
-    transport.setPaused(paused);
+    pause.setPaused(paused);
   }
 
   /** Stops all work, closes the store and releases the lock. Idempotent. */
@@ -313,11 +315,11 @@ public final class Node implements AutoCloseable {
 
   private void startSyncing(byte[] publicKey) {
     // Peers must be gone before the services that answer them close.
-    registerForClose(() -> devices.saveKnownMembers(directory));
+    registerForClose(devices::saveKnownMembers);
     registerForClose(transport);
     var _ =
         transport
-            .start(new PeerHandler(replica, engine, content, invitations))
+            .start(new PeerHandler(replica, engine, content, invitations, devices))
             .orTimeout(STARTUP_GRACE.toMillis(), TimeUnit.MILLISECONDS)
             .whenComplete((_, _) -> engine.endStartupGrace());
     registerForClose(engine.startTimer());
@@ -339,8 +341,18 @@ public final class Node implements AutoCloseable {
           transport.refresh();
           presence.publishIfChanged(transport.getAddresses());
           devices.restoreOwnMemberRecord(publicKey);
-          devices.saveKnownMembers(directory);
         });
+    repeatJob(
+        "saving members and retirements",
+        Scheduler.POLL_INTERVAL,
+        () -> {
+          devices.saveKnownMembers();
+          devices.recordMissingRetirements();
+        });
+    repeatJob(
+        "closing expired invitations",
+        Scheduler.POLL_INTERVAL,
+        invitations::closeExpiredInvitations);
     runAfterCommits("publishing the time zone", new ZonePublisher(replica)::publishOffsets);
     runAfterCommits("converting folder edits of version 0.1.0", tree::convertLegacyFolderEdits);
   }

@@ -8,12 +8,17 @@ import hometree.sync.PeerSession;
 import hometree.sync.SyncEngine;
 import hometree.transport.TransportHandler;
 import hometree.transport.channel.Link;
+import hometree.transport.membership.RetirementNotice;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Routes each connection to the service for its purpose. */
 record PeerHandler(
-    Replica replica, SyncEngine engine, ContentService content, InvitationService invitations)
+    Replica replica,
+    SyncEngine engine,
+    ContentService content,
+    InvitationService invitations,
+    DeviceRegistry devices)
     implements TransportHandler {
   private static final Logger LOG = LoggerFactory.getLogger(PeerHandler.class);
 
@@ -33,6 +38,11 @@ record PeerHandler(
         LOG.info("disconnected from {}: {}", getDeviceName(link), link.getCloseReason());
       }
     };
+  }
+
+  @Override
+  public void handleRetirements(RetirementNotice notice) {
+    devices.applyRetirements(notice);
   }
 
   @Override

@@ -46,6 +46,7 @@ public final class StateDirectory implements AutoCloseable {
           "index",
           "lan.json",
           "lan.p12",
+          "paused",
           "reserve",
           "store",
           "store-mirror");
@@ -213,8 +214,9 @@ public final class StateDirectory implements AutoCloseable {
       try (FileChannel channel = FileChannel.open(reserve, WRITE)) {
         Channels.newOutputStream(channel).write(content);
         channel.truncate(content.length);
+        channel.force(true);
       }
-      Files.move(reserve, path.resolve(name), StandardCopyOption.ATOMIC_MOVE);
+      moveFile(reserve, name);
       return true;
     } catch (IOException e) {
       var _ = reserve.toFile().delete();

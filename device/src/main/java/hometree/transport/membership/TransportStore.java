@@ -30,6 +30,7 @@ public final class TransportStore {
   private final KeyValueStore store;
   private final Set<DeviceId> retirementReporters = ConcurrentHashMap.newKeySet();
   private final Map<DeviceId, Contact> contacts = new ConcurrentHashMap<>();
+  private boolean hasUnsavedVerdicts;
 
   public TransportStore(KeyValueStore store) {
     this.store = store;
@@ -59,7 +60,9 @@ public final class TransportStore {
   }
 
   public void writePaused(boolean paused) {
-    store.putDurably(PAUSED_KEY, paused ? new byte[0] : null);
+    if (paused != readPaused()) {
+      store.putDurably(PAUSED_KEY, paused ? new byte[0] : null);
+    }
   }
 
   /** Returns the port of the previous run, or 0. */
@@ -100,9 +103,24 @@ public final class TransportStore {
 
   public synchronized void recordVerdict(DeviceId device, boolean reportsRetirement) {
     if (reportsRetirement ? retirementReporters.add(device) : retirementReporters.remove(device)) {
-      writeHint(
-          RETIREMENT_KEY,
-          new ByteWriter().writeList(retirementReporters, ByteWriter::writeDeviceId));
+      hasUnsavedVerdicts = true;
+      saveVerdicts();
+    }
+  }
+
+  /** Makes the verdicts durable unless they are. Call it periodically, to repeat a failed write. */
+  public synchronized void saveVerdicts() {
+    try {
+      if (hasUnsavedVerdicts) {
+        store.putDurably(
+            RETIREMENT_KEY,
+            new ByteWriter()
+                .writeList(retirementReporters, ByteWriter::writeDeviceId)
+                .toByteArray());
+        hasUnsavedVerdicts = false;
+      }
+    } catch (HometreeException e) {
+      LoggerFactory.getLogger(TransportStore.class).debug("cannot save the verdicts", e);
     }
   }
 

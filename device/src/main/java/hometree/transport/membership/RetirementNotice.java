@@ -1,0 +1,37 @@
+package hometree.transport.membership;
+
+import hometree.codec.ByteReader;
+import hometree.codec.ByteWriter;
+import hometree.model.DeviceId;
+import java.util.Set;
+
+/**
+ * The retirements that a peer knows. It bypasses replication, so that it also reaches a device that
+ * cannot store records, or is far behind.
+ *
+ * @param trusted the sender's active members, whose admissions a retirement may invalidate
+ */
+public record RetirementNotice(Set<DeviceId> retired, Set<DeviceId> trusted) {
+  /** No replication message has this type. */
+  private static final byte FRAME_TYPE = (byte) 0xfd;
+
+  public static boolean isNotice(byte[] frame) {
+    return frame.length > 0 && frame[0] == FRAME_TYPE;
+  }
+
+  public static RetirementNotice decode(byte[] frame) {
+    ByteReader reader = ByteReader.ofChecksummed(frame);
+    reader.readByte();
+    return new RetirementNotice(
+        Set.copyOf(reader.readList(ByteReader::readDeviceId)),
+        Set.copyOf(reader.readList(ByteReader::readDeviceId)));
+  }
+
+  public byte[] encode() {
+    return new ByteWriter()
+        .writeByte(FRAME_TYPE)
+        .writeList(retired, ByteWriter::writeDeviceId)
+        .writeList(trusted, ByteWriter::writeDeviceId)
+        .toChecksummedArray();
+  }
+}
