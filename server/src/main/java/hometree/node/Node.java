@@ -234,6 +234,7 @@ public final class Node implements AutoCloseable {
     List<String> warnings = new ArrayList<>(devices.findWarnings(all));
     warnings.addAll(storeWarnings);
     warnings.addAll(replica.getJobMonitor().listFailures());
+    warnings.addAll(volumes.listWarnings());
     warnings.addAll(drives.findWarnings(volumes.listVolumes()));
     String storageError = replica.getStorageError();
     if (storageError != null) {
