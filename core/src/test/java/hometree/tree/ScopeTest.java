@@ -8,7 +8,9 @@ import hometree.model.ErrorCode;
 import hometree.model.Id;
 import hometree.model.RecordKey;
 import hometree.model.RecordType;
+import hometree.tree.identity.Side;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -88,6 +90,34 @@ class ScopeTest extends TreeFixture {
     TreeReader view = tree.getScopedView(List.of(granted.toString()));
 
     assertRefused(ErrorCode.NOT_FOUND, "no entry", () -> view.resolveId(beach.toString()));
+  }
+
+  @Test
+  void linkThatAnotherDirectoryInheritsGrantsItOnlyAfterADetachment() {
+    Id linked = create(createBody(RecordType.DIRECTORY, volume, "School"));
+    editor.createFolder("/Kids", "", List.of());
+    editor.addLinks("/Kids", List.of(linked));
+    connectEntries(linked, resolveId("/Holiday"));
+    put(RecordKey.ofEntity(linked), Body.ofTombstone(RecordType.DIRECTORY));
+
+    assertThat(listNames("/Kids")).containsExactly("Holiday");
+    TreeReader view = openScopedView("/Kids");
+    assertThat(view.iterate("/Kids", 0)).isExhausted();
+    assertRefused(ErrorCode.NOT_FOUND, "no entry", () -> view.resolveId(beach.toString()));
+
+    editor.detachEntry(resolveId("/Holiday"), Map.of(), Side.ENTRY);
+    assertThat(openScopedView("/Kids").resolveId(beach.toString()).name()).isEqualTo("beach.jpg");
+  }
+
+  @Test
+  void historyOfAFolderOmitsPathsOutsideTheScope() {
+    editor.createFolder("/Parents", "", List.of());
+    editor.createFolder("/Parents/Pictures", "", List.of());
+    editor.moveFolder("/Parents/Pictures", "/Kids");
+
+    assertThat(openScopedView("/Kids").stat("/Kids").history())
+        .extracting(RevisionInfo::value)
+        .containsExactly("/Kids");
   }
 
   private Id resolveId(String relativePath) {

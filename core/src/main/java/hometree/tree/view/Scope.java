@@ -1,8 +1,10 @@
 package hometree.tree.view;
 
 import hometree.index.RecordTable;
+import hometree.model.Fields;
 import hometree.model.Id;
 import hometree.tree.RowAccess;
+import hometree.tree.identity.Component;
 import hometree.tree.listing.CanonicalPaths;
 import hometree.tree.listing.Contents;
 import hometree.tree.listing.Listing;
@@ -11,6 +13,7 @@ import hometree.tree.listing.Navigator;
 import hometree.tree.listing.TreeState;
 import hometree.tree.name.TreePaths;
 import hometree.tree.order.Bitmaps;
+import hometree.tree.structure.FolderRecord;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
@@ -109,12 +112,33 @@ final class Scope {
       contents.subfolders().forEach(this::addSubtree);
       Listing listing = contents.listing();
       if (listing != null) {
-        for (int row : listing.getDirectoryRows()) {
-          addDescendants(listing.createChild(location, "", row));
+        RoaringBitmap directoryRows = listing.getDirectoryRows();
+        for (int row : directoryRows) {
+          if (!hasInheritedLink(location, row)) {
+            addDescendants(listing.createChild(location, "", row));
+          }
         }
-        rows.or(listing.rows);
+        rows.or(RoaringBitmap.andNot(listing.rows, directoryRows));
       }
     }
+  }
+
+  /**
+   * Returns whether {@code parent} lists the directory {@code row} in place of the one that was
+   * linked. A scanner's match is no permission, because a copy may hold further files.
+   */
+  private boolean hasInheritedLink(Location parent, int row) {
+    List<FolderRecord> folders =
+        switch (parent) {
+          case Location.OfFolder folder -> folder.node().records;
+          case Location.OfGroup group -> group.folder().records;
+          default -> List.of();
+        };
+    int record = state.table.getRecord(row);
+    Component component = Component.ofRecord(state.snapshot, record);
+    return folders.stream()
+        .mapToInt(folder -> component.findValueRow(Fields.LINK_PREFIX + folder.id()))
+        .anyMatch(link -> link != RecordTable.NONE && state.table.getParentRecord(link) != record);
   }
 
   private void addDescendants(Location.OfRow top) {

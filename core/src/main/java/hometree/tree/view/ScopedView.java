@@ -220,11 +220,11 @@ final class ScopedView extends AbstractView {
     return location != null && scope.containsLocation(location);
   }
 
-  /** The value of a link is the path of its folder. */
+  /** The value of a link is the path of its folder, and that of a folder starts with its path. */
   private List<RevisionInfo> restrictRevisions(List<RevisionInfo> revisions) {
     return revisions.stream()
         .filter(revision ->
-            !revision.field().startsWith(Fields.LINK_PREFIX)
+            !(revision.field().startsWith(Fields.LINK_PREFIX) || revision.field().equals("folder"))
                 || (revision.value() != null && scope.containsFolder(revision.value())))
         .toList();
   }
