@@ -29,6 +29,8 @@ interface Manifest {
   /** The snapshot is no newer than this token. */
   coveringToken: string | null;
   syncMillis: number;
+  /** The queued edits that were delivered before the sync. Absent in a manifest of 0.2.0. */
+  includedSequences?: number[];
   derivationMillis: number;
   deviceName: string;
   isReadOnly: boolean;
@@ -45,6 +47,7 @@ interface Run {
   path: string;
   count: number;
   directory_count?: number;
+  subfolder_count?: number;
   canonical: boolean;
 }
 
@@ -69,6 +72,8 @@ interface ChunkColumns {
   sizes: number[];
   copy_counts: number[];
   modified: number[];
+  /** The milliseconds beyond `modified`. Absent until the first sync after an upgrade. */
+  modified_millis?: number[];
   taken_offsets: number[];
   details: Record<number, Summary>;
   isExpanded?: boolean;
@@ -91,6 +96,15 @@ type ScanTask = { hashes: string[] } & (
   | { path: string; indexes: number[] }
   | { path: string; sort: string }
 );
+
+/** The keys of consecutive entries, most significant first. `streamIndexes` refer to `streams`. */
+interface SortKeys {
+  values: Float64Array;
+  millis: Uint16Array;
+  streamIndexes: Uint32Array;
+  sequences: Uint32Array;
+  streams: string[];
+}
 
 /** A listing in one order. */
 interface EntryRows {

@@ -175,6 +175,24 @@ class OfflineApiTest extends PairedClientFixture {
   }
 
   @Test
+  void limitedClientEditsAFileThatOnlyItsOwnEditMovedOutOfItsFolder() {
+    owner.sendJson("PUT", "/v1/folders?path=/Unpaid", "{'rule':'story -note:paid'}").requireJson();
+    TestClient tablet = pairTablet("'folders':['/Unpaid']");
+    String edit = "'action':'annotate','set':{'note':'%s'}";
+    deliverEdit(tablet, 1, edit.formatted("paid"));
+    deliverEdit(tablet, 2, edit.formatted("paid only half"));
+    assertNote("paid only half");
+    tablet.get("/v1/stat?id=" + getId(STORY_FILE)).assertProblem(404, "not_found");
+
+    deliverEdit(tablet, 3, edit.formatted("open"));
+    setNote(owner, STORY_FILE, "paid").requireJson();
+    String body =
+        "{'delivery_id':'%s/4','id':'%s',%s}"
+            .formatted(queueId, getId(STORY_FILE), edit.formatted("open"));
+    tablet.sendJson("POST", "/v1/offline/edits", body).assertProblem(404, "not_found");
+  }
+
+  @Test
   void queuedLinkFollowsARenamedFolder() {
     String folder = "'folder':'/Shared/Songs','folder_id':'" + getId("/Shared/Songs") + "'";
     TestClient tablet = pairTablet(CHILD_FOLDERS);

@@ -49,9 +49,11 @@ public final class TreeWalker {
   /**
    * Describes one listing.
    *
+   * @param subfolderCount the leading directories that are no disk entries
    * @param isCanonical whether each entry's canonical path is {@code path} and its name
    */
-  public record Header(String path, int totalCount, int directoryCount, boolean isCanonical) {}
+  public record Header(
+      String path, int totalCount, int directoryCount, int subfolderCount, boolean isCanonical) {}
 
   /**
    * Consecutive entries of one listing, which has its directories by name and then its files by
@@ -232,6 +234,7 @@ public final class TreeWalker {
             pending.path(),
             contents.getSize(),
             children.size() + directoryRows.length,
+            children.size(),
             !pending.isLinked() && (listing == null || listing.isDirectory()));
     if (listing != null
         && (header.isCanonical() || visitsLinkedDirectories)

@@ -40,7 +40,7 @@ class OfflinePhoneIT {
         const view = new (await loadModule("local-view")).LocalView(manifest, []);
         const getJson = async (name, query) => (await fetch(`v1/${name}?${new URLSearchParams(query)}`)).json();
         const formatEntry = (e) => e && JSON.stringify(
-          [e.id, e.name, e.type, e.size, e.modified.slice(0, 19), e.taken, e.revision, e.device, e.tags ?? []]);
+          [e.id, e.name, e.type, e.size, e.modified, e.taken, e.revision, e.device, e.tags ?? []]);
         const paths = ["/"];
         let entryCount = 0;
         for (const path of paths) {
@@ -61,7 +61,7 @@ class OfflinePhoneIT {
         for (const sort of ["size", "modified", "taken"]) {
           const query = { path: "/Everything", sort, order: "desc", offset: 1, limit: 10000 };
           const pages = await Promise.all([getJson("list", query), view.listPage(query)]);
-          const [expected, actual] = pages.map((page) => page.entries.map((e) => `${e[sort]}`.slice(0, 19)).join());
+          const [expected, actual] = pages.map((page) => page.entries.map((e) => `${e[sort]} ${e.id}`).join());
           if (actual !== expected) return `the order by ${sort}`;
         }
         return entryCount;

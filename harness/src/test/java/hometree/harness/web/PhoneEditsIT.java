@@ -96,6 +96,28 @@ class PhoneEditsIT extends PairedPhoneFixture {
     waitForNote("second, third");
   }
 
+  @Test
+  void deliveredEditStaysVisibleAfterTheClockStepsBack() {
+    browser.blockUrls("*/v1/offline/manifest");
+    runScript(
+        """
+        await navigator.locks.request("sync", () => null);
+        const readClock = Date.now;
+        Date.now = () => readClock() - 3_600_000
+        """);
+    selectEntry(TICKET);
+    browser.typeKeys("#note", "window", Keys.TAB);
+    browser.waitUntil(
+        "the delivery",
+        () ->
+            runScript(
+                    "return (await database.readValues('outbox')).some((edit) => edit.deliveredMillis)")
+                .equals(true));
+    reloadOffline();
+    selectEntry(TICKET);
+    browser.waitForExactTexts("#note", "window");
+  }
+
   private void waitForNote(String expectedNote, String... expectedLosers) {
     String id = client.getFileId(TICKET);
     browser.waitUntil(

@@ -3,6 +3,7 @@ package hometree.api.offline;
 import hometree.api.endpoint.EditEndpoints;
 import hometree.http.Endpoints;
 import hometree.http.Exchange;
+import hometree.http.Grant;
 import hometree.http.JsonObject;
 import hometree.http.Route;
 import hometree.model.ErrorCode;
@@ -32,6 +33,7 @@ public final class DeliveryEndpoints implements Endpoints {
       Pattern.compile("(\\p{XDigit}{8}(?:-\\p{XDigit}{4}){3}-\\p{XDigit}{12})/([1-9][0-9]{0,14})");
 
   private final Tree tree;
+  private final EditLeases leases = new EditLeases();
 
   public DeliveryEndpoints(Tree tree) {
     this.tree = tree;
@@ -64,24 +66,26 @@ public final class DeliveryEndpoints implements Endpoints {
 
   private void applyAction(Exchange exchange, JsonObject body, TreeEditor editor) {
     TreeReader view = exchange.openTree(tree);
+    Grant grant = exchange.getGrant();
     String action = body.requireString("action");
     switch (action) {
       case "annotate" ->
           editor.applyEdits(
               List.of(
                   new Edit(
-                      authorizeEntry(view, body),
+                      authorizeEntry(view, grant, body),
                       body.getScalars("set"),
                       body.getStrings("add_tags", EditEndpoints.MAX_TAGS_PER_EDIT),
                       body.getStrings("remove_tags", EditEndpoints.MAX_TAGS_PER_EDIT),
                       Map.of())));
       case "link" ->
-          editor.addLinks(authorizeFolder(view, body), List.of(authorizeEntry(view, body)));
+          editor.addLinks(authorizeFolder(view, body), List.of(authorizeEntry(view, grant, body)));
       case "unlink" ->
-          editor.removeLinks(authorizeFolder(view, body), List.of(authorizeEntry(view, body)));
+          editor.removeLinks(
+              authorizeFolder(view, body), List.of(authorizeEntry(view, grant, body)));
       case "create_folder" -> {
         String path = body.requireString("folder");
-        if (exchange.getGrant().isScoped()) {
+        if (grant.isScoped()) {
           throw new HometreeException(
               ErrorCode.FORBIDDEN,
               "this client is limited to chosen folders and cannot create " + path);
@@ -95,11 +99,33 @@ public final class DeliveryEndpoints implements Endpoints {
               ErrorCode.INVALID_REQUEST,
               "\"action\" is \"" + action + "\": expected annotate, link, unlink or create_folder");
     }
+    if (grant.isScoped()) {
+      Id id = Id.parse(body.requireString("id"));
+      if (showsEntry(tree.getScopedView(grant.folderIds()), id)) {
+        leases.endLease(grant, id);
+      } else if (showsEntry(view, id)) {
+        leases.startLease(grant, id);
+      }
+    }
   }
 
-  private static Id authorizeEntry(TreeReader view, JsonObject body) {
+  private static boolean showsEntry(TreeReader view, Id id) {
+    try {
+      view.resolveId(id.toString());
+      return true;
+    } catch (HometreeException e) {
+      if (e.getCode() != ErrorCode.NOT_FOUND) {
+        throw e;
+      }
+      return false;
+    }
+  }
+
+  private Id authorizeEntry(TreeReader view, Grant grant, JsonObject body) {
     Id id = Id.parse(body.requireString("id"));
-    view.authorizeEdit(id);
+    if (!leases.hasLease(grant, id)) {
+      view.authorizeEdit(id);
+    }
     return id;
   }
 

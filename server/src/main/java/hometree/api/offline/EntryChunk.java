@@ -63,6 +63,9 @@ final class EntryChunk {
           if (run.offset() == 0) {
             item.writeNumberField("count", run.header().totalCount());
             item.writeNumberField("directory_count", run.header().directoryCount());
+            if (run.header().subfolderCount() > 0) {
+              item.writeNumberField("subfolder_count", run.header().subfolderCount());
+            }
           } else {
             item.writeNumberField("count", runs.size() > 1 ? runs.get(1).start() : entries.size());
           }

@@ -50,6 +50,7 @@ final class EntryColumns {
     writeNumbers(json, "copy_counts", Entry::copyCount);
     writeDeltas(
         json, "modified", entries.stream().mapToLong(EntryColumns::getModifiedSeconds).toArray());
+    writeNumbers(json, "modified_millis", entry -> Math.floorMod(entry.modifiedMillis(), 1000));
     writeNumbers(
         json,
         "taken_offsets",

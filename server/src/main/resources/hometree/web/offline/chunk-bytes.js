@@ -62,3 +62,14 @@ export function parseRuns(bytes) {
   const prefix = new TextDecoder().decode(bytes.subarray(0, findTextEnd(bytes, nextMember)));
   return JSON.parse(`${prefix}]}`).runs;
 }
+
+/**
+ * @param {Uint8Array} bytes
+ * @returns {IdColumn}
+ */
+export function parseIds(bytes) {
+  const nextMember = ',"revisions":{';
+  const rest = bytes.subarray(findTextEnd(bytes, '"ids":{') - 1);
+  const end = findTextEnd(rest, nextMember) - nextMember.length;
+  return JSON.parse(new TextDecoder().decode(rest.subarray(0, end)));
+}

@@ -1,4 +1,6 @@
 // Decodes what the device's `PatchEncoder` and `EntryColumns` write.
+import { TieBreakers } from "./tie-breakers.js";
+
 const NO_ID = "0000000000000000-0";
 /** The years 1 to 9999, as in the API. */
 const MIN_SECONDS = -62_135_596_800;
@@ -72,6 +74,29 @@ export class EntryChunk {
   }
 
   /**
+   * @param {string} path of one of the runs
+   * @param {string} sort
+   * @returns {SortKeys}
+   */
+  getSortKeys(path, sort) {
+    const { start, end } = this.getRange(path);
+    const values = new Float64Array(end - start);
+    const ties = new TieBreakers(end - start);
+    for (let index = start; index < end; index++) {
+      const { part, row } = this.#locateEntry(index);
+      const millis = sort === "modified" ? (part.modified_millis?.[row] ?? 0) : 0;
+      values[index - start] = this.getSortValue(index, sort);
+      ties.setKey(
+        index - start,
+        millis,
+        getValue(part.ids.streams, row),
+        part.ids.sequences[row] ?? 0,
+      );
+    }
+    return { values, ...ties };
+  }
+
+  /**
    * @param {number} index
    * @param {string} parentPath
    * @returns {StoredEntry}
@@ -90,7 +115,7 @@ export class EntryChunk {
         part.kinds && type === "file" ? getValue(part.kinds, row) : undefined
       ),
       size: this.getSortValue(index, "size"),
-      modified: `${formatSeconds(this.getSortValue(index, "modified"))}Z`,
+      modified: `${formatSeconds(this.getSortValue(index, "modified"), part.modified_millis?.[row])}Z`,
       taken: type === "directory" ? null : formatSeconds(this.getSortValue(index, "taken")),
       revision,
       contentVersion: (part.content_versions && findId(part.content_versions)) ?? revision,
@@ -139,8 +164,11 @@ function getId({ streams, sequences }, row) {
   return `${getValue(streams, row)}-${sequences[row]}`;
 }
 
-/** @param {number} seconds */
-function formatSeconds(seconds) {
+/**
+ * @param {number} seconds
+ * @param {number} [millis]
+ */
+function formatSeconds(seconds, millis = 0) {
   const clamped = Math.max(MIN_SECONDS, Math.min(MAX_SECONDS, seconds));
-  return new Date(clamped * 1000).toISOString().replace(".000Z", "");
+  return new Date(clamped * 1000 + millis).toISOString().replace(/(\.000)?Z/, "");
 }

@@ -11,6 +11,20 @@ export function wrapEntries(entries) {
 }
 
 /**
+ * @param {StoredEntry[]} entries
+ * @param {"size" | "modified" | "taken"} sort
+ */
+export function sortEntries(entries, sort) {
+  const keyed = entries.map((entry) => {
+    const time = sort === "taken" && entry.taken ? `${entry.taken}Z` : entry.modified;
+    const id = entry.id.replace(/\d+$/, (sequence) => sequence.padStart(10, "0"));
+    return { entry, id, value: sort === "size" ? entry.size : Date.parse(time) };
+  });
+  keyed.sort((left, right) => left.value - right.value || (left.id < right.id ? -1 : 1));
+  return keyed.map(({ entry }) => entry);
+}
+
+/**
  * @param {EntryRows} rows
  * @param {number[]} omittedIndexes in ascending order
  * @returns {EntryRows}

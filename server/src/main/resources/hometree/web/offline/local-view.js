@@ -3,7 +3,7 @@ import { ApiError, ignoreErrorCode } from "../core/api.js";
 import { getBaseName, getParentPath, joinPath, normalizePath } from "../core/paths.js";
 import { getRating, getTags, scopeDetails } from "../details/entry-edits.js";
 import { findTableValue } from "./chunks.js";
-import { findAnchorShift, wrapEntries } from "./entry-rows.js";
+import { findAnchorShift, sortEntries, wrapEntries } from "./entry-rows.js";
 import { listedEntries, rememberCopies, rememberEntries } from "./listed-entries.js";
 import { searchNames } from "./name-search.js";
 import { applyQueuedEdits, readEdits, selectLaterEdits } from "./outbox.js";
@@ -29,7 +29,7 @@ export class LocalView {
    */
   constructor(manifest, edits) {
     this.#manifest = manifest;
-    this.#edits = selectLaterEdits(edits, manifest.syncMillis);
+    this.#edits = selectLaterEdits(edits, manifest);
   }
 
   /** @param {Query} query */
@@ -49,10 +49,7 @@ export class LocalView {
   async searchPage(query, signal) {
     const { entries, isTruncated } = await searchNames(this.#manifest, String(query.rule), signal);
     const sort = /** @type {"name" | "size" | "modified" | "taken"} */ (query.sort ?? "name");
-    const isAfter = (/** @type {Entry} */ left, /** @type {Entry} */ right) =>
-      Number((left[sort] ?? "") > (right[sort] ?? ""));
-    const sorted = [...entries];
-    if (sort !== "name") sorted.sort((left, right) => isAfter(left, right) - isAfter(right, left));
+    const sorted = sort === "name" ? [...entries] : sortEntries(entries, sort);
     if (query.order === "desc") sorted.reverse();
     return { ...(await this.#readPage(wrapEntries(sorted), query)), name_search: { isTruncated } };
   }

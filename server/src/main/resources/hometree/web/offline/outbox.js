@@ -103,21 +103,20 @@ export async function deleteEdits(sequences) {
   sequences.forEach((sequence) => unstoredEdits.delete(sequence));
 }
 
-/** @param {number} syncMillis when the manifest of the stored tree was requested */
-export async function deleteSyncedEdits(syncMillis) {
-  const edits = (await readEdits()).filter(
-    (edit) => (edit.deliveredMillis ?? Infinity) < syncMillis,
-  );
-  await deleteEdits(edits.map((edit) => edit.sequence));
+/** Resolves to the sequences of the edits that a snapshot includes if it is requested afterwards. */
+export async function listDeliveredSequences() {
+  const edits = (await readEdits()).filter((edit) => edit.deliveredMillis !== undefined);
+  return edits.map((edit) => edit.sequence);
 }
 
 /**
- * Returns the edits that an answer of the device to a request at `sentMillis` may lack.
+ * Returns the edits that the snapshot of `manifest` may lack.
  * @param {QueuedEdit[]} edits
- * @param {number} sentMillis
+ * @param {Manifest} manifest
  */
-export function selectLaterEdits(edits, sentMillis) {
-  return edits.filter((edit) => !edit.error && (edit.deliveredMillis ?? Infinity) >= sentMillis);
+export function selectLaterEdits(edits, manifest) {
+  const includedSequences = new Set(manifest.includedSequences);
+  return edits.filter((edit) => !edit.error && !includedSequences.has(edit.sequence));
 }
 
 /**

@@ -3,7 +3,7 @@ const WORD_RANGE = 2 ** 32;
 const VALUE_BIAS = 2 ** 36;
 
 /**
- * Positions in the order of their values, and then of themselves. Each pair is one 64-bit integer,
+ * Positions in the order of their values. Each pair is one 64-bit integer,
  * which the browser sorts in place. With 4 million positions, values above 4 trillion are equal.
  */
 export class PackedOrder {
@@ -33,9 +33,39 @@ export class PackedOrder {
   /**
    * @param {number} start
    * @param {number} end
+   * @param {(left: number, right: number) => number} compareTies takes positions of equal values
    */
-  sortRange(start, end) {
+  sortRange(start, end, compareTies) {
     this.#keys.subarray(start, end).sort();
+    for (let first = start, next = start + 1; first < end; next++) {
+      if (next < end && this.#hasEqualValues(first, next)) continue;
+      if (next - first > 1) this.#sortTies(first, next, compareTies);
+      first = next;
+    }
+  }
+
+  /**
+   * @param {number} left
+   * @param {number} right
+   */
+  #hasEqualValues(left, right) {
+    return (
+      this.#words[2 * left + 1] === this.#words[2 * right + 1] &&
+      this.#getLowValueBits(left) === this.#getLowValueBits(right)
+    );
+  }
+
+  /** @param {number} index */
+  #getLowValueBits(index) {
+    return (this.#words[2 * index] ?? 0) - this.getPosition(index);
+  }
+
+  /** @type {PackedOrder["sortRange"]} */
+  #sortTies(start, end, compareTies) {
+    const valueBits = this.#getLowValueBits(start);
+    Array.from({ length: end - start }, (_, index) => this.getPosition(start + index))
+      .sort(compareTies)
+      .forEach((position, index) => (this.#words[2 * (start + index)] = valueBits + position));
   }
 
   /** @param {number} index */

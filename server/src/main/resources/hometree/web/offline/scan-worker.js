@@ -1,6 +1,6 @@
 // Runs the tasks of chunk-scan.js.
 import { joinPath } from "../core/paths.js";
-import { findTextEnd, parseIntegers, parseRuns } from "./chunk-bytes.js";
+import { findTextEnd, parseIds, parseIntegers, parseRuns } from "./chunk-bytes.js";
 import { parseChunk, readChunkBytes } from "./chunks.js";
 import { EntryChunk } from "./entry-chunk.js";
 
@@ -9,11 +9,7 @@ let garbageBytes = 0;
 
 addEventListener("message", ({ data }) =>
   runTask(data).then(
-    (result) =>
-      postMessage(
-        { result, garbageBytes },
-        { transfer: "buffer" in result ? [result.buffer] : [] },
-      ),
+    (result) => postMessage({ result, garbageBytes }),
     (error) => postMessage({ error }),
   ),
 );
@@ -25,12 +21,9 @@ async function runTask(task) {
   try {
     if ("words" in task) return searchChunk(parts, task.words, task.includesFolders);
     const chunk = new EntryChunk(parts.map("sort" in task ? parseSortColumns : parseAllColumns));
-    const { start, end } = chunk.getRange(task.path);
-    if ("indexes" in task)
-      return task.indexes.map((index) => chunk.decodeEntry(start + index, task.path));
-    return new Float64Array(end - start).map((_, index) =>
-      chunk.getSortValue(start + index, task.sort),
-    );
+    if ("sort" in task) return chunk.getSortKeys(task.path, task.sort);
+    const { start } = chunk.getRange(task.path);
+    return task.indexes.map((index) => chunk.decodeEntry(start + index, task.path));
   } finally {
     parts.forEach((bytes) => bytes.buffer.transfer(0)); // Frees them at once.
   }
@@ -46,15 +39,18 @@ function parseAllColumns(bytes) {
 }
 
 /**
- * Returns only the columns that `EntryChunk.getSortValue` needs.
+ * Returns only the columns that `EntryChunk.getSortKeys` needs.
  * @param {Uint8Array} bytes
  */
 function parseSortColumns(bytes) {
-  const columns = ["copies", "sizes", "modified", "taken_offsets"].map((name) => [
-    name,
-    parseIntegers(bytes, name),
-  ]);
-  return /** @type {ChunkColumns} */ ({ runs: parseRuns(bytes), ...Object.fromEntries(columns) });
+  const columns = ["copies", "sizes", "modified", "modified_millis", "taken_offsets"].map(
+    (name) => [name, parseIntegers(bytes, name)],
+  );
+  return /** @type {ChunkColumns} */ ({
+    runs: parseRuns(bytes),
+    ids: parseIds(bytes),
+    ...Object.fromEntries(columns),
+  });
 }
 
 /**

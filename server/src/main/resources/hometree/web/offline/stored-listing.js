@@ -6,6 +6,7 @@ import { findTableValue, readChunk } from "./chunks.js";
 import { EntryChunk } from "./entry-chunk.js";
 import { omitRows } from "./entry-rows.js";
 import { PackedOrder } from "./packed-order.js";
+import { TieBreakers } from "./tie-breakers.js";
 
 const MAX_CHUNKS_WITHOUT_WORKERS = 2;
 
@@ -19,17 +20,19 @@ export class StoredListing {
   /** True for a directory that was reached through a virtual folder. */
   omitsHidden = false;
   #references;
+  #subfolderCount;
   #directoryCount;
 
   /**
    * @param {string} path
    * @param {ChunkReference[]} references each with the position of its first entry of this listing
-   * @param {Pick<Run, "count" | "directory_count">} run
+   * @param {Pick<Run, "count" | "directory_count" | "subfolder_count">} run
    */
   constructor(path, references, run) {
     this.path = path;
     this.count = run.count;
     this.#references = references;
+    this.#subfolderCount = run.subfolder_count ?? 0;
     this.#directoryCount = run.directory_count ?? 0;
   }
 
@@ -70,11 +73,13 @@ export class StoredListing {
    */
   async sortRows(sort, isDescending) {
     const sorted = sort === "name" ? null : await this.#sortPositions(sort);
-    // Directories and files are reversed separately. The function is its own inverse.
-    const orientIndex = (/** @type {number} */ index) =>
-      isDescending
-        ? this.#directoryCount + (index < this.#directoryCount ? 0 : this.count) - 1 - index
-        : index;
+    // Subfolders, directories and files are reversed separately. The function is its own inverse.
+    const orientIndex = (/** @type {number} */ index) => {
+      if (!isDescending) return index;
+      if (index < this.#subfolderCount) return this.#subfolderCount - 1 - index;
+      const otherBound = index < this.#directoryCount ? this.#subfolderCount : this.count;
+      return this.#directoryCount + otherBound - 1 - index;
+    };
     const getPosition = (/** @type {number} */ index) =>
       sorted?.getPosition(orientIndex(index)) ?? orientIndex(index);
     /** @type {EntryRows} */
@@ -118,15 +123,18 @@ export class StoredListing {
     const key = JSON.stringify([sort, this.#references]);
     if (recentOrder.key === key) return recentOrder.positions;
     const positions = new PackedOrder(this.count);
+    const ties = new TieBreakers(this.count);
     await scanChunks(
       this.#references.map((reference) => ({ ...reference, sort })),
-      (/** @type {number[]} */ values, taskIndex) => {
+      (/** @type {SortKeys} */ keys, taskIndex) => {
         const offset = this.#references[taskIndex]?.offset ?? 0;
-        values.forEach((value, index) => positions.setValue(offset + index, value));
+        ties.setKeys(offset, keys);
+        keys.values.forEach((value, index) => positions.setValue(offset + index, value));
       },
     );
-    positions.sortRange(0, this.#directoryCount);
-    positions.sortRange(this.#directoryCount, this.count);
+    const compareTies = ties.comparePositions.bind(ties);
+    positions.sortRange(this.#subfolderCount, this.#directoryCount, compareTies);
+    positions.sortRange(this.#directoryCount, this.count, compareTies);
     recentOrder = { key, positions };
     return positions;
   }

@@ -38,7 +38,7 @@ export async function readBeforeFirstSync(operation, options) {
  */
 export async function readOnline(manifest, operation, options) {
   if (!TREE_OPERATIONS.includes(operation)) return sendToDevice("GET", operation, options);
-  const edits = selectLaterEdits(await readEdits(), manifest.syncMillis);
+  const edits = selectLaterEdits(await readEdits(), manifest);
   let response;
   try {
     response = await sendToDevice("GET", operation, options);

@@ -5,7 +5,7 @@ import { notifyChange } from "../core/live.js";
 import { sleep } from "../core/tasks.js";
 import { ChunkDownloader } from "./chunk-downloader.js";
 import { deleteValues, isStorageFull, readKeys, readValues, runTransaction } from "./database.js";
-import { deleteSyncedEdits } from "./outbox.js";
+import { deleteEdits, listDeliveredSequences } from "./outbox.js";
 
 const PROGRESS_INTERVAL_MILLIS = 400;
 
@@ -72,7 +72,7 @@ async function replaceSnapshot(previous) {
   });
   notifyChange();
   await navigator.locks.request(SNAPSHOT_LOCK, async () => {
-    await deleteSyncedEdits(manifest.syncMillis);
+    await deleteEdits(manifest.includedSequences ?? []);
     await deleteValues("chunks", obsoleteHashes);
   });
   return manifest.derivationMillis;
@@ -85,6 +85,7 @@ async function replaceSnapshot(previous) {
  */
 async function fetchManifest(previous) {
   const syncMillis = Date.now();
+  const includedSequences = await listDeliveredSequences();
   const [root, statusResponse] = await Promise.all([
     sendToDevice("GET", "stat", { query: { path: "/" } }),
     sendToDevice("GET", "status", {}),
@@ -99,6 +100,7 @@ async function fetchManifest(previous) {
     sessionToken: root.headers.get(SESSION_HEADER),
     coveringToken: response.headers.get(SESSION_HEADER),
     syncMillis,
+    includedSequences,
     derivationMillis: Date.now() - syncMillis,
     deviceName: status.device_name,
     isReadOnly: status.read_only,
