@@ -60,6 +60,9 @@ public interface TreeEditor {
   /** Shows the disk entries {@code ids} in the folder at {@code folderPath}. */
   void addLinks(String folderPath, List<Id> ids);
 
+  /** Writes a link whose author had not seen the deletion of {@code folder}, which so survives. */
+  void addLinkToDeletedFolder(Id folder, Id id);
+
   /** Removes the links of {@code ids}, which may be missing entries. */
   void removeLinks(String folderPath, List<Id> ids);
 

@@ -20,6 +20,8 @@ import java.util.stream.IntStream;
 import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The chunks that a phone stores, and the delivery of its queued edits. */
 class OfflineApiTest extends PairedClientFixture {
@@ -203,6 +205,16 @@ class OfflineApiTest extends PairedClientFixture {
     assertThat(getDetails(STORY_FILE).path("links").toString()).contains("/Music");
     deliverEdit(tablet, 2, "'action':'unlink'," + folder);
     assertThat(getDetails(STORY_FILE).path("links").toString()).doesNotContain("/Music");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"/Shared/Songs", "/Shared"})
+  void queuedLinkKeepsAFolderThatWasDeletedMeanwhile(String deletedPath) {
+    String folder = "'folder':'/Shared/Songs','folder_id':'" + getId("/Shared/Songs") + "'";
+    owner.send("DELETE", "/v1/folders?path=" + deletedPath, "").requireJson();
+    deliverEdit(owner, 1, "'action':'link'," + folder);
+    assertThat(owner.get("/v1/list?path=/Shared/Songs").requireJson().findValuesAsText("name"))
+        .containsExactly("song.mp3", "story.txt");
   }
 
   private void assertNote(String expected, String... expectedLosers) {

@@ -148,12 +148,16 @@ final class FolderWriter {
     }
   }
 
-  void restoreFolder(Id id) {
+  private void requireDeletedFolder(Id id) {
     if (!state.folders.records.contains(state.table.findRecord(id)) || state.folders.isLive(id)) {
       throw new HometreeException(
           ErrorCode.NOT_FOUND,
           "no deleted folder has the ID " + id + ": list the deleted folders again");
     }
+  }
+
+  void restoreFolder(Id id) {
+    requireDeletedFolder(id);
     List<Id> roots = DeletedFolders.listDeletedTogether(state, id);
     IntSummaryStatistics ruleLengths =
         state
@@ -186,7 +190,19 @@ final class FolderWriter {
   }
 
   void addLinks(String path, List<Id> entries) {
-    Id folder = prepareLiveRecord(getFolder(path), null, "", List.of());
+    writeLinks(prepareLiveRecord(getFolder(path), null, "", List.of()), entries);
+  }
+
+  /** Writes what a device that lacks the deletion of {@code folder} would write. */
+  void addLinkToDeletedFolder(Id folder, Id entry) {
+    requireDeletedFolder(folder);
+    writeLinks(folder, List.of(entry));
+    for (Id record : DeletedFolders.listDeletedTogether(state, folder)) {
+      transaction.putResolved(new RecordKey(record, Fields.EDITED), Body.ofText(""));
+    }
+  }
+
+  private void writeLinks(Id folder, List<Id> entries) {
     for (Id entry : entries) {
       new AnnotationWriter(transaction, state.snapshot, entry)
           .putValue(Fields.LINK_PREFIX + folder, Body.of(RecordType.PROPERTY, folder, new byte[0]));

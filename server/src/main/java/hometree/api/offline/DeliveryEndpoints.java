@@ -78,8 +78,17 @@ public final class DeliveryEndpoints implements Endpoints {
                       body.getStrings("add_tags", EditEndpoints.MAX_TAGS_PER_EDIT),
                       body.getStrings("remove_tags", EditEndpoints.MAX_TAGS_PER_EDIT),
                       Map.of())));
-      case "link" ->
-          editor.addLinks(authorizeFolder(view, body), List.of(authorizeEntry(view, grant, body)));
+      case "link" -> {
+        Id entry = authorizeEntry(view, grant, body);
+        String folderId = body.findString("folder_id");
+        if (folderId != null
+            && !grant.isScoped()
+            && tree.getView().findById(Id.parse(folderId)) == null) {
+          editor.addLinkToDeletedFolder(Id.parse(folderId), entry);
+        } else {
+          editor.addLinks(authorizeFolder(view, body), List.of(entry));
+        }
+      }
       case "unlink" ->
           editor.removeLinks(
               authorizeFolder(view, body), List.of(authorizeEntry(view, grant, body)));

@@ -1,0 +1,13 @@
+# A phone's link into a deleted album was refused
+
+Found by the independent test of clients and connectors.
+
+**Symptom.** A phone added a file offline to an album that another device deleted meanwhile. A laptop's link would have kept the album; the phone's was refused.
+
+**Cause.** The device resolved `folder_id` among shown folders only.
+
+**Fix.** It writes the link and the folder's `edited` markers, as a device that lacks the deletion does. A limited phone's link is still refused, because a deleted album is not among its folders.
+
+**Cost.** None.
+
+**Test.** `OfflineApiTest.queuedLinkKeepsAFolderThatWasDeletedMeanwhile`.
