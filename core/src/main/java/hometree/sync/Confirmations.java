@@ -13,6 +13,7 @@ import hometree.replica.Replica;
 import hometree.replica.StreamDirectory;
 import hometree.store.KeySpace;
 import hometree.store.KeyValueStore.Mutation;
+import hometree.sync.peer.Message.Confirmed;
 import hometree.sync.peer.PeerVector;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -26,9 +27,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Per device, the greatest vector that it has ever announced, to this device or to the exporter of
- * a bundle. It drives log trimming, the lag display and the detection of a rolled-back disk. It
- * never decides what is sent, so losing it costs no data.
+ * Per device, the greatest vector that it has ever announced, to this device, a peer or the
+ * exporter of a bundle. It drives log trimming, the lag display and the detection of a rolled-back
+ * disk. It never decides what is sent, so losing it costs no data.
  */
 final class Confirmations {
   private static final Logger LOG = LoggerFactory.getLogger(Confirmations.class);
@@ -116,6 +117,16 @@ final class Confirmations {
         .map(
             device -> new Bundle.Confirmation(device, get(device).intersect(replica.getSnapshot())))
         .toList();
+  }
+
+  /** Tells {@code peer} which third devices have confirmed changes that it still lacks. */
+  void relayTo(PeerSession peer) {
+    for (DeviceId device : listOtherMembers()) {
+      VersionVector vector = get(device).getCompressed();
+      if (!device.equals(peer.device) && !peer.vector.covers(vector)) {
+        peer.send(new Confirmed(device, vector));
+      }
+    }
   }
 
   /** Includes another device's {@link #listConfirmations}. */

@@ -23,6 +23,7 @@ import hometree.sync.peer.Message.BatchResponse;
 import hometree.sync.peer.Message.CheckpointUnavailable;
 import hometree.sync.peer.Message.ChunkRequest;
 import hometree.sync.peer.Message.ChunkResponse;
+import hometree.sync.peer.Message.Confirmed;
 import hometree.sync.peer.Message.Have;
 import hometree.sync.peer.Message.HeaderRequest;
 import hometree.sync.peer.Message.Headers;
@@ -312,6 +313,9 @@ public final class SyncEngine {
           announcer
               .handleHolders(holders)
               .forEach(holder -> addPeerEntries(holder, List.of(holders.last())));
+      case Confirmed confirmed ->
+          confirmations.absorbRelayed(
+              List.of(new Bundle.Confirmation(confirmed.device(), confirmed.vector())));
       case Push push -> handlePush(peer, push.batch());
       case ManifestResponse response -> transfer.handleManifest(peer, response.manifest());
       case ChunkResponse response -> {
@@ -339,6 +343,7 @@ public final class SyncEngine {
     }
     addPeerEntries(peer, hello.vector().getEntries());
     handleStatus(peer, hello.status());
+    confirmations.relayTo(peer);
   }
 
   private void handleStatus(PeerSession peer, Status peerStatus) {

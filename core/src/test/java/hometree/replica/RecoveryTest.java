@@ -219,6 +219,36 @@ class RecoveryTest {
     assertThat(restarted.replica.verify()).isEmpty();
   }
 
+  @Test
+  void peerThatWasAwayRevealsARollbackToo() {
+    List<Device> mesh = network.startMesh(2);
+    Device nas = mesh.getFirst();
+    Member tablet = new Member(mesh.getLast().replica.getDeviceId(), "tablet", "");
+    network.write(
+        nas,
+        transaction ->
+            transaction.put(
+                RecordKey.ofHousehold(Fields.MEMBER_PREFIX + tablet.id()),
+                BodyCodec.encodeMember(tablet)));
+    network.runFor(500);
+    KeyValueStore backup = TestNetwork.copyStore(mesh.getLast().replica.getStore());
+    Device laptop = network.start(3, TestNetwork.copyStore(backup));
+    network.createFiles(nas, 50_000);
+    network.runFor(1500);
+    mesh.getLast().isRunning = false;
+    network.connect(laptop, nas);
+    network.runFor(1500);
+    nas.isRunning = false;
+
+    Device restored = network.start(2, backup);
+    network.connect(restored, laptop);
+    network.runFor(10);
+
+    assertThat(restored.engine.isRecovering()).isTrue();
+    network.runFor(2500);
+    assertThat(restored.engine.isRecovering()).isFalse();
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void restoredDeviceWaitsOnlyForWhatItHadWritten(boolean hasReadyPeerTheEdit) {

@@ -1,5 +1,6 @@
 package hometree.sync.peer;
 
+import hometree.model.DeviceId;
 import hometree.model.Id;
 import hometree.model.Revision;
 import hometree.model.StreamHeader;
@@ -17,6 +18,7 @@ public sealed interface Message {
       case Hello hello -> hello.vector().getEntries().stream().mapToLong(Id::stream);
       case Have have -> have.entries().getEntries().stream().mapToLong(Id::stream);
       case Headers headers -> headers.headers().stream().mapToLong(StreamHeader::stream);
+      case Confirmed confirmed -> confirmed.vector().getEntries().stream().mapToLong(Id::stream);
       case Push push -> LongStream.of(push.batch().getFirst().stream());
       case Holders holders -> LongStream.of(holders.last().stream());
       case ManifestResponse response ->
@@ -156,4 +158,9 @@ public sealed interface Message {
 
   /** The requested checkpoint is not started or was replaced; ask for a manifest again later. */
   record CheckpointUnavailable() implements Message {}
+
+  /**
+   * What a third device has confirmed. With it, the receiver can tell when that one is rolled back.
+   */
+  record Confirmed(DeviceId device, VersionVector vector) implements Message {}
 }

@@ -16,6 +16,7 @@ import hometree.sync.peer.Message.BatchResponse;
 import hometree.sync.peer.Message.CheckpointUnavailable;
 import hometree.sync.peer.Message.ChunkRequest;
 import hometree.sync.peer.Message.ChunkResponse;
+import hometree.sync.peer.Message.Confirmed;
 import hometree.sync.peer.Message.Have;
 import hometree.sync.peer.Message.HeaderRequest;
 import hometree.sync.peer.Message.Headers;
@@ -53,6 +54,7 @@ public final class MessageCodec {
   private static final int PING = 16;
   private static final int PONG = 17;
   private static final int HOLDERS = 18;
+  private static final int CONFIRMED = 19;
 
   private MessageCodec() {}
 
@@ -91,6 +93,8 @@ public final class MessageCodec {
       case Pong m -> out.writeByte(PONG).writeLong(m.sentAtNanos()).writeLong(m.receivedAtNanos());
       case Holders m ->
           out.writeByte(HOLDERS).writeId(m.last()).writeList(m.runIds(), ByteWriter::writeLong);
+      case Confirmed m ->
+          out.writeByte(CONFIRMED).writeDeviceId(m.device()).writeVector(m.vector());
       case Push m -> out.writeByte(PUSH).writeBytes(m.batch().getBytes());
       case ManifestRequest m ->
           out.writeByte(MANIFEST_REQUEST).writeVector(m.required()).writeVarint(m.minChangeCount());
@@ -146,6 +150,7 @@ public final class MessageCodec {
           case PING -> new Ping(in.readLong());
           case PONG -> new Pong(in.readLong(), in.readLong());
           case HOLDERS -> new Holders(in.readId(), in.readList(ByteReader::readLong));
+          case CONFIRMED -> new Confirmed(in.readDeviceId(), in.readVector());
           case PUSH -> new Push(new Batch(in.readBytes()));
           case MANIFEST_REQUEST -> new ManifestRequest(in.readVector(), in.readVarint());
           case MANIFEST_RESPONSE -> new ManifestResponse(Manifest.decode(in.readBytes()));
