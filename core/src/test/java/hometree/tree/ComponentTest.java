@@ -12,6 +12,8 @@ import hometree.tree.identity.Side;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Annotations of a file whose ID changes from {@link #original} to {@link #moved}. */
 class ComponentTest extends TreeFixture {
@@ -183,5 +185,47 @@ class ComponentTest extends TreeFixture {
         ErrorCode.INVALID_REQUEST,
         "nothing to detach",
         () -> editor.detachEntry(moved, Map.of(), null));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"edit, new car", "keep car, car", "keep grandma, car"})
+  void detachingReturnsEachValueToTheFileOnWhichItWasWritten(String action, String expectedNote) {
+    Id carNote = setField(moved, "note", "car");
+    Id grandmaNote = setField(original, "note", "grandma");
+    editor.applyEdits(List.of(createTagEdit(original, List.of("family"), List.of())));
+    connectEntries(original, moved);
+    editor.applyEdits(List.of(createTagEdit(moved, List.of(), List.of("family"))));
+    switch (action) {
+      case "edit" -> editor.resolveConflict(setField(moved, "note", "new car"), List.of(carNote));
+      case "keep car" -> editor.resolveConflict(carNote, List.of(grandmaNote));
+      default -> editor.resolveConflict(grandmaNote, List.of(carNote));
+    }
+
+    editor.detachEntry(moved, Map.of(), null);
+
+    assertThat(statEntry(moved).attributes()).isEqualTo(Map.of("note", expectedNote));
+    assertThat(statEntry(moved).tags()).isEmpty();
+    assertThat(statEntry(original).attributes()).isEqualTo(Map.of("note", "grandma"));
+    assertThat(statEntry(original).tags()).containsExactly("family");
+    assertThat(listConflicts()).isEmpty();
+  }
+
+  @Test
+  void detachingSeparatesMissingFilesThatOnlyTheEntryConnected() {
+    Map<String, Id> files =
+        Map.of("original.jpg", original, "dog.jpg", createFile(volume, "dog.jpg"));
+    files.forEach((name, id) -> {
+      setField(id, "note", name);
+      deleteEntry(id);
+      connectEntries(id, moved);
+    });
+
+    editor.detachEntry(moved, Map.of(), null);
+
+    files.forEach((name, id) -> {
+      put(RecordKey.ofEntity(id), createBody(RecordType.FILE, volume, name));
+      assertThat(statEntry(id).attributes()).isEqualTo(Map.of("note", name));
+    });
+    assertThat(listConflicts()).isEmpty();
   }
 }

@@ -62,20 +62,31 @@ final class SetCommand implements Runnable {
     }
     ObjectNode body = Json.createObject();
     ArrayNode edits = body.putArray("edits").add(edit.put("id", entry.path("id").asText()));
-    if (!Entries.normalizePath(path).toLowerCase(Locale.ROOT).startsWith("/devices/")) {
-      entry.path("annotated_copies").forEach(copy -> edits.add(adaptEdit(edit, copy)));
+    if (!entry.path("annotated_copies").isEmpty() && !hasDiskParent(context, path)) {
+      entry.path("annotated_copies").forEach(copy -> edits.add(adaptEdit(edit, entry, copy)));
     }
     context.printResult(
         context.getClient().sendRequest(ApiRequest.post("/v1/edits").withBody(body)),
         "Saved " + Entries.normalizePath(path));
   }
 
-  /** Returns the part of {@code edit} that concerns what a folder's entry shows of {@code copy}. */
-  private static ObjectNode adaptEdit(ObjectNode edit, JsonNode copy) {
+  /** A file in a disk directory, linked into a folder or not, does not stand for its copies. */
+  private static boolean hasDiskParent(CommandContext context, String path) {
+    String normalized = Entries.normalizePath(path);
+    String parentPath = normalized.substring(0, normalized.lastIndexOf('/') + 1);
+    return context.getClient().statEntry(parentPath).path("path").asText().startsWith("/Devices/");
+  }
+
+  /** Returns the part of {@code edit} that concerns what {@code entry} shows of {@code copy}. */
+  private static ObjectNode adaptEdit(ObjectNode edit, JsonNode entry, JsonNode copy) {
     ObjectNode adapted = edit.deepCopy().put("id", copy.path("id").asText()).without("add_tags");
-    adapted
-        .withObjectProperty("set")
-        .retain(copy.path("attributes").propertyStream().map(Map.Entry::getKey).toList());
+    List<String> shownFields =
+        copy.path("attributes")
+            .propertyStream()
+            .filter(field -> field.getValue().equals(entry.path("attributes").get(field.getKey())))
+            .map(Map.Entry::getKey)
+            .toList();
+    adapted.withObjectProperty("set").retain(shownFields);
     return adapted;
   }
 }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import hometree.api.TestDevice;
 import hometree.cli.output.Terminal;
+import hometree.testing.Waiting;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -85,6 +86,28 @@ class IdentityCommandsTest {
     assertThat(device.getClient().sendJson("PATCH", "/v1/folders?path=/Photos", body).getText())
         .contains("edit_conflict");
     assertThat(runCommand("stat", "/Photos")).contains("ext:jpg");
+  }
+
+  @Test
+  void anEditChangesOnlyTheValuesOfCopiesThatItsPathShows() throws IOException {
+    Path project = Files.createDirectories(root.resolve("work/project"));
+    Files.copy(root.resolve("pictures/beach.jpg"), project.resolve("beach.jpg"));
+    device.addVolume(project.getParent(), "work");
+    runCommand("tag", "add", VOLUME + "beach.jpg", "holiday");
+    runCommand("folder", "create", "/Work");
+    runCommand("folder", "link", "/Work", "/Devices/laptop/work/project");
+    String linkedPath = "/Work/project/beach.jpg";
+    Waiting.waitUntil(
+        "the comparison",
+        () -> !getJson("/v1/stat?path=" + linkedPath).path("annotated_copies").isEmpty());
+
+    runCommand("set", linkedPath, "note=draft");
+    runCommand("tag", "remove", linkedPath, "holiday");
+    runCommand("folder", "link", "/Work", linkedPath);
+    runCommand("set", "/Work/beach.jpg", "note=final");
+
+    assertThat(runCommand("stat", VOLUME + "beach.jpg")).contains("sunset", "holiday");
+    assertThat(runCommand("stat", linkedPath)).contains("final");
   }
 
   private JsonNode getJson(String target) {

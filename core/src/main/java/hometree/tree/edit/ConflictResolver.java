@@ -72,12 +72,11 @@ final class ConflictResolver {
     parents.add(keep);
     if (Fields.isAnnotation(key.field())) {
       AnnotationWriter writer = new AnnotationWriter(transaction, key.subject());
-      writer.supersedeLeaves(
-          key.field(), getKeptBody(writer.readLeaves(key.field()), keep, discard), parents);
+      writer.keepLeaf(getKeptLeaf(writer.readLeaves(key.field()), keep, discard), parents);
       return;
     }
     RecordState state = Objects.requireNonNull(transaction.findState(key));
-    Body body = getKeptBody(state.leaves(), keep, discard);
+    Body body = getKeptLeaf(state.leaves(), keep, discard).body();
     if (body.type().isDiskEntry()) {
       if (!body.equals(state.winner().body())) {
         throw new HometreeException(
@@ -95,9 +94,9 @@ final class ConflictResolver {
     transaction.put(key, body, parents);
   }
 
-  private static Body getKeptBody(List<Revision> leaves, Id keep, List<Id> discard) {
+  private static Revision getKeptLeaf(List<Revision> leaves, Id keep, List<Id> discard) {
     discard.forEach(revision -> getLeaf(leaves, revision));
-    return getLeaf(leaves, keep).body();
+    return getLeaf(leaves, keep);
   }
 
   private static Revision getLeaf(List<Revision> leaves, Id revision) {

@@ -93,6 +93,16 @@ public final class AnnotationWriter {
    * those with the same body as one of them; other leaves stay as conflicts.
    */
   public void supersedeLeaves(String field, Body body, Collection<Id> parents) {
+    writeRevision(field, body, parents, entry);
+  }
+
+  /** As {@link #supersedeLeaves}, with the field, body and origin of {@code leaf}. */
+  public void keepLeaf(Revision leaf, Collection<Id> parents) {
+    Id origin = EditOrigins.findOrigin(transaction.getSnapshot(), component, leaf);
+    writeRevision(leaf.key().field(), leaf.body(), parents, origin);
+  }
+
+  private void writeRevision(String field, Body body, Collection<Id> parents, Id origin) {
     List<Revision> leaves = readLeaves(field);
     if (needsAnchor && !body.deleted()) {
       writeAnchor();
@@ -111,7 +121,9 @@ public final class AnnotationWriter {
       component.listEdgeRevisions().forEach(transaction::addDependency);
       writeMarkers(transaction, foreign);
     }
-    transaction.put(winner.key(), body, superseded.stream().map(Revision::id).toList());
+    Id revision =
+        transaction.put(winner.key(), body, superseded.stream().map(Revision::id).toList());
+    EditOrigins.writeOrigin(transaction, winner.key(), revision, origin);
   }
 
   /** Supersedes {@code leaves}, and their records' earlier markers, with one marker per record. */

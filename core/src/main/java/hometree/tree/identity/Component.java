@@ -16,9 +16,11 @@ import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -209,6 +211,22 @@ public final class Component {
         .mapToObj(row -> table.readWinner(row).body().parent())
         .sorted()
         .toList();
+  }
+
+  /** Returns the sets of members that stay connected without the edges of {@code member}. */
+  List<List<Id>> listPartsWithout(Id member) {
+    List<List<Id>> parts = new ArrayList<>();
+    Set<Id> visited = new HashSet<>(Set.of(member));
+    for (Id neighbor : listNeighbors(member)) {
+      if (visited.add(neighbor)) {
+        List<Id> part = new ArrayList<>(List.of(neighbor));
+        for (int index = 0; index < part.size(); index++) {
+          listNeighbors(part.get(index)).stream().filter(visited::add).forEach(part::add);
+        }
+        parts.add(part);
+      }
+    }
+    return parts;
   }
 
   /** Returns the revisions without which a replica would see a smaller component. */

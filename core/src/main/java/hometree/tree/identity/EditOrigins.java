@@ -1,0 +1,48 @@
+package hometree.tree.identity;
+
+import hometree.index.ReplicaSnapshot;
+import hometree.model.Body;
+import hometree.model.Id;
+import hometree.model.RecordKey;
+import hometree.model.RecordState;
+import hometree.model.RecordType;
+import hometree.model.Revision;
+import hometree.replica.Transaction;
+import java.util.stream.Stream;
+
+/** Reads and writes the member on which a person made an edit. */
+final class EditOrigins {
+  /**
+   * Followed by the field of an annotation of the same subject: its revision {@link
+   * Body#contentVersion} is an edit of {@link Body#parent}.
+   */
+  private static final String FIELD_PREFIX = "origin:";
+
+  private EditOrigins() {}
+
+  /** Returns the origin of {@code revision}, or its subject if {@code component} has no other. */
+  static Id findOrigin(ReplicaSnapshot snapshot, Component component, Revision revision) {
+    RecordState origins = snapshot.findState(createKey(revision.key()));
+    return Stream.ofNullable(origins)
+        .flatMap(state -> Stream.concat(state.leaves().stream(), state.history().stream()))
+        .map(Revision::body)
+        .filter(body -> body.contentVersion().equals(revision.id()))
+        .map(Body::parent)
+        .filter(component::containsMember)
+        .findFirst()
+        .orElse(revision.key().subject());
+  }
+
+  /** Records that {@code revision} of the annotation {@code key} is an edit of {@code origin}. */
+  static void writeOrigin(Transaction transaction, RecordKey key, Id revision, Id origin) {
+    if (!origin.equals(key.subject())) {
+      transaction.putResolved(
+          createKey(key),
+          new Body(RecordType.PROPERTY, false, origin, new byte[0], 0, 0, Body.NO_DATE, revision));
+    }
+  }
+
+  private static RecordKey createKey(RecordKey annotation) {
+    return new RecordKey(annotation.subject(), FIELD_PREFIX + annotation.field());
+  }
+}
