@@ -8,7 +8,6 @@ Integer.MAX_VALUE.
 Found by: the independent test of everyday use, on bf24f69.
 """
 
-# Expected failure: expected both videos; taken_source is
 
 import calendar
 import struct

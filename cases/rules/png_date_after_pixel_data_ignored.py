@@ -8,7 +8,6 @@ skipping that chunk.
 Found by: the independent test of everyday use, on bf24f69.
 """
 
-# Expected failure: expected 2019-06-14T10:00:00
 
 import os
 import struct

@@ -100,9 +100,18 @@ public final class ContentProvider {
   }
 
   /** Returns the thumbnail of {@code key}, a file on an attached volume. */
-  public byte[] getThumbnail(ContentKey key, ThumbnailSize size) {
+  byte[] getLocalThumbnail(ContentKey key, ThumbnailSize size) {
     return thumbnails.getThumbnail(
         key, size, () -> thumbnails.renderThumbnail(openAttached(key), size));
+  }
+
+  /**
+   * As {@link #getLocalThumbnail}, for another device: even a cached one is refused whenever the
+   * file would be.
+   */
+  public byte[] getThumbnail(ContentKey key, ThumbnailSize size) {
+    openAttached(key).reader().close();
+    return getLocalThumbnail(key, size);
   }
 
   public VolumeReport reportVolumes() {

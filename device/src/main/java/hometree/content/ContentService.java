@@ -25,8 +25,10 @@ import hometree.tree.Tree;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -204,9 +206,22 @@ public final class ContentService implements AutoCloseable {
    */
   public Predicate<Id> createSystemDiskTest() {
     Map<Path, Boolean> resultsByMount = new HashMap<>();
+    Set<Path> presentMounts = new HashSet<>();
+    LocalFiles.StorageProbe probe = localFiles.createStorageProbe();
     return file -> {
       Path mount = localFiles.findMountDirectory(file);
-      return mount != null && resultsByMount.computeIfAbsent(mount, cache::isOnSameDisk);
+      if (mount == null || !resultsByMount.computeIfAbsent(mount, cache::isOnSameDisk)) {
+        return false;
+      }
+      if (!presentMounts.contains(mount)) {
+        try {
+          var _ = probe.readStorage(file);
+        } catch (HometreeException e) {
+          return false; // The directory may be the empty mount point of an absent disk.
+        }
+        presentMounts.add(mount);
+      }
+      return true;
     };
   }
 

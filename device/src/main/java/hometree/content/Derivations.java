@@ -10,9 +10,13 @@ import hometree.replica.Replica;
 import hometree.scan.LocalFiles;
 import hometree.tree.column.Digests;
 import java.util.function.BiFunction;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Obtains digests and thumbnails. The owner computes them, so the file itself does not travel. */
 final class Derivations {
+  private static final Logger LOG = LoggerFactory.getLogger(Derivations.class);
+
   private final Replica replica;
   private final LocalFiles localFiles;
   private final ContentProvider provider;
@@ -57,7 +61,7 @@ final class Derivations {
         path,
         (listed, deadline) ->
             localFiles.isAvailable(listed.volumeId())
-                ? provider.getThumbnail(listed.getKey(), size)
+                ? provider.getLocalThumbnail(listed.getKey(), size)
                 : thumbnails.getThumbnail(
                     listed.getKey(),
                     size,
@@ -95,13 +99,19 @@ final class Derivations {
 
   private byte[] loadThumbnail(ListedFile file, ThumbnailSize size, ReadDeadline deadline) {
     if (localFiles.isAvailable(file.volumeId())) {
-      return provider.getThumbnail(file.getKey(), size);
+      return provider.getLocalThumbnail(file.getKey(), size);
     }
     OpenedFile cached = remoteFiles.openCached(file);
-    return cached != null
-        ? thumbnails.renderThumbnail(cached, size)
-        : remoteFiles
-            .startSearch(file, deadline)
-            .fetchResult(PeerRequest.ofThumbnail(file.getKey(), size));
+    if (cached != null) {
+      try {
+        return thumbnails.renderThumbnail(cached, size);
+      } catch (HometreeException e) {
+        // The owner may have the decoder or the disk space that this device lacks.
+        LOG.debug("cannot render the cached {}: {}", file.getKey(), e.getMessage());
+      }
+    }
+    return remoteFiles
+        .startSearch(file, deadline)
+        .fetchResult(PeerRequest.ofThumbnail(file.getKey(), size));
   }
 }

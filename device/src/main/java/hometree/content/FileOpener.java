@@ -100,8 +100,22 @@ final class FileOpener {
           ? openNewest(file, firstPosition, deadline)
           : openRevision(snapshot, file, revision, firstPosition, deadline);
     } catch (HometreeException e) {
-      throw BufferedHandle.addPath(request.path(), e);
+      throw BufferedHandle.addPath(request.path(), addPinnedVersion(request.file(), e));
     }
+  }
+
+  /** Names the pinned bytes of an unreachable {@code file}, which outlive its bounded history. */
+  private HometreeException addPinnedVersion(Id file, HometreeException failure) {
+    ContentKey pinned =
+        failure.getCode() == ErrorCode.OWNER_UNREACHABLE ? cache.findPinned(file) : null;
+    return pinned == null
+        ? failure
+        : new HometreeException(
+            failure.getCode(),
+            failure.getMessage()
+                + "; its pinned bytes are readable as revision "
+                + pinned.version(),
+            failure);
   }
 
   private OpenedFile openRevision(

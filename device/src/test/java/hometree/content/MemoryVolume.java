@@ -36,6 +36,10 @@ final class MemoryVolume implements LocalFiles {
   volatile int permissions = 0644;
   volatile Path mountDirectory = Path.of(System.getProperty("java.io.tmpdir"));
   volatile boolean attached = true;
+
+  /** The volume counts as available, but its disk is absent. */
+  volatile boolean isMountPointEmpty;
+
   volatile List<ScanProgress> runningScans = List.of();
   volatile Runnable beforeOpen = () -> {};
   volatile Runnable beforeRead = () -> {};
@@ -75,7 +79,10 @@ final class MemoryVolume implements LocalFiles {
 
   @Override
   public StorageProbe createStorageProbe() {
-    return file -> storages.getOrDefault(file, new Storage(0, false, false));
+    return file -> {
+      requireDisk();
+      return storages.getOrDefault(file, new Storage(0, false, false));
+    };
   }
 
   @Override
@@ -96,6 +103,7 @@ final class MemoryVolume implements LocalFiles {
   @Override
   public Reader open(Id file, Id contentVersion) {
     beforeOpen.run();
+    requireDisk();
     byte[] bytes = verifyFile(file, contentVersion);
     successfulOpenCount.incrementAndGet();
     return new Reader() {
@@ -155,6 +163,12 @@ final class MemoryVolume implements LocalFiles {
       saveFile(file, current.bytes());
     }
     throw new HometreeException(ErrorCode.REVISION_CHANGED, "the file has changed");
+  }
+
+  private void requireDisk() {
+    if (isMountPointEmpty) {
+      throw new HometreeException(ErrorCode.OWNER_UNREACHABLE, "its directory is not mounted");
+    }
   }
 
   private DiskFile getFile(Id file) {

@@ -8,6 +8,7 @@ import hometree.content.ContentHousehold.Device;
 import hometree.content.cache.CacheLease;
 import hometree.content.cache.ContentKey;
 import hometree.content.pin.PinReport.PinStatus;
+import hometree.model.ErrorCode;
 import hometree.model.Id;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -29,6 +30,34 @@ class PinRetentionTest extends CopyTestBase {
   void disableCaches() {
     nas.content.setSettings(new ContentSettings(0, ContentSettings.UNLIMITED));
     laptop.content.setSettings(new ContentSettings(0, ContentSettings.UNLIMITED));
+  }
+
+  @Test
+  void emptyMountPointNeitherReleasesACopyNorReplacesOne() throws IOException {
+    Id file = publishFile("a", BYTES);
+    publishFile("b", createBytes(2, 10));
+    nas.volume.mountDirectory = Path.of("/proc");
+    pinPath(nas, "/Devices/nas/disk/a");
+
+    nas.volume.isMountPointEmpty = true;
+    nas.volume.mountDirectory = nas.cacheDirectory;
+    nas.pins.addPin("/Devices/nas/disk/b", false);
+    waitForRelease(nas);
+
+    assertThat(nas.readFile(file)).isEqualTo(BYTES);
+    assertThat(nas.pins.createReport().pins())
+        .extracting(PinStatus::ready)
+        .containsExactly(true, false);
+  }
+
+  @Test
+  void refusalNamesThePinnedPreviousVersion() {
+    Id file = pinFolderAndDisconnect();
+    nas.volume.saveFile(file, createBytes(2, 10));
+    household.replicateAll();
+
+    assertFailure(() -> laptop.readFile(file), ErrorCode.OWNER_UNREACHABLE, "revision " + file);
+    assertThat(laptop.readRevision(file, file)).isEqualTo(BYTES);
   }
 
   @Test

@@ -8,6 +8,8 @@ import hometree.content.ContentHousehold.Device;
 import hometree.media.thumbnail.MediaProgram;
 import hometree.media.thumbnail.ProgramRunner;
 import hometree.media.thumbnail.ThumbnailSize;
+import hometree.model.ErrorCode;
+import hometree.model.HometreeException;
 import hometree.model.Id;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -65,6 +67,29 @@ class ThumbnailPinTest extends ContentTestBase {
 
     laptop.setConnected(false);
     assertThat(getThumbnail(laptop, file)).isEqualTo(THUMBNAIL);
+  }
+
+  @Test
+  void ownerRendersACachedFileThatTheReaderCannotDecode() {
+    Id file = publishFile("a.mp4", VIDEO);
+    installDecoder();
+    laptop.readFile(file);
+
+    assertThat(getThumbnail(laptop, file)).isEqualTo(THUMBNAIL);
+  }
+
+  @Test
+  void ownerThatRefusesAFileRefusesItsCachedThumbnail() {
+    Id file = publishFile("a.mp4", VIDEO);
+    installDecoder();
+    assertThat(getThumbnail(nas, file)).isEqualTo(THUMBNAIL);
+
+    nas.volume.beforeOpen =
+        () -> {
+          throw new HometreeException(ErrorCode.NOT_FOUND, "it is ignored");
+        };
+
+    assertFailure(() -> getThumbnail(laptop, file), ErrorCode.NOT_FOUND, "it is ignored");
   }
 
   private void installDecoder() {

@@ -164,6 +164,21 @@ class CaptureDateReaderTest {
   }
 
   @Test
+  void sidecarMayPrecede1970() throws IOException {
+    byte[] json = "{\"photoTakenTime\": {\"timestamp\": \"-31536000\"}}".getBytes(UTF_8);
+    assertThat(readDate("a.jpg", "plain.jpg", Map.of("a.jpg.json", json)))
+        .isEqualTo("1968-12-31T16:00 sidecar");
+  }
+
+  @Test
+  void truncatedSidecarNameKeepsItsCounter() {
+    String truncated = "a".repeat(46);
+    assertThat(Sidecars.listNames(truncated + "b(1).jpg"))
+        .contains(truncated + "(1).json")
+        .doesNotContain(truncated + ".json");
+  }
+
+  @Test
   void mostReliableSourceWins() throws IOException {
     Map<String, byte[]> corrected = Map.of("a.xmp", readSample("corrected.xmp"));
     assertThat(readDate("a.jpg", "dated/exif.jpg", corrected))

@@ -15,6 +15,7 @@ import java.awt.Color;
 import java.awt.image.BufferedImage;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -66,6 +67,7 @@ class ThumbnailRendererTest {
           -execute -Orientation#=8 8.jpg -execute -Orientation#=8 -Make=Camera grey.tif \\
           -execute '-ThumbnailImage<=small.jpg' embedded.jpg -execute '-ThumbnailImage<=bars.jpg' stale.jpg \\
           -common_args -q -overwrite_original
+        vips copy a.png maker.tif[compression=jpeg]; exiftool -q -Make=Scanner maker.tif
         vips copy 8.jpg preview.jpg[strip]; cat grey.tif preview.jpg a.bmp >a.nef
         for format in png tif; do vips colourspace a.png scan.$format b-w; done
         ffmpeg -v error -i a.png -pix_fmt gray16be scan16.png -pix_fmt ya8 scan-alpha.png
@@ -96,6 +98,7 @@ class ThumbnailRendererTest {
         "stale.jpg",
         "unterminated.jpg",
         "6.tif",
+        "maker.tif",
         "a.nef",
         "a.png",
         "a.bmp",
@@ -165,6 +168,15 @@ class ThumbnailRendererTest {
         assertThat(e.getCode()).isEqualTo(ErrorCode.UNSUPPORTED_MEDIA);
       }
     }
+  }
+
+  @Test
+  void damagedProfileLengthIsRefusedBeforeItIsAllocated() throws IOException {
+    byte[] bytes = Files.readAllBytes(directory.resolve("p3.jpg"));
+    bytes[new String(bytes, StandardCharsets.ISO_8859_1).indexOf("acsp") - 36] = 4;
+    assertThatThrownBy(
+            () -> withoutPrograms.renderThumbnail(MediaSource.of(bytes), ThumbnailSize.THUMBNAIL))
+        .hasMessageContaining("its ICC profile declares");
   }
 
   @Test

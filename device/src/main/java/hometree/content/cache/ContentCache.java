@@ -80,6 +80,16 @@ public final class ContentCache {
     return entry != null && entry.state == State.PINNED && entry.key.equals(key);
   }
 
+  /** Returns a pinned version of {@code file}, or null, in time proportional to the entry count. */
+  public @Nullable ContentKey findPinned(Id file) {
+    for (CacheEntry entry : entriesByVersion.values()) {
+      if (entry.state == State.PINNED && entry.key.file().equals(file)) {
+        return entry.key;
+      }
+    }
+    return null;
+  }
+
   public long getStoredBytes(ContentKey key) {
     CacheEntry entry = entriesByVersion.get(key.version());
     return entry == null ? 0 : entry.storedBytes;

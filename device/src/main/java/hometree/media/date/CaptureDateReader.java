@@ -52,12 +52,22 @@ public final class CaptureDateReader {
       NameDates.collectDates(name, dates);
     }
     CaptureDate date = dates.findBest();
+    return isMtimeMorePrecise(zone, date, modifiedMillis) ? null : date;
+  }
+
+  /** Returns whether {@code name} has the day of {@code modifiedMillis}, and no time. */
+  public static boolean hasDayOfMtime(HouseholdZone zone, String name, long modifiedMillis) {
+    DateCollector dates = new DateCollector(zone);
+    NameDates.collectDates(name, dates);
+    return isMtimeMorePrecise(zone, dates.findBest(), modifiedMillis);
+  }
+
+  private static boolean isMtimeMorePrecise(
+      HouseholdZone zone, @Nullable CaptureDate date, long modifiedMillis) {
     LocalDate modifiedDay = zone.toLocalTime(Instant.ofEpochMilli(modifiedMillis)).toLocalDate();
-    boolean isMtimeMorePrecise =
-        date != null
-            && date.evidence() == Evidence.NAME_DAY
-            && date.time().toLocalDate().equals(modifiedDay);
-    return isMtimeMorePrecise ? null : date;
+    return date != null
+        && date.evidence() == Evidence.NAME_DAY
+        && date.time().toLocalDate().equals(modifiedDay);
   }
 
   private static void collectSidecarDates(SidecarLookup sidecars, String name, DateCollector dates)

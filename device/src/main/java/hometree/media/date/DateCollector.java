@@ -36,6 +36,9 @@ final class DateCollector {
   /** An unset binary field reads as the start of 1601, 1904 or 1970. */
   private static final long MIN_EPOCH_SECONDS = 86_400;
 
+  static final long QUICKTIME_EPOCH_SECONDS =
+      Instant.parse("1904-01-01T00:00:00Z").getEpochSecond();
+
   private static final long MAX_EPOCH_SECONDS =
       Instant.parse("9999-12-31T00:00:00Z").getEpochSecond();
 
@@ -63,7 +66,11 @@ final class DateCollector {
   }
 
   void addUtcTime(Evidence evidence, long epochSeconds) {
-    if (epochSeconds >= MIN_EPOCH_SECONDS && epochSeconds <= MAX_EPOCH_SECONDS) {
+    // No video container or camera's file name is older than 1970, but a scanned photo is.
+    boolean mayPrecedeEpoch =
+        evidence.compareTo(Evidence.OTHER_SIDECAR) <= 0 && epochSeconds != QUICKTIME_EPOCH_SECONDS;
+    long distanceSeconds = mayPrecedeEpoch ? Math.abs(epochSeconds) : epochSeconds;
+    if (distanceSeconds >= MIN_EPOCH_SECONDS && distanceSeconds <= MAX_EPOCH_SECONDS) {
       addLocalTime(evidence, zone.toLocalTime(Instant.ofEpochSecond(epochSeconds)));
     }
   }

@@ -10,14 +10,12 @@ import hometree.media.MediaMetadata;
 import hometree.media.MediaSource;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.time.Instant;
 
 /**
  * Reads the dates of an MP4, QuickTime or 3GP file. Its header holds UTC. Each camera maker adds
  * the local time in a box of its own design, but always as text, so no box needs its own parser.
  */
 final class MovieDates {
-  private static final long EPOCH_SECONDS = Instant.parse("1904-01-01T00:00:00Z").getEpochSecond();
   private static final int MAX_TEXT_BYTES = 4 << 20;
 
   private MovieDates() {}
@@ -40,7 +38,7 @@ final class MovieDates {
         ByteBuffer header = ByteBuffer.wrap(box.payload().readBytes(0, Integer.BYTES + Long.BYTES));
         long seconds =
             header.get(0) == 1 ? header.getLong(4) : Integer.toUnsignedLong(header.getInt(4));
-        dates.addUtcTime(CONTAINER_TIME, EPOCH_SECONDS + seconds);
+        dates.addUtcTime(CONTAINER_TIME, DateCollector.QUICKTIME_EPOCH_SECONDS + seconds);
       }
       case "udta", "meta", "uuid" -> {
         String text = box.payload().readLatin1(0, MAX_TEXT_BYTES);

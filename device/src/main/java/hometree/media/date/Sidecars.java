@@ -56,7 +56,10 @@ public final class Sidecars {
       String stem = mediaName.substring(0, takeout.start(3));
       names.addAll(List.of(mediaName + ".xmp", stem + ".xmp", stem + ".XMP"));
       for (String suffix : List.of("", ".supplemental-metadata")) {
-        names.add(createTakeoutName(mediaName + suffix, ""));
+        // Without its counter, a truncated name is that of the first photo's sidecar.
+        if (takeout.start(2) < TAKEOUT_NAME_LENGTH) {
+          names.add(createTakeoutName(mediaName + suffix, ""));
+        }
         names.add(
             createTakeoutName(
                 takeout.group(1) + takeout.group(3) + suffix,

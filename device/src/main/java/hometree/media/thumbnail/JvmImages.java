@@ -14,8 +14,13 @@ import java.awt.image.BufferedImage;
 import java.awt.image.ColorConvertOp;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Iterator;
+import java.util.Locale;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import javax.imageio.ImageIO;
 import javax.imageio.ImageReadParam;
 import javax.imageio.ImageReader;
@@ -33,6 +38,12 @@ final class JvmImages {
 
   private static final Duration RESERVATION_TIMEOUT = Duration.ofMinutes(1);
   private static final float JPEG_QUALITY = 0.8f;
+  private static final int SEARCH_BLOCK_BYTES = 256 << 10;
+  private static final int ICC_HEADER_BYTES = 128;
+
+  /** The signature of an ICC profile, which follows its connection space and its creation time. */
+  private static final Pattern ICC_HEADER =
+      Pattern.compile("acsp(?<=(?:XYZ|Lab) .{16})", Pattern.DOTALL);
 
   static {
     ImageIO.setUseCache(false); // Otherwise images pass through the shared temporary directory.
@@ -52,6 +63,9 @@ final class JvmImages {
       Iterator<ImageReader> readers = ImageIO.getImageReaders(input);
       ImageReader reader = readers.next();
       try {
+        if (Set.of("jpeg", "webp").contains(reader.getFormatName().toLowerCase(Locale.ROOT))) {
+          checkIccProfileLengths(source);
+        }
         reader.setInput(input, false, true); // Compressed PNG metadata can expand without bound.
         int width = reader.getWidth(0);
         int height = reader.getHeight(0);
@@ -114,6 +128,21 @@ final class JvmImages {
         new ThumbnailParameterBuilder().scale(1).quality(JPEG_QUALITY).build());
     sink.write(scaled);
     return output.toByteArray();
+  }
+
+  /** The JPEG and WebP decoders allocate whatever length the header of a profile declares. */
+  private static void checkIccProfileLengths(MediaSource source) throws IOException {
+    for (long start = 0; start < source.getSize(); start += SEARCH_BLOCK_BYTES) {
+      Matcher header =
+          ICC_HEADER.matcher(source.readLatin1(start, SEARCH_BLOCK_BYTES + ICC_HEADER_BYTES));
+      while (header.find()) {
+        long position = start + header.start() - ICC_Profile.icHdrMagic;
+        int length = ByteBuffer.wrap(source.readBytes(position, Integer.BYTES)).getInt();
+        if (length > source.getSize()) {
+          throw new IOException("its ICC profile declares " + length + " bytes");
+        }
+      }
+    }
   }
 
   private static BufferedImage drawOnWhite(BufferedImage image, int width, int height) {

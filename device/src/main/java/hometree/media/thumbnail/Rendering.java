@@ -74,10 +74,18 @@ final class Rendering {
       return renderPixels(type);
     }
     int orientation = getOrientation(metadata);
-    return renderJpeg(
-        preview,
-        preview.source(),
-        orientation == 0 ? readOrientation(preview.source(), FileType.Jpeg) : orientation);
+    try {
+      return renderJpeg(
+          preview,
+          preview.source(),
+          orientation == 0 ? readOrientation(preview.source(), FileType.Jpeg) : orientation);
+    } catch (IOException | IllegalArgumentException e) {
+      if (type != FileType.Tiff) {
+        throw e;
+      }
+      return renderPixels(
+          type); // A scanner names its maker too, and its strips lack the JPEG tables.
+    }
   }
 
   /** Renders {@code image}, whose colours follow the ICC profile of {@code profileSource}. */

@@ -5,6 +5,8 @@ import static hometree.scan.baseline.Baseline.NEEDS_CAPTURE_DATE;
 import hometree.index.RecordTable;
 import hometree.index.ReplicaSnapshot;
 import hometree.media.date.CaptureDate;
+import hometree.media.date.CaptureDateReader;
+import hometree.media.date.Evidence;
 import hometree.media.date.Sidecars;
 import hometree.model.Body;
 import hometree.model.Id;
@@ -17,6 +19,7 @@ import hometree.scan.media.CaptureDateJob.Result;
 import hometree.scan.record.Records;
 import hometree.tree.column.Kind;
 import hometree.tree.column.TakenSources;
+import java.time.Duration;
 import java.time.ZoneOffset;
 import java.util.ArrayDeque;
 import java.util.HashSet;
@@ -168,11 +171,41 @@ public final class CaptureDatePass implements AutoCloseable {
     }
   }
 
+  /** Returns whether the date of {@code winner}, from {@code oldSource}, outranks {@code date}. */
+  private boolean keepsExternalDate(Revision winner, String oldSource, @Nullable CaptureDate date) {
+    Body body = winner.body();
+    boolean isFromName = oldSource.equals(Evidence.NAME_DAY.getSourceName());
+    if (date == null) {
+      return !isFromName
+          || !CaptureDateReader.hasDayOfMtime(
+              context.getSnapshot().getHousehold().timeZone(),
+              body.decodeText(),
+              body.modifiedMillis());
+    }
+    // Only the source is recorded, and not the evidence.
+    Evidence oldEvidence;
+    if (isFromName) {
+      oldEvidence =
+          body.takenSeconds() % Duration.ofDays(1).toSeconds() == 0
+              ? Evidence.NAME_DAY
+              : Evidence.NAME_TIME;
+    } else {
+      // New bytes may hold a later correction than the sidecar did.
+      oldEvidence =
+          winner.id().equals(winner.contentVersion())
+              ? Evidence.OTHER_SIDECAR
+              : Evidence.XMP_SIDECAR;
+    }
+    return body.takenSeconds() != Body.NO_DATE
+        && !date.evidence().getSourceName().equals(oldSource)
+        && oldEvidence.compareTo(date.evidence()) < 0;
+  }
+
   private void recordDate(Revision winner, @Nullable CaptureDate date, Baseline baseline) {
     Id file = winner.key().subject();
     String oldSource = TakenSources.findExternalSource(context.getSnapshot(), file);
     long takenSeconds = date == null ? Body.NO_DATE : date.time().toEpochSecond(ZoneOffset.UTC);
-    if (date == null && oldSource != null) {
+    if (oldSource != null && keepsExternalDate(winner, oldSource, date)) {
       // A file that is renamed, or moved away from its sidecar, keeps its date.
       context.batch().putBaseline(file, baseline);
       return;

@@ -19,6 +19,9 @@ import hometree.tree.column.TakenSources;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.util.Arrays;
@@ -77,6 +80,35 @@ class CaptureDateTest extends ScanTestBase {
     assertThat(laptop.findEntry("a.jpg").body().takenSeconds()).isEqualTo(SECONDS);
     assertThat(getSource("a.jpg")).isEqualTo("sidecar");
     assertThat(laptop.findEntry("party.jpg").body().takenSeconds()).isEqualTo(SECONDS);
+  }
+
+  @Test
+  void externalDateSurvivesRenameDespiteAWeakerEmbeddedOne() throws IOException {
+    byte[] edited = createTiff("2021:03:02 10:00:00", LITTLE_ENDIAN, 0x132, 1000);
+    Files.write(disk.resolve("a.tif"), edited);
+    Files.write(disk.resolve("IMG_20191231_233000.tif"), edited);
+    Files.writeString(
+        disk.resolve("a.tif.json"), "{\"photoTakenTime\": {\"timestamp\": \"" + SECONDS + "\"}}");
+    attachFiles();
+
+    Files.move(disk.resolve("a.tif"), disk.resolve("b.tif"));
+    Files.move(disk.resolve("IMG_20191231_233000.tif"), disk.resolve("party.tif"));
+    laptop.rescan();
+
+    assertThat(laptop.findEntry("b.tif").body().takenSeconds()).isEqualTo(SECONDS);
+    assertThat(laptop.findEntry("party.tif").body().takenSeconds()).isEqualTo(SECONDS);
+  }
+
+  @Test
+  void nameThatIsCorrectedToTheDayOfTheMtimeSelectsTheMtime() throws IOException {
+    Path path = Files.writeString(disk.resolve("2018-06-14 party.jpg"), "photo");
+    Files.setLastModifiedTime(path, FileTime.from(Instant.parse("2019-06-14T12:00:00Z")));
+    attachFiles();
+
+    Files.move(path, disk.resolve("2019-06-14 party.jpg"));
+    laptop.rescan();
+
+    assertThat(getSource("2019-06-14 party.jpg")).isEqualTo("modified");
   }
 
   @Test
