@@ -11,4 +11,8 @@ services:
     stop_grace_period: 15s
     volumes:
       - ./state:/state
+      - sessions:/sessions
       - /srv/photos:/shares/photos
+
+volumes:
+  sessions:

@@ -6,6 +6,7 @@ import hometree.codec.ByteWriter;
 import hometree.model.Id;
 import hometree.model.VersionVector;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Base64;
 import java.util.List;
@@ -49,6 +50,13 @@ class SessionFileTest {
     file.writeToken(INITIAL_TOKEN, INITIAL_TOKEN);
 
     assertThat(file.readToken()).isEqualTo(token);
+  }
+
+  @Test
+  void containerStoresTheTokenOutsideItsStateVolume() throws IOException {
+    assertThat(Files.readString(Path.of("../packaging/Containerfile")))
+        .containsPattern("(?m)^ENV .*HOMETREE_HOME=/state/")
+        .containsPattern("(?m)^ENV .*XDG_STATE_HOME=/(?!state\\b)");
   }
 
   private static String encodeToken(int householdTag, Id... entries) {
