@@ -86,6 +86,9 @@ public final class Fields {
   /** On a volume, followed by a device ID: that device's path and ignore options for it; binary. */
   public static final String ATTACHMENT_PREFIX = "attachment:";
 
+  /** On a volume, followed by a hash of a pool's path in it: the branches with files; binary. */
+  public static final String POOL_BRANCHES_PREFIX = "pool_branches:";
+
   /** On the household, followed by a device ID: an encoded {@link Member}. */
   public static final String MEMBER_PREFIX = "member:";
 

@@ -369,6 +369,7 @@ final class VolumeScanner implements ScannedVolume, ScannerLoop.Handler, AutoClo
 
   private void probeVolume() {
     if (schedule.takeWakeUp()) {
+      context.guard().getMounts().clearRecognisedDisks();
       context.guard().allowClaims();
     }
     List<VolumePath> remounted = context.guard().getMounts().pollChanges();

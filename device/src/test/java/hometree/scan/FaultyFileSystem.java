@@ -153,6 +153,20 @@ public class FaultyFileSystem implements VolumeFileSystem {
   }
 
   @Override
+  public List<VolumeFileSystem> openOnBranches(VolumePath directory) throws IOException {
+    return disk.openOnBranches(directory).stream()
+        .<VolumeFileSystem>map(branch -> new FaultyFileSystem(branch, faults))
+        .toList();
+  }
+
+  @Override
+  public void createMarkerDirectory() throws IOException {
+    if (!faults.isReadOnly) {
+      disk.createMarkerDirectory();
+    }
+  }
+
+  @Override
   public void writeMarker(byte[] content) throws IOException {
     if (faults.isReadOnly) {
       throw new FileSystemException(MARKER_DIRECTORY, null, "read-only file system");

@@ -13,6 +13,7 @@ import hometree.scan.VolumeStatus.State;
 import hometree.scan.disk.VolumeMount.Kind;
 import hometree.scan.ignore.IgnoreReason;
 import hometree.testing.Namespaces;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -31,6 +32,9 @@ class MountsTest extends ScanTestBase {
         "mountedDiskAppearsWithoutRescan",
         "portableDriveIsFoundAtNewMountPoint",
         "absentDiskStaysListedWithoutBaselines",
+        "otherDiskAtMountPointDeletesNothing",
+        "otherFatDiskAtMountPointDeletesNothing",
+        "changesAroundEmptyMountPointDeleteNothing",
         "formerMountPointCanBeDeleted"
       })
   void runsScenario(String scenario) throws Exception {
@@ -50,6 +54,10 @@ class MountsTest extends ScanTestBase {
         "unresponsiveMountDoesNotBlockTheScan",
         "deadMountAffectsOnlyItself",
         "poolWithoutADiskIsUnavailable",
+        "poolWithHiddenBranchesIsGuarded",
+        "bindMountOfPoolWithHiddenBranchesIsGuarded",
+        "reinstalledDeviceKnowsPoolBranches",
+        "lookupFailureOnBranchDeletesNothing",
         "poolSharesTheStorageOfItsBranch"
       })
   void runsFuseScenario(String scenario) throws Exception {
@@ -120,6 +128,135 @@ class MountsTest extends ScanTestBase {
 
     reinstalled.volumes.acceptVolume("disk");
     assertThat(reinstalled.listIds()).containsOnlyKeys("local");
+  }
+
+  void otherDiskAtMountPointDeletesNothing() throws Exception {
+    Path first = createDrive("first", "DCIM/one");
+    createDrive("first", "DCIM/two");
+    Path second = createDrive("second", "DCIM/one");
+    Files.writeString(second.resolve("DCIM/one"), "another photo");
+    Path mountPoint = disk.resolve("usb");
+    bindDirectory(first, mountPoint);
+    attachFiles("local");
+    Map<String, Id> expectedIds = laptop.listIds();
+    laptop.close();
+    runCommand("umount", "-l", mountPoint.toString());
+    bindDirectory(second, mountPoint);
+    laptop.start();
+
+    assertThat(laptop.rescan().problems()).extracting(Problem::path).containsExactly("usb");
+    assertFailure(ErrorCode.OWNER_UNREACHABLE, () -> laptop.open(laptop.findEntry("usb/DCIM/one")));
+    assertThat(laptop.listIds()).isEqualTo(expectedIds);
+
+    runCommand("umount", "-l", mountPoint.toString());
+    bindDirectory(first, mountPoint);
+    assertThat(laptop.rescan().problems()).isEmpty();
+    assertThat(laptop.listIds()).isEqualTo(expectedIds);
+    deleteTree(first.resolve("DCIM"));
+    laptop.rescan();
+    assertMatchesDisk(laptop);
+  }
+
+  void otherFatDiskAtMountPointDeletesNothing() throws Exception {
+    laptop.faults.statusFilter = SwappedDiskTest::removeDirectoryIdentity;
+    otherDiskAtMountPointDeletesNothing();
+  }
+
+  void changesAroundEmptyMountPointDeleteNothing() throws Exception {
+    bindDirectory(createDrive("drive", "Backup/photo"), disk.resolve("media/usb"));
+    attachFiles("media/local");
+    runCommand("umount", "-l", disk.resolve("media/usb").toString());
+
+    Files.createDirectory(disk.resolve("media/usb/Backup"));
+    laptop.rescan();
+    assertThat(laptop.listIds()).containsKey("media/usb/Backup/photo");
+
+    deleteTree(disk.resolve("media"));
+    assertThat(laptop.rescan().problems()).extracting(Problem::path).containsExactly("media");
+    assertThat(laptop.listIds())
+        .containsKey("media/usb/Backup/photo")
+        .doesNotContainKey("media/local");
+
+    laptop.volumes.acceptVolume("disk");
+    assertThat(laptop.listIds()).isEmpty();
+  }
+
+  void poolWithHiddenBranchesIsGuarded() throws Exception {
+    mountPoolWithHiddenBranches(disk);
+    assertLossOfHiddenBranchIsNoticed();
+  }
+
+  void bindMountOfPoolWithHiddenBranchesIsGuarded() throws Exception {
+    mountPoolWithHiddenBranches(disk.resolveSibling("pool"));
+    bindDirectory(disk.resolveSibling("pool/photos"), disk);
+    assertLossOfHiddenBranchIsNoticed();
+  }
+
+  /** The paths of the branches resolve only in the mergerfs process. */
+  private void mountPoolWithHiddenBranches(Path mountPoint) throws Exception {
+    createDrive("drive1", "photos/a");
+    createDrive("drive2", "photos/b");
+    Path hidden = Files.createDirectory(disk.resolveSibling("hidden"));
+    bindDirectory(Files.createDirectories(mountPoint), mountPoint);
+    runCommand("mount", "--make-shared", mountPoint.toString());
+    String script =
+        "mount --rbind $0 $1 && exec mergerfs -f -o minfreespace=1M,cache.attr=0,cache.entry=0"
+            + " $1/drive1:$1/drive2=NC $2";
+    mountFuse(
+        mountPoint.toString(),
+        "unshare",
+        "--mount",
+        "--propagation=unchanged",
+        "sh",
+        "-c",
+        script,
+        disk.getParent().toString(),
+        hidden.toString());
+  }
+
+  private void assertLossOfHiddenBranchIsNoticed() throws Exception {
+    attachFiles();
+    Map<String, Id> expectedIds = laptop.listIds();
+    Path unplugged =
+        Files.move(disk.resolveSibling("drive2/photos"), disk.resolveSibling("unplugged"));
+
+    assertThat(laptop.rescan().message()).contains("lacks its disk", "hidden/drive2");
+    assertThat(laptop.listIds()).isEqualTo(expectedIds);
+
+    Files.move(unplugged, disk.resolveSibling("drive2/photos"));
+    assertThat(laptop.rescan().message()).isNull();
+  }
+
+  void reinstalledDeviceKnowsPoolBranches() throws Exception {
+    Path branch = disk.resolveSibling("branch2");
+    bindDirectory(createDrive("drive2", "photos/b"), branch);
+    mountPool("", createDrive("drive1", "photos/a") + ":" + branch + "=NC");
+    attachFiles();
+    laptop.close();
+    runCommand("umount", "-l", branch.toString());
+    TestDevice reinstalled = createSyncedDevice("laptop");
+
+    assertThat(reinstalled.addVolume(disk, "disk", false).message())
+        .contains("lacks its disk " + branch);
+    assertThat(reinstalled.listIds()).isEqualTo(laptop.listIds());
+    reinstalled.volumes.acceptVolume("disk");
+    assertMatchesDisk(reinstalled);
+  }
+
+  void lookupFailureOnBranchDeletesNothing() throws Exception {
+    mountPool("", createDrive("drive", "photos/a").toString());
+    attachFiles();
+    Files.delete(disk.resolve("photos/a"));
+    // Only the lookup on the branch is relative to the file's directory.
+    laptop.faults.beforeReadingStatus =
+        path -> {
+          if (path.toString().equals("a")) {
+            throw new IOException("bad checksum");
+          }
+        };
+
+    assertThat(laptop.rescan().problems()).extracting(Problem::path).containsExactly("photos/a");
+    assertThat(laptop.listIds()).containsKey("photos/a");
   }
 
   void formerMountPointCanBeDeleted() throws Exception {

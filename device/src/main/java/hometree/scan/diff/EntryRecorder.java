@@ -18,12 +18,10 @@ import hometree.scan.media.CaptureDatePass;
 import hometree.scan.record.Directory;
 import hometree.scan.record.DiskEntry;
 import hometree.scan.record.Records;
-import hometree.scan.volume.VolumeGuard;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -126,6 +124,9 @@ public final class EntryRecorder {
     if (status.isDirectory()) {
       Directory directory = new Directory(entry.directory(), entry.getPath(), status, false, null);
       context.batch().createEntry(entry, createDirectoryBaseline(entry), directory);
+      if (entry.isMountPoint()) {
+        context.guard().getMounts().markRecognised(Id.NONE, entry.getPath(), status);
+      }
       findings.listings.push(new Findings.Listing(directory, true));
     } else {
       context.batch().createEntry(entry, Baseline.of(status, getCaptureDateFlag(entry)), null);
@@ -147,7 +148,7 @@ public final class EntryRecorder {
     Id id = winner.key().subject();
     FileStatus status = entry.status();
     boolean isCopy = baseline == null || baseline.identity() != status.identity();
-    if (isCopy && !acceptsDisk && !isAvailable(entry, id, baseline)) {
+    if (!MountPoints.checkDirectory(context, entry, id, acceptsDisk)) {
       return;
     }
     Baseline observed = createDirectoryBaseline(entry);
@@ -166,35 +167,6 @@ public final class EntryRecorder {
     }
     Directory directory = new Directory(entry.directory(), entry.getPath(), status, isCopy, id);
     findings.listings.push(new Findings.Listing(directory, true));
-  }
-
-  /** Returns false, and reports why, if a directory with a new identity hides the recorded one. */
-  private boolean isAvailable(DiskEntry entry, Id id, @Nullable Baseline baseline) {
-    boolean involvesMount = entry.isMountPoint() || MountPoints.wasMountPoint(context, id);
-    // Without a baseline, only emptiness hints at a mount point. Portable drives have none.
-    if (!involvesMount && (baseline != null || context.isPortable())) {
-      return true;
-    }
-    try {
-      if (VolumeGuard.lacksAllKnownEntries(
-              context.getSnapshot(), id, context.fileSystem(), entry.getPath())
-          && (involvesMount || isEmpty(entry))
-          && !context.mirrorsHousehold(id)) {
-        MountPoints.updateProperty(context, id, involvesMount);
-        context.reportUnmounted(entry.getPath());
-        return false;
-      }
-      return true;
-    } catch (IOException e) {
-      context.reportUnreadable(entry.getPath(), e);
-      return false;
-    }
-  }
-
-  private boolean isEmpty(DiskEntry entry) throws IOException {
-    AtomicBoolean isEmpty = new AtomicBoolean(true);
-    context.fileSystem().listDirectory(entry.getPath(), (_, _) -> isEmpty.set(false));
-    return isEmpty.get();
   }
 
   private void recordFile(DiskEntry entry, Revision winner, @Nullable Baseline baseline) {

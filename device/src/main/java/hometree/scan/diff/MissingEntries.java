@@ -10,18 +10,22 @@ import hometree.scan.commit.EditBatch;
 import hometree.scan.disk.FileName;
 import hometree.scan.disk.FileStatus;
 import hometree.scan.disk.UnreadableEntriesException;
+import hometree.scan.disk.VolumeFileSystem;
 import hometree.scan.disk.VolumePath;
 import hometree.scan.ignore.IgnoreRules;
 import hometree.scan.record.Directory;
 import hometree.scan.record.Records;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * Deletes the records that a pass found missing and that have not turned up elsewhere. A deletion
@@ -50,15 +54,32 @@ final class MissingEntries {
 
   /** Deletes {@code id} and its descendants, these first. The batch must hold no move. */
   static void deleteSubtree(ScanContext context, Id id) {
+    deleteSubtreeExcept(context, id, _ -> false);
+  }
+
+  /**
+   * Keeps the directories that {@code isRetained} accepts, with their descendants and ancestors,
+   * and returns whether there is one.
+   */
+  private static boolean deleteSubtreeExcept(ScanContext context, Id id, Predicate<Id> isRetained) {
     ReplicaSnapshot snapshot = context.getSnapshot();
     RecordTable table = snapshot.getTable();
     IntList rows = IntArrayList.of(Records.findRow(snapshot, id));
+    IntSet retainedRecords = new IntOpenHashSet();
     for (int i = 0; i < rows.size(); i++) {
-      snapshot.forEachChild(table.getRecord(rows.getInt(i)), rows::add);
+      int row = rows.getInt(i);
+      if (table.getType(row) == RecordType.DIRECTORY
+          && isRetained.test(Records.getId(table, row))) {
+        retainedRecords.add(table.getRecord(row));
+      } else {
+        snapshot.forEachChild(table.getRecord(row), rows::add);
+      }
     }
     for (int i = rows.size() - 1; i >= 0; i--) {
       int row = rows.getInt(i);
-      if (snapshot.isLive(row) && !context.batch().isPending(Records.getId(table, row))) {
+      if (retainedRecords.contains(table.getRecord(row))) {
+        retainedRecords.add(table.getParentRecord(row));
+      } else if (snapshot.isLive(row) && !context.batch().isPending(Records.getId(table, row))) {
         context.recheckHardLinks(Records.getId(table, row));
         context
             .batch()
@@ -66,6 +87,7 @@ final class MissingEntries {
         context.batch().commitIfDue();
       }
     }
+    return !retainedRecords.isEmpty();
   }
 
   /** Settles up to one batch of the missing records of {@code findings}. */
@@ -88,7 +110,18 @@ final class MissingEntries {
     if (path == null) {
       return;
     }
-    List<Revision> absent = winners.stream().filter(winner -> isAbsent(path, winner)).toList();
+    List<VolumeFileSystem> branches;
+    try {
+      branches =
+          context.guard().getMounts().hasPool()
+              ? context.fileSystem().openOnBranches(path)
+              : List.of();
+    } catch (IOException e) {
+      context.reportUnreadable(path, e);
+      return;
+    }
+    List<Revision> absent =
+        winners.stream().filter(winner -> isAbsent(path, winner, branches)).toList();
     Map<Long, FileName> subdirectories =
         absent.stream().anyMatch(winner -> winner.body().type() == RecordType.DIRECTORY)
             ? listSubdirectories(path)
@@ -108,8 +141,23 @@ final class MissingEntries {
       } else if (isMovedAway(path, winner)) {
         onMovedAway.accept(id);
       } else {
-        deleteSubtree(context, id);
+        deleteEntry(path, winner);
       }
+    }
+  }
+
+  /** A mount point that was removed with its parent keeps its entries too. */
+  private void deleteEntry(VolumePath directory, Revision winner) {
+    FileName name = new FileName(winner.body().data());
+    boolean keepsMounts =
+        !acceptsDisk
+            && winner.body().type() == RecordType.DIRECTORY
+            && name.isValid()
+            && context.tryReadStatus(directory.resolve(name)) == null
+            && !rules.isIgnored(directory, name, true);
+    if (deleteSubtreeExcept(
+        context, winner.key().subject(), id -> keepsMounts && wasMountPoint(id))) {
+      context.reportUnmounted(directory.resolve(name));
     }
   }
 
@@ -142,7 +190,7 @@ final class MissingEntries {
     return name.isValid() && context.dirtyPaths().tryStartMoveSearch(directory.resolve(name));
   }
 
-  private boolean isAbsent(VolumePath directory, Revision winner) {
+  private boolean isAbsent(VolumePath directory, Revision winner, List<VolumeFileSystem> branches) {
     FileName name = new FileName(winner.body().data());
     if (!name.isValid()) {
       return true;
@@ -155,6 +203,12 @@ final class MissingEntries {
         MountPoints.updateProperty(context, winner.key().subject(), true);
         context.reportUnmounted(path);
         return false;
+      }
+      if (status == null && !acceptsDisk) {
+        // A pool reports an entry as absent if its lookup on a branch fails.
+        for (VolumeFileSystem branch : branches) {
+          var _ = branch.readStatus(VolumePath.ROOT.resolve(name));
+        }
       }
       boolean isAbsent =
           status == null

@@ -7,10 +7,18 @@ import hometree.model.Fields;
 import hometree.model.Id;
 import hometree.model.RecordKey;
 import hometree.scan.baseline.Baseline;
+import hometree.scan.disk.FileStatus;
+import hometree.scan.record.DiskEntry;
+import hometree.scan.volume.RecordedFiles;
+import hometree.scan.volume.VolumeGuard;
+import hometree.scan.volume.VolumeMounts;
+import java.io.IOException;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
- * Replicates which directories are mount points. The baselines have that flag too, but a removal of
- * the volume, a restore, a salvage or a reinstallation loses them.
+ * Keeps the entries of a disk that is not at its mount point, and replicates which directories are
+ * mount points. The baselines have that flag too, but a removal of the volume, a restore, a salvage
+ * or a reinstallation loses them.
  */
 final class MountPoints {
   private MountPoints() {}
@@ -20,6 +28,57 @@ final class MountPoints {
     Baseline baseline = context.baselines().find(directory);
     return (baseline != null && baseline.hasFlag(Baseline.MOUNT_POINT))
         || hasProperty(context.getSnapshot(), directory);
+  }
+
+  /** Returns false, and reports why, if {@code entry} hides the recorded directory {@code id}. */
+  static boolean checkDirectory(ScanContext context, DiskEntry entry, Id id, boolean acceptsDisk) {
+    VolumeMounts mounts = context.guard().getMounts();
+    boolean involvesMount = entry.isMountPoint() || wasMountPoint(context, id);
+    try {
+      if (acceptsDisk
+          || !(involvesMount ? isOtherDisk(context, entry, id) : mayBeUnmounted(context, entry, id))
+          || context.mirrorsHousehold(id)) {
+        if (involvesMount || mounts.getUnavailableMountPoints().contains(id)) {
+          mounts.markRecognised(id, entry.getPath(), entry.status());
+        }
+        return true;
+      }
+      updateProperty(context, id, involvesMount);
+      context.reportUnmounted(entry.getPath());
+    } catch (IOException e) {
+      context.reportUnreadable(entry.getPath(), e);
+    }
+    mounts.markUnavailable(id, entry.getPath());
+    return false;
+  }
+
+  private static boolean isOtherDisk(ScanContext context, DiskEntry entry, Id id)
+      throws IOException {
+    Baseline baseline = context.baselines().find(id);
+    FileStatus status = entry.status();
+    // The roots of all FAT disks have one identity.
+    boolean isSameDirectory =
+        baseline != null
+            && baseline.identity() == status.identity()
+            && (status.hasUniqueIdentity()
+                || context.guard().getMounts().isRecognised(entry.getPath(), status));
+    return !isSameDirectory
+        && !RecordedFiles.matchesDisk(
+            context.getSnapshot(), id, context.fileSystem(), entry.getPath());
+  }
+
+  /** Without a baseline, only emptiness hints at a mount point. Portable drives have none. */
+  private static boolean mayBeUnmounted(ScanContext context, DiskEntry entry, Id id)
+      throws IOException {
+    if (context.baselines().find(id) != null
+        || context.isPortable()
+        || !VolumeGuard.lacksAllKnownEntries(
+            context.getSnapshot(), id, context.fileSystem(), entry.getPath())) {
+      return false;
+    }
+    AtomicBoolean isEmpty = new AtomicBoolean(true);
+    context.fileSystem().listDirectory(entry.getPath(), (_, _) -> isEmpty.set(false));
+    return isEmpty.get();
   }
 
   static void updateProperty(ScanContext context, Id directory, boolean isMountPoint) {

@@ -24,7 +24,9 @@ import hometree.scan.volume.VolumeGuard;
 import hometree.scan.watch.DirtyPaths;
 import hometree.scan.watch.VolumeWatcher;
 import java.io.IOException;
+import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -93,8 +95,17 @@ public record ScanContext(
             || status == null
             || baseline == null
             || baseline.identity() != status.identity()
+            || (!status.hasUniqueIdentity() && isOnUnavailableDisk(path))
         ? null
         : new Directory(null, path, status, false, id);
+  }
+
+  private boolean isOnUnavailableDisk(VolumePath path) {
+    return guard.getMounts().getUnavailableMountPoints().stream()
+        .filter(mountPoint -> !Records.isDeleted(getSnapshot(), mountPoint))
+        .map(this::findPath)
+        .filter(Objects::nonNull)
+        .anyMatch(prefix -> Collections.indexOfSubList(path.getNames(), prefix.getNames()) == 0);
   }
 
   /**

@@ -162,8 +162,11 @@ public interface VolumeFileSystem {
   /** Returns the content of the marker, or null if the volume has none. */
   byte @Nullable [] readMarker() throws IOException;
 
+  /** Creates {@link #MARKER_DIRECTORY} unless it exists. */
+  default void createMarkerDirectory() throws IOException {}
+
   /**
-   * Replaces the marker atomically and durably.
+   * Replaces the marker atomically and durably. Its directory must exist.
    *
    * @throws IOException if the volume is read-only or full, which the scanner tolerates
    */
@@ -177,9 +180,14 @@ public interface VolumeFileSystem {
     return Map.of();
   }
 
-  /** Returns the readable branches of the pool that holds {@code path}, or null if none does. */
+  /** Returns the working branches of the pool that holds {@code path}, or null if none does. */
   default @Nullable List<VolumeMount.Branch> listPoolBranches(VolumePath path) throws IOException {
     return null;
+  }
+
+  /** Returns a file system rooted at a pool's {@code directory} for each accessible branch. */
+  default List<VolumeFileSystem> openOnBranches(VolumePath directory) throws IOException {
+    return List.of();
   }
 
   /** Returns the status of a pool's file on the branch that stores it, or null if unknown. */

@@ -20,9 +20,12 @@ public record VolumeMount(long id, Kind kind) {
   }
 
   /**
-   * One readable directory of a pool.
+   * One directory of a pool.
    *
-   * @param identity as in {@link FileStatus}
+   * @param identity as in {@link FileStatus}, or {@link #UNKNOWN_IDENTITY}
    */
-  public record Branch(String path, long identity, boolean isEmpty) {}
+  public record Branch(String path, long identity, boolean isEmpty) {
+    /** The pool can access the branch and this process cannot, as in a container. */
+    public static final long UNKNOWN_IDENTITY = 0;
+  }
 }

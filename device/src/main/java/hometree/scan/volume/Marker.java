@@ -3,7 +3,9 @@ package hometree.scan.volume;
 import hometree.model.DeviceId;
 import hometree.model.HometreeException;
 import hometree.model.Id;
+import hometree.scan.disk.FileStatus;
 import hometree.scan.disk.VolumeFileSystem;
+import hometree.scan.disk.VolumePath;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -45,11 +47,24 @@ record Marker(Id volume, ScanPosition position, DeviceId writer) {
         """
             .formatted(volume, position, writer);
     try {
+      // After an unmount, the write must fail for lack of a directory in the empty mount point.
+      if (fileSystem.readMarker() == null) {
+        requireRoot(fileSystem);
+        fileSystem.createMarkerDirectory();
+      }
+      requireRoot(fileSystem);
       fileSystem.writeMarker(text.getBytes(StandardCharsets.US_ASCII));
       return true;
     } catch (IOException e) {
       logger.debug("cannot write the marker of volume {}", volume, e);
       return false;
+    }
+  }
+
+  private void requireRoot(VolumeFileSystem fileSystem) throws IOException {
+    FileStatus root = fileSystem.readStatus(VolumePath.ROOT);
+    if (root == null || root.identity() != position.rootIdentity()) {
+      throw new IOException("the root directory is not that of position " + position);
     }
   }
 }

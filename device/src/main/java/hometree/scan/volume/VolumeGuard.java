@@ -25,6 +25,7 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +54,9 @@ public final class VolumeGuard {
   private long seenRollbackCount;
   private int claimCount;
 
+  /** The root was accepted, and may have none of the recorded entries until it is scanned. */
+  private boolean isAcceptancePending;
+
   public VolumeGuard(
       Replica replica,
       ScanEnvironment environment,
@@ -67,7 +71,7 @@ public final class VolumeGuard {
     this.bundles = bundles;
     foreignEntries = new ForeignEntries(attachment.volume(), replica.getDeviceId());
     lostScanWait = new LostScanWait(replica, environment);
-    mounts = new VolumeMounts(replica.getStore(), attachment.volume(), fileSystem);
+    mounts = new VolumeMounts(replica, attachment.volume(), fileSystem);
   }
 
   /**
@@ -119,8 +123,10 @@ public final class VolumeGuard {
       checkMarker(snapshot, volume, root);
     } catch (ScanStoppedException e) {
       allowClaims();
+      mounts.clearRecognisedDisks();
       throw e;
     }
+    mounts.markRecognised(attachment.volume(), VolumePath.ROOT, root);
     if (!volume.host().equals(replica.getDeviceId())) {
       if (claimCount >= MAX_CLAIMS) {
         throw ofUnavailable(
@@ -157,6 +163,8 @@ public final class VolumeGuard {
     FileStatus root = readRoot();
     checkPools(getVolume(replica.getSnapshot()), root, true);
     claimVolume(root);
+    mounts.markRecognised(attachment.volume(), VolumePath.ROOT, root);
+    isAcceptancePending = true;
   }
 
   /**
@@ -235,7 +243,8 @@ public final class VolumeGuard {
 
   private void checkPools(Volume volume, FileStatus root, boolean acceptsLoss) {
     try {
-      String branch = mounts.findLostBranch(root, acceptsLoss);
+      String branch =
+          mounts.findLostBranch(root, acceptsLoss, volume.host().equals(replica.getDeviceId()));
       if (branch != null) {
         throw ofUnavailable(
             ("the pool lacks its disk %s; mount it, or run `hometree volume accept \"%s\"` if its"
@@ -252,6 +261,17 @@ public final class VolumeGuard {
     Marker marker = readMarker();
     String remedy = "run `hometree volume accept \"" + volume.name() + "\"`";
     if (marker != null && marker.volume().equals(attachment.volume())) {
+      isAcceptancePending = false;
+      Volume rootOwner =
+          root.identity() == marker.position().rootIdentity()
+                  || root.identity() == latest.rootIdentity()
+              ? null
+              : findVolumeWithRoot(snapshot, root);
+      if (rootOwner != null) {
+        throw ofUnavailable(
+            "%s holds volume \"%s\" with a copy of this volume's marker; mount this volume's drive"
+                .formatted(attachment.root(), rootOwner.name()));
+      }
       if (marker.position().compareTo(latest) < 0) {
         throw new ScanStoppedException(
             State.OLD_COPY,
@@ -268,24 +288,56 @@ public final class VolumeGuard {
             "this device lacks its latest scans of the volume, and waits up to %d minutes for a peer; to scan now, %s"
                 .formatted(LostScanWait.TIMEOUT.toMinutes(), remedy));
       }
-    } else if (!isRecognisedWithoutMarker(snapshot, latest, root)) {
+    } else if (!isRecognisedWithoutMarker(snapshot, latest, root, marker)) {
       throw ofUnavailable(
           "%s does not hold this volume; mount its drive, or %s if the files are really gone"
               .formatted(attachment.root(), remedy));
     }
   }
 
+  private static @Nullable Volume findVolumeWithRoot(ReplicaSnapshot snapshot, FileStatus root) {
+    return VolumeRegistrar.listActiveVolumes(snapshot.getHousehold()).entrySet().stream()
+        .filter(volume -> isRecordedRoot(ScanPosition.findLatest(snapshot, volume.getKey()), root))
+        .map(Map.Entry::getValue)
+        .findFirst()
+        .orElse(null);
+  }
+
+  private static boolean isRecordedRoot(ScanPosition position, FileStatus root) {
+    return position.rootIdentity() == root.identity() && root.hasUniqueIdentity();
+  }
+
   private boolean isRecognisedWithoutMarker(
-      ReplicaSnapshot snapshot, ScanPosition latest, FileStatus root) {
-    boolean isSameRoot = latest.rootIdentity() == root.identity() && root.hasUniqueIdentity();
+      ReplicaSnapshot snapshot,
+      ScanPosition latest,
+      FileStatus root,
+      @Nullable Marker foreignMarker) {
+    boolean isSameRoot = isRecordedRoot(latest, root);
     if (latest.generation() > 0 ? !isSameRoot : isSameRoot) {
       return isSameRoot;
     }
     try {
-      return !lacksAllKnownEntries(snapshot, attachment.volume(), fileSystem, VolumePath.ROOT);
+      if (isSameRoot || mounts.isRecognised(VolumePath.ROOT, root)) {
+        boolean lacksEntries =
+            lacksAllKnownEntries(snapshot, attachment.volume(), fileSystem, VolumePath.ROOT);
+        isAcceptancePending &= lacksEntries;
+        return !lacksEntries || isAcceptancePending;
+      }
+      return (foreignMarker == null || !isOtherLocalVolume(snapshot, foreignMarker, root))
+          && RecordedFiles.matchesDisk(snapshot, attachment.volume(), fileSystem, VolumePath.ROOT);
     } catch (IOException e) {
       throw createReadFailure(e);
     }
+  }
+
+  /**
+   * Returns whether {@code marker} was written to this very root, for a volume that can be here.
+   */
+  private boolean isOtherLocalVolume(ReplicaSnapshot snapshot, Marker marker, FileStatus root) {
+    Volume other = VolumeRegistrar.listActiveVolumes(snapshot.getHousehold()).get(marker.volume());
+    return other != null
+        && (other.portable() || other.host().equals(replica.getDeviceId()))
+        && marker.position().rootIdentity() == root.identity();
   }
 
   private FileStatus readRoot() {

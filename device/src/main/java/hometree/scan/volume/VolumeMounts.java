@@ -1,8 +1,8 @@
 package hometree.scan.volume;
 
-import hometree.codec.ByteReader;
 import hometree.codec.ByteWriter;
 import hometree.model.Id;
+import hometree.replica.Replica;
 import hometree.scan.disk.FileStatus;
 import hometree.scan.disk.VolumeFileSystem;
 import hometree.scan.disk.VolumeMount;
@@ -13,22 +13,30 @@ import hometree.store.KeyValueStore;
 import hometree.store.KeyValueStore.Mutation;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Follows the mounts in one volume and the branches of its pools, on the scanner's thread. */
 public final class VolumeMounts {
-  private final KeyValueStore store;
+  private record MountedDirectory(long identity, long mountId) {}
+
+  private final Replica replica;
   private final Id volume;
   private final VolumeFileSystem fileSystem;
+  private final Map<VolumePath, MountedDirectory> recognisedDisks = new HashMap<>();
+  private final Set<Id> unavailableMountPoints = new HashSet<>();
   private volatile Map<VolumePath, VolumeMount> mounts = Map.of();
   private @Nullable Long rootMountId;
 
-  VolumeMounts(KeyValueStore store, Id volume, VolumeFileSystem fileSystem) {
-    this.store = store;
+  VolumeMounts(Replica replica, Id volume, VolumeFileSystem fileSystem) {
+    this.replica = replica;
     this.volume = volume;
     this.fileSystem = fileSystem;
   }
@@ -60,10 +68,44 @@ public final class VolumeMounts {
     }
     Map<VolumePath, VolumeMount> previous = mounts;
     mounts = fileSystem.listMounts();
-    return Stream.concat(previous.keySet().stream(), mounts.keySet().stream())
-        .distinct()
-        .filter(path -> !Objects.equals(previous.get(path), mounts.get(path)))
-        .toList();
+    List<VolumePath> changedPaths =
+        Stream.concat(previous.keySet().stream(), mounts.keySet().stream())
+            .distinct()
+            .filter(path -> !Objects.equals(previous.get(path), mounts.get(path)))
+            .toList();
+    changedPaths.forEach(recognisedDisks::remove);
+    return changedPaths;
+  }
+
+  public boolean hasPool() {
+    return mounts.values().stream().anyMatch(mount -> mount.kind() == VolumeMount.Kind.POOL);
+  }
+
+  /** Returns whether the disk at {@code path} has stayed mounted since {@link #markRecognised}. */
+  public boolean isRecognised(VolumePath path, FileStatus status) {
+    return new MountedDirectory(status.identity(), status.mountId())
+        .equals(recognisedDisks.get(path));
+  }
+
+  /** Notes that the disk at {@code path} holds the entries of {@code directory}. */
+  public void markRecognised(Id directory, VolumePath path, FileStatus status) {
+    recognisedDisks.put(path, new MountedDirectory(status.identity(), status.mountId()));
+    unavailableMountPoints.remove(directory);
+  }
+
+  /** Notes that the disk of {@code mountPoint} is not at {@code path}. */
+  public void markUnavailable(Id mountPoint, VolumePath path) {
+    recognisedDisks.remove(path);
+    unavailableMountPoints.add(mountPoint);
+  }
+
+  public Set<Id> getUnavailableMountPoints() {
+    return Collections.unmodifiableSet(unavailableMountPoints);
+  }
+
+  /** Call it when disks may have been exchanged unobserved: the kernel reuses mount IDs. */
+  public void clearRecognisedDisks() {
+    recognisedDisks.clear();
   }
 
   /**
@@ -71,8 +113,10 @@ public final class VolumeMounts {
    * itself shows no sign of that: the files just look deleted.
    *
    * @param acceptsLoss whether to forget the absent branches instead
+   * @param isHost whether this device is the volume's host, which records the present branches
    */
-  @Nullable String findLostBranch(FileStatus root, boolean acceptsLoss) throws IOException {
+  @Nullable String findLostBranch(FileStatus root, boolean acceptsLoss, boolean isHost)
+      throws IOException {
     if (rootMountId == null || rootMountId != root.mountId()) {
       mounts = fileSystem.listMounts();
       rootMountId = root.mountId();
@@ -82,54 +126,22 @@ public final class VolumeMounts {
           mount.getValue().kind() == VolumeMount.Kind.POOL
               ? fileSystem.listPoolBranches(mount.getKey())
               : null;
-      String lost =
-          branches == null ? null : compareBranches(mount.getKey(), branches, acceptsLoss);
+      if (branches == null) {
+        continue;
+      }
+      PoolBranches recorded = new PoolBranches(replica, volume, mount.getKey());
+      String lost = acceptsLoss ? null : recorded.findLostBranch(branches);
       if (lost != null) {
         return lost;
       }
-    }
-    return null;
-  }
-
-  private @Nullable String compareBranches(
-      VolumePath pool, List<Branch> branches, boolean acceptsLoss) {
-    byte[] key = startKey(volume).writeString(pool.toString()).toByteArray();
-    List<Branch> recorded = decodeBranches(store.get(key));
-    // The roots of two disks can have one identity, so each branch accounts for only one.
-    List<Branch> unclaimed = new ArrayList<>(branches);
-    List<Branch> displaced = new ArrayList<>(recorded);
-    unclaimed.removeAll(recorded);
-    displaced.removeAll(branches);
-    List<Long> identities = new ArrayList<>(unclaimed.stream().map(Branch::identity).toList());
-    for (Branch branch : displaced) {
-      if (!identities.remove(Long.valueOf(branch.identity())) && !acceptsLoss) {
-        return branch.path();
+      if (isHost || acceptsLoss) {
+        recorded.recordBranches(branches);
       }
     }
-    // An empty branch may be the mount point of a disk that is about to be mounted.
-    List<Branch> occupied = branches.stream().filter(branch -> !branch.isEmpty()).toList();
-    if (!occupied.equals(recorded)) {
-      store.putDurably(key, encodeBranches(occupied));
-    }
     return null;
   }
 
-  private static byte[] encodeBranches(List<Branch> branches) {
-    return new ByteWriter()
-        .writeList(
-            branches,
-            (writer, branch) -> writer.writeString(branch.path()).writeLong(branch.identity()))
-        .toByteArray();
-  }
-
-  private static List<Branch> decodeBranches(byte @Nullable [] value) {
-    return value == null
-        ? List.of()
-        : new ByteReader(value)
-            .readList(reader -> new Branch(reader.readString(), reader.readLong(), false));
-  }
-
-  private static ByteWriter startKey(Id volume) {
+  static ByteWriter startKey(Id volume) {
     return KeySpace.SCAN.startKey().writeByte('u').writeId(volume);
   }
 }

@@ -159,12 +159,12 @@ public final class VolumeRegistrar {
     return root.hasUniqueIdentity() && position.rootIdentity() == root.identity();
   }
 
-  /** A read-only disk is recognised by its name and by the entries in its root. */
+  /** A read-only disk is recognised by its name and by its files. */
   private boolean isSameUnmarkedDisk(Id id, Volume volume) throws IOException {
     boolean mayBeHere = volume.portable() || hasOrHadThisDevicesName(volume.host());
     return mayBeHere
         && isSameName(volume.name(), requested.name())
-        && !VolumeGuard.lacksAllKnownEntries(snapshot, id, fileSystem, VolumePath.ROOT);
+        && RecordedFiles.matchesDisk(snapshot, id, fileSystem, VolumePath.ROOT);
   }
 
   /** A join renames an earlier member with the same name to NAME-old or NAME-old-NUMBER. */

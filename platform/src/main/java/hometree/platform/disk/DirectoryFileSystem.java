@@ -38,10 +38,14 @@ public abstract class DirectoryFileSystem implements VolumeFileSystem {
   }
 
   @Override
-  public final void writeMarker(byte[] content) throws IOException {
+  public final void createMarkerDirectory() throws IOException {
     if (!Files.isDirectory(markerDirectory, NOFOLLOW_LINKS)) {
       Files.createDirectory(markerDirectory);
     }
+  }
+
+  @Override
+  public final void writeMarker(byte[] content) throws IOException {
     Path temporary = markerDirectory.resolve("volume.new");
     Files.deleteIfExists(temporary);
     try (FileChannel channel =
@@ -53,6 +57,11 @@ public abstract class DirectoryFileSystem implements VolumeFileSystem {
       channel.force(true);
     }
     Files.move(temporary, markerFile, StandardCopyOption.ATOMIC_MOVE);
+    // mergerfs ignores the fsync of a directory. That of the renamed file commits the rename too.
+    try (FileChannel channel =
+        FileChannel.open(markerFile, StandardOpenOption.WRITE, NOFOLLOW_LINKS)) {
+      channel.force(true);
+    }
     DirectorySync.syncDirectory(markerDirectory);
   }
 }

@@ -41,7 +41,15 @@ public abstract class UnixFileSystem extends DirectoryFileSystem {
   @Override
   public @Nullable List<VolumeMount.Branch> listPoolBranches(VolumePath path) throws IOException {
     Path absolute = NativePaths.resolve(rootPath, path.getNames());
-    return MergerfsPool.listBranches(readMountTable().findMountPoint(absolute), this::openOther);
+    return MergerfsPool.listBranches(
+        readMountTable().findMountPoint(absolute), absolute, this::openOther);
+  }
+
+  @Override
+  public final List<VolumeFileSystem> openOnBranches(VolumePath directory) throws IOException {
+    Path absolute = NativePaths.resolve(rootPath, directory.getNames());
+    return MergerfsPool.openOnBranches(
+        readMountTable().findMountPoint(absolute), absolute, this::openOther);
   }
 
   @Override

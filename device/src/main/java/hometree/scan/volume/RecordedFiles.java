@@ -1,0 +1,90 @@
+package hometree.scan.volume;
+
+import hometree.index.ReplicaSnapshot;
+import hometree.model.Body;
+import hometree.model.Id;
+import hometree.model.RecordType;
+import hometree.scan.disk.FileName;
+import hometree.scan.disk.FileStatus;
+import hometree.scan.disk.VolumeFileSystem;
+import hometree.scan.disk.VolumePath;
+import hometree.scan.record.Records;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Queue;
+
+/** Recognises a directory tree by its files, where no identity and no marker does. */
+public final class RecordedFiles {
+  private static final int MAX_SAMPLE_SIZE = 256;
+  private static final long ZONE_STEP_MILLIS = Duration.ofMinutes(15).toMillis();
+  private static final long MAX_ZONE_SHIFT_MILLIS = Duration.ofHours(26).toMillis();
+
+  private record Subtree(Id directory, VolumePath path, int sampleSize) {}
+
+  private RecordedFiles() {}
+
+  /**
+   * Returns whether at least half of a sample of the files recorded below {@code directory} are
+   * below {@code path} with their size and mtime. Names decide only if there is no such file: many
+   * disks have a DCIM or a Photos, and those of one vendor have a few equal files.
+   */
+  public static boolean matchesDisk(
+      ReplicaSnapshot snapshot, Id directory, VolumeFileSystem fileSystem, VolumePath path)
+      throws IOException {
+    if (VolumeGuard.lacksAllKnownEntries(snapshot, directory, fileSystem, path)) {
+      return false;
+    }
+    Map<VolumePath, Body> sample = sampleFiles(snapshot, directory, path);
+    int matchCount = 0;
+    for (Map.Entry<VolumePath, Body> file : sample.entrySet()) {
+      FileStatus status = fileSystem.tryReadStatus(file.getKey());
+      matchCount += status != null && matchesFile(file.getValue(), status) ? 1 : 0;
+    }
+    return matchCount * 2 >= sample.size();
+  }
+
+  /** Divides the sample evenly among the entries of each directory, which bounds the walk. */
+  private static Map<VolumePath, Body> sampleFiles(
+      ReplicaSnapshot snapshot, Id directory, VolumePath path) {
+    Map<VolumePath, Body> sample = new HashMap<>();
+    Queue<Subtree> subtrees = new ArrayDeque<>();
+    subtrees.add(new Subtree(directory, path, MAX_SAMPLE_SIZE));
+    while (!subtrees.isEmpty()) {
+      Subtree subtree = subtrees.remove();
+      IntList rows = Records.listChildRows(snapshot, subtree.directory());
+      int childCount = Math.min(rows.size(), subtree.sampleSize());
+      for (long index = 0; index < childCount; index++) {
+        int row = rows.getInt((int) (index * rows.size() / childCount));
+        Body body = snapshot.getTable().readWinner(row).body();
+        FileName name = new FileName(body.data());
+        if (name.isValid() && body.type() == RecordType.DIRECTORY) {
+          subtrees.add(
+              new Subtree(
+                  Records.getId(snapshot.getTable(), row),
+                  subtree.path().resolve(name),
+                  subtree.sampleSize() / childCount));
+        } else if (name.isValid() && body.type() == RecordType.FILE) {
+          sample.put(subtree.path().resolve(name), body);
+        }
+      }
+    }
+    return sample;
+  }
+
+  /** A copy may round mtimes to seconds, and FAT stores them in local time. */
+  private static boolean matchesFile(Body file, FileStatus status) {
+    long shiftMillis = Math.abs(file.modifiedMillis() - status.modifiedMillis());
+    if (!status.hasChangeTime() && shiftMillis <= MAX_ZONE_SHIFT_MILLIS) {
+      shiftMillis %= ZONE_STEP_MILLIS;
+    }
+    boolean isRounded =
+        status.modifiedMillis() % 1000 == 0 && shiftMillis < FileStatus.FAT_MTIME_STEP_MILLIS;
+    return status.type() == file.type()
+        && status.size() == file.size()
+        && (shiftMillis == 0 || isRounded);
+  }
+}

@@ -1,0 +1,107 @@
+package hometree.scan;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import hometree.model.Revision;
+import hometree.scan.VolumeStatus.State;
+import hometree.scan.disk.FileStatus;
+import hometree.scan.volume.VolumeRegistrar;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Another disk, or none, is at the root of a volume. */
+class SwappedDiskTest extends ScanTestBase {
+  /** Gives all directories one identity, as FAT does without creation times. */
+  static FileStatus removeDirectoryIdentity(FileStatus status) {
+    return status.isDirectory()
+        ? new FileStatus(
+            status.type(),
+            0,
+            status.modifiedMillis(),
+            1,
+            status.changeStamp(),
+            status.mountId(),
+            FileStatus.NO_CHANGE_TIME,
+            false,
+            false)
+        : status;
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void otherReadOnlyCardIsUnavailableUntilAccepted(boolean isFat) throws IOException {
+    laptop.faults.isReadOnly = true;
+    if (isFat) {
+      laptop.faults.statusFilter = SwappedDiskTest::removeDirectoryIdentity;
+    }
+    attachFiles("manual.pdf", "DCIM/one", "DCIM/two");
+    Map<String, Revision> expectedEntries = laptop.listEntries();
+    laptop.close();
+    Path second = copyDisk("second");
+    unplugDisk();
+    Files.move(second, disk);
+    writeFile("DCIM/one", "another photo");
+    setModifiedMillis("DCIM/two", 1_000_000);
+    laptop.start();
+
+    assertThat(laptop.rescan().state()).isEqualTo(State.UNAVAILABLE);
+    assertThat(laptop.listEntries()).isEqualTo(expectedEntries);
+    assertThat(laptop.volumes.acceptVolume("disk").state()).isEqualTo(State.IDLE);
+    assertThat(laptop.readText("DCIM/one")).isEqualTo("another photo");
+  }
+
+  @Test
+  void readOnlyBackupDoesNotTakeOverMarkedOriginal() throws IOException {
+    writeFile("photo", "photo");
+    Path backup = copyDisk("backup");
+    laptop.addVolume(disk, "original", false);
+    Path original = unplugDisk();
+    Files.move(backup, disk);
+    laptop.faults.isReadOnly = true;
+    laptop.addVolume(disk, "backup", false);
+    Files.move(disk, backup);
+    Files.move(original, disk);
+    laptop.faults.isReadOnly = false;
+
+    assertThat(laptop.volumes.rescanVolume("backup").state()).isEqualTo(State.UNAVAILABLE);
+    assertThat(laptop.volumes.rescanVolume("original").state()).isEqualTo(State.IDLE);
+  }
+
+  @Test
+  void copiedMarkerDoesNotChangeVolumeOfDisk() throws IOException {
+    writeFile("beach", "beach");
+    laptop.addVolume(disk, "travel", false);
+    Path travel = unplugDisk();
+    writeFile("tax", "tax");
+    laptop.addVolume(disk, "backup", false);
+    Files.write(
+        disk.resolve(VolumeRegistrar.MARKER_FILE),
+        Files.readAllBytes(travel.resolve(VolumeRegistrar.MARKER_FILE)));
+
+    assertThat(laptop.volumes.rescanVolume("travel").state()).isEqualTo(State.UNAVAILABLE);
+    assertThat(laptop.volumes.rescanVolume("backup").state()).isEqualTo(State.IDLE);
+    assertThat(laptop.listEntries()).containsOnlyKeys("beach", "tax");
+  }
+
+  @Test
+  void markerIsNotWrittenIntoEmptyMountPoint() throws IOException {
+    attachFiles("one");
+    laptop.faults.beforeWritingMarker =
+        _ -> {
+          laptop.faults.beforeWritingMarker = _ -> {};
+          unplugDisk();
+          Files.createDirectory(disk);
+        };
+    writeFile("two", "two");
+    laptop.rescan();
+
+    assertThat(laptop.rescan().state()).isEqualTo(State.UNAVAILABLE);
+    assertThat(disk).isEmptyDirectory();
+    assertThat(laptop.listEntries()).containsKey("one");
+  }
+}
