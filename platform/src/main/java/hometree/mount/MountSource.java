@@ -20,6 +20,9 @@ public interface MountSource {
   interface OpenFile extends AutoCloseable {
     long getSize();
 
+    /** Returns a value that is equal exactly for equal content versions. */
+    String getVersion();
+
     /** Returns the modification time, exact to the second. */
     Instant getModified();
 

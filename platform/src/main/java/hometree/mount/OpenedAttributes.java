@@ -65,7 +65,7 @@ public final class OpenedAttributes {
         : new Entry(listed.id(), listed.name(), false, opened.size(), opened.modified());
   }
 
-  private static boolean isSameVersion(Entry entry, long size, Instant modified) {
+  static boolean isSameVersion(Entry entry, long size, Instant modified) {
     return entry.size() == size && entry.modified().getEpochSecond() == modified.getEpochSecond();
   }
 }

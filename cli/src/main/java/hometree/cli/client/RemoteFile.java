@@ -59,6 +59,11 @@ public final class RemoteFile implements MountSource.OpenFile {
   }
 
   @Override
+  public String getVersion() {
+    return entityTag;
+  }
+
+  @Override
   public Instant getModified() {
     return modified;
   }

@@ -1,5 +1,7 @@
 package hometree.platform.fuse;
 
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import hometree.model.ErrorCode;
@@ -8,19 +10,13 @@ import hometree.mount.Mount;
 import hometree.mount.MountSource;
 import java.io.IOException;
 import java.lang.foreign.Arena;
-import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
-import java.lang.foreign.SymbolLookup;
-import java.lang.foreign.ValueLayout;
-import java.lang.invoke.MethodHandle;
+import java.lang.foreign.MemorySegment;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeoutException;
-import org.cryptomator.jfuse.api.Fuse;
-import org.cryptomator.jfuse.api.FuseBuilder;
-import org.cryptomator.jfuse.api.FuseMountFailedException;
 
 /** A tree that is mounted through libfuse 3. */
 public final class FuseMount implements Mount {
@@ -29,25 +25,26 @@ public final class FuseMount implements Mount {
   private static final List<String> LIBRARY_NAMES = List.of("libfuse3.so.3", "libfuse3.so.4");
 
   /** auto_unmount also removes the mount if this process is killed. */
-  private static final String OPTIONS =
-      "ro,auto_unmount,fsname=hometree,subtype=hometree,negative_timeout=0,entry_timeout=%1$s,attr_timeout=%1$s"
-          .formatted(TreeFileSystem.ATTRIBUTE_TIMEOUT.toMillis() / 1000.0);
+  private static final String OPTIONS = "-oro,auto_unmount,fsname=hometree,subtype=hometree";
 
   private static final int MAX_THREAD_COUNT = 128;
+  private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(10);
 
-  private final Fuse fuse;
+  private final Libfuse library;
+  private final long session;
   private final Path realMountPoint;
+  private final Thread loopThread;
 
-  private FuseMount(Fuse fuse, Path realMountPoint) {
+  private FuseMount(Libfuse library, long session, Path realMountPoint) {
+    this.library = library;
+    this.session = session;
     this.realMountPoint = realMountPoint;
-    this.fuse = fuse;
+    loopThread = Thread.ofPlatform().daemon().name("fuse").start(this::runLoop);
   }
 
   /** Mounts {@code source} on the empty directory {@code mountPoint}, creating it if necessary. */
   public static Mount mountTree(MountSource source, Path mountPoint) throws IOException {
-    Path library = findLibrary();
-    FuseBuilder builder = Fuse.builder();
-    builder.setLibraryPath(library.toString());
+    Libfuse library = new Libfuse(findLibrary());
     try (DirectoryStream<Path> children =
         Files.newDirectoryStream(Files.createDirectories(mountPoint))) {
       if (children.iterator().hasNext()) {
@@ -55,19 +52,36 @@ public final class FuseMount implements Mount {
       }
     }
     Path realMountPoint = mountPoint.toRealPath();
-    FuseCaller caller = new FuseCaller(loadSymbols(library), realMountPoint);
-    Fuse fuse = builder.build(new TreeFileSystem(source, builder.errno(), caller));
-    try {
-      fuse.mount("hometree", mountPoint, "-o", OPTIONS + formatThreadOption(library));
-    } catch (FuseMountFailedException e) {
-      throw createFailure(
-          "%s (%s): check that the fuse3 package is installed and /dev/fuse is accessible"
-              .formatted(mountPoint, e.getMessage()));
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment operations =
+          arena.allocateFrom(JAVA_LONG, new TreeFileSystem(source, library).createOperations());
+      long[] arguments = {
+        arena.allocateFrom("hometree").address(), arena.allocateFrom(OPTIONS).address(), 0
+      };
+      // A struct fuse_args: the count, the vector, and whether libfuse has allocated that.
+      MemorySegment argumentList =
+          arena.allocateFrom(
+              JAVA_LONG,
+              arguments.length - 1L,
+              arena.allocateFrom(JAVA_LONG, arguments).address(),
+              0);
+      long session =
+          library.callFunction(
+              "fuse_session_new",
+              argumentList.address(),
+              operations.address(),
+              operations.byteSize(),
+              0);
+      long path = arena.allocateFrom(realMountPoint.toString()).address();
+      if (session == 0 || (int) library.callFunction("fuse_session_mount", session, path) != 0) {
+        throw createFailure(
+            mountPoint + ": check that the fuse3 package is installed and /dev/fuse is accessible");
+      }
+      return new FuseMount(library, session, realMountPoint);
     }
-    return new FuseMount(fuse, realMountPoint);
   }
 
-  /** Reads the mount table, because jfuse does not report an unmount by another program. */
+  /** Reads the mount table, because the loop outlives a lazy unmount by another program. */
   @Override
   public boolean isMounted() throws IOException {
     String escapedPath =
@@ -81,27 +95,24 @@ public final class FuseMount implements Mount {
         .contains(" " + escapedPath + " fuse.hometree ");
   }
 
-  /**
-   * Since version 3.12 libfuse runs at most 10 threads by default, so ten reads that wait for the
-   * network would block every other call. Older versions have no limit, and refuse the option.
-   */
-  @SuppressWarnings("restricted")
-  private static String formatThreadOption(Path library) {
-    MethodHandle getVersion =
-        Linker.nativeLinker()
-            .downcallHandle(
-                loadSymbols(library).findOrThrow("fuse_version"),
-                FunctionDescriptor.of(ValueLayout.JAVA_INT));
-    try {
-      return (int) getVersion.invokeExact() >= 312 ? ",max_threads=" + MAX_THREAD_COUNT : "";
-    } catch (Throwable e) {
-      throw new IllegalStateException("cannot call fuse_version in " + library, e);
+  private void runLoop() {
+    try (Arena arena = Arena.ofConfined()) {
+      library.callFunction("fuse_session_loop_mt", session, createLoopConfig(arena));
     }
   }
 
-  @SuppressWarnings("restricted")
-  private static SymbolLookup loadSymbols(Path library) {
-    return SymbolLookup.libraryLookup(library, Arena.global());
+  /**
+   * Since version 3.12 libfuse runs at most 10 threads by default, so ten reads that wait for the
+   * network would block every other call. Older versions have no limit, and another structure.
+   */
+  private long createLoopConfig(Arena arena) {
+    if (!library.hasFunction("fuse_loop_cfg_create")) {
+      // The members are clone_fd and max_idle_threads.
+      return arena.allocateFrom(JAVA_INT, 0, MAX_THREAD_COUNT).address();
+    }
+    long config = library.callFunction("fuse_loop_cfg_create");
+    library.callFunction("fuse_loop_cfg_set_max_threads", config, MAX_THREAD_COUNT);
+    return config;
   }
 
   private static Path findLibrary() {
@@ -124,6 +135,15 @@ public final class FuseMount implements Mount {
 
   @Override
   public void close() throws TimeoutException {
-    fuse.close();
+    library.callFunction("fuse_session_exit", session);
+    library.callFunction("fuse_session_unmount", session);
+    try {
+      if (!loopThread.join(CLOSE_TIMEOUT)) {
+        throw new TimeoutException("programs still have files open in " + realMountPoint);
+      }
+      library.callFunction("fuse_session_destroy", session);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
   }
 }

@@ -4,12 +4,8 @@ import com.sun.security.auth.module.UnixSystem;
 import hometree.mount.MountSource;
 import java.nio.ByteBuffer;
 import java.time.Instant;
-import org.cryptomator.jfuse.api.Stat;
 
-/**
- * Fills a {@code struct stat} of x86-64 or AArch64 Linux, in a buffer of native byte order. jfuse's
- * setters lack the inode number and the block count, and are slow until they are compiled.
- */
+/** Fills a {@code struct stat} of x86-64 or AArch64 Linux, in a buffer of native byte order. */
 final class StatWriter {
   private static final boolean IS_ARM = System.getProperty("os.arch").equals("aarch64");
   private static final int INO_OFFSET = 8;
@@ -25,6 +21,8 @@ final class StatWriter {
 
   static final int STAT_BYTES = IS_ARM ? 128 : 144;
 
+  private static final int S_IFDIR = 0040000;
+  private static final int S_IFREG = 0100000;
   private static final int BLOCK_BYTES = 512;
 
   private static final long FNV_OFFSET_BASIS = 0xcbf29ce484222325L;
@@ -38,7 +36,7 @@ final class StatWriter {
   static void writeStat(MountSource.Entry entry, String inodeKey, ByteBuffer stat) {
     stat.putLong(INO_OFFSET, computeInodeNumber(inodeKey));
     // The index has no modes. With these, a copy is writable and a private file stays private.
-    stat.putInt(MODE_OFFSET, entry.directory() ? Stat.S_IFDIR | 0700 : Stat.S_IFREG | 0600);
+    stat.putInt(MODE_OFFSET, entry.directory() ? S_IFDIR | 0700 : S_IFREG | 0600);
     // For a directory, 1 tells programs that the number of subdirectories is unknown.
     stat.putInt(NLINK_OFFSET, 1);
     stat.putInt(UID_OFFSET, (int) USER.getUid());
@@ -56,7 +54,7 @@ final class StatWriter {
   /** Describes "." or "..", which the C library would skip if their inode number were 0. */
   static void writeDotStat(ByteBuffer stat) {
     stat.putLong(INO_OFFSET, 1);
-    stat.putInt(MODE_OFFSET, Stat.S_IFDIR);
+    stat.putInt(MODE_OFFSET, S_IFDIR);
   }
 
   /** Returns 63 bits of FNV-1a: equal on every device and after a rename or a new mount. */

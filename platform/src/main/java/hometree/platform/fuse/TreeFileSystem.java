@@ -1,284 +1,317 @@
 package hometree.platform.fuse;
 
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+import static java.util.Objects.requireNonNull;
+
 import hometree.mount.DirectoryHandle;
 import hometree.mount.MountSource;
 import hometree.mount.MountSource.Entry;
 import hometree.mount.MountSource.OpenFile;
+import hometree.mount.NodeTable;
+import hometree.mount.NodeTable.Node;
 import hometree.mount.OpenedAttributes;
 import hometree.mount.PathLookups;
-import hometree.mount.ReportedEntries;
+import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.EnumSet;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.locks.LockSupport;
-import java.util.function.IntSupplier;
-import org.cryptomator.jfuse.api.DirFiller;
-import org.cryptomator.jfuse.api.Errno;
-import org.cryptomator.jfuse.api.FileInfo;
-import org.cryptomator.jfuse.api.FuseConfig;
-import org.cryptomator.jfuse.api.FuseConnInfo;
-import org.cryptomator.jfuse.api.FuseOperations;
-import org.cryptomator.jfuse.api.Stat;
-import org.cryptomator.jfuse.api.Statvfs;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The FUSE operations.
+ * The operations of libfuse's low-level API, which unlike the path-based one lets each content
+ * version have a node of its own.
  *
- * <p>The kernel caches no bytes, listings or absent names. It caches attributes for {@link
- * #ATTRIBUTE_TIMEOUT}, without which readdirplus would save nothing; {@link #open} makes sure that
- * those never describe another version than the one that a program then reads.
+ * <p>The kernel caches no listings or absent names. It caches names and attributes for {@link
+ * EntryParameters#TIMEOUT_SECONDS}, without which readdirplus would save nothing.
  */
-final class TreeFileSystem implements FuseOperations {
+final class TreeFileSystem {
   private static final Logger logger = LoggerFactory.getLogger(TreeFileSystem.class);
 
-  /** With the age of a prefetched lookup, attributes are at most 0.1 s old. */
-  static final Duration ATTRIBUTE_TIMEOUT =
-      Duration.ofMillis(100).minus(PathLookups.MAX_PREFETCH_AGE);
-
-  /** The kernel rounds a timeout up to its clock's ticks, which are at most 10 ms long. */
-  private static final Duration ATTRIBUTE_EXPIRY = ATTRIBUTE_TIMEOUT.plusMillis(25);
+  /** How long the kernel may take to repeat an open on the right node. */
+  private static final Duration REOPEN_TIMEOUT = Duration.ofSeconds(1);
 
   private static final int DOT_ENTRY_COUNT = 2;
-
-  /** Linux's ESTALE, which NFS also returns for a file that was replaced while it was open. */
-  private static final int ESTALE = 116;
-
   private static final int BLOCK_BYTES = 4096;
 
-  /** An open file, with the path and the attributes that it had when it was opened. */
-  private record FileHandle(String path, Entry entry, OpenFile file) {}
+  private static final int ENOENT = 2;
+  private static final int EIO = 5;
+  private static final int ENOTSUP = 95;
+
+  /** Makes the kernel repeat a call that has a path once, with new lookups. */
+  private static final int ESTALE = 116;
+
+  // Indexes in struct fuse_lowlevel_ops.
+  private static final int LOOKUP = 2;
+  private static final int FORGET = 3;
+  private static final int GETATTR = 4;
+  private static final int OPEN = 14;
+  private static final int READ = 15;
+  private static final int RELEASE = 18;
+  private static final int OPENDIR = 20;
+  private static final int RELEASEDIR = 22;
+  private static final int STATFS = 24;
+  private static final int GETXATTR = 26;
+  private static final int READDIRPLUS = 41;
+
+  // Offsets in struct fuse_file_info and struct statvfs.
+  private static final int FI_FLAGS = 4;
+  private static final int FI_HANDLE = 16;
+  private static final int DIRECT_IO_FLAG = 2;
+  private static final int F_BSIZE = 0;
+  private static final int F_FRSIZE = 8;
+  private static final int F_BLOCKS = 16;
+  private static final int F_NAMEMAX = 80;
+  private static final int STATVFS_BYTES = 112;
+
+  /** A request about {@code node}, with the rest of its operation's arguments. */
+  private record Request(
+      long address, Node node, long third, long fourth, long fifth, Arena arena) {}
+
+  /** Replies to {@code request} and returns 0, or returns an error number. */
+  private interface Handler {
+    int handleRequest(Request request);
+  }
 
   private final MountSource source;
-  private final FuseCaller caller;
-  private final Errno errno;
+  private final Libfuse library;
   private final PathLookups lookups;
-  private final ReportedEntries reportedEntries =
-      new ReportedEntries(ATTRIBUTE_TIMEOUT.multipliedBy(10));
+  private final NodeTable nodes = new NodeTable();
   private final OpenedAttributes openedAttributes = new OpenedAttributes(System::nanoTime);
   private final AtomicLong lastHandle = new AtomicLong();
-  private final Map<Long, FileHandle> files = new ConcurrentHashMap<>();
+  private final Map<Long, OpenFile> files = new ConcurrentHashMap<>();
   private final Map<Long, DirectoryHandle> directories = new ConcurrentHashMap<>();
 
-  TreeFileSystem(MountSource source, Errno errno, FuseCaller caller) {
+  TreeFileSystem(MountSource source, Libfuse library) {
     this.source = source;
-    this.caller = caller;
-    this.errno = errno;
+    this.library = library;
     this.lookups = new PathLookups(source::findEntry, Thread::startVirtualThread, System::nanoTime);
   }
 
-  @Override
-  public Errno errno() {
-    return errno;
-  }
-
-  @Override
-  public Set<Operation> supportedOperations() {
-    return EnumSet.of(
-        Operation.INIT,
-        Operation.STATFS,
-        Operation.GET_ATTR,
-        Operation.GET_XATTR,
-        Operation.OPEN_DIR,
-        Operation.READ_DIR,
-        Operation.RELEASE_DIR,
-        Operation.OPEN,
-        Operation.READ,
-        Operation.RELEASE);
-  }
-
-  @Override
-  public void init(FuseConnInfo connection, @Nullable FuseConfig optionalConfig) {
-    // In the automatic mode the kernel stops asking for attributes after the first batch.
-    connection.setWant(connection.want() & ~FuseConnInfo.FUSE_CAP_READDIRPLUS_AUTO);
-    FuseConfig config = Objects.requireNonNull(optionalConfig);
-    NativeFields.enableInodeNumbers(config);
-    // The page cache is shared by all handles of a file, so it could splice two versions.
-    NativeFields.enableDirectIo(config);
-  }
-
-  @Override
-  public int getattr(String path, Stat stat, @Nullable FileInfo info) {
-    return runOperation(
-        path,
-        () -> {
-          Entry entry =
-              lookups.findEntry(
-                  path, directories.values().stream().map(DirectoryHandle::getPath).toList());
-          if (entry == null) {
-            entry = findOpenEntry(path);
-          }
-          if (entry == null) {
-            return -errno.enoent();
-          }
-          reportEntry(path, "", entry, NativeFields.getBuffer(stat));
-          return 0;
+  /** Returns the members of a {@code struct fuse_lowlevel_ops}. */
+  long[] createOperations() {
+    Map<Integer, Handler> handlers =
+        Map.of(
+            LOOKUP, this::lookUpEntry,
+            GETATTR, this::readAttributes,
+            OPEN, this::openFile,
+            READ, this::readFile,
+            RELEASE, this::releaseFile,
+            OPENDIR, this::openDirectory,
+            READDIRPLUS, this::readDirectory,
+            STATFS, this::readTotals,
+            // Without this the kernel reports "no ACL" for each file, and "ls -l" goes on asking.
+            GETXATTR, _ -> ENOTSUP);
+    long[] operations = new long[READDIRPLUS + 1];
+    handlers.forEach(
+        (index, handler) -> operations[index] = Libfuse.createUpcall(createOperation(handler)));
+    operations[FORGET] =
+        Libfuse.createUpcall((request, nodeId, count, _, _) -> {
+          nodes.forgetLookups(nodeId, count);
+          library.callFunction("fuse_reply_none", request);
         });
+    operations[RELEASEDIR] =
+        Libfuse.createUpcall((request, _, fileInfo, _, _) -> releaseDirectory(request, fileInfo));
+    return operations;
   }
 
-  /** Returns the attributes of a file that the caller opened as {@code path} before it left. */
-  private @Nullable Entry findOpenEntry(String path) {
-    return files.values().stream()
-        .filter(handle -> handle.path().equals(path))
-        .findAny()
-        .filter(_ -> caller.hasOpenFile(path))
-        .map(FileHandle::entry)
-        .orElse(null);
+  private Libfuse.Operation createOperation(Handler handler) {
+    return (address, nodeId, third, fourth, fifth) -> {
+      Node node = nodes.findNode(nodeId);
+      int error = ESTALE;
+      if (node != null) {
+        try (Arena arena = Arena.ofConfined()) {
+          error = handler.handleRequest(new Request(address, node, third, fourth, fifth, arena));
+        } catch (RuntimeException e) {
+          // An exception that reaches libfuse would end the process.
+          logger.warn("{}: {}", node.getPath(), e.getMessage());
+          error = source.isFileChange(e) ? ESTALE : EIO;
+        }
+      }
+      if (error != 0) {
+        library.callFunction("fuse_reply_err", address, error);
+      }
+    };
   }
 
-  @Override
-  public int statfs(String path, Statvfs status) {
-    return runOperation(
-        path,
-        () -> {
-          status.setBsize(BLOCK_BYTES);
-          status.setFrsize(BLOCK_BYTES);
-          status.setBlocks(Math.ceilDiv(source.getTotalBytes(), BLOCK_BYTES));
-          status.setNameMax(DirectoryHandle.MAX_NAME_BYTES);
-          return 0;
-        });
-  }
-
-  /**
-   * Without this operation the kernel reports "no ACL" for each file, and {@code ls -l} goes on
-   * asking; after one {@code ENOTSUP} it stops.
-   */
-  @Override
-  public int getxattr(String path, String name, ByteBuffer value) {
-    return -errno.enotsup();
-  }
-
-  @Override
-  public int opendir(String path, FileInfo info) {
-    info.setFh(lastHandle.incrementAndGet());
-    directories.put(info.getFh(), new DirectoryHandle(source, path));
+  private int lookUpEntry(Request request) {
+    String path = request.node().resolvePath(Libfuse.readString(request.third()));
+    Entry entry = findEntry(path);
+    if (entry == null) {
+      return ENOENT;
+    }
+    Node node = nodes.addLookup(path, openedAttributes.resolveEntry(entry));
+    EntryParameters parameters = new EntryParameters(request.arena());
+    parameters.writeNode(node, node.getEntry());
+    if (!sendReply("fuse_reply_entry", request, parameters.getAddress())) {
+      nodes.forgetLookups(node.getId(), 1);
+    }
     return 0;
   }
 
-  @Override
-  public int readdir(String path, DirFiller filler, long offset, FileInfo info, int flags) {
-    return runOperation(
-        path,
-        () -> {
-          DirectoryHandle directory = Objects.requireNonNull(directories.get(info.getFh()));
-          if (offset == 0) {
-            directory.rewindListing();
-          }
-          String pathPrefix = path.equals("/") ? path : path + "/";
-          long position = offset;
-          try (ReaddirReply reply = new ReaddirReply(filler)) {
-            while (fillEntry(directory, pathPrefix, position, reply)) {
-              position++;
-            }
-          }
-          return 0;
-        });
+  /** A file's node never changes: the kernel finds its successor when the name expires. */
+  private int readAttributes(Request request) {
+    Node node = request.node();
+    Entry entry = node.getEntry();
+    if (entry.directory()) {
+      entry = findEntry(node.getPath());
+      if (entry == null || !entry.directory()) {
+        return ENOENT;
+      }
+    }
+    EntryParameters parameters = new EntryParameters(request.arena());
+    parameters.writeNode(node, entry);
+    library.replyWithAttributes(
+        request.address(), parameters.getStatAddress(), EntryParameters.TIMEOUT_SECONDS);
+    return 0;
+  }
+
+  private @Nullable Entry findEntry(String path) {
+    return lookups.findEntry(
+        path, directories.values().stream().map(DirectoryHandle::getPath).toList());
+  }
+
+  private int readTotals(Request request) {
+    long status = request.arena().allocate(STATVFS_BYTES, Long.BYTES).address();
+    Libfuse.wrapMemory(status, STATVFS_BYTES)
+        .putLong(F_BSIZE, BLOCK_BYTES)
+        .putLong(F_FRSIZE, BLOCK_BYTES)
+        .putLong(F_BLOCKS, Math.ceilDiv(source.getTotalBytes(), BLOCK_BYTES))
+        .putLong(F_NAMEMAX, DirectoryHandle.MAX_NAME_BYTES);
+    sendReply("fuse_reply_statfs", request, status);
+    return 0;
+  }
+
+  private int openDirectory(Request request) {
+    long handle = lastHandle.incrementAndGet();
+    directories.put(handle, new DirectoryHandle(source, request.node().getPath()));
+    wrapFileInfo(request.third()).putLong(FI_HANDLE, handle);
+    if (!sendReply("fuse_reply_open", request, request.third())) {
+      directories.remove(handle);
+    }
+    return 0;
+  }
+
+  private int readDirectory(Request request) {
+    DirectoryHandle directory = requireNonNull(directories.get(readHandle(request.fifth())));
+    long position = request.fourth();
+    if (position == 0) {
+      directory.rewindListing();
+    }
+    ReaddirReply reply =
+        new ReaddirReply(library, request.address(), request.third(), request.arena());
+    while (fillEntry(directory, request.node(), position, reply)) {
+      position++;
+    }
+    reply.sendReply();
+    return 0;
   }
 
   /** Returns false at the end of the listing or of the kernel's buffer. */
   private boolean fillEntry(
-      DirectoryHandle directory, String pathPrefix, long position, ReaddirReply reply) {
+      DirectoryHandle directory, Node parent, long position, ReaddirReply reply) {
     if (position < DOT_ENTRY_COUNT) {
-      StatWriter.writeDotStat(reply.getStat());
-      return reply.addEntry(position == 0 ? "." : "..", position + 1, 0);
+      reply.getParameters().writeDotEntry();
+      return reply.addEntry(position == 0 ? "." : "..", position + 1);
     }
     Entry entry = directory.findEntry(position - DOT_ENTRY_COUNT);
     if (entry == null) {
       return false;
     }
-    reportEntry(pathPrefix, entry.name(), entry, reply.getStat());
-    return reply.addEntry(entry.name(), position + 1, DirFiller.FUSE_FILL_DIR_PLUS);
+    Node node =
+        nodes.addLookup(parent.resolvePath(entry.name()), openedAttributes.resolveEntry(entry));
+    reply.getParameters().writeNode(node, node.getEntry());
+    boolean isAdded = reply.addEntry(entry.name(), position + 1);
+    if (!isAdded) {
+      nodes.forgetLookups(node.getId(), 1);
+    }
+    return isAdded;
   }
 
-  @Override
-  public int releasedir(@Nullable String path, FileInfo info) {
-    DirectoryHandle directory = directories.remove(info.getFh());
+  /** Needs no node, which the kernel may have forgotten before this asynchronous request. */
+  private void releaseDirectory(long request, long fileInfoAddress) {
+    DirectoryHandle directory = directories.remove(readHandle(fileInfoAddress));
     if (directory != null) {
       directory.cancelReadAhead();
+    }
+    library.callFunction("fuse_reply_err", request, 0);
+  }
+
+  private int openFile(Request request) {
+    Node node = request.node();
+    OpenFile file = nodes.takePendingFile(node);
+    if (file == null) {
+      Entry entry = source.findEntry(node.getPath());
+      if (entry == null) {
+        return ENOENT;
+      }
+      file = source.openFile(node.getPath(), entry);
+      Entry opened = openedAttributes.recordOpen(entry, file.getSize(), file.getModified());
+      if (!nodes.tryAttachFile(node, opened, file)) {
+        keepForReopen(node.getPath(), opened, file);
+        return ESTALE;
+      }
+    }
+    long handle = lastHandle.incrementAndGet();
+    files.put(handle, file);
+    ByteBuffer fileInfo = wrapFileInfo(request.third());
+    fileInfo
+        .putLong(FI_HANDLE, handle)
+        .putInt(FI_FLAGS, fileInfo.getInt(FI_FLAGS) | DIRECT_IO_FLAG);
+    if (!sendReply("fuse_reply_open", request, request.third())) {
+      closeFile(node, handle);
     }
     return 0;
   }
 
-  @Override
-  public int open(String path, FileInfo info) {
-    return runOperation(
-        path,
-        () -> {
-          Entry entry = source.findEntry(path);
-          if (entry == null) {
-            return -errno.enoent();
+  /** The kernel repeats an open only once, and a file that grows could have changed again. */
+  private void keepForReopen(String path, Entry opened, OpenFile file) {
+    nodes.addPendingFile(path, opened, file);
+    CompletableFuture.delayedExecutor(
+            REOPEN_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS, Thread::startVirtualThread)
+        .execute(() -> {
+          if (nodes.cancelPendingFile(file)) {
+            file.close();
           }
-          OpenFile file = source.openFile(path, entry);
-          // tar and rsync read as many bytes as fstat reports, so the size must be this version's.
-          Entry opened = openedAttributes.recordOpen(entry, file.getSize(), file.getModified());
-          Entry reported = reportedEntries.findEntry(path);
-          if (reported != null && !hasEqualAttributes(reported, opened)) {
-            waitForAttributeExpiry();
-          }
-          info.setFh(lastHandle.incrementAndGet());
-          files.put(info.getFh(), new FileHandle(path, opened, file));
-          return 0;
         });
   }
 
-  private static boolean hasEqualAttributes(Entry first, Entry second) {
-    return first.size() == second.size() && first.modified().equals(second.modified());
+  private int readFile(Request request) {
+    OpenFile file = requireNonNull(files.get(readHandle(request.fifth())));
+    long position = request.fourth();
+    byte[] bytes = new byte[Math.clamp(file.getSize() - position, 0, (int) request.third())];
+    file.readFully(position, bytes, bytes.length);
+    long address = request.arena().allocateFrom(JAVA_BYTE, bytes).address();
+    library.callFunction("fuse_reply_buf", request.address(), address, bytes.length);
+    return 0;
   }
 
-  /** Failing with {@code ESTALE} instead would make the kernel open the remote file again. */
-  private static void waitForAttributeExpiry() {
-    long deadlineNanos = System.nanoTime() + ATTRIBUTE_EXPIRY.toNanos();
-    while (System.nanoTime() - deadlineNanos < 0) {
-      LockSupport.parkNanos(deadlineNanos - System.nanoTime());
-    }
+  private int releaseFile(Request request) {
+    closeFile(request.node(), readHandle(request.third()));
+    sendReply("fuse_reply_err", request, 0);
+    return 0;
   }
 
-  @Override
-  public int read(String path, ByteBuffer buffer, long count, long offset, FileInfo info) {
-    return runOperation(
-        path,
-        () -> {
-          OpenFile file = Objects.requireNonNull(files.get(info.getFh())).file();
-          int length = Math.clamp(file.getSize() - offset, 0, (int) count);
-          byte[] bytes = new byte[length];
-          file.readFully(offset, bytes, length);
-          buffer.put(bytes);
-          return length;
-        });
+  private void closeFile(Node node, long handle) {
+    nodes.detachFile(node);
+    requireNonNull(files.remove(handle)).close();
   }
 
-  @Override
-  public int release(String path, FileInfo info) {
-    return runOperation(
-        path,
-        () -> {
-          Objects.requireNonNull(files.remove(info.getFh())).file().close();
-          return 0;
-        });
+  /** Returns false if the kernel has abandoned the request. */
+  private boolean sendReply(String function, Request request, long argument) {
+    return (int) library.callFunction(function, request.address(), argument) == 0;
   }
 
-  private void reportEntry(String pathPrefix, String name, Entry listed, ByteBuffer stat) {
-    Entry entry = openedAttributes.resolveEntry(listed);
-    reportedEntries.putEntry(pathPrefix, name, entry);
-    // cp, du and find take two directories with one inode number for a hard link or a cycle.
-    boolean mayBeLinked = entry.directory() && !pathPrefix.startsWith("/Devices/");
-    StatWriter.writeStat(entry, mayBeLinked ? pathPrefix + name : entry.id(), stat);
+  private static long readHandle(long fileInfoAddress) {
+    return wrapFileInfo(fileInfoAddress).getLong(FI_HANDLE);
   }
 
-  /** An exception that reaches libfuse would end the process. */
-  private int runOperation(String path, IntSupplier operation) {
-    try {
-      return operation.getAsInt();
-    } catch (RuntimeException e) {
-      logger.warn("{}: {}", path, e.getMessage());
-      return source.isFileChange(e) ? -ESTALE : -errno.eio();
-    }
+  private static ByteBuffer wrapFileInfo(long address) {
+    return Libfuse.wrapMemory(address, FI_HANDLE + Long.BYTES);
   }
 }

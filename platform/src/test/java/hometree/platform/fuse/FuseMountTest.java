@@ -24,10 +24,15 @@ import org.junit.jupiter.api.io.TempDir;
 class FuseMountTest {
   private static final byte[] SERVED_BYTES = "newer content".getBytes(UTF_8);
 
-  private static final class ServedFile implements MountSource.OpenFile {
+  private record ServedFile(String text) implements MountSource.OpenFile {
+    @Override
+    public String getVersion() {
+      return text;
+    }
+
     @Override
     public long getSize() {
-      return SERVED_BYTES.length;
+      return text.length();
     }
 
     @Override
@@ -37,7 +42,7 @@ class FuseMountTest {
 
     @Override
     public void readFully(long position, byte[] target, int length) {
-      System.arraycopy(SERVED_BYTES, (int) position, target, 0, length);
+      System.arraycopy(text.getBytes(UTF_8), (int) position, target, 0, length);
     }
 
     @Override
@@ -64,7 +69,11 @@ class FuseMountTest {
       }
       openCount.incrementAndGet();
       waitUntil("all opens have started", () -> openCount.get() >= concurrentOpenCount);
-      return new ServedFile();
+      // Each open of "/versions-A-B" gets the next version.
+      return new ServedFile(
+          path.startsWith("/versions-")
+              ? path.split("-", -1)[openCount.get()].repeat(4096)
+              : new String(SERVED_BYTES, UTF_8));
     }
 
     @Override
@@ -108,6 +117,28 @@ class FuseMountTest {
     LaggingSource source = new LaggingSource(24, new AtomicInteger());
     assertThat(runScript(source, "for name in {1..24}; do cat $1/$name & done | wc -c"))
         .isEqualTo(24 * SERVED_BYTES.length + "\n");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"b", "bb", "bbb"})
+  void sendfileAndFstatStayOnTheOpenedVersion(String newText) throws IOException, TimeoutException {
+    String script =
+        """
+        python3 - $1/versions-aa-%s <<END
+        import os, sys
+        old = os.open(sys.argv[1], os.O_RDONLY)
+        os.sendfile(1, old, None, 1)
+        new = os.open(sys.argv[1], os.O_RDONLY)
+        os.fstat(new)
+        os.sendfile(os.memfd_create("copy"), new, None, 1 << 20)
+        while os.sendfile(1, old, None, 1 << 20): pass
+        print(os.fstat(old).st_size, os.fstat(new).st_size, end="")
+        END
+        """
+            .formatted(newText);
+
+    assertThat(runScript(new LaggingSource(1, new AtomicInteger()), script))
+        .isEqualTo("a".repeat(8192) + "8192 " + 4096 * newText.length());
   }
 
   /** Returns the output of {@code script}, whose first argument is the mount point. */

@@ -1,0 +1,189 @@
+package hometree.mount;
+
+import hometree.mount.MountSource.Entry;
+import hometree.mount.MountSource.OpenFile;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The nodes that the kernel knows. All handles of a node share its size and its page cache, which
+ * {@code sendfile} and {@code mmap} use, so a node has one size and one content version.
+ * Thread-safe.
+ */
+public final class NodeTable {
+  public static final long ROOT_ID = 1;
+
+  /** The kernel forgets nodes only when memory is short, and looks an evicted one up again. */
+  private static final int MAX_IDLE_FILE_COUNT = 131_072;
+
+  /** A directory, or a version of a file, at one path. Guarded by its table. */
+  public static final class Node {
+    private final long id;
+    private final String path;
+    private volatile Entry entry;
+
+    /** Null until the first open. */
+    private @Nullable String version;
+
+    private long lookupCount;
+
+    /** The open and the pending files. */
+    private int fileCount;
+
+    private Node(long id, String path, Entry entry) {
+      this.id = id;
+      this.path = path;
+      this.entry = entry;
+    }
+
+    public long getId() {
+      return id;
+    }
+
+    public String getPath() {
+      return path;
+    }
+
+    public Entry getEntry() {
+      return entry;
+    }
+
+    public String resolvePath(String name) {
+      return id == ROOT_ID ? "/" + name : path + "/" + name;
+    }
+
+    private boolean canDescribe(Entry other) {
+      return entry.directory() == other.directory()
+          && (entry.directory()
+              || (entry.id().equals(other.id())
+                  && OpenedAttributes.isSameVersion(entry, other.size(), other.modified())));
+    }
+  }
+
+  /** An opened version that waits for the kernel to repeat its open on {@code node}. */
+  private record PendingFile(Node node, OpenFile file) {}
+
+  private final Map<Long, Node> nodesById = new HashMap<>();
+  private final Map<String, Node> currentNodesByPath = new HashMap<>();
+  private final List<PendingFile> pendingFiles = new ArrayList<>();
+
+  /** The files that are not open, least recently used first. */
+  private final SequencedSet<Node> idleFiles = new LinkedHashSet<>();
+
+  private long lastId = ROOT_ID - 1;
+
+  public NodeTable() {
+    createNode("/", new Entry("", "", true, 0, Instant.EPOCH));
+  }
+
+  public synchronized @Nullable Node findNode(long id) {
+    return nodesById.get(id);
+  }
+
+  /** Counts a lookup of the node that describes {@code entry} at {@code path}, and returns it. */
+  public synchronized Node addLookup(String path, Entry entry) {
+    Node node = currentNodesByPath.get(path);
+    if (node != null && node.canDescribe(entry)) {
+      node.entry = entry;
+    } else if (node == null || findPendingFile(node) == null) {
+      node = createNode(path, entry);
+    }
+    node.lookupCount++;
+    updateRetention(node);
+    return node;
+  }
+
+  public synchronized void forgetLookups(long id, long count) {
+    Node node = nodesById.get(id);
+    if (node != null && id != ROOT_ID) {
+      node.lookupCount -= count;
+      updateRetention(node);
+    }
+  }
+
+  /** Counts {@code file} as open on {@code node}, unless that describes another version. */
+  public synchronized boolean tryAttachFile(Node node, Entry opened, OpenFile file) {
+    if (!node.canDescribe(opened)
+        || (node.version != null && !node.version.equals(file.getVersion()))) {
+      return false;
+    }
+    node.version = file.getVersion();
+    node.fileCount++;
+    nodesById.put(node.id, node); // A large listing may have evicted it during a slow open.
+    updateRetention(node);
+    return true;
+  }
+
+  public synchronized void detachFile(Node node) {
+    node.fileCount--;
+    updateRetention(node);
+  }
+
+  /**
+   * Makes lookups of {@code path} return a node of the version of {@code file} until that is taken.
+   */
+  public synchronized void addPendingFile(String path, Entry opened, OpenFile file) {
+    Node node = currentNodesByPath.get(path);
+    while (node == null || !tryAttachFile(node, opened, file)) {
+      node = createNode(path, opened);
+    }
+    pendingFiles.add(new PendingFile(node, file));
+  }
+
+  /** Returns a pending file of {@code node}, which stays attached to it, or null. */
+  public synchronized @Nullable OpenFile takePendingFile(Node node) {
+    PendingFile pending = findPendingFile(node);
+    if (pending == null) {
+      return null;
+    }
+    pendingFiles.remove(pending);
+    return pending.file();
+  }
+
+  /** Returns whether {@code file} was still pending, so that the caller must close it. */
+  public synchronized boolean cancelPendingFile(OpenFile file) {
+    PendingFile pending =
+        pendingFiles.stream().filter(each -> each.file().equals(file)).findAny().orElse(null);
+    if (pending != null) {
+      pendingFiles.remove(pending);
+      detachFile(pending.node());
+    }
+    return pending != null;
+  }
+
+  private @Nullable PendingFile findPendingFile(Node node) {
+    return pendingFiles.stream().filter(each -> each.node().equals(node)).findAny().orElse(null);
+  }
+
+  private Node createNode(String path, Entry entry) {
+    Node node = new Node(++lastId, path, entry);
+    nodesById.put(node.id, node);
+    currentNodesByPath.put(path, node);
+    return node;
+  }
+
+  private void updateRetention(Node node) {
+    if (node.fileCount > 0) {
+      idleFiles.remove(node);
+    } else if (node.lookupCount <= 0) {
+      removeNode(node);
+    } else if (!node.entry.directory()) {
+      idleFiles.addLast(node);
+      if (idleFiles.size() > MAX_IDLE_FILE_COUNT) {
+        removeNode(idleFiles.getFirst());
+      }
+    }
+  }
+
+  private void removeNode(Node node) {
+    idleFiles.remove(node);
+    nodesById.remove(node.id);
+    currentNodesByPath.remove(node.path, node);
+  }
+}
