@@ -1,13 +1,8 @@
-"""One file whose mtime is outside the range of ZIP's NTFS extra field must not fail the download of its folder.
+"""A file whose mtime is outside the range of ZIP's NTFS extra field does not fail the download of its folder.
 
-ArchiveWriter passes the mtime to ZipArchiveEntry.setTime without clamping it. The mtime here is a count of
-milliseconds used as seconds. The volume is on tmpfs (/dev/shm), because ext4 clamps such times. `--control` uses
-the count of seconds.
-
-Found by: the independent test of outside specifications, on bf24f69.
+The mtime is a count of milliseconds used as seconds. The volume is on tmpfs, because ext4 clamps such times.
+`--control` uses the count of seconds.
 """
-
-# Expected failure: for a folder with a file of mtime
 
 import io
 import os

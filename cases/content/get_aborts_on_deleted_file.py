@@ -1,14 +1,7 @@
-"""`get` of a directory reports unavailable files while copying the rest.
+"""`get` of a directory reports a file that was deleted after its listing, and copies the rest.
 
-GetCommand.call lists everything first, and then continues only after failures whose exit status is 3
-(owner_unreachable and revision_changed). A file that its owner deletes while earlier files are being copied gets
-not_found, which ends the command: no later file is copied, and the message does not say so. --control deletes
-nothing.
-
-Found by: the independent test of clients and connectors, on bf24f69.
+`--control` deletes nothing.
 """
-
-# Expected failure: without copying
 
 import signal
 import subprocess

@@ -1,14 +1,8 @@
-"""A read through a connected, healthy owner fails only during a fault or a rewrite of its file.
+"""A read waits for the release of a write lease on its file.
 
-Another process holds a write lease on the file, as Samba with kernel oplocks and knfsd with a write delegation do,
-and releases it 20 ms after the kernel's signal. fcntl(2): an open with O_NONBLOCK fails with EWOULDBLOCK instead of
-waiting for that release. Cause: LinuxFileSystem.openFile passes O_NONBLOCK and does not retry EAGAIN;
-VerifiedFiles.tryOpen reports it as owner_unreachable.
-
-Found by: the independent test of the design, on bf24f69.
+Another process holds the lease, as Samba with kernel oplocks and knfsd with a write delegation do, and releases it
+20 ms after the kernel's signal. `--control` takes no lease.
 """
-
-# Expected failure: expected 200 from the connected owner, got
 
 import subprocess
 import sys

@@ -1,14 +1,7 @@
-"""Attributes in the mount are at most 0.1 s old, and a client never sees an older state than it has seen.
+"""A slow iteration over a directory of the mount does not make stat(2) go back to its snapshot.
 
-TreeFileSystem.fillEntry returns every entry of a DirectoryHandle's snapshot with FUSE_FILL_DIR_PLUS, whatever the
-snapshot's age. The kernel stores those attributes and names as fresh for all processes. While one program iterates
-slowly over a directory, stat(2) therefore goes back to a changed file's old size and mtime, and finds a deleted
-file again. --control finishes the iteration before the changes.
-
-Found by: the independent test of clients and connectors, on bf24f69.
+`--control` finishes the iteration before the changes.
 """
-
-# Expected failure: 3 s after the changes, stat returned
 
 import os
 import time

@@ -1,16 +1,7 @@
-"""Only a silent owner is unreachable, and a connected owner confirms every read's revision.
+"""Idle open files in one device's mount do not make their owner unreachable for other devices.
 
-Each large file that is open in the mount holds an open-ended HTTP response (RemoteFile), whose RemoteReader keeps a
-content stream to the owner while the program reads nothing. ContentServer.serveStream closes every stream beyond
-MAX_STREAM_COUNT (256 at a 512 MB heap) without an answer, and never reclaims an idle one sooner than after 2
-minutes. SourceSearch takes that for an unreachable owner. One program with 300 idle descriptors therefore makes all
-other devices refuse the owner's files with "connect that device", and serve their cached versions unconfirmed.
---control closes each descriptor at once.
-
-Found by: the independent test of clients and connectors, on bf24f69.
+Each holds a content stream, and there are more than the owner's limit. `--control` closes each descriptor at once.
 """
-
-# Expected failure: failed), the laptop's read from the idle, connected owner gets
 
 import contextlib
 import json

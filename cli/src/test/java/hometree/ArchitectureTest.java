@@ -119,7 +119,7 @@ class ArchitectureTest {
         .resideOutsideOfPackage("hometree.platform..")
         .should()
         .dependOnClassesThat()
-        .resideInAnyPackage("org.cryptomator.jfuse..", "com.sun.security.auth..")
+        .resideInAnyPackage("com.sun.security.auth..")
         .orShould()
         .dependOnClassesThat()
         .belongToAnyOf(Linker.class, ProcessBuilder.class, Process.class)

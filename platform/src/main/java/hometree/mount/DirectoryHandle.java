@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import hometree.mount.MountSource.Entry;
 import hometree.mount.MountSource.Page;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -31,6 +32,12 @@ public final class DirectoryHandle {
   private final List<Entry> entries = new ArrayList<>();
   private final Deque<CompletableFuture<Page>> pendingPages = new ArrayDeque<>();
 
+  /** The state of the tree before the snapshot; null once the tree has changed. */
+  private @Nullable String sessionToken;
+
+  /** When the snapshot was last known to be current. */
+  private long validationNanos;
+
   public DirectoryHandle(MountSource source, String path) {
     this.source = source;
     this.path = path;
@@ -44,6 +51,8 @@ public final class DirectoryHandle {
   public synchronized void rewindListing() {
     cancelReadAhead();
     entries.clear();
+    sessionToken = source.getSessionToken();
+    validationNanos = System.nanoTime();
     Page firstPage = fetchPage(null, FIRST_PAGE_SIZE);
     pendingPages.add(CompletableFuture.completedFuture(firstPage));
   }
@@ -54,6 +63,20 @@ public final class DirectoryHandle {
       consumePage();
     }
     return index < entries.size() ? entries.get((int) index) : null;
+  }
+
+  /** Returns for how long the snapshot may have been outdated. */
+  public synchronized Duration measureAge() {
+    long nowNanos = System.nanoTime();
+    if (sessionToken != null
+        && nowNanos - validationNanos > PathLookups.MAX_PREFETCH_AGE.toNanos()) {
+      if (source.findEntry("/") != null && sessionToken.equals(source.getSessionToken())) {
+        validationNanos = nowNanos;
+      } else {
+        sessionToken = null;
+      }
+    }
+    return Duration.ofNanos(nowNanos - validationNanos);
   }
 
   public synchronized void cancelReadAhead() {

@@ -42,6 +42,9 @@ public interface MountSource {
   /** Opens the newest content version of {@code entry}, which was found at {@code path}. */
   OpenFile openFile(String path, Entry entry);
 
+  /** Identifies the state of the whole tree at the last lookup or listing, if that is known. */
+  @Nullable String getSessionToken();
+
   /** Returns a recent total of the files' sizes, or 0 if none is known. Never fails. */
   long getTotalBytes();
 

@@ -67,6 +67,11 @@ public final class ApiMountSource implements MountSource {
   }
 
   @Override
+  public @Nullable String getSessionToken() {
+    return client.getSessionToken();
+  }
+
+  @Override
   public long getTotalBytes() {
     long nowNanos = System.nanoTime();
     long dueNanos = totalDueNanos.get();

@@ -9,6 +9,7 @@ import hometree.cli.output.Formats;
 import hometree.cli.output.Json;
 import hometree.cli.output.OutputFile;
 import hometree.cli.output.ProgressBar;
+import hometree.model.ErrorCode;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -85,8 +86,11 @@ final class GetCommand implements Callable<Integer> {
             copiedCount++;
           }
         } catch (CommandException e) {
-          if (e.getExitStatus() != CommandException.EXIT_CONTENT_UNAVAILABLE
-              || downloads.size() == 1) {
+          // A file can be deleted between the listing and its turn.
+          boolean isUnavailable =
+              e.getExitStatus() == CommandException.EXIT_CONTENT_UNAVAILABLE
+                  || e.hasCode(ErrorCode.NOT_FOUND);
+          if (!isUnavailable || downloads.size() == 1) {
             throw e;
           }
           // The files of other devices are still worth copying.

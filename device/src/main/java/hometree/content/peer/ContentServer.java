@@ -5,6 +5,7 @@ import hometree.content.ContentStream;
 import hometree.model.DeviceId;
 import hometree.runtime.ResourceBudget;
 import hometree.runtime.SystemTaskRunner;
+import java.util.Comparator;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
@@ -28,9 +29,8 @@ public final class ContentServer implements AutoCloseable {
 
   public void serveStream(DeviceId device, ContentStream stream) {
     ServerSession session = new ServerSession(device, new FrameChannel(stream), provider, throttle);
-    sessions.add(session);
     try (stream) {
-      if (!closed && sessions.size() <= MAX_STREAM_COUNT) {
+      if (tryAddSession(session) && !closed) {
         // A disk that is spinning up blocks the session's thread, so this one sends the heartbeats.
         CountDownLatch sessionEnd = new CountDownLatch(1);
         SystemTaskRunner.BLOCKING_EXECUTOR.execute(() -> {
@@ -50,6 +50,30 @@ public final class ContentServer implements AutoCloseable {
     } finally {
       sessions.remove(session);
     }
+  }
+
+  /** At the limit, closes the stream that has been idle longest; its client reconnects to go on. */
+  private boolean tryAddSession(ServerSession session) {
+    ServerSession evicted = null;
+    synchronized (this) {
+      if (sessions.size() >= MAX_STREAM_COUNT) {
+        long nowNanos = System.nanoTime();
+        evicted =
+            sessions.stream()
+                .filter(other -> other.getIdleNanos(nowNanos) >= 0)
+                .max(Comparator.comparingLong(other -> other.getIdleNanos(nowNanos)))
+                .orElse(null);
+        if (evicted == null) {
+          return false;
+        }
+        sessions.remove(evicted);
+      }
+      sessions.add(session);
+    }
+    if (evicted != null) {
+      SystemTaskRunner.BLOCKING_EXECUTOR.execute(evicted::close);
+    }
+    return true;
   }
 
   @Override

@@ -31,6 +31,9 @@ final class ServerSession {
   private final ContentThrottle throttle;
   private @Nullable OpenFile openFile;
 
+  /** Not guarded, because a write to a client that has stalled holds the lock. */
+  private volatile @Nullable Long idleSinceNanos = System.nanoTime();
+
   // Guarded by this, as are writes to the channel.
   private boolean busy;
   private boolean finished;
@@ -77,6 +80,12 @@ final class ServerSession {
     while (!busy && !finished) {
       wait();
     }
+  }
+
+  /** Returns for how long the session has been waiting for its client, or -1 while it works. */
+  long getIdleNanos(long nowNanos) {
+    Long sinceNanos = idleSinceNanos;
+    return sinceNanos == null ? -1 : nowNanos - sinceNanos;
   }
 
   void close() {
@@ -155,7 +164,13 @@ final class ServerSession {
 
   private synchronized void markBusy() {
     busy = true;
+    idleSinceNanos = null;
     notifyAll();
+  }
+
+  private synchronized void markIdle() {
+    busy = false;
+    idleSinceNanos = System.nanoTime();
   }
 
   private synchronized void markFinished() {
@@ -164,13 +179,13 @@ final class ServerSession {
   }
 
   private synchronized void sendRun(ChunkRun run) throws IOException {
-    busy = false;
+    markIdle();
     channel.writeRun(run);
     channel.flush();
   }
 
   private synchronized void sendAnswer(FrameType type, byte[] payload) throws IOException {
-    busy = false;
+    markIdle();
     sendFrame(type, payload);
   }
 

@@ -20,6 +20,7 @@ import hometree.scan.record.Records;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.ByteBuffer;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -206,7 +207,7 @@ public final class VerifiedFiles implements LocalFiles {
     } catch (NoSuchFileException e) {
       return null;
     } catch (IOException e) {
-      throw createUnavailableFailure(path, ScanStoppedException.describeFailure(e));
+      throw createOpenFailure(scanner, winner, path, e);
     } finally {
       if (file != null) {
         file.close();
@@ -245,6 +246,20 @@ public final class VerifiedFiles implements LocalFiles {
             "\"%s\" has changed on its disk, and its device cannot record that: %s"
                 .formatted(path, failure))
         : createUnavailableFailure(path, failure);
+  }
+
+  private static HometreeException createOpenFailure(
+      ScannedVolume scanner, Revision winner, VolumePath path, IOException failure) {
+    String cause = ScanStoppedException.describeFailure(failure);
+    // Unlike an absent or failing disk, another user's private directory is still being written.
+    boolean isPrivate =
+        failure instanceof AccessDeniedException
+            && scanner.getFileSystem().tryReadStatus(path) == null;
+    return isPrivate || hasChangedOnDisk(scanner, winner, path)
+        ? new HometreeException(
+            ErrorCode.REVISION_CHANGED,
+            "\"%s\" may have changed, and its device cannot read it: %s".formatted(path, cause))
+        : createUnavailableFailure(path, cause);
   }
 
   private static boolean hasChangedOnDisk(ScannedVolume scanner, Revision winner, VolumePath path) {

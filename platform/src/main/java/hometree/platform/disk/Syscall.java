@@ -54,6 +54,7 @@ public enum Syscall {
   public static final int EPERM = 1;
   private static final int EINTR = 4;
   private static final int EIO = 5;
+  public static final int EAGAIN = 11;
   static final int EACCES = 13;
   private static final int ENOTDIR = 20;
   public static final int ELOOP = 40;
@@ -89,6 +90,8 @@ public enum Syscall {
       case EIO -> new FileSystemException(path.toString(), null, "input/output error");
       case ENOTCONN, EHOSTDOWN, ESTALE ->
           new FileSystemException(path.toString(), null, "its mount is disconnected");
+      case EAGAIN ->
+          new FileSystemException(path.toString(), null, "another program holds a lease on it");
       case EUCLEAN -> new FileSystemException(path.toString(), null, "its file system is damaged");
       default -> new FileSystemException(path.toString(), null, "system error " + -result);
     };

@@ -205,6 +205,7 @@ final class TreeFileSystem {
     }
     ReaddirReply reply =
         new ReaddirReply(library, request.address(), request.third(), request.arena());
+    reply.getParameters().setAge(directory.measureAge());
     while (fillEntry(directory, request.node(), position, reply)) {
       position++;
     }
@@ -223,6 +224,7 @@ final class TreeFileSystem {
     if (entry == null) {
       return false;
     }
+
     Node node =
         nodes.addLookup(parent.resolvePath(entry.name()), openedAttributes.resolveEntry(entry));
     reply.getParameters().writeNode(node, node.getEntry());

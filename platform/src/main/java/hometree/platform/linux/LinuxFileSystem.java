@@ -20,11 +20,14 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -83,6 +86,11 @@ public final class LinuxFileSystem extends UnixFileSystem {
 
   /** Smaller files can live inside their inode, without any block. */
   private static final long MIN_PLACEHOLDER_BYTES = 4096;
+
+  /** By default the kernel revokes a lease after 45 s. */
+  private static final Duration LEASE_TIMEOUT = Duration.ofSeconds(50);
+
+  private static final Duration LEASE_POLL_INTERVAL = Duration.ofMillis(5);
 
   private final byte[] root;
 
@@ -183,7 +191,8 @@ public final class LinuxFileSystem extends UnixFileSystem {
 
   @Override
   public OpenFile openFile(VolumePath path) throws IOException {
-    int descriptor = requireSuccess(openPath(path, O_NONBLOCK | O_NOCTTY), path);
+    int descriptor =
+        requireSuccess(awaitLeaseRelease(() -> openPath(path, O_NONBLOCK | O_NOCTTY)), path);
     OpenFile file = new LinuxOpenFile(this, descriptor, path);
     try {
       awaitRunningWrite(descriptor, file);
@@ -213,6 +222,22 @@ public final class LinuxFileSystem extends UnixFileSystem {
   @Override
   public VolumeFileSystem openOther(Path otherRoot) {
     return new LinuxFileSystem(otherRoot);
+  }
+
+  /**
+   * Repeats {@code open} while a file server gives up its lease. O_NONBLOCK, which keeps a FIFO
+   * from blocking, makes the kernel start that and not wait for it.
+   */
+  private static long awaitLeaseRelease(LongSupplier open) {
+    long deadlineNanos = System.nanoTime() + LEASE_TIMEOUT.toNanos();
+    long result = open.getAsLong();
+    while (result == -Syscall.EAGAIN
+        && System.nanoTime() - deadlineNanos < 0
+        && !Thread.currentThread().isInterrupted()) {
+      LockSupport.parkNanos(LEASE_POLL_INTERVAL.toNanos());
+      result = open.getAsLong();
+    }
+    return result;
   }
 
   /**
@@ -427,11 +452,13 @@ public final class LinuxFileSystem extends UnixFileSystem {
     @Override
     public OpenFile openFile(FileName name) throws IOException {
       VolumePath filePath = path.resolve(name);
-      long file = openAt(descriptor, name.bytes(), flags, RESOLVE_NO_SYMLINKS);
+      long file =
+          awaitLeaseRelease(() -> openAt(descriptor, name.bytes(), flags, RESOLVE_NO_SYMLINKS));
       if (file == -Syscall.EPERM) {
         // Only a file's owner may use O_NOATIME.
         flags &= ~O_NOATIME;
-        file = openAt(descriptor, name.bytes(), flags, RESOLVE_NO_SYMLINKS);
+        file =
+            awaitLeaseRelease(() -> openAt(descriptor, name.bytes(), flags, RESOLVE_NO_SYMLINKS));
       }
       return new LinuxOpenFile(LinuxFileSystem.this, requireSuccess(file, filePath), filePath);
     }

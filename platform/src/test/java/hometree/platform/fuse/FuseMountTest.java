@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Mounts a source whose listing never catches up with the content that it serves. */
 class FuseMountTest {
@@ -74,6 +76,11 @@ class FuseMountTest {
           path.startsWith("/versions-")
               ? path.split("-", -1)[openCount.get()].repeat(4096)
               : new String(SERVED_BYTES, UTF_8));
+    }
+
+    @Override
+    public @Nullable String getSessionToken() {
+      return null;
     }
 
     @Override

@@ -9,6 +9,7 @@ import hometree.model.HometreeException;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.zip.Deflater;
@@ -30,6 +31,12 @@ final class ArchiveWriter {
 
   /** The permissions of a directory do not replicate, and may be all that protects its files. */
   private static final int PRIVATE_DIRECTORY_MODE = UnixStat.DIR_FLAG | 0700;
+
+  // The times that ZIP's NTFS extra field can hold and that extractors accept.
+  private static final long MIN_MODIFIED_MILLIS =
+      Instant.parse("1601-01-02T00:00:00Z").toEpochMilli();
+  private static final long MAX_MODIFIED_MILLIS =
+      Instant.parse("9999-12-31T00:00:00Z").toEpochMilli();
 
   private ArchiveWriter() {}
 
@@ -70,7 +77,11 @@ final class ArchiveWriter {
         zipEntry.setSize(handle.getSize());
         // An upper bound, so that a file just below 4 GiB gets the ZIP64 header that it needs.
         zipEntry.setCompressedSize(handle.getSize() + handle.getSize() / 50);
-        zipEntry.setTime(handle.getRevision().body().modifiedMillis());
+        zipEntry.setTime(
+            Math.clamp(
+                handle.getRevision().body().modifiedMillis(),
+                MIN_MODIFIED_MILLIS,
+                MAX_MODIFIED_MILLIS));
         zip.putArchiveEntry(zipEntry);
         handle.transferTo(0, handle.getSize(), zip);
         zip.closeArchiveEntry();
