@@ -6,8 +6,9 @@
 
 **Cause.** readdirplus passed the attributes of an old snapshot to the kernel as fresh.
 
-**Fix.** Their timeout is reduced by the time since the snapshot was last known to be current, which an unchanged session token shows. Without that check, every long listing would need a lookup for each entry.
+**Fix.** Once the session token shows that the tree has changed, the names still come from the snapshot, but their attributes from a new page at the same offset. A name that is not in that page is not cached.
+The first attempt cached nothing after a change. With a lookup for each entry, `ls -l` of 150,000 entries took 349 s on a busy machine.
 
-**Cost.** One request per 10 ms of listing. If the tree changes anywhere during a long `ls -l`, each remaining entry is looked up.
+**Cost.** At most one request per 10 ms of listing, and after a change a second fetch of the remaining entries.
 
 **Test.** `cases/content/mount_listing_reverts_attributes.py`.

@@ -4,11 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import hometree.mount.MountSource.Entry;
 import hometree.mount.MountSource.Page;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -32,10 +33,15 @@ public final class DirectoryHandle {
   private final List<Entry> entries = new ArrayList<>();
   private final Deque<CompletableFuture<Page>> pendingPages = new ArrayDeque<>();
 
-  /** The state of the tree before the snapshot; null once the tree has changed. */
+  /** The state of the tree before the snapshot. */
   private @Nullable String sessionToken;
 
-  /** When the snapshot was last known to be current. */
+  /** Once the tree has changed: by name, the page from {@code currentIndex} of a newer listing. */
+  private @Nullable Map<String, Entry> currentEntries;
+
+  private long currentIndex;
+
+  /** When the attributes were last known to be current. */
   private long validationNanos;
 
   public DirectoryHandle(MountSource source, String path) {
@@ -51,9 +57,10 @@ public final class DirectoryHandle {
   public synchronized void rewindListing() {
     cancelReadAhead();
     entries.clear();
+    currentEntries = null;
     sessionToken = source.getSessionToken();
-    validationNanos = System.nanoTime();
     Page firstPage = fetchPage(null, FIRST_PAGE_SIZE);
+    validationNanos = System.nanoTime();
     pendingPages.add(CompletableFuture.completedFuture(firstPage));
   }
 
@@ -65,18 +72,37 @@ public final class DirectoryHandle {
     return index < entries.size() ? entries.get((int) index) : null;
   }
 
-  /** Returns for how long the snapshot may have been outdated. */
-  public synchronized Duration measureAge() {
-    long nowNanos = System.nanoTime();
-    if (sessionToken != null
-        && nowNanos - validationNanos > PathLookups.MAX_PREFETCH_AGE.toNanos()) {
-      if (source.findEntry("/") != null && sessionToken.equals(source.getSessionToken())) {
-        validationNanos = nowNanos;
-      } else {
-        sessionToken = null;
-      }
+  /**
+   * Brings the attributes of the entries from {@code index} on up to date, for one reply to the
+   * kernel, which caches them for all processes.
+   */
+  public synchronized void refreshAttributes(long index) {
+    boolean isCovered =
+        currentEntries == null || (index >= currentIndex && index < currentIndex + PAGE_SIZE / 2);
+    if (isCovered
+        && System.nanoTime() - validationNanos <= PathLookups.MAX_PREFETCH_AGE.toNanos()) {
+      return;
     }
-    return Duration.ofNanos(nowNanos - validationNanos);
+    if (currentEntries != null || hasTreeChanged()) {
+      Map<String, Entry> entriesByName = new HashMap<>();
+      source
+          .listEntriesFrom(path, index, PAGE_SIZE)
+          .forEach(entry -> entriesByName.put(entry.name(), entry));
+      currentEntries = entriesByName;
+      currentIndex = index;
+    }
+    validationNanos = System.nanoTime();
+  }
+
+  /** Returns the current state of {@code listed}, or null if only a lookup can tell. */
+  public synchronized @Nullable Entry findCurrentEntry(Entry listed) {
+    return currentEntries == null ? listed : currentEntries.get(listed.name());
+  }
+
+  private boolean hasTreeChanged() {
+    return sessionToken == null
+        || source.findEntry("/") == null
+        || !sessionToken.equals(source.getSessionToken());
   }
 
   public synchronized void cancelReadAhead() {

@@ -39,6 +39,9 @@ public interface MountSource {
   /** Returns the first page of the directory if {@code cursor} is null. */
   Page listEntries(String path, @Nullable String cursor, int maxEntryCount);
 
+  /** Returns a page of the newest listing; empty if the directory no longer exists. */
+  List<Entry> listEntriesFrom(String path, long offset, int maxEntryCount);
+
   /** Opens the newest content version of {@code entry}, which was found at {@code path}. */
   OpenFile openFile(String path, Entry entry);
 

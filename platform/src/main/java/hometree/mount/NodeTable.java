@@ -1,7 +1,11 @@
 package hometree.mount;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import hometree.model.Sha256;
 import hometree.mount.MountSource.Entry;
 import hometree.mount.MountSource.OpenFile;
+import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -76,7 +80,7 @@ public final class NodeTable {
   /** The files that are not open, least recently used first. */
   private final SequencedSet<Node> idleFiles = new LinkedHashSet<>();
 
-  private long lastId = ROOT_ID - 1;
+  private long lastDirectoryId = ROOT_ID - 1;
 
   public NodeTable() {
     createNode("/", new Entry("", "", true, 0, Instant.EPOCH));
@@ -109,13 +113,15 @@ public final class NodeTable {
 
   /** Counts {@code file} as open on {@code node}, unless that describes another version. */
   public synchronized boolean tryAttachFile(Node node, Entry opened, OpenFile file) {
-    if (!node.canDescribe(opened)
+    // A large listing may have evicted the node during a slow open.
+    if (!node.equals(nodesById.get(node.id))
+        || !node.canDescribe(opened)
         || (node.version != null && !node.version.equals(file.getVersion()))) {
       return false;
     }
     node.version = file.getVersion();
     node.fileCount++;
-    nodesById.put(node.id, node); // A large listing may have evicted it during a slow open.
+
     updateRetention(node);
     return true;
   }
@@ -162,10 +168,25 @@ public final class NodeTable {
   }
 
   private Node createNode(String path, Entry entry) {
-    Node node = new Node(++lastId, path, entry);
+    long id = entry.directory() ? ++lastDirectoryId : computeFileId(path, entry);
+    while (nodesById.containsKey(id)) {
+      id++;
+    }
+    Node node = new Node(id, path, entry);
     nodesById.put(node.id, node);
     currentNodesByPath.put(path, node);
     return node;
+  }
+
+  /**
+   * An evicted file gets its ID again: the kernel would drop its inode otherwise, and then
+   * distrusts all attributes in the same reply. The sign bit keeps these IDs apart from those of
+   * directories.
+   */
+  private static long computeFileId(String path, Entry entry) {
+    String key =
+        path + "/" + entry.id() + "/" + entry.size() + "/" + entry.modified().getEpochSecond();
+    return ByteBuffer.wrap(Sha256.computeDigest(key.getBytes(UTF_8))).getLong() | Long.MIN_VALUE;
   }
 
   private void updateRetention(Node node) {

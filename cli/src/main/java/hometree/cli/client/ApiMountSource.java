@@ -42,9 +42,7 @@ public final class ApiMountSource implements MountSource {
           ApiRequest.get("/v1/stat").withPath(path).withReadTimeout(LOOKUP_TIMEOUT);
       return client.sendRequest(request, ApiMountSource::parseEntry).orElse(null);
     } catch (CommandException e) {
-      if (e.hasCode(ErrorCode.NOT_FOUND)
-          || e.hasCode(ErrorCode.INVALID_PATH)
-          || e.hasCode(ErrorCode.NOT_A_DIRECTORY)) {
+      if (isAbsence(e)) {
         return null;
       }
       throw e;
@@ -58,6 +56,28 @@ public final class ApiMountSource implements MountSource {
             .withParameter("limit", maxEntryCount)
             .withParameter("cursor", cursor),
         ApiMountSource::parsePage);
+  }
+
+  @Override
+  public List<Entry> listEntriesFrom(String path, long offset, int maxEntryCount) {
+    ApiRequest request =
+        Entries.createListRequest(path)
+            .withParameter("limit", maxEntryCount)
+            .withParameter("offset", offset);
+    try {
+      return client.sendRequest(request, ApiMountSource::parsePage).entries();
+    } catch (CommandException e) {
+      if (isAbsence(e)) {
+        return List.of();
+      }
+      throw e;
+    }
+  }
+
+  private static boolean isAbsence(CommandException failure) {
+    return failure.hasCode(ErrorCode.NOT_FOUND)
+        || failure.hasCode(ErrorCode.INVALID_PATH)
+        || failure.hasCode(ErrorCode.NOT_A_DIRECTORY);
   }
 
   @Override

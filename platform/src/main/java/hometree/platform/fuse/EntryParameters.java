@@ -25,12 +25,10 @@ final class EntryParameters {
     address = arena.allocate(STRUCTURE_BYTES, Long.BYTES).address();
     structure = Libfuse.wrapMemory(address, STRUCTURE_BYTES);
     stat = Libfuse.wrapMemory(getStatAddress(), StatWriter.STAT_BYTES);
-    setAge(Duration.ZERO);
+    setTimeout(TIMEOUT_SECONDS);
   }
 
-  /** Shortens the timeouts of an entry that has been out of date for up to {@code age}. */
-  void setAge(Duration age) {
-    double seconds = Math.max(0, TIMEOUT_SECONDS - age.toMillis() / 1000.0);
+  void setTimeout(double seconds) {
     structure
         .putDouble(TIMEOUTS_OFFSET, seconds)
         .putDouble(TIMEOUTS_OFFSET + Double.BYTES, seconds);

@@ -205,7 +205,7 @@ final class TreeFileSystem {
     }
     ReaddirReply reply =
         new ReaddirReply(library, request.address(), request.third(), request.arena());
-    reply.getParameters().setAge(directory.measureAge());
+    directory.refreshAttributes(Math.max(0, position - DOT_ENTRY_COUNT));
     while (fillEntry(directory, request.node(), position, reply)) {
       position++;
     }
@@ -220,10 +220,13 @@ final class TreeFileSystem {
       reply.getParameters().writeDotEntry();
       return reply.addEntry(position == 0 ? "." : "..", position + 1);
     }
-    Entry entry = directory.findEntry(position - DOT_ENTRY_COUNT);
-    if (entry == null) {
+    Entry listed = directory.findEntry(position - DOT_ENTRY_COUNT);
+    if (listed == null) {
       return false;
     }
+    Entry current = directory.findCurrentEntry(listed);
+    Entry entry = current == null ? listed : current;
+    reply.getParameters().setTimeout(current == null ? 0 : EntryParameters.TIMEOUT_SECONDS);
 
     Node node =
         nodes.addLookup(parent.resolvePath(entry.name()), openedAttributes.resolveEntry(entry));

@@ -84,6 +84,11 @@ class FuseMountTest {
     }
 
     @Override
+    public List<Entry> listEntriesFrom(String path, long offset, int maxEntryCount) {
+      return List.of();
+    }
+
+    @Override
     public long getTotalBytes() {
       return 0;
     }
