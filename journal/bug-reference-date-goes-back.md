@@ -6,10 +6,10 @@
 
 **Cause.** The second-latest published date had no lower bound.
 
-**Fix.** A retirement or a new presence also records the current reference date. It is a lower bound, up to the latest date of any active device.
+**Fix.** A retirement or a presence with an earlier date also records the current reference date. It is a lower bound, up to the latest date of any active device.
 
 **Rejected.** A bound that never falls: two clocks that were once in the future would have fixed the date there for good.
 
-**Cost.** About one more revision a day.
+**Cost.** One more revision with each such change.
 
 **Test.** `cases/rules/reference_date_goes_back.py`.

@@ -42,6 +42,10 @@ public final class DerivedStateStore {
     published = state;
   }
 
+  synchronized long countPublishedBytes() {
+    return published.prefixes().stream().mapToLong(DerivedState.Prefix::getByteCount).sum();
+  }
+
   public synchronized int getPublishedRowCount() {
     return published.rowCount();
   }

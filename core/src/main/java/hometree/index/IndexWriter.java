@@ -21,6 +21,12 @@ import org.jspecify.annotations.Nullable;
  * #createSnapshot}. Not thread-safe, and unusable after any method has thrown.
  */
 public final class IndexWriter {
+  /** Replaced data of this size counts like one replaced row. */
+  private static final int BYTES_PER_GARBAGE_ROW = 128;
+
+  /** Derived state that was built in one step has less than this. */
+  private static final long MAX_DERIVED_BYTES_PER_ROW = 32;
+
   private RecordTable table;
   private final RecordCatalog catalog;
   private RowSet liveRows = new RowSet();
@@ -28,6 +34,10 @@ public final class IndexWriter {
   private final StreamPositions positions = new StreamPositions();
   private int rowCount;
   private long fileCount;
+
+  /** The losers and histories that were written again with a new row of their record. */
+  private long repeatedBytes;
+
   private long leafHashSum;
 
   /** Shared by consecutive snapshots until a record of the household changes. */
@@ -38,9 +48,22 @@ public final class IndexWriter {
     table = new RecordTable(allocator, catalog);
   }
 
-  /** Returns the number of rows that newer rows have replaced. */
+  /**
+   * Returns the number of rows that newer rows have replaced, plus the equivalent of the other data
+   * that a compaction drops.
+   */
   public int getGarbageRowCount() {
-    return rowCount - catalog.getRecordCount() + 1;
+    long derivedBytes =
+        Math.max(
+            0,
+            table.getDerivedStates().countPublishedBytes() - MAX_DERIVED_BYTES_PER_ROW * rowCount);
+    return Math.clamp(
+        rowCount
+            - catalog.getRecordCount()
+            + 1
+            + (repeatedBytes + derivedBytes) / BYTES_PER_GARBAGE_ROW,
+        Integer.MIN_VALUE,
+        Integer.MAX_VALUE);
   }
 
   /** Returns the highest applied sequence number of {@code stream}, or 0. */
@@ -150,6 +173,7 @@ public final class IndexWriter {
     }
     compaction.copyLastRows(rowCount);
     table = compaction.target;
+    repeatedBytes = 0;
     rowCount = mapping.countRetainedBefore(rowCount);
     liveRows = liveRows.mapRows(mapping);
     conflictedRows = conflictedRows.mapRows(mapping);
@@ -214,6 +238,7 @@ public final class IndexWriter {
   private void appendState(RecordState state) {
     RowBlock<RecordState> block = new RowBlock<>(catalog, List.of(state));
     block.addState(state, true);
+    repeatedBytes += block.details.writer.getLength();
     RowAppender appender = new RowAppender(table, block);
     appendRow(appender, block, 0, appender.findNewestRow(0));
     appender.flushRows();

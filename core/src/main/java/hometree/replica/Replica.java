@@ -280,7 +280,7 @@ public final class Replica {
     this.observer = observer;
   }
 
-  int getGarbageRowCount() {
+  public int getGarbageRowCount() {
     return index.getGarbageRowCount();
   }
 

@@ -13,14 +13,17 @@ import hometree.model.Id;
 import hometree.model.RecordKey;
 import hometree.model.RecordType;
 import hometree.model.Volume;
+import hometree.tree.copies.CopyCandidates;
 import hometree.tree.copies.Fingerprint;
 import hometree.tree.report.Copies;
 import hometree.tree.report.DiskUsage;
 import hometree.tree.report.DiskUsage.Total;
 import hometree.tree.report.Duplicates;
 import hometree.tree.rule.Rule;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.roaringbitmap.RoaringBitmap;
 
 class ReportTest extends TreeFixture {
   private static final DeviceId LAPTOP = new DeviceId(2, 2);
@@ -174,6 +177,33 @@ class ReportTest extends TreeFixture {
     TreeView view = tree.getView();
     assertRefused(
         ErrorCode.NOT_A_FILE, "under:", () -> Copies.locateFile(view, view.resolve(MEDIA)));
+  }
+
+  @Test
+  void nominatesACopyWithANumberedName() {
+    Id original = createFile(volume, "contract.pdf");
+    Body body = replica.getSnapshot().findWinner(RecordKey.ofEntity(original)).body();
+    put(
+        RecordKey.ofEntity(original),
+        new Body(RecordType.FILE, false, volume, body.data(), 4711, 0, Body.NO_DATE, Id.NONE));
+    Id copy =
+        create(
+            new Body(
+                RecordType.FILE,
+                false,
+                volume,
+                "contract (1).pdf".getBytes(StandardCharsets.UTF_8),
+                4711,
+                60_000,
+                Body.NO_DATE,
+                Id.NONE));
+    TreeView view = tree.getView();
+
+    RoaringBitmap rows =
+        new CopyCandidates(view.getSnapshot(), view.getColumns()).findCandidates(0, _ -> true);
+
+    assertThat(List.of(original, copy))
+        .allMatch(id -> rows.contains(view.getSnapshot().findRow(RecordKey.ofEntity(id))));
   }
 
   private void assertCopiesOfNasPhoto(int fileCount, boolean isConfirmed) {

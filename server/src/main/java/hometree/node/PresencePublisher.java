@@ -7,12 +7,13 @@ import hometree.model.Fields;
 import hometree.model.HometreeException;
 import hometree.model.Presence;
 import hometree.model.RecordKey;
-import hometree.model.RecordState;
+import hometree.model.Revision;
 import hometree.replica.Replica;
 import hometree.replica.Transaction;
 import hometree.transport.Address;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.LocalDate;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
@@ -21,6 +22,8 @@ import org.slf4j.LoggerFactory;
 final class PresencePublisher {
   /** Two running copies of a device overwrite each other's record no more often than this. */
   private static final long REPUBLISH_NANOS = Duration.ofHours(1).toNanos();
+
+  private static final RecordKey REACHED_DATE_KEY = RecordKey.ofHousehold(Fields.REACHED_DATE);
 
   private final Replica replica;
   private @Nullable Presence published;
@@ -32,13 +35,8 @@ final class PresencePublisher {
 
   /** Records the reference date. Call it before a change that could set that date back. */
   static void putReachedDate(Transaction transaction) {
-    RecordKey key = RecordKey.ofHousehold(Fields.REACHED_DATE);
-    Body body = Body.ofText(transaction.getSnapshot().getHousehold().referenceDate().toString());
-    RecordState stored = transaction.findState(key);
-    if (!transaction.getSnapshot().getHousehold().presences().isEmpty()
-        && (stored == null || !stored.winner().body().equals(body))) {
-      transaction.putResolved(key, body);
-    }
+    LocalDate date = transaction.getSnapshot().getHousehold().referenceDate();
+    transaction.putResolved(REACHED_DATE_KEY, Body.ofText(date.toString()));
   }
 
   void publishIfChanged(List<Address> addresses) {
@@ -54,7 +52,13 @@ final class PresencePublisher {
     RecordKey key = RecordKey.ofHousehold(Fields.PRESENCE_PREFIX + replica.getDeviceId());
     try {
       replica.write(transaction -> {
-        putReachedDate(transaction);
+        Revision reached = transaction.getSnapshot().findWinner(REACHED_DATE_KEY);
+        // A recorded date that no clock agrees with any more was wrong.
+        if (presence.date().isBefore(household.referenceDate())
+            || (reached != null
+                && BodyCodec.decodeDate(reached.body()).isAfter(household.referenceDate()))) {
+          putReachedDate(transaction);
+        }
         return transaction.put(key, BodyCodec.encodePresence(presence));
       });
       published = presence;

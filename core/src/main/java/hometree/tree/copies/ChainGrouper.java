@@ -8,10 +8,12 @@ import hometree.model.Id;
 import hometree.model.RecordType;
 import hometree.tree.copies.GroupingContext.Holder;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -37,16 +39,56 @@ final class ChainGrouper {
   /** Writes the groups of the chains from {@code heads}, single files included. */
   void regroupChains(int[] heads) {
     IntArrayList propertyRows = new IntArrayList();
-    int[] ends = new int[heads.length];
-    for (int chain = 0; chain < heads.length; chain++) {
-      for (int node = heads[chain]; node != NONE; node = chains.getPreviousNode(node)) {
+    IntArrayList ends = new IntArrayList();
+    for (int head : heads) {
+      int start = propertyRows.size();
+      for (int node = head; node != NONE; node = chains.getPreviousNode(node)) {
         int row = chains.getRow(node);
         if (snapshot.isLive(row) && snapshot.findRow(table.getParentRecord(row)) != NONE) {
           propertyRows.add(row);
         }
       }
-      ends[chain] = propertyRows.size();
+      if (propertyRows.size() - start > MemberList.MAX_DECODED_COUNT) {
+        regroupLongChain(propertyRows.subList(start, propertyRows.size()));
+        propertyRows.size(start);
+      } else {
+        ends.add(propertyRows.size());
+      }
+      if (propertyRows.size() >= MemberList.MAX_DECODED_COUNT) {
+        regroupShortChains(propertyRows, ends);
+        propertyRows.clear();
+        ends.clear();
+      }
     }
+    regroupShortChains(propertyRows, ends);
+  }
+
+  private void regroupLongChain(IntList propertyRows) {
+    int shownCount = 0;
+    for (int start = 0; start < propertyRows.size(); start += MemberList.MAX_DECODED_COUNT) {
+      int[] rows =
+          propertyRows
+              .subList(start, Math.min(propertyRows.size(), start + MemberList.MAX_DECODED_COUNT))
+              .toIntArray();
+      @Nullable GroupMember[] files = readMembers(rows);
+      for (int index = 0; index < rows.length; index++) {
+        if (files[index] != null) {
+          propertyRows.set(shownCount++, rows[index]);
+        }
+      }
+    }
+    writeGroups(
+        new MemberList(
+            propertyRows.subList(0, shownCount),
+            rows -> Arrays.stream(readMembers(rows)).map(Objects::requireNonNull).toList()));
+  }
+
+  private void writeGroups(List<GroupMember> chain) {
+    splitMembers(chain, ChainGrouper::compareSamples, this::splitByDigest);
+  }
+
+  /** {@code ends} has the end of each chain in {@code propertyRows}. */
+  private void regroupShortChains(IntList propertyRows, IntList ends) {
     @Nullable GroupMember[] files = readMembers(propertyRows.toIntArray());
     List<GroupMember> members = new ArrayList<>();
     int index = 0;
@@ -58,8 +100,7 @@ final class ChainGrouper {
           members.add(member);
         }
       }
-      members.sort(ChainGrouper::comparePreference);
-      splitMembers(members, ChainGrouper::compareSamples, this::splitByDigest);
+      writeGroups(members);
     }
   }
 
@@ -115,7 +156,7 @@ final class ChainGrouper {
       return;
     }
     splitMembers(
-        new ArrayList<>(equal),
+        equal instanceof MemberList ? equal : new ArrayList<>(equal),
         ChainGrouper::compareDigests,
         group -> writer.writeGroup(group, !group.getFirst().fingerprint().hasDigest()));
   }
@@ -144,10 +185,13 @@ final class ChainGrouper {
     return false;
   }
 
-  /** Sorts {@code list} stably, and visits each run of members that {@code order} finds equal. */
+  /**
+   * Sorts {@code list}, and visits each run of members that {@code order} finds equal, in the order
+   * of preference.
+   */
   private static void splitMembers(
       List<GroupMember> list, Comparator<GroupMember> order, Consumer<List<GroupMember>> action) {
-    list.sort(order);
+    list.sort(order.thenComparing(ChainGrouper::comparePreference));
     for (int start = 0, end = 1; start < list.size(); end++) {
       if (end == list.size() || order.compare(list.get(start), list.get(end)) != 0) {
         action.accept(end - start == list.size() ? list : list.subList(start, end));

@@ -3,6 +3,7 @@ package hometree.tree.copies;
 import hometree.index.RecordTable;
 import hometree.index.ReplicaSnapshot;
 import hometree.model.Body;
+import hometree.tree.column.Names;
 import hometree.tree.column.RowColumns;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -11,12 +12,15 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.roaringbitmap.RoaringBitmap;
 import org.roaringbitmap.RoaringBitmapWriter;
 
 /**
  * Nominates the files that are worth comparing: those that are not empty, and share their size and
- * also their name, mtime or capture time with another file.
+ * also their name, mtime or capture time with another file. A name counts without what file
+ * managers and browsers add to that of a copy.
  */
 public final class CopyCandidates {
   /** Bounds the array of one sort to about 8 MB. */
@@ -27,6 +31,11 @@ public final class CopyCandidates {
 
   private static final int MIN_FILTER_BITS = 1 << 16;
   private static final long MTIME_STEP_MILLIS = 2000;
+
+  private static final Pattern COPY_AFFIX =
+      Pattern.compile(
+          "^copy of |(?: ?\\((?:\\d+|copy(?: \\d+)?)\\)|(?: -)? copy(?: \\d+)?)+(?=\\.|$)",
+          Pattern.CASE_INSENSITIVE);
 
   private final ReplicaSnapshot snapshot;
   private final RecordTable table;
@@ -61,11 +70,16 @@ public final class CopyCandidates {
     BitSet matched = new BitSet();
     List<IntToLongFunction> attributes =
         List.of(
-            columns::getNameHash,
+            this::hashOriginalName,
             row -> roundModifiedTime(table.getModifiedMillis(row)),
             table::getTakenSeconds);
     attributes.forEach(attribute -> markEqualFiles(peers, attribute, matched));
     return selectFiles(0, row -> matched.get(row) && eligible.contains(row));
+  }
+
+  private long hashOriginalName(int row) {
+    Matcher affix = COPY_AFFIX.matcher(Names.decodeName(table.readData(row)));
+    return affix.find() ? Names.computeHash(affix.replaceAll("")) : columns.getNameHash(row);
   }
 
   private RoaringBitmap selectFiles(int fromRow, IntPredicate filter) {

@@ -2,17 +2,18 @@ package hometree.tree.copies;
 
 import static hometree.index.RecordTable.NONE;
 
+import hometree.codec.ByteWriter;
 import hometree.index.RecordTable;
+import hometree.model.Sha256;
 import hometree.tree.column.Names;
+import it.unimi.dsi.fastutil.longs.Long2IntMap;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 
 /** Encodes groups of one snapshot into the maps of {@link CopyGroups}. Not thread-safe. */
 final class GroupWriter {
-  /** What a network file system passes on of a file, whatever it does to inode numbers. */
-  private record ExportedFile(String foldedName, long modifiedStep) {}
 
   private final RecordTable table;
   private final RowMap.Editor.Buffer links;
@@ -44,11 +45,13 @@ final class GroupWriter {
     }
     int[] storageIndexes = findStorageIndexes(members);
     int[] nameCounts = new int[members.size()];
+    int[] rows = new int[members.size()];
     List<Object> devices = new ArrayList<>();
     int copyCount = 0;
     boolean isWorthHashing = isDisputed;
     for (int index = 0; index < members.size(); index++) {
       nameCounts[storageIndexes[index]]++;
+      rows[index] = members.get(index).row();
       GroupingContext.Holder holder = members.get(index).holder();
       // A snapshot has the inode of a file that may since have changed outside the samples.
       isWorthHashing |=
@@ -73,7 +76,7 @@ final class GroupWriter {
               | (needsDigest ? GroupLinks.NEEDS_DIGEST : 0));
       int storageIndex = storageIndexes[index];
       storageRows.setValue(
-          member.row(), nameCounts[storageIndex] > 1 ? members.get(storageIndex).row() + 1L : 0);
+          member.row(), nameCounts[storageIndex] > 1 ? rows[storageIndex] + 1L : 0);
       previous = member;
     }
   }
@@ -94,7 +97,8 @@ final class GroupWriter {
       indexes[index] = index;
       hasNetworkMount |= members.get(index).fingerprint().isOnNetworkMount();
     }
-    Map<Object, Integer> indexesByKey = new HashMap<>();
+    Long2IntMap indexesByKey = new Long2IntOpenHashMap(indexes.length);
+    indexesByKey.defaultReturnValue(NONE);
     for (int pass = 0; pass < (hasNetworkMount ? 2 : 1); pass++) {
       for (int index = 0; index < indexes.length; index++) {
         GroupMember member = members.get(index);
@@ -108,16 +112,12 @@ final class GroupWriter {
 
   /** Returns the index of an earlier member with the storage of {@code member}, or its own. */
   private int registerStorage(
-      GroupMember member, int index, boolean hasNetworkMount, Map<Object, Integer> indexesByKey) {
+      GroupMember member, int index, boolean hasNetworkMount, Long2IntMap indexesByKey) {
     Fingerprint fingerprint = member.fingerprint();
     int storageIndex = indexesByKey.getOrDefault(fingerprint.inodeHash(), index);
     if (hasNetworkMount) {
-      ExportedFile key =
-          new ExportedFile(
-              Names.foldText(Names.decodeName(table.readData(member.row()))),
-              CopyCandidates.roundModifiedTime(member.modifiedMillis()));
-      Integer exporter = indexesByKey.putIfAbsent(key, storageIndex);
-      if (exporter != null && storageIndex == index && fingerprint.isOnNetworkMount()) {
+      int exporter = indexesByKey.putIfAbsent(hashExportedFile(member), storageIndex);
+      if (exporter != NONE && storageIndex == index && fingerprint.isOnNetworkMount()) {
         storageIndex = exporter;
       }
     }
@@ -125,5 +125,17 @@ final class GroupWriter {
       indexesByKey.putIfAbsent(fingerprint.inodeHash(), storageIndex);
     }
     return storageIndex;
+  }
+
+  /**
+   * Hashes what a network file system passes on of a file, whatever it does to inode numbers. The
+   * result is negative, unlike the hash of an inode.
+   */
+  private long hashExportedFile(GroupMember member) {
+    ByteWriter file =
+        new ByteWriter()
+            .writeString(Names.foldText(Names.decodeName(table.readData(member.row()))))
+            .writeLong(CopyCandidates.roundModifiedTime(member.modifiedMillis()));
+    return ByteBuffer.wrap(Sha256.computeDigest(file.toByteArray())).getLong() | Long.MIN_VALUE;
   }
 }

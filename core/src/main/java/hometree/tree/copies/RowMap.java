@@ -10,6 +10,8 @@ import org.roaringbitmap.RoaringBitmap;
 
 /** One immutable version of a map from rows to values that default to 0. */
 public final class RowMap {
+  private static final int MAX_BUFFERED_COUNT = 8192;
+
   private final RowLog log;
   private final int entryCount;
 
@@ -49,6 +51,9 @@ public final class RowMap {
         if (getValue(row) != value) {
           rows.add(row);
           values.add(value);
+        }
+        if (rows.size() >= MAX_BUFFERED_COUNT) {
+          flushValues();
         }
       }
 

@@ -25,10 +25,12 @@ import org.jspecify.annotations.Nullable;
 final class MissingWriter {
   private final TreeState state;
   private final Transaction transaction;
+  private final long firstSequence;
 
   MissingWriter(TreeState state, Transaction transaction) {
     this.state = state;
     this.transaction = transaction;
+    firstSequence = transaction.getNextId().sequence();
   }
 
   /** Gives the annotations of {@code id} to {@code target}, or for null to its alias's target. */
@@ -56,6 +58,12 @@ final class MissingWriter {
   }
 
   void dismissEntry(Id id) {
+    if (transaction.getNextId().sequence() - firstSequence > AttributeWriter.MAX_CHANGES) {
+      throw new HometreeException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "the entries have over %d annotations: dismiss fewer in one request"
+              .formatted(AttributeWriter.MAX_CHANGES));
+    }
     List<Revision> leaves = requireMissingLeaves(id);
     if (isAlias(id)) {
       // A removal would itself be a value that has not reached the target.

@@ -7,6 +7,7 @@ import hometree.model.HometreeException;
 import hometree.tree.Page;
 import hometree.tree.listing.TreeState;
 import hometree.tree.page.PageSource.Slice;
+import hometree.tree.structure.FolderTree;
 import java.lang.ref.WeakReference;
 import java.time.Duration;
 import java.time.InstantSource;
@@ -50,6 +51,9 @@ public final class CursorStore<T> {
   /** The live set of a snapshot is copied in pages of this size, at most one per changed row. */
   private static final long BYTES_PER_LIVE_PAGE = 2048;
 
+  /** Each edit of a folder builds the nodes and maps of all folders again. */
+  private static final long BYTES_PER_FOLDER = 320;
+
   /**
    * One listing. Most first pages are never continued, so until its first use a cursor retains only
    * the state, and opens the source again if the garbage collector has taken it.
@@ -80,6 +84,7 @@ public final class CursorStore<T> {
 
   private long usedBytes;
   private int lastRowCount;
+  private FolderTree lastFolders = FolderTree.EMPTY;
 
   public CursorStore(InstantSource clock, long budgetBytes) {
     this.clock = clock;
@@ -194,7 +199,11 @@ public final class CursorStore<T> {
     if (charge == null) {
       int rowCount = cursor.state().getRowCount();
       long changedBytes = (Math.abs(rowCount - lastRowCount) + 1) * BYTES_PER_LIVE_PAGE;
-      charge = new StateCharge(Math.min(rowCount / Byte.SIZE, changedBytes), 0);
+      FolderTree folders = cursor.state().folders;
+      long folderBytes =
+          folders.equals(lastFolders) ? 0 : folders.getShownCount() * BYTES_PER_FOLDER;
+      lastFolders = folders;
+      charge = new StateCharge(Math.min(rowCount / Byte.SIZE, changedBytes) + folderBytes, 0);
       usedBytes += charge.bytes();
       lastRowCount = rowCount;
     }

@@ -4,6 +4,7 @@ import hometree.index.ReplicaSnapshot;
 import hometree.tree.column.RowColumns;
 import hometree.tree.order.RowSelection;
 import java.util.Objects;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
@@ -16,6 +17,11 @@ import org.roaringbitmap.RoaringBitmap;
  * directory above them, match only rules that have a {@code hidden:} term.
  */
 public final class RuleEvaluator {
+  /** Each full scan uses every core, and a few percent of the heap. */
+  static final int MAX_FULL_SCANS = 4;
+
+  private static final Semaphore FULL_SCANS = new Semaphore(MAX_FULL_SCANS, true);
+
   private final Rule rule;
   private final ReplicaSnapshot snapshot;
   private final RowColumns columns;
@@ -37,6 +43,18 @@ public final class RuleEvaluator {
 
   /** Scans the rows from {@code fromRow} on, in parallel on the executor of the columns. */
   public RoaringBitmap findMatchingRows(int fromRow) {
+    if (fromRow > 0) {
+      return scanRows(fromRow);
+    }
+    FULL_SCANS.acquireUninterruptibly();
+    try {
+      return scanRows(0);
+    } finally {
+      FULL_SCANS.release();
+    }
+  }
+
+  private RoaringBitmap scanRows(int fromRow) {
     int rowCount = snapshot.getRowCount();
     FilterCompiler compiler =
         new FilterCompiler(rule, snapshot, columns, resolver, rowCount - fromRow);

@@ -44,14 +44,32 @@ final class CopyDetails {
     for (int i = 0; i < rows.length; i++) {
       Entry copy = entries.get(i);
       copies.add(
-          inspector.createDetails(
-              new Location.OfRow(copy.name(), rows[i], false), copy, String.valueOf(copy.path())));
+          omitRevisions(
+              inspector.createDetails(
+                  new Location.OfRow(copy.name(), rows[i], false),
+                  copy,
+                  String.valueOf(copy.path()))));
     }
     EntryDetails own =
         inspector.createDetails(
             location, entry.withCopyCount(groups.getCopyCount(file.row())), path);
     // Only the entries of virtual folders and searches have a count, and stand for their copies.
     return mergeAnnotations(own, entry.copyCount() > 0 ? copies : List.of(), copies);
+  }
+
+  /** No client reads the conflicts and history of a copy, which can take megabytes. */
+  private static EntryDetails omitRevisions(EntryDetails copy) {
+    return new EntryDetails(
+        copy.entry(),
+        copy.path(),
+        copy.attributes(),
+        copy.revisions(),
+        copy.tags(),
+        copy.links(),
+        copy.folder(),
+        List.of(),
+        List.of(),
+        List.of());
   }
 
   /** The file's own value of an attribute prevails, and then that of the most preferred copy. */

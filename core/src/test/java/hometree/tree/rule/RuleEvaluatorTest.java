@@ -11,12 +11,14 @@ import hometree.model.Fields;
 import hometree.model.Id;
 import hometree.model.RecordKey;
 import hometree.model.RecordType;
+import hometree.testing.Waiting;
 import hometree.tree.column.Kind;
 import hometree.tree.column.Names;
 import hometree.tree.column.ReferenceOrder;
 import hometree.tree.column.RowColumns;
 import hometree.tree.column.SearchFolding;
 import hometree.tree.column.TestKinds;
+import java.lang.reflect.Proxy;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
@@ -27,9 +29,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ForkJoinPool;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.roaringbitmap.BitSetUtil;
@@ -86,6 +93,46 @@ class RuleEvaluatorTest {
       files.forEach(file -> checkColumns(file, snapshot, columns));
     }
     assertThat(selectiveCount).isGreaterThan(ruleCount / 2);
+  }
+
+  @Test
+  void fullScansBeyondTheLimitWait() throws InterruptedException {
+    ReplicaSnapshot snapshot = fixture.createSnapshot();
+    RowColumns columns = new RowColumns(snapshot.getTable(), Runnable::run);
+    DirectoryResolver resolver = fixture.createResolver(snapshot);
+    Set<Thread> scanningThreads = ConcurrentHashMap.newKeySet();
+    CountDownLatch release = new CountDownLatch(1);
+    DirectoryResolver blockingResolver =
+        (DirectoryResolver)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {DirectoryResolver.class},
+                (_, method, arguments) -> {
+                  scanningThreads.add(Thread.currentThread());
+                  release.await();
+                  return method.invoke(resolver, arguments);
+                });
+    RuleEvaluator evaluator =
+        new RuleEvaluator(Rule.parse("ext:pdf"), snapshot, columns, blockingResolver);
+    List<Thread> threads =
+        IntStream.range(0, 3 * RuleEvaluator.MAX_FULL_SCANS)
+            .mapToObj(_ -> Thread.ofPlatform().start(() -> evaluator.findMatchingRows(0)))
+            .toList();
+    try {
+      Waiting.waitUntil(
+          "all threads wait",
+          () ->
+              scanningThreads.size() >= RuleEvaluator.MAX_FULL_SCANS
+                  && threads.stream()
+                      .allMatch(thread -> thread.getState() == Thread.State.WAITING));
+      assertThat(scanningThreads).hasSize(RuleEvaluator.MAX_FULL_SCANS);
+    } finally {
+      release.countDown();
+    }
+    for (Thread thread : threads) {
+      thread.join();
+    }
+    assertThat(scanningThreads).hasSameSizeAs(threads);
   }
 
   /** Returns whether {@code query} matches any file. */
