@@ -95,4 +95,4 @@ These are seeds of `298e23a` unless a commit is named.
 | Unknown | `ChainGrouper.regroupChains` never returned, probably on a cycle that a flipped bit had formed. Such a cycle is now reported as damage, but the seed was not replayed |
 
 The fixes of 1090176, 1107484 and 1111452 need the moved file to be annotated already. A deleted file without annotations leaves a bare tombstone,
-so the fault of 1107484 remains possible with such a second holder. No seed has shown it.
+so the fault of 1107484 was possible with such a second holder, until [its verdict was stored](bug-unannotated-second-holder-of-path.md).

@@ -8,8 +8,6 @@ holds the lock of IdentityMatcher, so other matches and `rescan` wait.
 Found by: the independent test of scale and limits, on bf24f69.
 """
 
-# Expected failure: s after its move, return.pdf has the tags
-
 import os
 import shutil
 import time

@@ -8,8 +8,6 @@ quadratic.
 Found by: the independent test of scale and limits, on bf24f69.
 """
 
-# Expected failure: s after the move
-
 import shutil
 import time
 

@@ -100,7 +100,11 @@ public final class DerivedColumns {
         storedRowCount == 0 ? List.of() : copyEntries(),
         (fields, entry) -> {
           fields.writeBoolean(entry.column instanceof LongColumn).writeVarint(entry.bitsPerRow);
-          entry.column.writeTo(image, getByteCount(entry, storedRowCount));
+          long byteCount = getByteCount(entry, storedRowCount);
+          if (entry.bitsPerRow == VARIABLE_WIDTH) {
+            getLengthColumn(entry).pageList.streamPages().forEach(image::requireIntact);
+          }
+          entry.column.writeTo(image, byteCount);
         });
   }
 
@@ -121,8 +125,11 @@ public final class DerivedColumns {
     if (entry.bitsPerRow != VARIABLE_WIDTH || prefixRowCount == 0) {
       return (long) prefixRowCount * entry.bitsPerRow / Byte.SIZE;
     }
-    LongColumn lengths = (LongColumn) entries.get(entries.indexOf(entry) - 1).column;
-    return lengths.get(prefixRowCount / Long.SIZE - 1) * Long.BYTES;
+    return getLengthColumn(entry).get(prefixRowCount / Long.SIZE - 1) * Long.BYTES;
+  }
+
+  private synchronized LongColumn getLengthColumn(Entry variableEntry) {
+    return (LongColumn) entries.get(entries.indexOf(variableEntry) - 1).column;
   }
 
   private synchronized List<Entry> copyEntries() {

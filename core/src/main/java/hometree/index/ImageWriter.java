@@ -34,6 +34,13 @@ final class ImageWriter {
     pages.add(page);
   }
 
+  /** Throws if {@code page}, from which the caller has read a value for the image, is damaged. */
+  void requireIntact(Page page) {
+    if (!page.isIntact()) {
+      throw table.reportDamage(page);
+    }
+  }
+
   /** Replaces the stored image with this one. */
   void commit() {
     byte[] manifest =

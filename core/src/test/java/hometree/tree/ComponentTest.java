@@ -3,10 +3,15 @@ package hometree.tree;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import hometree.codec.BodyCodec;
+import hometree.model.Body;
+import hometree.model.DeviceId;
 import hometree.model.ErrorCode;
+import hometree.model.Fields;
 import hometree.model.Id;
 import hometree.model.RecordKey;
 import hometree.model.RecordType;
+import hometree.model.Volume;
 import hometree.tree.identity.Component;
 import hometree.tree.identity.Side;
 import java.util.List;
@@ -227,5 +232,22 @@ class ComponentTest extends TreeFixture {
       assertThat(statEntry(id).attributes()).isEqualTo(Map.of("note", name));
     });
     assertThat(listConflicts()).isEmpty();
+  }
+
+  @Test
+  void anAlbumLeavesTheMemberOfARetiredDevice() {
+    DeviceId laptop = new DeviceId(2, 2);
+    addMember(laptop, "laptop");
+    Id retired =
+        createFile(create(BodyCodec.encodeVolume(new Volume("home", laptop, false))), "old.jpg");
+    editor.createFolder("/Album", "", List.of());
+    editor.addLinks("/Album", List.of(retired));
+    setField(retired, "display_name", "Sunset.jpg");
+    connectEntries(retired, moved);
+    assertThat(tree.getView().resolve("/Album/Sunset.jpg").recordId()).isEqualTo(retired);
+
+    put(RecordKey.ofHousehold(Fields.RETIRED_PREFIX + laptop), Body.ofText(""));
+
+    assertThat(tree.getView().resolve("/Album/Sunset.jpg").recordId()).isEqualTo(moved);
   }
 }

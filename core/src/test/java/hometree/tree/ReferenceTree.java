@@ -479,10 +479,22 @@ final class ReferenceTree {
     return listMembers(id).stream()
         .filter(isEligible)
         .max(
-            Comparator.<Id, Boolean>comparing(annotatedIds::contains)
+            Comparator.<Id, Boolean>comparing(member -> !isOnRetiredDevice(member))
+                .thenComparing(annotatedIds::contains)
                 .thenComparing(
                     member -> Objects.requireNonNull(winners.get(RecordKey.ofEntity(member)))))
         .equals(Optional.of(id));
+  }
+
+  private boolean isOnRetiredDevice(Id entry) {
+    Set<Id> visited = new HashSet<>();
+    for (Id id = entry; !id.isNone() && visited.add(id); id = getBody(id).parent()) {
+      Volume volume = household.volumes().get(id);
+      if (volume != null) {
+        return !volume.portable() && household.retiredDevices().contains(volume.host());
+      }
+    }
+    return false;
   }
 
   private List<Id> listMembers(Id id) {

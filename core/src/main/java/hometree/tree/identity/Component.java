@@ -2,6 +2,7 @@ package hometree.tree.identity;
 
 import static hometree.index.RecordTable.NONE;
 
+import hometree.index.Household;
 import hometree.index.RecordTable;
 import hometree.index.ReplicaSnapshot;
 import hometree.model.Body;
@@ -10,6 +11,7 @@ import hometree.model.Id;
 import hometree.model.RecordKey;
 import hometree.model.RecordState;
 import hometree.model.Revision;
+import hometree.model.Volume;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
@@ -43,7 +45,7 @@ public final class Component {
   /** The rows of both halves of each edge. */
   private final IntArrayList edgeRows = new IntArrayList();
 
-  private final List<Id> detachedIds = new ArrayList<>();
+  private final List<Revision> rejectedEdges = new ArrayList<>();
 
   private Component(ReplicaSnapshot snapshot, int firstRecord) {
     this.snapshot = snapshot;
@@ -119,14 +121,18 @@ public final class Component {
 
   /**
    * Returns the row of the member that stands for the component, or NONE if {@code rowTest} accepts
-   * no member. One that a person has annotated precedes the others, and then the one recorded last
-   * does, so that a moved or restored file precedes its older backup.
+   * no member. Those of retired devices come last. One that a person has annotated precedes the
+   * others, and then the one recorded last does, so that a moved or restored file precedes its
+   * older backup.
    */
   public int findPrimaryRow(IntPredicate rowTest) {
     return streamMemberRows()
         .filter(rowTest)
         .boxed()
-        .max(Comparator.comparing(this::holdsAnnotation).thenComparing(table::readWinner))
+        .max(
+            Comparator.comparing((Integer row) -> !isOnRetiredDevice(row))
+                .thenComparing(this::holdsAnnotation)
+                .thenComparing(table::readWinner))
         .orElse(NONE);
   }
 
@@ -194,13 +200,18 @@ public final class Component {
   }
 
   public boolean hasRejectedEdge() {
-    return !detachedIds.isEmpty();
+    return !rejectedEdges.isEmpty();
+  }
+
+  /** Returns the members' halves of the rejected edges; {@link Body#parent} is the other entry. */
+  public List<Revision> listRejectedEdges() {
+    return List.copyOf(rejectedEdges);
   }
 
   /** Returns whether a person has rejected an edge between this component and {@code other}. */
   public boolean isDetachedFrom(Component other) {
-    return detachedIds.stream().anyMatch(other::containsMember)
-        || other.detachedIds.stream().anyMatch(this::containsMember);
+    return rejectedEdges.stream().anyMatch(half -> other.containsMember(half.body().parent()))
+        || other.rejectedEdges.stream().anyMatch(half -> containsMember(half.body().parent()));
   }
 
   /** Returns the members that an edge joins directly to {@code member}, in ascending order. */
@@ -234,6 +245,18 @@ public final class Component {
     return edgeRows.intStream().mapToObj(table::getRevisionId).toList();
   }
 
+  private boolean isOnRetiredDevice(int memberRow) {
+    Household household = snapshot.getHousehold();
+    Anchor anchor =
+        household.retiredDevices().isEmpty()
+            ? null
+            : Anchor.describeEntry(snapshot, table.getRecordId(table.getRecord(memberRow)));
+    Volume volume = anchor == null ? null : household.volumes().get(anchor.getVolume());
+    return volume != null
+        && !volume.portable()
+        && household.retiredDevices().contains(volume.host());
+  }
+
   private boolean holdsAnnotation(int memberRow) {
     int record = table.getRecord(memberRow);
     return annotationRows.intStream().anyMatch(row -> table.getParentRecord(row) == record);
@@ -254,7 +277,7 @@ public final class Component {
     RecordKey key = half.key();
     int reverseRow = snapshot.findRow(Edges.createKey(neighbor, key.subject()));
     if (isRejected(row) || (reverseRow != NONE && isRejected(reverseRow))) {
-      detachedIds.add(neighbor);
+      rejectedEdges.add(half);
     } else if (reverseRow != NONE) {
       edgeRows.add(row);
       int record = table.findRecord(neighbor);

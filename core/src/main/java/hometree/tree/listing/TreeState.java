@@ -49,7 +49,10 @@ public final class TreeState {
   public final Links links;
   public final FolderTree folders;
 
-  /** Increases whenever an existing directory may have changed its volume, or a volume its path. */
+  /**
+   * Increases whenever an existing directory may have changed its volume, or a volume its path, and
+   * when a device is retired.
+   */
   final int placementEpoch;
 
   /** Increases whenever an existing directory may have changed its volume. */
@@ -93,7 +96,9 @@ public final class TreeState {
       folders = old.folders.advance(snapshot, changes, links);
       layoutEpoch = old.layoutEpoch + (layout.hasVolumeChanges(old.layout, changes) ? 1 : 0);
       boolean isMoved =
-          !namespace.volumes().equals(old.namespace.volumes()) || layoutEpoch != old.layoutEpoch;
+          !namespace.volumes().equals(old.namespace.volumes())
+              || layoutEpoch != old.layoutEpoch
+              || !household.retiredDevices().equals(old.household.retiredDevices());
       placementEpoch = old.placementEpoch + (isMoved ? 1 : 0);
     }
     annotations =

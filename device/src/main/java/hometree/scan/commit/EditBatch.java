@@ -50,6 +50,9 @@ public final class EditBatch {
   /** Is called after each commit, while {@link #collectContestedNames} still includes its edits. */
   public interface CommitListener {
     void onCommit();
+
+    /** Is called when a reading of {@code directory} has not found {@code names}. */
+    void onAbsentNames(Directory directory, Set<FileName> names);
   }
 
   private final Replica replica;
@@ -150,6 +153,11 @@ public final class EditBatch {
 
   public void removeListener(CommitListener listener) {
     listeners.remove(listener);
+  }
+
+  /** Tells the open listings, which may have read {@code names} before they vanished. */
+  public void announceAbsentNames(Directory directory, Set<FileName> names) {
+    listeners.forEach(listener -> listener.onAbsentNames(directory, names));
   }
 
   /** Adds to {@code names} what other listings are writing into {@code directory}. */

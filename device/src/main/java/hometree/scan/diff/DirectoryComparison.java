@@ -58,6 +58,22 @@ final class DirectoryComparison implements EditBatch.CommitListener {
     collectContestedNames();
   }
 
+  @Override
+  public void onAbsentNames(Directory other, Set<FileName> names) {
+    if (other.getCommittedId().equals(directory.findId())) {
+      contestedNames.addAll(names);
+    }
+  }
+
+  /** Keeps a listing that is older than this reading from recording {@code names} for good. */
+  private void contestAbsentNames(Set<FileName> names) {
+    collectContestedNames();
+    names.stream()
+        .filter(contestedNames::contains)
+        .forEach(name -> findings.rechecks.add(new Findings.Recheck(directory, name)));
+    context.batch().announceAbsentNames(directory, names);
+  }
+
   private void collectContestedNames() {
     context.batch().collectContestedNames(directory, contestedNames);
   }
@@ -106,6 +122,7 @@ final class DirectoryComparison implements EditBatch.CommitListener {
   private List<DiskEntry> readEntries(Collection<FileName> names, IgnoreScope scope) {
     KnownEntries records = getKnownEntries();
     List<DiskEntry> entries = new ArrayList<>();
+    Set<FileName> absentNames = new HashSet<>();
     for (FileName name : names) {
       try {
         FileStatus status = context.fileSystem().readStatus(directory.getPath().resolve(name));
@@ -114,6 +131,8 @@ final class DirectoryComparison implements EditBatch.CommitListener {
             && new DiskEntry(directory, name, status).findIgnoreReason(scope) == null) {
           entries.add(new DiskEntry(directory, name, status));
           presentType = status.type();
+        } else {
+          absentNames.add(name);
         }
         if (presentType != RecordType.DIRECTORY) {
           context.report().removeProblem(directory.getPath().resolve(name));
@@ -129,6 +148,9 @@ final class DirectoryComparison implements EditBatch.CommitListener {
           context.reportUnreadable(directory.getPath().resolve(name), e);
         }
       }
+    }
+    if (!absentNames.isEmpty()) {
+      contestAbsentNames(absentNames);
     }
     return entries;
   }

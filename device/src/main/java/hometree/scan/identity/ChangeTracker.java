@@ -7,9 +7,11 @@ import hometree.index.ReplicaSnapshot;
 import hometree.model.Fields;
 import hometree.model.RecordType;
 import hometree.scan.disk.FileName;
+import hometree.scan.disk.VolumePath;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.lang.ref.WeakReference;
+import java.util.Arrays;
 import java.util.Set;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
@@ -65,6 +67,7 @@ final class ChangeTracker {
     boolean examinesCandidates =
         examinedRowCount > 0 && !includesUnchanged && (sources != null || hasDirectoryMember);
     IntPredicate isHosted = createHostedFilter(snapshot, affected::add);
+    RoaringBitmap movedDirectories = new RoaringBitmap();
     LongSet foundKeys = new LongOpenHashSet();
     for (int row = examinedRowCount; row < snapshot.getRowCount(); row++) {
       int entryRow = table.getType(row) == RecordType.PROPERTY ? addProperty(snapshot, row) : row;
@@ -77,6 +80,9 @@ final class ChangeTracker {
         // A request fails if an ancestor of its file was renamed, which gives the file no new row.
         affected.or(membersAwaitingDigest);
         membersAwaitingDigest.clear();
+        if (isMove(table, row)) {
+          movedDirectories.add(table.getRecord(row));
+        }
       }
       if (examinesCandidates && hasDirectoryMember && table.getPreviousRow(entryRow) != NONE) {
         // The directories that the entry has left.
@@ -86,6 +92,9 @@ final class ChangeTracker {
       if (examinesCandidates && isHosted.test(entryRow)) {
         collectSources(context, entryRow, foundKeys, affected);
       }
+    }
+    if (!movedDirectories.isEmpty()) {
+      indexMovedSources(context, movedDirectories);
     }
     boolean includesAll = includesUnchanged || examinedRowCount == 0;
     examinedRowCount = snapshot.getRowCount();
@@ -114,9 +123,31 @@ final class ChangeTracker {
     getSourceIndex(snapshot).addKey(source.size(), snapshot.getTable().getRecord(source.row()));
   }
 
-  /** Makes each changed candidate named {@code name} affect the member {@code record}. */
-  void addFormerName(ReplicaSnapshot snapshot, int record, FileName name) {
-    getSourceIndex(snapshot).addKey(SourceIndex.computeKey(name), record);
+  /** Indexes the member {@code record} by {@code path}, which it has left, and by its last name. */
+  void addFormerPath(ReplicaSnapshot snapshot, int record, VolumePath path) {
+    getSourceIndex(snapshot).addKey(SourceIndex.computeKey(path.getName()), record);
+    getSourceIndex(snapshot).addKey(SourceIndex.computeKey(path), record);
+  }
+
+  /** Indexes the sources below {@code directories} by their new paths. */
+  private void indexMovedSources(MatchContext context, RoaringBitmap directories) {
+    for (int record : indexedSources) {
+      RoaringBitmap ancestors = new RoaringBitmap();
+      VolumeRoles.findVolume(context.snapshot(), record, ancestors::add);
+      Source source =
+          RoaringBitmap.intersects(ancestors, directories)
+              ? Source.findSource(context, record)
+              : null;
+      if (source != null) {
+        getSourceIndex(context.snapshot()).addKey(SourceIndex.computeKey(source.path()), record);
+      }
+    }
+  }
+
+  private static boolean isMove(RecordTable table, int row) {
+    int previousRow = table.getPreviousRow(row);
+    return table.getParentRecord(row) != table.getParentRecord(previousRow)
+        || !Arrays.equals(table.readData(row), table.readData(previousRow));
   }
 
   private SourceIndex getSourceIndex(ReplicaSnapshot snapshot) {

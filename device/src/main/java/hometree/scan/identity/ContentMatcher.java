@@ -4,7 +4,9 @@ import static hometree.index.RecordTable.NONE;
 
 import hometree.index.RecordTable;
 import hometree.model.Body;
+import hometree.model.Fields;
 import hometree.model.Id;
+import hometree.model.RecordKey;
 import hometree.model.RecordType;
 import hometree.model.Revision;
 import hometree.scan.disk.FileName;
@@ -25,8 +27,8 @@ import org.jspecify.annotations.Nullable;
  * with which it shares the strongest evidence, so duplicates that move together stay apart.
  */
 final class ContentMatcher {
-  /** Bounds the work for thousands of annotated duplicates. */
-  private static final int MAX_SOURCES_PER_KEY = 16;
+  /** Bounds the work for thousands of annotated duplicates, which all match one candidate. */
+  private static final int MAX_SOURCES_PER_CANDIDATE = 16;
 
   private final MatchContext context;
   private final long size;
@@ -66,7 +68,10 @@ final class ContentMatcher {
     List<Source> strongest =
         sourcesByIdentity.getOrDefault(context.disks().findIdentity(candidate.getId()), List.of());
     for (Evidence evidence : EnumSet.range(Evidence.CONTENT_NAME_AND_DIRECTORY, Evidence.CONTENT)) {
-      List<Source> sources = listMatchingSources(candidate, digest, evidence);
+      List<Source> sources =
+          listMatchingSources(candidate, digest, evidence).stream()
+              .filter(source -> !MatchVetoes.yieldsToDetachedCopy(context, source, candidate))
+              .toList();
       for (Source source : sources) {
         if (strongest.isEmpty()
             || strongest.stream()
@@ -80,20 +85,20 @@ final class ContentMatcher {
 
   private void indexSource(Source source) {
     VolumePath path = source.path();
-    addBounded(sourcesByNames, List.of(path.getName()), source);
-    addBounded(sourcesByNames, List.of(path.getParent().getName(), path.getName()), source);
+    addSource(sourcesByNames, List.of(path.getName()), source);
+    addSource(sourcesByNames, List.of(path.getParent().getName(), path.getName()), source);
     if (source.identity() != AttachedDisks.UNKNOWN_IDENTITY) {
-      addBounded(sourcesByIdentity, source.identity(), source);
+      addSource(sourcesByIdentity, source.identity(), source);
     }
     if (source.digest() != null) {
-      addBounded(sourcesByDigest, source.digest(), source);
+      addSource(sourcesByDigest, source.digest(), source);
       earliestDigestDeletionMillis = source.deletionMillis();
     }
     // Whole seconds are too coarse to identify a file under another name.
     if (!source.isDigestCurrent()
         && source.modifiedMillis() % 1000 != 0
         && source.modifiedMillis() >= source.deletionMillis() - EntryHistory.MOVE_WINDOW_MILLIS) {
-      addBounded(unhashedSourcesByTime, source.modifiedMillis(), source);
+      addSource(unhashedSourcesByTime, source.modifiedMillis(), source);
     }
   }
 
@@ -133,6 +138,7 @@ final class ContentMatcher {
                   source.history().hasReappeared() && !source.volume().equals(candidate.volume()));
       return Stream.concat(sourcesByDigest.getOrDefault(digest, List.of()).stream(), unhashed)
           .filter(source -> !source.hasCoexistedWith(candidate))
+          .limit(MAX_SOURCES_PER_CANDIDATE)
           .toList();
     }
     Map<Id, Source> sources = new TreeMap<>();
@@ -143,23 +149,29 @@ final class ContentMatcher {
           evidence == Evidence.CONTENT_AND_NAME
               ? List.of(name)
               : List.of(readDirectoryName(body.parent()), name);
-      for (Source source : sourcesByNames.getOrDefault(key, List.of())) {
-        if (hasSameContent(source, candidate, body, digest)) {
-          sources.put(source.id(), source);
-        }
-      }
+      sourcesByNames.getOrDefault(key, List.of()).stream()
+          .filter(source -> hasSameContent(source, candidate, revision, digest))
+          .limit(MAX_SOURCES_PER_CANDIDATE)
+          .forEach(source -> sources.put(source.id(), source));
     }
     return List.copyOf(sources.values());
   }
 
   private boolean hasSameContent(
-      Source source, Candidate candidate, Body body, @Nullable String digest) {
+      Source source, Candidate candidate, Revision revision, @Nullable String digest) {
+    Body body = revision.body();
     boolean hasSameTime = source.hasModifiedMillis(body.modifiedMillis());
     Body current = candidate.getWinner().body();
     boolean isCurrentContent =
         body.size() == current.size() && body.modifiedMillis() == current.modifiedMillis();
     if (source.digest() == null || digest == null || !isCurrentContent) {
-      return body.size() == size && hasSameTime;
+      return body.size() == size
+          && hasSameTime
+          && (isCurrentContent
+              || candidate
+                  .history()
+                  .streamLiveRevisionsSince(computeEarliestMoveMillis(source))
+                  .anyMatch(revision::equals));
     }
     return digest.equals(source.digest())
         ? hasSameTime || !source.hasCoexistedWith(candidate)
@@ -174,10 +186,21 @@ final class ContentMatcher {
         : new FileName(table.readData(row));
   }
 
-  private static <K> void addBounded(Map<K, List<Source>> sourcesByKey, K key, Source source) {
-    List<Source> sources = sourcesByKey.computeIfAbsent(key, _ -> new ArrayList<>(1));
-    if (sources.size() < MAX_SOURCES_PER_KEY) {
-      sources.add(source);
-    }
+  /**
+   * Returns the earliest time at which {@code source} may have been moved. A copy that was
+   * rewritten before it is another file. A retirement may follow the move at any time.
+   */
+  private long computeEarliestMoveMillis(Source source) {
+    Revision digest = context.snapshot().findWinner(new RecordKey(source.id(), Fields.SHA256));
+    long lastReadMillis =
+        digest == null ? Long.MIN_VALUE : Math.min(digest.timestamp(), source.deletionMillis());
+    return context.snapshot().isLive(source.row())
+        ? lastReadMillis
+        : Math.max(
+            lastReadMillis, source.deletionMillis() - DirectoryMatcher.MAX_SCAN_DELAY_MILLIS);
+  }
+
+  private static <K> void addSource(Map<K, List<Source>> sourcesByKey, K key, Source source) {
+    sourcesByKey.computeIfAbsent(key, _ -> new ArrayList<>(1)).add(source);
   }
 }

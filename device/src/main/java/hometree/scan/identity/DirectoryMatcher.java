@@ -25,7 +25,7 @@ import org.roaringbitmap.RoaringBitmap;
 /** Finds the directories that hold most of the sample of a deleted one. */
 final class DirectoryMatcher {
   /** Time for a periodic scan to find the target of a move. */
-  private static final long MAX_SCAN_DELAY_MILLIS = Duration.ofDays(1).toMillis();
+  static final long MAX_SCAN_DELAY_MILLIS = Duration.ofDays(1).toMillis();
 
   private final MatchContext context;
   private final ReplicaSnapshot snapshot;
@@ -106,7 +106,8 @@ final class DirectoryMatcher {
             row != NONE && visitedRows.checkedAdd(row)
                 ? context.findCandidate(row, RecordType.DIRECTORY)
                 : null;
-        if (candidate != null && isCopyOf(source, files, candidate, latestArrivalMillis)) {
+        if (candidate != null
+            && isCopyOf(source, files, candidate, latestArrivalMillis, deletionArrivalMillis)) {
           // People move files out of a directory long after the directory itself was moved.
           boolean isLaterSelection =
               !candidate.getName().equals(source.path().getName())
@@ -173,7 +174,11 @@ final class DirectoryMatcher {
    * latestArrivalMillis}, or from a directory that still exists.
    */
   private boolean isCopyOf(
-      Source source, List<SampledFile> files, Candidate candidate, long latestArrivalMillis) {
+      Source source,
+      List<SampledFile> files,
+      Candidate candidate,
+      long latestArrivalMillis,
+      long deletionArrivalMillis) {
     boolean hasSameName = candidate.getName().equals(source.path().getName());
     int presentCount = 0;
     int sameTimeCount = 0;
@@ -190,7 +195,10 @@ final class DirectoryMatcher {
                 || isMovedFromLiveDirectory(candidate, new FileName(file.names().getFirst()));
         long millis = snapshot.getTable().getModifiedMillis(row);
         recentCount +=
-            hasOnlyMtimesSince(row, source.deletionMillis() - EntryHistory.MOVE_WINDOW_MILLIS)
+            isFirstWrittenBetween(
+                    row,
+                    source.deletionMillis() - EntryHistory.MOVE_WINDOW_MILLIS,
+                    deletionArrivalMillis + EntryHistory.SAVE_WINDOW_MILLIS)
                 ? 1
                 : 0;
         // Under another name only a copy matches, and copying never adds a fraction of a second.
@@ -211,7 +219,8 @@ final class DirectoryMatcher {
     int candidateCount =
         DirectorySample.sampleDirectory(snapshot, candidate.getId()).files().size();
     if (!hasSameTimes) {
-      // A few names and sizes can coincide. A copy that loses the mtimes has recent ones.
+      // A few names and sizes can coincide. A copy that loses the mtimes gets those of the
+      // move, which precede the deletion.
       return presentCount > 1
           && sameTimeCount == 0
           && recentCount == files.size()
@@ -234,8 +243,12 @@ final class DirectoryMatcher {
   }
 
   /** Returns false for a file that existed before {@code startMillis} and was then overwritten. */
-  private boolean hasOnlyMtimesSince(int row, long startMillis) {
-    return EntryHistory.readFrom(snapshot.getTable(), row).listLiveRevisions().stream()
-        .allMatch(revision -> revision.body().modifiedMillis() >= startMillis);
+  private boolean isFirstWrittenBetween(int row, long startMillis, long endMillis) {
+    long earliestMillis =
+        EntryHistory.readFrom(snapshot.getTable(), row).listLiveRevisions().stream()
+            .mapToLong(revision -> revision.body().modifiedMillis())
+            .min()
+            .orElseThrow();
+    return earliestMillis >= startMillis && earliestMillis <= endMillis;
   }
 }

@@ -32,6 +32,7 @@ public final class IdentityMatcher {
   private final Replica replica;
   private final AttachedDisks disks;
   private final DeletionArrivals arrivals;
+  private final PathRefusals refusals;
   private final LongSupplier wallClockMillis;
   private final AtomicBoolean isFullRoundRequested = new AtomicBoolean();
   private final List<Consumer<Transaction>> edits = new ArrayList<>();
@@ -48,6 +49,7 @@ public final class IdentityMatcher {
     this.replica = replica;
     this.disks = disks;
     this.arrivals = new DeletionArrivals(replica.getStore(), this::addEdit);
+    this.refusals = new PathRefusals(replica.getStore(), this::addEdit);
     this.wallClockMillis = wallClockMillis;
   }
 
@@ -117,18 +119,25 @@ public final class IdentityMatcher {
     if (current == null || !current.hasSources()) {
       return null;
     }
-    for (int record : current.findSourceRecords(SourceIndex.computeKey(name, status.size()))) {
+    RoaringBitmap records =
+        current.findSourceRecords(SourceIndex.computeKey(directory.resolve(name)));
+    for (int record : records) {
       MatchContext context = createContext();
       Source source = current.appliesTo(context) ? Source.findSource(context, record) : null;
       if (source != null
           && source.volume().equals(volume)
           && source.path().equals(directory.resolve(name))
           && Edges.findAliasTarget(context.snapshot(), source.id()) == null
-          && ReturnedEntries.isReturnOf(context.snapshot(), source, fileSystem, status)) {
+          && ReturnedEntries.isReturnOf(
+              context.snapshot(),
+              new PathMatcher(context, current, refusals),
+              source,
+              fileSystem,
+              status)) {
         return source.id();
       }
     }
-    for (int record : current.findSourceRecords(SourceIndex.computeKey(name))) {
+    for (int record : records) {
       MatchContext context = createContext();
       Source source = current.appliesTo(context) ? Source.findSource(context, record) : null;
       if (source != null
@@ -147,7 +156,7 @@ public final class IdentityMatcher {
   }
 
   private void matchPaths(MatchContext context, ChangeTracker current, Predicate<Source> isDue) {
-    PathMatcher pathMatcher = new PathMatcher(context, current);
+    PathMatcher pathMatcher = new PathMatcher(context, current, refusals);
     Matches matches = new Matches(context);
     RoaringBitmap postponed = new RoaringBitmap();
     for (int record : pathSources) {

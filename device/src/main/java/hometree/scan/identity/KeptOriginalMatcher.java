@@ -84,7 +84,7 @@ final class KeptOriginalMatcher {
       return;
     }
     FileName name = rename.path().getName();
-    tracker.addFormerName(snapshot, table.getRecord(row), name);
+    tracker.addFormerPath(snapshot, table.getRecord(row), rename.path());
     Id id = table.getRecordId(table.getRecord(row));
     Candidate successor =
         context.findCandidate(

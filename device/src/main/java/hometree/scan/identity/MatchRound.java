@@ -67,8 +67,15 @@ final class MatchRound {
             .forEach(visitedRecords::add);
         if (component.isAnnotated()) {
           component.streamMemberRows().sorted().forEach(this::examineMember);
-          matches.drainEdges(edits);
+        } else if (!component.readAnnotations().isEmpty()) {
+          // The history of the removed values follows a move too.
+          component
+              .streamMemberRows()
+              .sorted()
+              .map(snapshot.getTable()::getRecord)
+              .forEach(this::examineSource);
         }
+        matches.drainEdges(edits);
         // Also without annotations: a device that has not seen their removal writes no sample.
         component.streamMemberRows().sorted().forEach(this::updateSample);
       }
@@ -86,8 +93,12 @@ final class MatchRound {
     }
     if (context.roles().isCandidate(snapshot, row)) {
       updateEvidence(snapshot.getTable().readWinner(row));
-      return;
+    } else {
+      examineSource(record);
     }
+  }
+
+  private void examineSource(int record) {
     Source source = Source.findSource(context, record);
     if (source == null) {
       return;

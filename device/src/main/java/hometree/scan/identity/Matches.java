@@ -87,13 +87,15 @@ final class Matches {
             && !BackupNames.isBackupName(match.source().path().getName().bytes());
     boolean isLastResort =
         isBackup
+            || !component.isAnnotated()
             || match.evidence() == Evidence.LATER_CONTENT
             || component.getMemberCount() >= LARGE_COMPONENT_MEMBERS;
-    return component.isAnnotated()
-        && (!isLastResort
+    return (!isLastResort
             || component
                 .streamMemberRows()
                 .allMatch(
-                    row -> context.roles().findDeletionMillis(context.snapshot(), row) != null));
+                    row -> context.roles().findDeletionMillis(context.snapshot(), row) != null))
+        && !MatchVetoes.isVetoed(
+            context, component, match.source(), match.candidate(), match.evidence());
   }
 }

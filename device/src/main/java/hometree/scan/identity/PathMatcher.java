@@ -8,6 +8,7 @@ import hometree.index.RecordTable;
 import hometree.index.ReplicaSnapshot;
 import hometree.model.Fields;
 import hometree.model.RecordKey;
+import hometree.model.RecordState;
 import hometree.model.RecordType;
 import hometree.model.Revision;
 import hometree.scan.disk.FileName;
@@ -19,6 +20,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the entry that has replaced a source at its path, whatever its content. */
@@ -27,8 +29,10 @@ final class PathMatcher {
   private final ReplicaSnapshot snapshot;
   private final ChildIndex children;
   private final FormerPositions formerPositions;
+  private final PathRefusals refusals;
 
-  PathMatcher(MatchContext context, ChangeTracker tracker) {
+  PathMatcher(MatchContext context, ChangeTracker tracker, PathRefusals refusals) {
+    this.refusals = refusals;
     this.context = context;
     this.snapshot = context.snapshot();
     this.children = new ChildIndex(snapshot);
@@ -48,7 +52,8 @@ final class PathMatcher {
         replacement == null && index >= 0 && row != NONE;
         index--) {
       EntryHistory.BackupRename rename = EntryHistory.readFrom(table, row).findBackupRename();
-      if (rename != null) {
+      if (rename != null
+          && !isAnnotatedAsBackup(source, source.path().getNames().get(index), rename)) {
         List<FileName> names = new ArrayList<>(source.path().getNames());
         names.set(index, rename.originalName());
         replacement = findReplacementAt(source, names, rename.timestampMillis());
@@ -69,8 +74,12 @@ final class PathMatcher {
     }
     if (replacement == null
         || hadSuccessorAtPath(source, replacement)
-        || formerPositions.hasPredecessorSince(replacement, source.getWinnerMillis())
+        || refusals.hasRefusal(source, replacement)
         || Component.of(snapshot, source.id()).hasRejectedEdge()) {
+      return null;
+    }
+    if (formerPositions.hasPredecessorSince(replacement, source.getWinnerMillis())) {
+      refusals.addRefusal(source, replacement);
       return null;
     }
     // The sample of an emptied directory may match where its files went, long before.
@@ -82,6 +91,25 @@ final class PathMatcher {
             || !hasReappeared(source)
         ? replacement
         : null;
+  }
+
+  /** Annotations that were first written under {@code backupName} are not for the former name. */
+  private boolean isAnnotatedAsBackup(
+      Source source, FileName backupName, EntryHistory.BackupRename rename) {
+    RecordState anchors = snapshot.findState(new RecordKey(source.id(), Fields.ANCHOR));
+    return anchors != null
+        && Stream.concat(anchors.leaves().stream(), anchors.history().stream())
+            .allMatch(anchor -> {
+              VolumePath path = Source.parsePath(anchor.body().data());
+              return anchor.timestamp() >= rename.timestampMillis()
+                  && path != null
+                  && path.getNames().contains(backupName);
+            })
+        // Another deleted member may have passed on older annotations.
+        && Component.of(snapshot, source.id())
+            .streamMemberRows()
+            .allMatch(row ->
+                row == source.row() || context.roles().findDeletionMillis(snapshot, row) == null);
   }
 
   /**
@@ -176,8 +204,25 @@ final class PathMatcher {
     return source.type() == RecordType.DIRECTORY
         && (files.isEmpty()
             || files.stream()
-                .map(file -> file.names().stream().map(FileName::new).toList())
-                .anyMatch(names -> children.findDescendant(row, names) != NONE));
+                .anyMatch(file -> {
+                  int fileRow =
+                      children.findDescendant(
+                          row, file.names().stream().map(FileName::new).toList());
+                  RecordTable table = snapshot.getTable();
+                  return fileRow != NONE
+                      && isSampledFile(
+                          source, file, table.getSize(fileRow), table.getModifiedMillis(fileRow));
+                }));
+  }
+
+  /**
+   * Returns whether a file with the path of {@code file} shows that the directory {@code source} is
+   * back. Cameras and scanners reuse names, and once the directory has moved, a size is too little.
+   */
+  boolean isSampledFile(
+      Source source, DirectorySample.SampledFile file, long size, long modifiedMillis) {
+    return size == file.size()
+        && (Source.isSameTime(modifiedMillis, file.modifiedMillis()) || !hasReappeared(source));
   }
 
   /** The sample of an emptied directory retains files that its copy cannot have. */

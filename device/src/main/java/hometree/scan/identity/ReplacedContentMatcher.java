@@ -15,11 +15,14 @@ import hometree.scan.disk.VolumePath;
 import hometree.tree.identity.Anchor;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
 
 /**
  * Finds the files that appeared with the previous content of a member when a scan recorded its
@@ -27,10 +30,17 @@ import org.jspecify.annotations.Nullable;
  * followed by a new file, so both entries share the annotations.
  */
 final class ReplacedContentMatcher {
+  /** The index of fewer files of one size takes more memory than it saves time. */
+  private static final int MIN_CACHED_FILE_COUNT = 64;
+
   private final MatchContext context;
   private final ReplicaSnapshot snapshot;
   private final ChangeTracker tracker;
   private final Matches matches;
+  private final Map<Long, Map<Id, EqualSizeFiles>> filesBySizeAndVolume = new HashMap<>();
+
+  /** The unhashed candidates whose digest this round has requested, or must not request. */
+  private final RoaringBitmap pendingRows = new RoaringBitmap();
 
   ReplacedContentMatcher(MatchContext context, ChangeTracker tracker, Matches matches) {
     this.context = context;
@@ -119,8 +129,19 @@ final class ReplacedContentMatcher {
     long startMillis =
         Math.clamp(saved.modifiedMillis(), savedMillis - MOVE_WINDOW_MILLIS, savedMillis)
             - SAVE_WINDOW_MILLIS;
-    for (int record : tracker.findCandidateRecords(snapshot, source.size())) {
-      Candidate candidate = context.findCandidate(snapshot.findRow(record), RecordType.FILE);
+    RoaringBitmap rows = new RoaringBitmap();
+    getFilesByVolume(source.size())
+        .forEach((volume, files) -> {
+          long windowMillis =
+              volume.equals(source.volume()) ? SAVE_WINDOW_MILLIS : MOVE_WINDOW_MILLIS;
+          rows.or(files.findRows(source, startMillis, savedMillis + windowMillis));
+        });
+    if (RoaringBitmap.intersects(rows, pendingRows)) {
+      tracker.markAwaitingDigest(snapshot.getTable().getRecord(source.row()));
+      rows.andNot(pendingRows);
+    }
+    for (int row : rows) {
+      Candidate candidate = context.findCandidate(row, RecordType.FILE);
       if (candidate != null
           && candidate.row() != source.row()
           // The record of a hard link may not show a write in place yet.
@@ -128,13 +149,34 @@ final class ReplacedContentMatcher {
               .disks()
               .listEntries(context.disks().findIdentity(source.id()))
               .contains(candidate.getId())
-          && candidate.getWinner().body().size() == source.size()
           && candidate
               .history()
               .hasAppearedBetween(startMillis, computeEndMillis(source, candidate))) {
         compareDigests(source, candidate);
       }
     }
+  }
+
+  private Map<Id, EqualSizeFiles> getFilesByVolume(long size) {
+    Map<Id, EqualSizeFiles> filesByVolume = filesBySizeAndVolume.get(size);
+    if (filesByVolume == null) {
+      filesByVolume = new HashMap<>();
+      RoaringBitmap records = tracker.findCandidateRecords(snapshot, size);
+      for (int record : records) {
+        Candidate candidate = context.findCandidate(snapshot.findRow(record), RecordType.FILE);
+        if (candidate != null && candidate.getWinner().body().size() == size) {
+          filesByVolume
+              .computeIfAbsent(candidate.volume(), _ -> new EqualSizeFiles())
+              .addCandidate(
+                  candidate,
+                  context.findDigest(candidate.getId(), candidate.getWinner().contentVersion()));
+        }
+      }
+      if (records.getCardinality() >= MIN_CACHED_FILE_COUNT) {
+        filesBySizeAndVolume.put(size, filesByVolume);
+      }
+    }
+    return filesByVolume;
   }
 
   /** Another volume has its own scanner, which may find the target of a move later. */
@@ -150,10 +192,13 @@ final class ReplacedContentMatcher {
 
   private void compareDigests(Source source, Candidate candidate) {
     String digest = context.findDigest(candidate.getId(), candidate.getWinner().contentVersion());
-    if (digest == null && !context.disks().isPlaceholder(candidate.getId())) {
-      context.disks().requestDigest(candidate.getId());
-      tracker.markAwaitingDigest(snapshot.getTable().getRecord(source.row()));
-    } else if (digest != null && digest.equals(source.digest())) {
+    if (digest == null) {
+      pendingRows.add(candidate.row());
+      if (!context.disks().isPlaceholder(candidate.getId())) {
+        context.disks().requestDigest(candidate.getId());
+        tracker.markAwaitingDigest(snapshot.getTable().getRecord(source.row()));
+      }
+    } else if (digest.equals(source.digest())) {
       matches.addMatch(source, candidate, Matches.Evidence.CONTENT);
     }
   }

@@ -23,13 +23,17 @@ final class ReturnedEntries {
   private ReturnedEntries() {}
 
   static boolean isReturnOf(
-      ReplicaSnapshot snapshot, Source source, VolumeFileSystem fileSystem, FileStatus status) {
+      ReplicaSnapshot snapshot,
+      PathMatcher pathMatcher,
+      Source source,
+      VolumeFileSystem fileSystem,
+      FileStatus status) {
     if (source.type() != status.type() || source.size() != status.size()) {
       return false;
     }
     try {
       return status.isDirectory()
-          ? hasSampledName(snapshot, source, fileSystem)
+          ? hasSampledName(snapshot, pathMatcher, source, fileSystem)
           : source.hasModifiedMillis(status.modifiedMillis())
               || hasDigest(source, fileSystem, status);
     } catch (IOException e) {
@@ -53,7 +57,8 @@ final class ReturnedEntries {
   }
 
   private static boolean hasSampledName(
-      ReplicaSnapshot snapshot, Source source, VolumeFileSystem fileSystem) throws IOException {
+      ReplicaSnapshot snapshot, PathMatcher pathMatcher, Source source, VolumeFileSystem fileSystem)
+      throws IOException {
     for (DirectorySample.SampledFile file :
         DirectorySample.readStored(snapshot, source.id()).files()) {
       List<FileName> names = file.names().stream().map(FileName::new).toList();
@@ -62,7 +67,9 @@ final class ReturnedEntries {
         for (FileName name : names) {
           path = path.resolve(name);
         }
-        if (fileSystem.readStatus(path) != null) {
+        FileStatus status = fileSystem.readStatus(path);
+        if (status != null
+            && pathMatcher.isSampledFile(source, file, status.size(), status.modifiedMillis())) {
           return true;
         }
       }

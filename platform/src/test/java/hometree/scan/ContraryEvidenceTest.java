@@ -1,0 +1,145 @@
+package hometree.scan;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import hometree.model.Body;
+import hometree.model.Fields;
+import hometree.model.Id;
+import hometree.tree.identity.AnnotationWriter;
+import hometree.tree.identity.Component;
+import hometree.tree.identity.Detachment;
+import java.time.Duration;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Entries that look alike, but whose history or annotations tell them apart. */
+class ContraryEvidenceTest extends IdentityTestBase {
+  @BeforeEach
+  void attachVolumes() throws Exception {
+    setRecordAge(Duration.ofMinutes(5));
+    runScript(
+        "mkdir -p a/trip; echo beach > a/trip/photo; echo hotel room > a/trip/second; touch -d 2019-07-01 a/trip/*");
+    addVolumes(laptop, "a", "b");
+  }
+
+  @Test
+  void copyThatWasRewrittenBesideTheOriginalGetsNothing() throws Exception {
+    runAndScan("cp -p a/trip/photo b", "echo rewritten > b/photo");
+    setRecordAge(Duration.ofMinutes(4));
+    addTag(laptop, "a/trip/photo", "kept");
+    runAndScan("true", "rm a/trip/photo");
+
+    assertThat(listTaggedPaths(laptop, "kept")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "mkdir a/trip; echo unrelated > a/trip/photo",
+        "mkdir a/trip; echo dunes > a/trip/photo",
+        "mkdir a/new; echo dunes > a/new/photo; echo motel room > a/new/second"
+      })
+  void newDirectoryGetsNothingFromOneThatHasMoved(String script) throws Exception {
+    addTag(laptop, "a/trip", "kept");
+    runAndScan("cp -a a/trip b; rm -r a/trip");
+    setRecordAge(Duration.ZERO);
+    runAndScan(script);
+
+    assertThat(listTaggedPaths(laptop, "kept")).containsExactly("b/trip");
+  }
+
+  @Test
+  void tagOfBackupDoesNotPassToItsFormerName() throws Exception {
+    runAndScan("mv a/trip a/trip.old", "mkdir a/trip; echo new > a/trip/new");
+    setRecordAge(Duration.ZERO);
+    addTag(laptop, "a/trip.old", "obsolete");
+    runAndScan("rm -r a/trip.old");
+
+    assertThat(listTaggedPaths(laptop, "obsolete")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void hiddenFlagPassesOnlyToALaterCopy(boolean isCopiedLater) throws Exception {
+    runAndScan(isCopiedLater ? "true" : "cp -a a/trip b");
+    setRecordAge(Duration.ofMinutes(4));
+    putValue("a/trip", Fields.HIDDEN, Body.ofText("true"));
+    setRecordAge(Duration.ZERO);
+    runAndScan(isCopiedLater ? "cp -a a/trip b" : "true");
+    laptop.volumes.removeVolume("a");
+    scanAndHash(laptop);
+
+    assertThat(getComponent("b/trip").isAnnotated()).isEqualTo(isCopiedLater);
+  }
+
+  @Test
+  void removalOnDeletedDuplicateLeavesTheValueOfTheKeptFile() throws Exception {
+    runAndScan("cp -p a/trip/photo a");
+    addTag(laptop, "a/trip/photo", "kept");
+    setRecordAge(Duration.ZERO);
+    addTag(laptop, "a/photo", "kept");
+    putValue("a/photo", "tag:kept", AnnotationWriter.REMOVAL);
+    addTag(laptop, "a/photo", "duplicate");
+    runAndScan("true", "rm a/photo");
+
+    assertThat(listTaggedPaths(laptop, "kept")).containsExactly("a/trip/photo");
+  }
+
+  @Test
+  void detachedFileTakesOnlyItsOwnTagToAnotherVolume() throws Exception {
+    runAndScan("cp -p a/trip/photo a");
+    addTag(laptop, "a/photo", "rejected");
+    runAndScan("true", "rm a/photo");
+    Id id = getId(laptop, "a/trip/photo");
+    setRecordAge(Duration.ofMinutes(4));
+    laptop.replica.write(transaction -> {
+      new Detachment(transaction.getSnapshot(), id).writeTo(transaction, Map.of(), null);
+      return id;
+    });
+    addTag(laptop, "a/trip/photo", "own");
+    setRecordAge(Duration.ZERO);
+    runAndScan("cp -p a/trip/photo b", "rm a/trip/photo");
+
+    assertThat(laptop.listTags(getId(laptop, "b/photo"))).containsExactly("own");
+  }
+
+  @Test
+  void historyOfClearedNoteFollowsAMove() throws Exception {
+    putValue("a/trip/photo", Fields.NOTE, Body.ofText("signed"));
+    putValue("a/trip/photo", Fields.NOTE, AnnotationWriter.REMOVAL);
+    var expected = getComponent("a/trip/photo").readAnnotations();
+    runAndScan("cp -p a/trip/photo b; rm a/trip/photo");
+
+    assertThat(getComponent("b/photo").readAnnotations()).isEqualTo(expected);
+  }
+
+  @Test
+  void manyMovedFilesOfOneNameAndSizeKeepTheirOwnTags() throws Exception {
+    runAndScan(
+        "for n in $(seq 10 29); do mkdir -p a/$n/video; echo $n > a/$n/video/title; touch -d 2019-07-$n a/$n/video/title; done");
+    for (int index = 10; index < 30; index++) {
+      addTag(laptop, "a/" + index + "/video/title", "film" + index);
+    }
+    runAndScan("cp -a a/?? b; rm -r a/??");
+
+    for (int index = 10; index < 30; index++) {
+      assertThat(listTaggedPaths(laptop, "film" + index))
+          .containsExactly("b/" + index + "/video/title");
+    }
+  }
+
+  private void putValue(String path, String field, Body body) {
+    Id id = getId(laptop, path);
+    laptop.replica.write(transaction -> {
+      new AnnotationWriter(transaction, id).putValue(field, body);
+      return id;
+    });
+  }
+
+  private Component getComponent(String path) {
+    return Component.of(laptop.replica.getSnapshot(), getId(laptop, path));
+  }
+}
