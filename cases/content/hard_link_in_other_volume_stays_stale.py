@@ -1,13 +1,7 @@
-"""A notified write reaches the tree for every hard link on the device's watched volumes (otherwise the daily scan
-finds it).
+"""A notified write reaches the tree for every hard link on the device's watched volumes.
 
-Cause: ScanContext.recheckHardLinks searches only the baselines of its own volume. --control: both links are in one
-volume.
-
-Found by: the independent test of disks and annotations, on bf24f69.
+`--control` puts both links in one volume.
 """
-
-# Expected failure: 20 s after a write of 2000 bytes
 
 import os
 

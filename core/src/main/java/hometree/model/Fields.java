@@ -80,6 +80,12 @@ public final class Fields {
   /** On a volume: the record's existence retires the volume, whatever its revisions say. */
   public static final String RETIRED = "retired";
 
+  /**
+   * On a volume that was created over another's marker: the ID of the first volume in that chain.
+   * It may be the same disk, or a copy of it.
+   */
+  public static final String ORIGIN = "origin";
+
   /** On a volume, followed by a device ID, so that hosts that have not synced do not conflict. */
   public static final String SCAN_POSITION_PREFIX = "scan_position:";
 

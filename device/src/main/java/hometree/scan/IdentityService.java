@@ -23,6 +23,7 @@ final class IdentityService implements IdentityLookup, AutoCloseable {
 
   private final Replica replica;
   private final BooleanSupplier isRecovering;
+  private final Map<Id, VolumeScanner> scanners;
   private final ScannedDisks disks;
   private final IdentityMatcher matcher;
   private final ScanEnvironment.Scheduler scheduler;
@@ -35,6 +36,7 @@ final class IdentityService implements IdentityLookup, AutoCloseable {
       Map<Id, VolumeScanner> scanners,
       BooleanSupplier isRecovering) {
     this.replica = replica;
+    this.scanners = scanners;
     this.isRecovering = isRecovering;
     disks = new ScannedDisks(replica, scanners);
     matcher = new IdentityMatcher(replica, disks, environment::getWallClockMillis);
@@ -66,6 +68,16 @@ final class IdentityService implements IdentityLookup, AutoCloseable {
   public void requestFullRound() {
     matcher.requestFullRound();
     scheduleRound(DELAY);
+  }
+
+  @Override
+  public void recheckOtherVolumes(Id volume, long identity) {
+    scanners.forEach((otherVolume, scanner) -> {
+      if (!otherVolume.equals(volume)
+          && !scanner.getBaselines().findByIdentity(identity).isEmpty()) {
+        scanner.recheckHardLinks(identity);
+      }
+    });
   }
 
   /** Writes, on the calling thread, the edges that a finished rescan supports. */

@@ -266,6 +266,10 @@ final class VolumeScanner implements ScannedVolume, ScannerLoop.Handler, AutoClo
     return refreshFile(file);
   }
 
+  void recheckHardLinks(long identity) {
+    loop.post(() -> context.recheckHardLinks(identity, Id.NONE));
+  }
+
   @Override
   public void close() {
     loop.close();

@@ -10,7 +10,9 @@ import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** Encodes groups of one snapshot into the maps of {@link CopyGroups}. Not thread-safe. */
 final class GroupWriter {
@@ -99,15 +101,35 @@ final class GroupWriter {
     }
     Long2IntMap indexesByKey = new Long2IntOpenHashMap(indexes.length);
     indexesByKey.defaultReturnValue(NONE);
+    Map<String, Integer> indexesByOrigin = new HashMap<>();
     for (int pass = 0; pass < (hasNetworkMount ? 2 : 1); pass++) {
       for (int index = 0; index < indexes.length; index++) {
         GroupMember member = members.get(index);
         if (member.holder().isActive() && member.fingerprint().isOnNetworkMount() == (pass == 1)) {
-          indexes[index] = registerStorage(member, index, hasNetworkMount, indexesByKey);
+          int sameDiskIndex = registerLineage(members, index, indexesByOrigin);
+          indexes[index] =
+              sameDiskIndex != index
+                  ? indexes[sameDiskIndex]
+                  : registerStorage(member, index, hasNetworkMount, indexesByKey);
         }
       }
     }
     return indexes;
+  }
+
+  /**
+   * Returns the index of an earlier member that may be the one at {@code index} in another volume
+   * of the same disk, or {@code index}. Only inodes can tell that disk from its copy.
+   */
+  private static int registerLineage(
+      List<GroupMember> members, int index, Map<String, Integer> indexesByOrigin) {
+    GroupingContext.Lineage lineage = members.get(index).holder().lineage();
+    if (lineage == null
+        || members.get(index).fingerprint().inodeHash() != Fingerprint.UNKNOWN_INODE) {
+      return index;
+    }
+    Integer first = indexesByOrigin.putIfAbsent(lineage.origin(), index);
+    return first == null || lineage.equals(members.get(first).holder().lineage()) ? index : first;
   }
 
   /** Returns the index of an earlier member with the storage of {@code member}, or its own. */

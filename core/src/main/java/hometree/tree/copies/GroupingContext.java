@@ -3,7 +3,10 @@ package hometree.tree.copies;
 import hometree.codec.ByteWriter;
 import hometree.index.Household;
 import hometree.index.ReplicaSnapshot;
+import hometree.model.Fields;
 import hometree.model.Id;
+import hometree.model.RecordKey;
+import hometree.model.Revision;
 import hometree.model.Sha256;
 import hometree.model.Volume;
 import hometree.tree.identity.AnnotationIndex;
@@ -27,8 +30,12 @@ public final class GroupingContext {
    *
    * @param device the ID of the host, or of the volume if it is portable
    * @param isActive whether the host is not retired
+   * @param lineage null unless another volume may be on the same disk
    */
-  record Holder(Object device, boolean isActive) {}
+  record Holder(Object device, boolean isActive, @Nullable Lineage lineage) {}
+
+  /** One of the volumes that share {@code origin}, a value of {@link Fields#ORIGIN}. */
+  record Lineage(String origin, Id volume) {}
 
   final ReplicaSnapshot snapshot;
   private final UnaryOperator<int[]> findVolumes;
@@ -56,16 +63,33 @@ public final class GroupingContext {
     this.annotations = annotations;
     this.renamedRows = renamedRows;
     Household household = snapshot.getHousehold();
+    Map<String, String> origins = readOrigins(snapshot);
     for (Map.Entry<Id, Volume> entry : household.volumes().entrySet()) {
       Volume volume = entry.getValue();
       if (!household.retiredVolumes().contains(entry.getKey())) {
+        String origin = origins.isEmpty() ? null : origins.get(entry.getKey().toString());
         holdersByVolume.put(
             snapshot.getTable().findRecord(entry.getKey()),
             new Holder(
                 volume.portable() ? entry.getKey() : volume.host(),
-                !household.retiredDevices().contains(volume.host())));
+                !household.retiredDevices().contains(volume.host()),
+                origin == null ? null : new Lineage(origin, entry.getKey())));
       }
     }
+  }
+
+  /** Returns the origins by volume ID. A volume that is another's origin is its own too. */
+  private static Map<String, String> readOrigins(ReplicaSnapshot snapshot) {
+    Map<String, String> origins = new HashMap<>();
+    for (Id volume : snapshot.getHousehold().volumes().keySet()) {
+      Revision property = snapshot.findWinner(new RecordKey(volume, Fields.ORIGIN));
+      if (property != null) {
+        String origin = property.body().decodeText();
+        origins.put(volume.toString(), origin);
+        origins.putIfAbsent(origin, origin);
+      }
+    }
+    return origins;
   }
 
   /** Returns the holder of each of {@code fileRows}, or null if no shown volume has it. */

@@ -12,6 +12,9 @@ public interface IdentityLookup {
   /** Examines every component again: baselines may have changed, or a disk become readable. */
   void requestFullRound();
 
+  /** Has the scanners of all volumes but {@code volume} check their links to an inode. */
+  void recheckOtherVolumes(Id volume, long identity);
+
   /** Returns the deleted, annotated entry whose ID {@code entry} revives, or null. */
   @Nullable Id findReturnedEntry(ScanContext context, DiskEntry entry);
 }

@@ -131,8 +131,15 @@ public record ScanContext(
    */
   public void recheckHardLinks(Id file) {
     Baseline baseline = baselines.find(file);
-    for (Id link :
-        baseline == null ? List.<Id>of() : baselines.findByIdentity(baseline.identity())) {
+    if (baseline != null) {
+      recheckHardLinks(baseline.identity(), file);
+      identities.recheckOtherVolumes(volume, baseline.identity());
+    }
+  }
+
+  /** Queues this volume's outdated links to the inode {@code identity}, except {@code file}. */
+  public void recheckHardLinks(long identity, Id file) {
+    for (Id link : baselines.findByIdentity(identity)) {
       VolumePath path = link.equals(file) ? null : findPath(link);
       Revision winner = path == null ? null : Records.findLiveWinner(getSnapshot(), link);
       FileStatus status = path == null || winner == null ? null : tryReadStatus(path);

@@ -8,11 +8,14 @@ import static java.util.Objects.requireNonNull;
 import hometree.codec.BodyCodec;
 import hometree.index.Household;
 import hometree.index.ReplicaSnapshot;
+import hometree.model.Body;
 import hometree.model.DeviceId;
 import hometree.model.ErrorCode;
+import hometree.model.Fields;
 import hometree.model.HometreeException;
 import hometree.model.Id;
 import hometree.model.RecordKey;
+import hometree.model.Revision;
 import hometree.model.Volume;
 import hometree.replica.Replica;
 import hometree.scan.disk.FileName;
@@ -119,7 +122,7 @@ public final class VolumeRegistrar {
     });
   }
 
-  public Attachment createVolume(Path path, IgnoreOptions options) {
+  public Attachment createVolume(Path path, IgnoreOptions options) throws IOException {
     requireFreeName(Id.NONE);
     if (household.volumes().size() >= MAX_VOLUMES) {
       throw new HometreeException(
@@ -127,6 +130,7 @@ public final class VolumeRegistrar {
           "a household has at most %d volumes, removed ones included: move the files into an existing volume"
               .formatted(MAX_VOLUMES));
     }
+    Body origin = findOrigin();
     DeviceId device = replica.getDeviceId();
     Attachment attachment =
         replica.write(transaction -> {
@@ -134,6 +138,9 @@ public final class VolumeRegistrar {
           transaction.put(
               ScanPosition.createKey(volume, device),
               new ScanPosition(0, root.identity()).encodeBody());
+          if (origin != null) {
+            transaction.put(new RecordKey(volume, Fields.ORIGIN), origin);
+          }
           return new AttachmentRecords(replica)
               .writeAttachment(transaction, new Attachment(volume, path, options));
         });
@@ -153,6 +160,18 @@ public final class VolumeRegistrar {
   private boolean isOwnRoot(Id id, Volume volume) {
     return hasOrHadThisDevicesName(volume.host())
         && isSameRoot(ScanPosition.findLatest(snapshot, id));
+  }
+
+  /**
+   * Returns the value of {@link Fields#ORIGIN} for a new volume, or null if the disk is unmarked.
+   */
+  private @Nullable Body findOrigin() throws IOException {
+    Marker marker = Marker.readFrom(fileSystem);
+    if (marker == null) {
+      return null;
+    }
+    Revision inherited = snapshot.findWinner(new RecordKey(marker.volume(), Fields.ORIGIN));
+    return inherited != null ? inherited.body() : Body.ofText(marker.volume().toString());
   }
 
   private boolean isSameRoot(ScanPosition position) {
