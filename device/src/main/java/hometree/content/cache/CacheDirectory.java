@@ -1,6 +1,7 @@
 package hometree.content.cache;
 
 import hometree.store.DirectorySync;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.FileStore;
@@ -85,12 +86,14 @@ final class CacheDirectory {
     try {
       FileStore other = Files.getFileStore(path);
       FileStore own = Files.getFileStore(directory);
-      // Bind mounts and subvolumes share a block device. Other names, such as tmpfs, are not
+      // Bind mounts and subvolumes name one device file. Other names, such as tmpfs, are not
       // unique.
+      File source = new File(own.name());
       return own.equals(other)
-          || (own.name().startsWith("/dev/")
-              && !own.name().equals("/dev/fuse")
-              && own.name().equals(other.name()));
+          || (own.name().equals(other.name())
+              && own.getTotalSpace() == other.getTotalSpace()
+              && source.isAbsolute()
+              && source.exists());
     } catch (IOException e) {
       return false;
     }
