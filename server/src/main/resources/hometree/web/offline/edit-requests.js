@@ -66,10 +66,13 @@ function describeEntry({ path, size, modified }) {
 /**
  * @param {LocalView} view
  * @param {"link" | "unlink"} action
- * @param {{folder: string, ids: string[]}} links
+ * @param {{folder: string, folder_id?: string, ids: string[]}} links
  */
-async function convertLinks(view, action, { folder, ids }) {
-  const { id: folderId, path } = await view.loadDetails({ path: folder });
+async function convertLinks(view, action, { folder, folder_id: chosenId, ids }) {
+  // Another folder may have taken the path since the person chose it.
+  const { id: folderId, path } = chosenId
+    ? { id: chosenId, path: normalizePath(folder) }
+    : await view.loadDetails({ path: folder });
   const target = { folder: path, folder_id: folderId === path ? undefined : folderId };
   return Promise.all(
     ids.map(async (id) => {
