@@ -122,6 +122,29 @@ class BundleExchangeTest {
   }
 
   @Test
+  void retiredDeviceEncryptsForALaterMemberWhoseBundleItHasRefused() throws IOException {
+    writeMarker(cabin, "unsynced");
+    home.retireDevice("cabin");
+    Node later = household.startMember(home, "later");
+    byte[] fromLater = exportBundle(later, true);
+
+    assertRefused(FORBIDDEN, "not encrypted for this", () -> importBundle(cabin, fromLater));
+    later
+        .getBundleService()
+        .importBundle(new ByteArrayInputStream(exportBundle(cabin, true)), true);
+
+    assertThat(hasMarker(later, "unsynced")).isTrue();
+
+    cabin.retireDevice("home");
+    byte[] afterRetirement = exportBundle(cabin, true);
+    assertRefused(
+        FORBIDDEN,
+        "not encrypted for this",
+        () ->
+            later.getBundleService().importBundle(new ByteArrayInputStream(afterRetirement), true));
+  }
+
+  @Test
   void neverImportsARetirementFromARetiredDevice() throws IOException {
     household.startMember(home, "tablet");
     importBundle(cabin, exportBundle(home, false));

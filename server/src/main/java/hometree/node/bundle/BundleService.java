@@ -24,7 +24,9 @@ import java.io.OutputStream;
 import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -62,6 +64,12 @@ public final class BundleService {
   private final AdmissionChain admissions;
   private final Supplier<Membership> membership;
   private final Lock lock = new ReentrantLock(true);
+
+  /**
+   * By exporter: the header of its last bundle that was not encrypted for this device. A retired
+   * device receives no member records, so it learns the keys of later members only from these.
+   */
+  private final Map<DeviceId, BundleHeader> unreadableHeaders = new ConcurrentHashMap<>();
 
   /** {@code membership} also covers the members whose records have not arrived yet. */
   public BundleService(
@@ -161,12 +169,25 @@ public final class BundleService {
   private List<byte[]> listRecipientKeys(Household records) {
     Membership current = membership.get();
     return Stream.concat(
-            Stream.of(key.getPublicKey()),
+            Stream.concat(Stream.of(key.getPublicKey()), streamUnlistedKeys(current)),
             records.getActiveMembers().stream()
                 .filter(member -> !member.id().equals(replica.getDeviceId()))
                 .filter(member -> !current.retired().contains(member.id()))
                 .map(member -> Base64.getDecoder().decode(member.publicKey())))
         .toList();
+  }
+
+  /** The admission chain proves each key, so the bundle's own signature is not needed. */
+  private Stream<byte[]> streamUnlistedKeys(Membership current) {
+    return unreadableHeaders.values().stream()
+        .filter(header -> {
+          DeviceId anchor =
+              header.admissions().findAnchor(household, header.getExporter(), current);
+          return anchor != null
+              && !anchor.equals(header.getExporter())
+              && !current.retired().contains(anchor);
+        })
+        .map(BundleHeader::exporterKey);
   }
 
   private void requireImportable(BundleHeader header, boolean acceptsRetired) {
@@ -177,6 +198,7 @@ public final class BundleService {
       ExporterPolicy.requireTrustedExporter(header, household, current, getRecords());
     }
     if (!header.encryptedKeys().containsKey(replica.getDeviceId())) {
+      unreadableHeaders.put(header.getExporter(), header);
       throw new HometreeException(
           ErrorCode.FORBIDDEN,
           ("the bundle is not encrypted for this device, which device \"%s\" had retired or not"
