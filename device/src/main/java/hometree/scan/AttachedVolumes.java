@@ -201,13 +201,14 @@ final class AttachedVolumes implements VolumeManager {
     Id id = resolveVolume(volume);
     VolumeScanner scanner = scanners.get(id);
     Volume record = VolumeRegistrar.listActiveVolumes(getHousehold()).get(id);
-    // Removing a second copy of a fixed disk must not retire the volume that another device scans.
+    // Removing a second copy must not retire the volume that another device scans.
     boolean retires =
         record != null
             && (scanner == null
-                || record.portable()
                 || record.host().equals(replica.getDeviceId())
-                || getHousehold().retiredDevices().contains(record.host()));
+                || getHousehold().retiredDevices().contains(record.host())
+                || (record.portable()
+                    && !AttachmentRecords.hasMarker(scanner.getFileSystem(), id)));
     if (retires) {
       VolumeRetirement.retireVolume(replica, id, true);
     }

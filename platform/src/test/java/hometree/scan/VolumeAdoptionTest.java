@@ -114,6 +114,24 @@ class VolumeAdoptionTest extends ScanTestBase {
   }
 
   @Test
+  void removingAnOldCopyOfAPortableVolumeOnlyDetachesIt() throws IOException {
+    writeFile("old", "");
+    laptop.addVolume(disk, "travel", true);
+    laptop.rescan();
+    Path backup = copyDisk("backup");
+    writeFile("new", "");
+    laptop.rescan();
+    TestDevice nas = createSyncedDevice("nas");
+    nas.addVolume(backup, "travel", true);
+    assertThat(nas.rescan().state()).isEqualTo(VolumeStatus.State.OLD_COPY);
+
+    nas.volumes.removeVolume("travel");
+
+    assertThat(nas.replica.getSnapshot().getHousehold().retiredVolumes()).isEmpty();
+    assertThat(nas.volumes.listVolumes()).isEmpty();
+  }
+
+  @Test
   void earlierHostRemovesAndRestoresAPortableVolume() throws IOException {
     Id volume = laptop.addVolume(disk, "travel", true).id();
     TestDevice desktop = createSyncedDevice("desktop");
