@@ -80,7 +80,11 @@ public final class Node implements AutoCloseable {
     var _ = tls.thenAcceptAsync(Tls::warmUp, background);
 
     KeyValueStore store =
-        registerForClose(StoreOpener.openStore(directory, this::updateStoreWarnings));
+        registerForClose(
+            StoreOpener.openStore(
+                directory,
+                () -> Futures.awaitResult(key).getDeviceId(),
+                this::updateStoreWarnings));
     updateStoreWarnings();
 
     Environment environment =

@@ -1,6 +1,8 @@
 package hometree.node;
 
+import hometree.codec.ByteWriter;
 import hometree.codec.MalformedDataException;
+import hometree.model.DeviceId;
 import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
 import hometree.platform.rocksdb.RocksKeyValueStore;
@@ -17,7 +19,9 @@ import hometree.transport.Transport;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,20 +37,21 @@ final class StoreOpener {
   /** The complete result of a salvage, until it has replaced both copies. */
   private static final String SALVAGED_NAME = "store.salvaged";
 
+  /** A restore into the state directory of a new device may leave that device's mirror behind. */
+  private static final byte[] OWNER_KEY = KeySpace.VERSION.startKey().writeByte('o').toByteArray();
+
   private StoreOpener() {}
 
   /** {@code onReplacement} runs whenever one copy is replaced, which changes the warnings. */
-  static KeyValueStore openStore(StateDirectory directory, Runnable onReplacement) {
+  static KeyValueStore openStore(
+      StateDirectory directory, Supplier<DeviceId> owner, Runnable onReplacement) {
     Path storePath = directory.getStorePath();
-    Path mirrorPath = directory.getMirrorPath();
     Path salvaged = directory.getPath().resolve(SALVAGED_NAME);
-    // The primary copy receives each write first, so its values are salvaged last.
-    List<Path> copies = Stream.of(mirrorPath, storePath).filter(Files::exists).toList();
     try {
       StateSync.syncRequiredFiles(directory);
       if (Files.notExists(salvaged)) {
         try {
-          return RocksStoreCopy.openMirroredStore(storePath, mirrorPath, onReplacement);
+          return openCopies(directory, owner, onReplacement);
         } catch (HometreeException e) {
           if (e.getCode() != ErrorCode.DAMAGED_DATA) {
             throw e;
@@ -54,17 +59,17 @@ final class StoreOpener {
           LOG.error("{}", e.getMessage());
         }
         Path replacement = directory.getPath().resolve("store.new");
-        salvageStore(copies, replacement);
+        salvageStore(listCopies(directory), replacement);
         directory.moveFile(replacement, SALVAGED_NAME);
       }
       // A crash between the moves resumes here.
       String damagedName = DAMAGED_PREFIX + System.currentTimeMillis();
-      for (Path copy : copies) {
+      for (Path copy : listCopies(directory)) {
         directory.moveFile(copy, copy.equals(storePath) ? damagedName : damagedName + "-mirror");
       }
       directory.moveFile(salvaged, String.valueOf(storePath.getFileName()));
       LOG.warn("the store was rebuilt; this device answers again once it has synced with a peer");
-      return RocksStoreCopy.openMirroredStore(storePath, mirrorPath, onReplacement);
+      return openCopies(directory, owner, onReplacement);
     } catch (IOException e) {
       throw StateDirectory.createFailure(directory.getPath(), e);
     }
@@ -80,6 +85,35 @@ final class StoreOpener {
     } catch (IOException e) {
       throw StateDirectory.createFailure(directory.getPath(), e);
     }
+  }
+
+  private static KeyValueStore openCopies(
+      StateDirectory directory, Supplier<DeviceId> owner, Runnable onReplacement) {
+    Supplier<byte[]> ownerValue = () -> new ByteWriter().writeDeviceId(owner.get()).toByteArray();
+    KeyValueStore store =
+        RocksStoreCopy.openMirroredStore(
+            directory.getStorePath(),
+            directory.getMirrorPath(),
+            mirror -> {
+              byte[] storedOwner = mirror.get(OWNER_KEY);
+              return storedOwner != null && !Arrays.equals(storedOwner, ownerValue.get());
+            },
+            onReplacement);
+    try {
+      if (!Arrays.equals(store.get(OWNER_KEY), ownerValue.get())) {
+        store.write(List.of(new Mutation(OWNER_KEY, ownerValue.get())), false);
+      }
+    } catch (HometreeException e) {
+      LOG.debug("a later start records the owner of the store: {}", e.getMessage());
+    }
+    return store;
+  }
+
+  /** The primary copy receives each write first, so its values are salvaged last. */
+  private static List<Path> listCopies(StateDirectory directory) {
+    return Stream.of(directory.getMirrorPath(), directory.getStorePath())
+        .filter(Files::exists)
+        .toList();
   }
 
   private static String describeDamage(Path damaged) {

@@ -20,6 +20,7 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
+import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -91,6 +92,26 @@ class DamagedStoreTest {
     assertHoldsChangesAndLocalState(restarted);
   }
 
+  @Test
+  void ignoresTheMirrorOfAnotherDeviceAfterARestore() throws IOException {
+    Node other = household.startFounder("other");
+    // Its mirror has the higher version, as any mirror has against a backup of 0.2.0.
+    IntStream.range(0, 100 * CHANGE_COUNT)
+        .forEach(_ -> other.getReplica().getStore().write(List.of(), false));
+    writeMarker(other, "foreign");
+    other.close();
+    addPinnedVolume();
+    nas.close();
+    Path mirror = household.getHome("nas").resolve("store-mirror");
+    DirectoryTrees.deleteRecursively(mirror);
+    Files.move(household.getHome("other").resolve("store-mirror"), mirror);
+
+    Node restarted = household.startReady("nas");
+
+    assertThat(hasMarker(restarted, "foreign")).isFalse();
+    assertHoldsChangesAndLocalState(restarted);
+  }
+
   private void addPinnedVolume() throws IOException {
     Path volume = Files.createDirectory(household.getHome("photos"));
     nas.getVolumeManager().addVolume(volume, "photos", false, true);
@@ -101,6 +122,20 @@ class DamagedStoreTest {
     assertThat(hasChanges(node, CHANGE_COUNT)).isTrue();
     assertThat(node.getPinManager().getPinCount()).isOne();
     waitUntil("the volume is attached", () -> node.getVolumeManager().listVolumes().size() == 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"store", "store-mirror"})
+  @EnabledOnOs(OS.LINUX)
+  void replacesACopyThatIsDeletedWhileRunning(String copyName) throws IOException {
+    nas.close();
+    Node restarted = household.startReady("nas");
+    Path copy = household.getHome("nas").resolve(copyName);
+    Files.move(copy, household.getHome("removed"));
+
+    restarted.getReplica().getStore().verifyChecksums();
+
+    assertThat(copy.resolve("CURRENT")).exists();
   }
 
   @Test

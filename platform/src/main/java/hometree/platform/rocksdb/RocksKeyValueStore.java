@@ -423,10 +423,15 @@ public final class RocksKeyValueStore implements KeyValueStore {
       // Opening reports a missing CURRENT file as an invalid argument.
       case Corruption, InvalidArgument -> createDamage(String.valueOf(e.getMessage()), e);
       default ->
-          ReadErrors.indicatesDamage(e)
+          ReadErrors.indicatesDamage(e) || isTableMissing(e)
               ? createDamage(String.valueOf(e.getMessage()), e)
               : createStorageFailure(e);
     };
+  }
+
+  /** An open database reports a missing table file as an I/O error, like a full disk. */
+  private static boolean isTableMissing(RocksDBException e) {
+    return String.valueOf(e.getMessage()).contains(".sst: No such file or directory");
   }
 
   private HometreeException createDamage(String detail, @Nullable Exception cause) {

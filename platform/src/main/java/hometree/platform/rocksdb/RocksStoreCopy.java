@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -28,9 +29,15 @@ public final class RocksStoreCopy implements StoreCopy {
 
   private final Path directory;
   private final Path otherDirectory;
+  private final Predicate<KeyValueStore> isForeign;
   private final Runnable onReplacement;
 
-  private RocksStoreCopy(Path directory, Path otherDirectory, Runnable onReplacement) {
+  private RocksStoreCopy(
+      Path directory,
+      Path otherDirectory,
+      Predicate<KeyValueStore> isForeign,
+      Runnable onReplacement) {
+    this.isForeign = isForeign;
     this.directory = directory;
     this.otherDirectory = otherDirectory;
     this.onReplacement = onReplacement;
@@ -39,24 +46,54 @@ public final class RocksStoreCopy implements StoreCopy {
   /**
    * See {@link MirroredKeyValueStore#open}.
    *
+   * @param isForeign whether the store in {@code mirror} is the copy of another primary; it is then
+   *     renamed and never read
    * @param onReplacement runs whenever a damaged copy has become {@link #DAMAGED_COPY_NAME}
    */
-  public static KeyValueStore openMirroredStore(Path primary, Path mirror, Runnable onReplacement) {
+  public static KeyValueStore openMirroredStore(
+      Path primary, Path mirror, Predicate<KeyValueStore> isForeign, Runnable onReplacement) {
     return MirroredKeyValueStore.open(
-        new RocksStoreCopy(primary, mirror, onReplacement),
-        new RocksStoreCopy(mirror, primary, onReplacement));
+        new RocksStoreCopy(primary, mirror, _ -> false, onReplacement),
+        new RocksStoreCopy(mirror, primary, isForeign, onReplacement));
   }
 
   @Override
   public @Nullable KeyValueStore openIfIntact() {
     try {
-      return Files.notExists(directory) ? null : RocksKeyValueStore.open(directory);
+      return Files.notExists(directory) ? null : openUnlessForeign();
     } catch (HometreeException e) {
       if (e.getCode() != ErrorCode.DAMAGED_DATA) {
         throw e;
       }
       LOG.error("{}", e.getMessage());
       return null;
+    }
+  }
+
+  private @Nullable KeyValueStore openUnlessForeign() {
+    KeyValueStore store = RocksKeyValueStore.open(directory);
+    try {
+      if (!isForeign.test(store)) {
+        return store;
+      }
+    } catch (RuntimeException e) {
+      store.close();
+      throw e;
+    }
+    store.close();
+    Path abandoned =
+        directory.resolveSibling(
+            directory.getFileName() + ".abandoned-" + System.currentTimeMillis());
+    LOG.warn("{} belongs to another device; moving it to {}", directory, abandoned);
+    try {
+      Files.move(directory, abandoned, ATOMIC_MOVE);
+      return null;
+    } catch (IOException e) {
+      throw new HometreeException(
+          ErrorCode.STORAGE_FAILURE,
+          "%s belongs to another device and cannot be renamed (%s): move it away"
+              .formatted(directory, e.getMessage()),
+          e);
     }
   }
 

@@ -167,7 +167,10 @@ class StoreDamageSweepTest {
 
   private KeyValueStore openStore(Path home) {
     return RocksStoreCopy.openMirroredStore(
-        home.resolve("store"), home.resolve("store-mirror"), replacementCount::incrementAndGet);
+        home.resolve("store"),
+        home.resolve("store-mirror"),
+        _ -> false,
+        replacementCount::incrementAndGet);
   }
 
   /** Two consecutive writes span blocks of the log. */
