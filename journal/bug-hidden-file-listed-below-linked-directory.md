@@ -6,5 +6,5 @@
 - **Fix.** A `Location.OfRow` records whether its listings omit hidden entries, and `Listing.createChild` decides that once for listings and scopes. A directory that is hidden itself is in a folder only
   because the rule has a `hidden:` term, so it omits nothing. `ScopedView` also cuts every listing down to the scope, because a second grant can make the directory reachable at its canonical path.
 - **Cost.** While anything is hidden, listing a linked directory tests each of its entries.
-- **Not changed.** `du` of an album counts the hidden files of a linked directory, and a ZIP of a directory that is selected by its ID is that of its canonical path. Neither reaches past a phone's scope.
+- **Later.** [`du` and ZIP selections](bug-hidden-file-in-album-usage-and-selection.md) had the same mistake.
 - **Tests.** `ScopeTest.linkedDirectoryOmitsHiddenDescendants` and `grantedDirectoryKeepsItsHiddenEntriesBelowALinkedOne`.

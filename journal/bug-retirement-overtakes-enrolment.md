@@ -13,3 +13,5 @@
 **Cost.** None measured.
 
 **Test.** `UnknownMemberTest.admittedDeviceStaysTrustedIfItDeliversItsInvitersRetirement`.
+
+**Review.** The later `RetirementNotice` keeps the same devices trusted, and the test passes with it alone. `DeviceRegistry.listRetirementSources` stays for a peer that learns of a retirement while connected: it announces the record before it sends the notice. No test forces that order.

@@ -4,12 +4,14 @@ import hometree.model.RecordType;
 import hometree.tree.listing.CanonicalPaths;
 import hometree.tree.listing.Contents;
 import hometree.tree.listing.Listing;
+import hometree.tree.listing.Location;
 import hometree.tree.listing.Navigator;
 import hometree.tree.listing.TreeState;
 import hometree.tree.order.Bitmaps;
 import hometree.tree.view.EntryFactory;
 import java.util.List;
 import java.util.function.IntConsumer;
+import java.util.function.IntPredicate;
 import org.roaringbitmap.RoaringBitmap;
 
 /** The tree of one snapshot as unsorted rows, for reports that visit millions of files. */
@@ -19,8 +21,9 @@ public final class RowAccess {
    *
    * @param subfolders the children that are not disk entries
    * @param rows the disk entries; must not be modified
+   * @param omitsHidden whether the listings below a given one of {@code rows} omit hidden entries
    */
-  public record Children(List<Entry> subfolders, RoaringBitmap rows) {}
+  public record Children(List<Entry> subfolders, RoaringBitmap rows, IntPredicate omitsHidden) {}
 
   private final TreeState state;
 
@@ -31,14 +34,21 @@ public final class RowAccess {
   /** Returns the children of {@code path}; a file has none. */
   public Children getChildren(String path) {
     Navigator navigator = new Navigator(state, false);
-    Contents contents = navigator.findContents(navigator.resolvePath(path));
+    Location location = navigator.resolvePath(path);
+    Contents contents = navigator.findContents(location);
     if (contents == null) {
-      return new Children(List.of(), Bitmaps.EMPTY);
+      return new Children(List.of(), Bitmaps.EMPTY, _ -> false);
     }
     Listing listing = contents.listing();
     return new Children(
         contents.subfolders().stream().map(new EntryFactory(state)::createEntry).toList(),
-        listing == null ? Bitmaps.EMPTY : listing.rows);
+        listing == null ? Bitmaps.EMPTY : listing.rows,
+        row -> listing != null && listing.createChild(location, "", row).omitsHidden());
+  }
+
+  /** Returns whether the own {@code hidden} attribute of {@code row} is true. */
+  public boolean hasHiddenAttribute(int row) {
+    return state.annotations.getHiddenRecords().contains(state.table.getRecord(row));
   }
 
   /** Visits the rows that the directory {@code row} shows; none if it is not a directory. */

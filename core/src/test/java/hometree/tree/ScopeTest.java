@@ -9,6 +9,7 @@ import hometree.model.Id;
 import hometree.model.RecordKey;
 import hometree.model.RecordType;
 import hometree.tree.identity.Side;
+import hometree.tree.report.DiskUsage;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -107,6 +108,27 @@ class ScopeTest extends TreeFixture {
 
     editor.detachEntry(resolveId("/Holiday"), Map.of(), Side.ENTRY);
     assertThat(openScopedView("/Kids").resolveId(beach.toString()).name()).isEqualTo("beach.jpg");
+  }
+
+  @Test
+  void linkingADirectoryAgainGrantsItAfterItInheritedTheLink() {
+    Id linked = create(createBody(RecordType.DIRECTORY, volume, "School"));
+    editor.createFolder("/Kids", "", List.of());
+    editor.addLinks("/Kids", List.of(linked));
+    connectEntries(linked, resolveId("/Holiday"));
+    put(RecordKey.ofEntity(linked), Body.ofTombstone(RecordType.DIRECTORY));
+    assertThat(openScopedView("/Kids").iterate("/Kids", 0)).isExhausted();
+
+    editor.addLinks("/Kids", List.of(resolveId("/Holiday")));
+
+    assertThat(openScopedView("/Kids").find("/Kids/Holiday/day/beach.jpg")).isNotNull();
+  }
+
+  @Test
+  void diskUsageOfAnAlbumOmitsHiddenDescendants() {
+    assertThat(Stream.of("/Album", "/Album/Holiday", MEDIA + "/Holiday"))
+        .map(path -> DiskUsage.measurePath(tree.getView(), path, 10).total().fileCount())
+        .containsExactly(1L, 1L, 3L);
   }
 
   @Test

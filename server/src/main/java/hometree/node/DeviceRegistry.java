@@ -114,7 +114,8 @@ final class DeviceRegistry {
   /**
    * Returns the admitted devices that held the new retirements of {@code snapshot} before this
    * device. A retirement must not end their admission: they may be the only source of their own
-   * member records.
+   * member records. {@link #applyRetirements} usually comes first, but a connected peer announces a
+   * new record before it sends its notice.
    */
   private List<DeviceId> listRetirementSources(ReplicaSnapshot snapshot) {
     Set<DeviceId> admitted = transport.getAdmittedDevices();

@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.zip.ZipEntry;
@@ -126,6 +127,28 @@ class BrowsingApiTest {
   }
 
   @Test
+  void directorySelectedInAnAlbumOmitsItsHiddenFiles() throws IOException {
+    client.sendJson("PUT", "/v1/folders?path=/Linked", "{'rule':''}").requireJson();
+    String ids = "'ids':['%s']".formatted(getId("m"));
+    client.sendJson("POST", "/v1/folders/link", "{'folder':'/Linked'," + ids + "}").requireJson();
+    setHidden("m/A.txt", true);
+
+    for (String parent : List.of("/Linked", VOLUME)) {
+      String token =
+          client
+              .sendJson(
+                  "POST", "/v1/archive/selections", "{%s,'parent':'%s'}".formatted(ids, parent))
+              .requireJson()
+              .path("selection")
+              .asText();
+      assertThat(readArchive(client.get("/v1/archive?selection=" + token)).containsKey("m/A.txt"))
+          .as(parent)
+          .isEqualTo(parent.equals(VOLUME));
+    }
+    setHidden("m/A.txt", false);
+  }
+
+  @Test
   void anUnavailableFileFailsTheArchiveOrIsNamedInIt() throws IOException {
     try (TestDevice phone = device.enrolDevice(directory.resolve(".phone"), "phone")) {
       TestClient phoneClient =
@@ -175,5 +198,10 @@ class BrowsingApiTest {
       }
     }
     return members;
+  }
+
+  private static void setHidden(String name, boolean isHidden) {
+    String body = "{'edits':[{'id':'%s','set':{'hidden':%b}}]}".formatted(getId(name), isHidden);
+    client.sendJson("POST", "/v1/edits", body).requireJson();
   }
 }

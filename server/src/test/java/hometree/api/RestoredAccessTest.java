@@ -1,8 +1,10 @@
 package hometree.api;
 
+import static hometree.testing.KnownIssues.expectFailure;
 import static hometree.testing.Waiting.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import hometree.model.Fields;
 import hometree.model.RecordKey;
 import hometree.node.Node;
@@ -55,6 +57,17 @@ class RestoredAccessTest extends PairedClientFixture {
     owner.sendJson("PUT", "/v1/lan", "{'listen':'127.0.0.1:0'}").requireJson();
     restartDevice();
     assertThat(owner.get("/v1/lan").requireJson().path("urls")).isNotEmpty();
+  }
+
+  @Test
+  void listenerThatWasEnabledAgainStaysOnAfterARestore() throws IOException {
+    restoreBackupAfter(() -> {
+      owner.send("DELETE", "/v1/lan", "").requireJson();
+      owner.sendJson("PUT", "/v1/lan", "{'listen':'127.0.0.1:0'}").requireJson();
+    });
+
+    JsonNode urls = owner.get("/v1/lan").requireJson().path("urls");
+    expectFailure("not to be empty", () -> assertThat(urls).isNotEmpty());
   }
 
   @Test

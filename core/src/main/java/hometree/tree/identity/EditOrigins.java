@@ -11,7 +11,7 @@ import hometree.replica.Transaction;
 import java.util.stream.Stream;
 
 /** Reads and writes the member on which a person made an edit. */
-final class EditOrigins {
+public final class EditOrigins {
   /**
    * Followed by the field of an annotation of the same subject: its revision {@link
    * Body#contentVersion} is an edit of {@link Body#parent}.
@@ -21,7 +21,7 @@ final class EditOrigins {
   private EditOrigins() {}
 
   /** Returns the origin of {@code revision}, or its subject if {@code component} has no other. */
-  static Id findOrigin(ReplicaSnapshot snapshot, Component component, Revision revision) {
+  public static Id findOrigin(ReplicaSnapshot snapshot, Component component, Revision revision) {
     RecordState origins = snapshot.findState(createKey(revision.key()));
     return Stream.ofNullable(origins)
         .flatMap(state -> Stream.concat(state.leaves().stream(), state.history().stream()))

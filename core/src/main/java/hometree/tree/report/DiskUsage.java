@@ -55,6 +55,7 @@ public record DiskUsage(Total total, int childCount, List<Child> children) {
       long[] sums = new long[2];
       RoaringBitmap sharedRows = new RoaringBitmap();
       walker.visitRow(
+          children,
           row,
           file -> {
             if (groups.findStorageRow(file) == NONE || sharedRows.checkedAdd(file)) {
@@ -108,13 +109,18 @@ public record DiskUsage(Total total, int childCount, List<Child> children) {
     void visitPath(String path, IntConsumer action) {
       RowAccess.Children children = access.getChildren(path);
       children.subfolders().forEach(child -> visitPath(path + "/" + child.name(), action));
-      children.rows().forEach((int row) -> visitRow(row, action));
+      children.rows().forEach((int row) -> visitRow(children, row, action));
     }
 
-    void visitRow(int row, IntConsumer action) {
+    void visitRow(RowAccess.Children siblings, int row, IntConsumer action) {
+      boolean omitsHidden =
+          table.getType(row) == RecordType.DIRECTORY && siblings.omitsHidden().test(row);
       IntArrayList pending = new IntArrayList();
       IntConsumer visitor =
           child -> {
+            if (omitsHidden && access.hasHiddenAttribute(child)) {
+              return;
+            }
             if (table.getType(child) == RecordType.FILE) {
               int storageRow = groups.findStorageRow(child);
               action.accept(storageRow == NONE ? child : storageRow);

@@ -5,6 +5,7 @@ import hometree.model.Fields;
 import hometree.model.Id;
 import hometree.tree.RowAccess;
 import hometree.tree.identity.Component;
+import hometree.tree.identity.EditOrigins;
 import hometree.tree.listing.CanonicalPaths;
 import hometree.tree.listing.Contents;
 import hometree.tree.listing.Listing;
@@ -138,7 +139,10 @@ final class Scope {
     Component component = Component.ofRecord(state.snapshot, record);
     return folders.stream()
         .mapToInt(folder -> component.findValueRow(Fields.LINK_PREFIX + folder.id()))
-        .anyMatch(link -> link != RecordTable.NONE && state.table.getParentRecord(link) != record);
+        .filter(link -> link != RecordTable.NONE)
+        .mapToObj(
+            link -> EditOrigins.findOrigin(state.snapshot, component, state.table.readWinner(link)))
+        .anyMatch(origin -> !origin.equals(state.table.getRecordId(record)));
   }
 
   private void addDescendants(Location.OfRow top) {

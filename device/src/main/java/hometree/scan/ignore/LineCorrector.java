@@ -31,6 +31,10 @@ public record LineCorrector(
   private static final Pattern MOUNT_PREFIX =
       Pattern.compile(
           "(?i)([a-z]:|/(mnt|srv|Volumes|volume\\d+|(Devices|(run/)?media)/[^/*]+)/[^/*]+)/");
+
+  /** Unix roots such as "/share" are lowercase; "/Old laptop/" starts an anchored pattern. */
+  private static final Pattern ROOT_PREFIX = Pattern.compile("/[a-z][a-z0-9_-]*/");
+
   private static final Pattern WINDOWS_SEPARATOR =
       Pattern.compile("(?U)\\\\(?=[\\w.]|$)|(?<=\\w{3})\\\\(?=\\*)");
   private static final Pattern BRACES = Pattern.compile("([^{]*)\\{([^{},]*,[^{}]*)}(.*)");
@@ -151,7 +155,7 @@ public record LineCorrector(
       return List.of("/" + text.substring(home.end()));
     }
     int ownIndex = foldedNames.subList(0, names.size() - 1).indexOf(directoryNames.getLast());
-    if ((isAbsolute || text.startsWith("/")) ? ownIndex >= 0 : ownIndex == 0) {
+    if ((isAbsolute || ROOT_PREFIX.matcher(text).lookingAt()) ? ownIndex >= 0 : ownIndex == 0) {
       return List.of(joinSuffix(names, ownIndex + 1));
     }
     List<String> suffixes = new ArrayList<>();

@@ -1,5 +1,6 @@
 package hometree.scan.ignore;
 
+import static hometree.testing.KnownIssues.expectFailure;
 import static hometree.testing.Waiting.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -367,5 +368,22 @@ class IgnoreRulesTest extends ScanTestBase {
 
     assertThat(attachFiles("Private/diary", "media/film").warnings()).hasSize(1);
     assertThat(laptop.listEntries()).containsKey("media/film").doesNotContainKey("Private");
+  }
+
+  @Test
+  void anchoredPatternOfADeletedCopyDoesNotIgnoreTheOriginal() throws IOException {
+    writeFile("Photos/.hometreeignore", "/Old laptop/Photos/2019");
+
+    assertThat(attachFiles("Photos/2019/beach").warnings()).isEmpty();
+    assertThat(laptop.listEntries()).containsKey("Photos/2019/beach");
+  }
+
+  @Test
+  void absolutePathFromAnUnconventionalMountPointStillApplies() throws IOException {
+    writeFile(".hometreeignore", "/data/Private");
+    attachFiles("Private/diary");
+
+    expectFailure(
+        "not to contain key", () -> assertThat(laptop.listEntries()).doesNotContainKey("Private"));
   }
 }

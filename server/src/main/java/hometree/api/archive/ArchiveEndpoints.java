@@ -5,6 +5,7 @@ import hometree.http.ContentSender;
 import hometree.http.Endpoints;
 import hometree.http.Exchange;
 import hometree.http.Json;
+import hometree.http.JsonObject;
 import hometree.http.Query;
 import hometree.http.Route;
 import hometree.model.ErrorCode;
@@ -19,8 +20,10 @@ import hometree.tree.PageRequest;
 import hometree.tree.SortKey;
 import hometree.tree.TreeEditor;
 import hometree.tree.TreeReader;
+import hometree.tree.name.TreePaths;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,9 +34,13 @@ import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.eclipse.jetty.http.HttpStatus;
+import org.jspecify.annotations.Nullable;
 
 /** Describes and sends the archive of a folder, of a rule's matches or of selected entries. */
 public final class ArchiveEndpoints implements Endpoints {
+  /** The entries {@code ids}, as the listing of the path {@code parent} shows them. */
+  private record Selection(List<String> ids, @Nullable String parent) {}
+
   private static final int MAX_SELECTION_COUNT = 8;
   private static final String DEFAULT_NAME = "hometree";
 
@@ -43,10 +50,8 @@ public final class ArchiveEndpoints implements Endpoints {
   private final BytePool archivePool =
       new BytePool(ResourceBudget.PROCESS.getShareBytes(HeapShare.JOBS) / 2);
 
-  /**
-   * Entry IDs by token, oldest first. A browser downloads by URL, which is too short for the IDs.
-   */
-  private final SequencedMap<String, List<String>> selections = new LinkedHashMap<>();
+  /** By token, oldest first. A browser downloads by URL, which is too short for the IDs. */
+  private final SequencedMap<String, Selection> selections = new LinkedHashMap<>();
 
   public ArchiveEndpoints(Node node) {
     this.node = node;
@@ -64,14 +69,15 @@ public final class ArchiveEndpoints implements Endpoints {
 
   private void createSelection(Exchange exchange) throws IOException {
     TreeReader view = exchange.openTree(node.getTree());
+    JsonObject request = exchange.readJson("ids", "parent");
     List<String> ids =
-        exchange.readJson("ids").requireStrings("ids", TreeEditor.MAX_EDITS).stream()
+        request.requireStrings("ids", TreeEditor.MAX_EDITS).stream()
             .map(id -> view.resolveId(id).id())
             .distinct()
             .toList();
     String token = UUID.randomUUID().toString();
     synchronized (selections) {
-      selections.put(token, ids);
+      selections.put(token, new Selection(ids, request.findString("parent")));
       if (selections.size() > MAX_SELECTION_COUNT) {
         selections.pollFirstEntry();
       }
@@ -141,8 +147,27 @@ public final class ArchiveEndpoints implements Endpoints {
         request = request.withCursor(page.nextCursor());
       } while (request.cursor() != null);
     } else {
-      getSelection(query.requireString("selection"))
-          .forEach(id -> addAtCanonicalPath(plan, view.resolveId(id)));
+      addSelection(plan, view, getSelection(query.requireString("selection")));
+    }
+  }
+
+  /** Below an album, a directory omits the hidden entries that it has at its canonical path. */
+  private static void addSelection(ArchivePlan plan, TreeReader view, Selection selection) {
+    Map<String, String> directoryPaths = new HashMap<>();
+    String parent = selection.parent();
+    if (parent != null
+        && selection.ids().stream().map(view::resolveId).anyMatch(Entry::isDirectory)) {
+      view.iterate(parent, 0)
+          .forEachRemaining(entry -> {
+            if (entry.isDirectory()) {
+              directoryPaths.put(entry.id(), TreePaths.joinPath(parent, entry.name()));
+            }
+          });
+    }
+    for (String id : selection.ids()) {
+      Entry entry = view.resolveId(id);
+      plan.addSubtree(
+          directoryPaths.getOrDefault(entry.id(), Objects.requireNonNull(entry.path())), entry);
     }
   }
 
@@ -150,15 +175,15 @@ public final class ArchiveEndpoints implements Endpoints {
     plan.addSubtree(Objects.requireNonNull(entry.path()), entry);
   }
 
-  private List<String> getSelection(String token) {
+  private Selection getSelection(String token) {
     synchronized (selections) {
-      List<String> ids = selections.get(token);
-      if (ids == null) {
+      Selection selection = selections.get(token);
+      if (selection == null) {
         throw new HometreeException(
             ErrorCode.NOT_FOUND,
             "selection \"" + token + "\" has expired: start the download again");
       }
-      return ids;
+      return selection;
     }
   }
 
