@@ -7,8 +7,6 @@ Pass.advance calls ReplacementResolver.resolveReplacements before the listing ha
 Found by: the independent test of disks and annotations, on bf24f69.
 """
 
-# Expected failure: unrelated files have one
-
 import random
 
 from disk_support import IS_CONTROL, run_case, start_household

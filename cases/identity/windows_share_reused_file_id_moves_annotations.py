@@ -9,8 +9,6 @@ HOMETREE_WINDOWS_PACKAGES must be set (see .ci/run).
 Found by: the independent test of outside specifications, on bf24f69.
 """
 
-# Expected failure: the tag of the deleted trip/beach.jpg is on the unrelated
-
 import contextlib
 import json
 import os

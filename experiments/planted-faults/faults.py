@@ -146,10 +146,11 @@ REFUSAL_FAULTS = {
 
 DISK_FAULTS = {
     "scan-unmarked-root": create_test_fault(
-        "scan/volume/VolumeGuard.java", "!isRecognisedWithoutMarker(snapshot, latest, root)", "false",
+        "scan/volume/VolumeGuard.java", "!isRecognisedWithoutMarker(snapshot, latest, root, marker)", "false",
         "AvailabilityTest"),
     "scan-empty-mount-point": create_test_fault(
-        "scan/diff/EntryRecorder.java", "!isAvailable(entry, id, baseline)", "false", "AvailabilityTest"),
+        "scan/diff/EntryRecorder.java", "!MountPoints.checkDirectory(context, entry, id, acceptsDisk)", "false",
+        "AvailabilityTest"),
     "hide-unreadable-directory": create_test_fault(
         "scan/diff/Pass.java", "context.reportUnreadable(comparison.directory.getPath(), failure);", "",
         "AvailabilityTest"),

@@ -57,6 +57,7 @@ class MountsTest extends ScanTestBase {
         "poolWithHiddenBranchesIsGuarded",
         "bindMountOfPoolWithHiddenBranchesIsGuarded",
         "reinstalledDeviceKnowsPoolBranches",
+        "renamedPoolDirectoryKeepsItsId",
         "lookupFailureOnBranchDeletesNothing",
         "poolSharesTheStorageOfItsBranch"
       })
@@ -241,6 +242,18 @@ class MountsTest extends ScanTestBase {
     assertThat(reinstalled.listIds()).isEqualTo(laptop.listIds());
     reinstalled.volumes.acceptVolume("disk");
     assertMatchesDisk(reinstalled);
+  }
+
+  void renamedPoolDirectoryKeepsItsId() throws Exception {
+    mountPool("", createDrive("drive", "Import/day/photo").toString());
+    attachFiles();
+    List<Id> expectedIds = List.copyOf(laptop.listIds().values());
+
+    moveEntry("Import", "Italy");
+    laptop.rescan();
+
+    assertMatchesDisk(laptop);
+    assertThat(laptop.listIds().values()).containsExactlyElementsOf(expectedIds);
   }
 
   void lookupFailureOnBranchDeletesNothing() throws Exception {

@@ -62,6 +62,24 @@ class MultipleHostsTest extends ScanTestBase {
   }
 
   @Test
+  void lateScanOfReadOnlyHostIsReconciled() throws IOException {
+    writeFile("kept", "");
+    laptop.addVolume(disk, "drive", true);
+    TestDevice reader = createSyncedDevice("reader");
+    reader.faults.isReadOnly = true;
+    Path copy = copyDisk("on-reader");
+    Files.writeString(copy.resolve("deleted"), "");
+    reader.addVolume(copy, "drive", true);
+    reader.close();
+    assertThat(reader.listEntries()).containsKey("deleted");
+    laptop.rescan();
+
+    laptop.receiveFrom(reader);
+
+    waitUntil("the entry is deleted", () -> laptop.findEntry("deleted") == null);
+  }
+
+  @Test
   void driveAtAnotherPathKeepsItsRecords() throws IOException {
     Id volume = attachFiles("a/one").id();
     Map<String, Revision> before = laptop.listEntries();

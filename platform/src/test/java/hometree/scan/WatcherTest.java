@@ -74,6 +74,26 @@ class WatcherTest extends ScanTestBase {
   }
 
   @Test
+  void deletedChainOfDirectoriesTakesLinearWork() throws IOException {
+    int depth = 200;
+    laptop.faults.reportsWatched = true;
+    attachFiles("d/".repeat(depth) + "file");
+    deleteTree(disk.resolve("d"));
+    AtomicInteger lookupCount = new AtomicInteger();
+    laptop.faults.beforeReadingStatus = path -> lookupCount.addAndGet(path.isRoot() ? 0 : 1);
+    laptop.faults.queuedNotifications.add(listener -> {
+      for (int level = 1; level <= depth; level++) {
+        listener.onEntryChanged(VolumePath.parse("d/".repeat(level)));
+      }
+    });
+
+    laptop.faults.listener.onEntryChanged(VolumePath.parse("d"));
+
+    waitUntil("the chain is deleted", () -> laptop.findEntry("d") == null);
+    assertThat(lookupCount.get()).isLessThan(10 * depth);
+  }
+
+  @Test
   void saveDoesNotWaitForFirstCrawl() throws IOException {
     writeFile("slow/deep/old", "");
     CompletableFuture<Boolean> blocked = new CompletableFuture<>();

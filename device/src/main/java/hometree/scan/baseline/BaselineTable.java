@@ -34,7 +34,7 @@ public final class BaselineTable {
   private static final int NEW_STREAM = 0x40;
 
   /** Bounds the work for a file that has thousands of hard links. */
-  private static final int MAX_IDENTITY_MATCHES = 16;
+  public static final int MAX_IDENTITY_MATCHES = 16;
 
   /** About 1.5 MB in the store. */
   private static final int MIN_RETAINED_DELETIONS = 65_536;

@@ -23,12 +23,19 @@ final class EntryMatcher {
   private final Findings findings;
   private final EntryRecorder recorder;
   private final MoveDetector moves;
+  private final UnindexedLinks links;
 
-  EntryMatcher(ScanContext context, Findings findings, EntryRecorder recorder, MoveDetector moves) {
+  EntryMatcher(
+      ScanContext context,
+      Findings findings,
+      EntryRecorder recorder,
+      MoveDetector moves,
+      UnindexedLinks links) {
     this.context = context;
     this.findings = findings;
     this.recorder = recorder;
     this.moves = moves;
+    this.links = links;
   }
 
   /** Handles an entry whose directory has a record with its name and type in {@code row}. */
@@ -60,9 +67,12 @@ final class EntryMatcher {
 
   /** Handles an entry whose name none of {@code siblings} has. */
   void matchUnknownName(DiskEntry entry, KnownEntries siblings) {
-    List<Id> candidates = context.baselines().findByIdentity(entry.status().identity());
+    List<Id> candidates = links.findByIdentity(entry.status().identity());
     if (candidates.isEmpty()) {
       matchUnknownInode(entry, siblings);
+      return;
+    }
+    if (links.tryDeferEntry(entry, candidates.size())) {
       return;
     }
     if (candidates.stream().anyMatch(context.batch()::isPending)) {
@@ -83,6 +93,7 @@ final class EntryMatcher {
       recheckStaleLinks(entry);
       matchUnknownInode(entry, siblings);
     } else if (!reclaimFromBackup(entry, siblings, source)) {
+      links.removeMissingId(current.identity(), source.key().subject());
       recorder.recordEntry(new DiskEntry(entry.directory(), entry.name(), current), source, true);
     }
   }
@@ -99,6 +110,11 @@ final class EntryMatcher {
 
   private void matchUnknownInode(DiskEntry entry, KnownEntries siblings) {
     if (reclaimFromBackup(entry, siblings, null)) {
+      return;
+    }
+    Revision source = moves.findSourceInPool(entry);
+    if (source != null) {
+      recorder.recordEntry(entry, source, true);
       return;
     }
     Id returned = context.identities().findReturnedEntry(context, entry);

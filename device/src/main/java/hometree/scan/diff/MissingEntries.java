@@ -113,7 +113,7 @@ final class MissingEntries {
     List<VolumeFileSystem> branches;
     try {
       branches =
-          context.guard().getMounts().hasPool()
+          context.guard().getMounts().isInPool(path)
               ? context.fileSystem().openOnBranches(path)
               : List.of();
     } catch (IOException e) {

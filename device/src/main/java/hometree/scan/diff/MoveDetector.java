@@ -34,8 +34,13 @@ final class MoveDetector {
   /** New directories that repeat the identities of others: snapshots and bind mounts. */
   private final Set<VolumePath> clonePaths = new HashSet<>();
 
-  MoveDetector(ScanContext context) {
+  private final UnindexedLinks links;
+  private final boolean isFirstCrawl;
+
+  MoveDetector(ScanContext context, UnindexedLinks links) {
     this.context = context;
+    this.links = links;
+    isFirstCrawl = context.baselines().find(context.volume()) == null;
   }
 
   /**
@@ -43,7 +48,7 @@ final class MoveDetector {
    */
   List<Revision> listWinners(DiskEntry entry) {
     List<Revision> winners = new ArrayList<>();
-    for (Id id : context.baselines().findByIdentity(entry.status().identity())) {
+    for (Id id : links.findByIdentity(entry.status().identity())) {
       Revision winner = Records.findWinner(context.getSnapshot(), id);
       if (winner != null && winner.body().type() == entry.status().type()) {
         winners.add(winner);
@@ -84,6 +89,37 @@ final class MoveDetector {
       clonePaths.add(entry.getPath());
     }
     return null;
+  }
+
+  /**
+   * Returns the record of a directory that got a new identity by its move to {@code entry}, or
+   * null.
+   */
+  @Nullable Revision findSourceInPool(DiskEntry entry) {
+    if (isFirstCrawl
+        || !entry.status().isDirectory()
+        || !context.guard().getMounts().isInPool(entry.getPath())) {
+      return null;
+    }
+    try {
+      for (Id id : PoolDirectoryMoves.listCandidates(context, entry.getPath())) {
+        if (context.batch().isPending(id)) {
+          context.batch().commit();
+        }
+        Revision winner = Records.findLiveWinner(context.getSnapshot(), id);
+        VolumePath oldPath = context.findPath(id);
+        if (winner != null
+            && oldPath != null
+            && context.fileSystem().readStatus(oldPath) == null
+            && resemblesRecord(winner, entry.getPath(), entry.status())
+            && !formsCycle(id, entry)) {
+          return winner;
+        }
+      }
+      return null;
+    } catch (IOException reportedByTheListing) {
+      return null;
+    }
   }
 
   /** Returns whether {@code entry} has not been written or renamed since it was read. */
@@ -174,7 +210,7 @@ final class MoveDetector {
   }
 
   /** Returns whether more than an identity suggests that {@code path} holds {@code winner}. */
-  private boolean resemblesRecord(Revision winner, VolumePath path, FileStatus status) {
+  boolean resemblesRecord(Revision winner, VolumePath path, FileStatus status) {
     Body body = winner.body();
     if (!status.isDirectory() || body.type() != RecordType.DIRECTORY) {
       return body.isCompactTombstone() || hasSizeAndTime(body, status);

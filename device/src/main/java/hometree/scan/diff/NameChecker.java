@@ -137,16 +137,20 @@ final class NameChecker {
 
   /** A directory that is not where its record says is looked for in its parent, and so on up. */
   private void checkQueuedNames() {
+    // Each directory of a deleted chain would otherwise be examined once for each descendant.
+    Set<Id> absentIds = new HashSet<>();
     while (!queuedNames.isEmpty()) {
       Map<Id, Set<FileName>> round = new LinkedHashMap<>(queuedNames);
       queuedNames.clear();
-      round.forEach(this::checkNames);
+      round.keySet().removeIf(absentIds::contains);
+      round.forEach((id, names) -> checkNames(id, names, absentIds));
     }
   }
 
-  private void checkNames(Id id, Set<FileName> names) {
+  private void checkNames(Id id, Set<FileName> names, Set<Id> absentIds) {
     Directory directory = context.openDirectory(id);
     if (directory == null) {
+      absentIds.add(id);
       queueRecord(id);
       return;
     }

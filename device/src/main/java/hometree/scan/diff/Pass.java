@@ -49,7 +49,6 @@ public final class Pass {
   }
 
   private static final int MAX_OPEN_LISTINGS = 1024;
-  private static final int MAX_REPLACEMENTS = 32_768;
 
   /** Ends the pass although a program keeps renaming; the next one takes over its rechecks. */
   private static final int MAX_RECHECK_ROUNDS = 16;
@@ -73,6 +72,7 @@ public final class Pass {
   private final DirectoryLister lister;
   private final Findings findings = new Findings();
   private final EntryMatcher matcher;
+  private final UnindexedLinks links;
   private final NameChecker checker;
   private final ReplacementResolver resolver;
   private final MissingEntries missingEntries;
@@ -115,8 +115,9 @@ public final class Pass {
     state = new PassState.Searching(firstChangeNanos);
     context.clockHistory().recordReading(context.environment());
     EntryRecorder recorder = new EntryRecorder(context, findings, kind == Kind.ACCEPTING);
-    MoveDetector moves = new MoveDetector(context);
-    matcher = new EntryMatcher(context, findings, recorder, moves);
+    links = new UnindexedLinks(context);
+    MoveDetector moves = new MoveDetector(context, links);
+    matcher = new EntryMatcher(context, findings, recorder, moves, links);
     checker = new NameChecker(context, findings, matcher, rules);
     resolver = new ReplacementResolver(context, findings, moves, recorder);
     missingEntries =
@@ -169,7 +170,10 @@ public final class Pass {
   boolean isExaminingChangeBefore(long deadlineNanos) {
     return !isFull
         && firstChangeNanos - deadlineNanos < 0
-        && (openListingCount > 0 || !findings.listings.isEmpty() || hasRechecks());
+        && (openListingCount > 0
+            || !findings.listings.isEmpty()
+            || hasRechecks()
+            || links.hasDeferredEntries());
   }
 
   void acceptEntries(DirectoryComparison comparison, List<DiskEntry> entries, boolean isLast) {
@@ -207,8 +211,7 @@ public final class Pass {
       lister.submitListing(
           this, new DirectoryComparison(context, findings, matcher, findings.listings.pop()));
     }
-    if (findings.replacements.size() >= MAX_REPLACEMENTS) {
-      resolver.resolveReplacements();
+    if (resolver.resolveExcessReplacements()) {
       return Progress.BUSY;
     }
     if (openListingCount > 0) {
@@ -217,6 +220,10 @@ public final class Pass {
     }
     if (state instanceof PassState.Listing) {
       resumeSearch();
+    }
+    if (links.hasDeferredEntries()) {
+      links.queueDeferredListings(findings);
+      return Progress.BUSY;
     }
     if (!hasRechecks() && mayHaveMovedReplacement() && isAwaitingMoves(pending)) {
       context.batch().commit();

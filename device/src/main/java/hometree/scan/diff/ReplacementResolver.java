@@ -5,6 +5,7 @@ import hometree.index.ReplicaSnapshot;
 import hometree.model.Body;
 import hometree.model.Id;
 import hometree.model.Revision;
+import hometree.runtime.ResourceBudget;
 import hometree.scan.baseline.Baseline;
 import hometree.scan.diff.Findings.Replacement;
 import hometree.scan.disk.FileName;
@@ -37,11 +38,19 @@ import java.util.stream.Stream;
  * saved, and its ID stays with the name.
  */
 final class ReplacementResolver {
+  private static final int MAX_PENDING_SAVES = 32_768;
+
+  /** Bounds the heap for the renames of one pass, which must be settled together. */
+  private static final long MAX_PENDING_REPLACEMENTS = ResourceBudget.PROCESS.getHeapBytes() / 2048;
+
   private final ScanContext context;
   private final Findings findings;
   private final MoveDetector moves;
   private final EntryRecorder recorder;
   private final long passStartMillis;
+
+  /** How many replacements {@link #resolveExcessReplacements} has examined and left pending. */
+  private int retainedCount;
 
   ReplacementResolver(
       ScanContext context, Findings findings, MoveDetector moves, EntryRecorder recorder) {
@@ -52,7 +61,42 @@ final class ReplacementResolver {
     passStartMillis = context.environment().getWallClockMillis();
   }
 
+  /**
+   * Settles saves before the listings end if there are many, and returns whether it had work.
+   * Renames and annotated entries wait, because their verdict depends on where the other inodes
+   * went.
+   */
+  boolean resolveExcessReplacements() {
+    if (findings.replacements.size() < retainedCount + MAX_PENDING_SAVES) {
+      return false;
+    }
+    context.batch().commit();
+    Set<Id> renamedIds = new HashSet<>();
+    for (Replacement found : findings.replacements) {
+      Revision source = moves.findSource(found.entry());
+      if (source != null) {
+        renamedIds.add(source.key().subject());
+        renamedIds.add(found.known());
+      }
+    }
+    Predicate<Replacement> mustWait =
+        found ->
+            renamedIds.contains(found.known())
+                || Records.isComponentMember(context.getSnapshot(), found.known());
+    List<Replacement> retained = findings.replacements.stream().filter(mustWait).toList();
+    if (retained.size() > MAX_PENDING_REPLACEMENTS) {
+      resolveReplacements();
+    } else if (findings.replacements.size() - retained.size() >= MAX_PENDING_SAVES) {
+      findings.replacements.removeAll(new HashSet<>(retained));
+      resolveReplacements();
+      findings.replacements.addAll(retained);
+    }
+    retainedCount = findings.replacements.size();
+    return true;
+  }
+
   void resolveReplacements() {
+    retainedCount = 0;
     context.batch().commit();
     List<Replacement> replacements = takeCurrentReplacements();
     deferNestedReplacements(replacements);
@@ -216,7 +260,7 @@ final class ReplacementResolver {
                   || isCopyWithAmbiguousInode(replacement)
               ? null
               : moves.findSource(replacement.entry());
-      if (source != null) {
+      if (source != null && !isRecordedByOtherHost(replacement, source)) {
         winners.put(replacement, source);
         movedIds.add(source.key().subject());
         displacedIds.add(replacement.known());
@@ -232,6 +276,19 @@ final class ReplacementResolver {
       }
     });
     return sources;
+  }
+
+  /**
+   * Returns whether another host, which did not know the inode, has deleted {@code source} and
+   * recorded the same entry anew. Reviving it would change the ID at each change of host.
+   */
+  private boolean isRecordedByOtherHost(Replacement replacement, Revision source) {
+    if (!source.body().deleted() || context.baselines().find(replacement.known()) != null) {
+      return false;
+    }
+    Revision known = Records.findLiveWinner(context.getSnapshot(), replacement.known());
+    DiskEntry entry = replacement.entry();
+    return known != null && moves.resemblesRecord(known, entry.getPath(), entry.status());
   }
 
   /** A file that was copied with its directory may have the inode number of a deleted duplicate. */

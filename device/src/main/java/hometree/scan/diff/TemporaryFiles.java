@@ -12,10 +12,14 @@ import hometree.scan.disk.VolumePath;
 import hometree.scan.identity.BackupNames;
 import hometree.scan.identity.EntryHistory;
 import hometree.scan.identity.Members;
-import java.util.stream.Stream;
+import java.util.regex.Pattern;
 
 /** Distinguishes the last step of a save from the rename of an unrelated file. */
 final class TemporaryFiles {
+  /** Excludes words such as "temple" and "template". */
+  private static final Pattern TEMPORARY_PREFIX =
+      Pattern.compile("\\.|tmp|temp(orary|file|(?!\\p{Ll}))");
+
   private TemporaryFiles() {}
 
   /** Returns whether {@code file}, which took the name of {@code target}, is its next version. */
@@ -87,8 +91,7 @@ final class TemporaryFiles {
   }
 
   private static boolean hasTemporaryName(Revision file) {
-    String name = file.body().decodeText();
-    return Stream.of(".", "tmp", "temp").anyMatch(name::startsWith);
+    return TEMPORARY_PREFIX.matcher(file.body().decodeText()).lookingAt();
   }
 
   /** For {@code a.txt}: {@code a.txt.new}, {@code .a.txt.Xy12} or the backup {@code a.txt~}. */

@@ -60,6 +60,14 @@ public final class BackupNames {
         || text.contains(dotIndex > 0 ? originalText.substring(0, dotIndex) : originalText);
   }
 
+  /** Returns whether {@code name} can be a backup of some other name. */
+  public static boolean mayBeBackup(byte[] name) {
+    return isBackupName(name)
+        || (name.length > 0
+            && Character.isDigit(name[name.length - 1])
+            && NUMBERED_SUFFIX.matcher(decodeName(name)).find());
+  }
+
   /** Returns {@code original} with each suffix that marks a backup. */
   public static List<FileName> listBackupNames(FileName original) {
     return Arrays.stream(SUFFIXES)

@@ -120,7 +120,7 @@ public final class KnownEntries {
     rows[slot] = row;
     hashes[slot] = name.hashCode();
     unseenSlots.set(slot);
-    if (BackupNames.isBackupName(name.bytes())) {
+    if (BackupNames.mayBeBackup(name.bytes())) {
       backupRows.add(row);
     }
     if (name.bytes().length > nameBuffer.length) {

@@ -3,6 +3,7 @@ package hometree.scan.volume;
 import hometree.index.RecordTable;
 import hometree.index.ReplicaSnapshot;
 import hometree.model.DeviceId;
+import hometree.model.Fields;
 import hometree.model.Id;
 import hometree.model.VersionVector;
 import hometree.scan.record.Records;
@@ -11,6 +12,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Detects the entries that other hosts have recorded on one volume. Their scan position may never
@@ -49,9 +51,12 @@ final class ForeignEntries {
   }
 
   private VersionVector computeOtherHostsVector(ReplicaSnapshot snapshot) {
+    // A host that cannot write the marker has no position.
     Set<DeviceId> hosts =
-        ScanPosition.listRevisions(snapshot, volume).stream()
-            .map(position -> snapshot.getAuthor(position.id()))
+        Stream.concat(
+                ScanPosition.listRevisions(snapshot, volume).stream(),
+                ScanPosition.listLeaves(snapshot, volume, Fields.ATTACHMENT_PREFIX).stream())
+            .map(revision -> snapshot.getAuthor(revision.id()))
             .filter(host -> !host.equals(device))
             .collect(Collectors.toSet());
     return hosts.isEmpty()

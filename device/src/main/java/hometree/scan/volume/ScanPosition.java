@@ -33,12 +33,16 @@ public record ScanPosition(long generation, long rootIdentity) implements Compar
 
   /** Returns the leaves of every device's position on {@code volume}. */
   static List<Revision> listRevisions(ReplicaSnapshot snapshot, Id volume) {
+    return listLeaves(snapshot, volume, Fields.SCAN_POSITION_PREFIX);
+  }
+
+  static List<Revision> listLeaves(ReplicaSnapshot snapshot, Id volume, String fieldPrefix) {
     RecordTable table = snapshot.getTable();
     List<Revision> revisions = new ArrayList<>();
     snapshot.forEachProperty(
         table.findRecord(volume),
         row -> {
-          if (table.getField(table.getRecord(row)).startsWith(Fields.SCAN_POSITION_PREFIX)) {
+          if (table.getField(table.getRecord(row)).startsWith(fieldPrefix)) {
             revisions.addAll(table.readLeaves(row));
           }
         });

@@ -77,8 +77,13 @@ public final class VolumeMounts {
     return changedPaths;
   }
 
-  public boolean hasPool() {
-    return mounts.values().stream().anyMatch(mount -> mount.kind() == VolumeMount.Kind.POOL);
+  public boolean isInPool(VolumePath path) {
+    VolumePath mountPoint = path;
+    while (!mountPoint.isRoot() && !mounts.containsKey(mountPoint)) {
+      mountPoint = mountPoint.getParent();
+    }
+    VolumeMount mount = mounts.get(mountPoint);
+    return mount != null && mount.kind() == VolumeMount.Kind.POOL;
   }
 
   /** Returns whether the disk at {@code path} has stayed mounted since {@link #markRecognised}. */

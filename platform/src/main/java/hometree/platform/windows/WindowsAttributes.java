@@ -35,10 +35,13 @@ record WindowsAttributes(
   private static final long TICKS_PER_MILLISECOND = 10_000;
 
   FileStatus toStatus() {
-    RecordType type = (flags & DIRECTORY) != 0 ? RecordType.DIRECTORY : RecordType.FILE;
     // An NTFS file ID includes a reuse counter, so it needs only the volume to be unique. Its
     // creation time would not survive a rename to a recently deleted name ("tunneling").
-    long birth = isNtfs ? Integer.toUnsignedLong(volumeSerial) + 1 : createdTicks;
+    return toStatus(isNtfs ? Integer.toUnsignedLong(volumeSerial) + 1 : createdTicks);
+  }
+
+  private FileStatus toStatus(long birth) {
+    RecordType type = (flags & DIRECTORY) != 0 ? RecordType.DIRECTORY : RecordType.FILE;
     return new InodeAttributes(
             (reparseTag & NAME_SURROGATE) != 0 ? RecordType.SYMLINK : type,
             size,
@@ -52,6 +55,11 @@ record WindowsAttributes(
             isNtfs,
             type == RecordType.FILE && (flags & (OFFLINE | RECALL_ON_DATA_ACCESS)) != 0)
         .toStatus();
+  }
+
+  /** Samba calls its file system NTFS, and its file IDs are inode numbers, which are reused. */
+  FileStatus toRemoteStatus() {
+    return toStatus(isNtfs ? 0 : createdTicks);
   }
 
   private static long toUnixMillis(long ticks) {

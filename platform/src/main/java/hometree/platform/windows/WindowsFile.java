@@ -45,6 +45,10 @@ final class WindowsFile implements VolumeFileSystem.OpenFile {
 
   private static final Map<Integer, Boolean> IS_NTFS_BY_SERIAL = new ConcurrentHashMap<>();
 
+  private static final Map<Drive, Boolean> IS_REMOTE_BY_DRIVE = new ConcurrentHashMap<>();
+
+  private record Drive(char letter, int volumeSerial) {}
+
   private final String path;
 
   /** 0 once closed, because Windows reuses the value. */
@@ -111,7 +115,8 @@ final class WindowsFile implements VolumeFileSystem.OpenFile {
           (flags & WindowsAttributes.REPARSE_POINT) == 0
               ? 0
               : readInformation(arena, ATTRIBUTE_TAG_INFO, 8).get(JAVA_INT, 4);
-      return new WindowsAttributes(
+      WindowsAttributes attributes =
+          new WindowsAttributes(
               flags,
               reparseTag,
               /* size= */ readHighAndLow(information, 32),
@@ -120,8 +125,8 @@ final class WindowsFile implements VolumeFileSystem.OpenFile {
               /* changedTicks= */ times.get(JAVA_LONG, 24),
               /* fileId= */ readHighAndLow(information, 44),
               volumeSerial,
-              isNtfs(arena, volumeSerial))
-          .toStatus();
+              isNtfs(arena, volumeSerial));
+      return isRemote(arena, volumeSerial) ? attributes.toRemoteStatus() : attributes.toStatus();
     }
   }
 
@@ -191,6 +196,18 @@ final class WindowsFile implements VolumeFileSystem.OpenFile {
             handle, informationClass, information.address(), byteCount)
         .requireTrue(path);
     return information;
+  }
+
+  private boolean isRemote(Arena arena, int volumeSerial) {
+    return path.startsWith("\\\\?\\UNC\\")
+        || IS_REMOTE_BY_DRIVE.computeIfAbsent(
+            new Drive(path.charAt("\\\\?\\".length()), volumeSerial),
+            drive ->
+                (int)
+                        Win32.GetDriveTypeW.invoke(
+                                Win32.allocateString(arena, drive.letter() + ":\\"))
+                            .value()
+                    == WindowsFileSystem.DRIVE_REMOTE);
   }
 
   /** A network redirector that does not name its file system counts as another one. */

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class WindowsFileSystem extends DirectoryFileSystem {
   private static final int DRIVE_REMOVABLE = 2;
-  private static final int DRIVE_REMOTE = 4;
+  static final int DRIVE_REMOTE = 4;
 
   private final Path root;
 

@@ -1,0 +1,13 @@
+# A drive's IDs changed at every change of host
+
+**Found by.** The independent test of disks and annotations.
+
+**How it showed.** A directory that only one host had scanned was renamed before the other scanned it. From then on its files changed their IDs on each trip.
+
+**Cause.** Each host's baseline mapped the inode to its own record, which it revived in place of the other's.
+
+**Fix.** A deleted record is not revived over a live one that this host has never seen and that resembles the entry.
+
+**Cost.** The rename itself still gives new IDs once, because the second host does not know the inode.
+
+**Test.** `RenamedEntriesTest.hostKeepsIdsThatOtherHostAssignedAfterRename`.

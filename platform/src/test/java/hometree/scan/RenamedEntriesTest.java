@@ -1,0 +1,75 @@
+package hometree.scan;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import hometree.model.Id;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Renames whose names, links or hosts suggest another record than the right one. */
+class RenamedEntriesTest extends ScanTestBase {
+  @Test
+  void wordThatStartsWithTempIsNoTemporaryName() throws IOException {
+    attachFiles("cover.jpg", "temple.jpg");
+    Id expectedId = laptop.getId("temple.jpg");
+
+    moveEntry("temple.jpg", "cover.jpg");
+    laptop.rescan();
+
+    assertThat(laptop.getId("cover.jpg")).isEqualTo(expectedId);
+  }
+
+  @Test
+  void saveWithDatedBackupKeepsIdAcrossPasses() throws IOException {
+    attachFiles("budget.csv");
+    Id expectedId = laptop.getId("budget.csv");
+
+    moveEntry("budget.csv", "budget.csv.2019-06-14");
+    laptop.rescan();
+    writeFile("budget.csv", "saved");
+    laptop.rescan();
+
+    assertMatchesDisk(laptop);
+    assertThat(laptop.getId("budget.csv")).isEqualTo(expectedId);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"newest/renamed", "moved", "new/directory/link"})
+  void lastOfManyHardLinksKeepsItsId(String target) throws IOException {
+    Path file = writeFile("newest/file", "text");
+    for (int index = 0; index < 20; index++) {
+      Files.createLink(disk.resolve("link-" + index), file);
+    }
+    attachFiles();
+    Files.createLink(disk.resolve("newest/link"), file);
+    laptop.rescan();
+    Id expectedId = laptop.getId("newest/link");
+
+    moveEntry("newest/link", target);
+    laptop.rescan();
+
+    assertMatchesDisk(laptop);
+    assertThat(laptop.getId(target)).isEqualTo(expectedId);
+  }
+
+  @Test
+  void hostKeepsIdsThatOtherHostAssignedAfterRename() throws IOException {
+    writeFile("New folder/beach", "beach");
+    laptop.addVolume(disk, "drive", true);
+    laptop.close();
+    moveEntry("New folder", "Crete");
+    TestDevice desktop = createSyncedDevice("desktop");
+    desktop.addVolume(disk, "drive", true);
+    desktop.close();
+
+    laptop.receiveFrom(desktop);
+    laptop.start();
+
+    assertThat(laptop.rescan().state()).isEqualTo(VolumeStatus.State.IDLE);
+    assertThat(laptop.listIds()).isEqualTo(desktop.listIds());
+  }
+}
