@@ -13,20 +13,24 @@ class StaleListingTest extends ScanTestBase {
   /** The listing of {@code blockedDirectory} ends only after the notified pass. */
   @ParameterizedTest
   @ValueSource(strings = {"source", "source/new"})
-  void fileRenamedAfterItsFirstListingLeavesNoEntry(String blockedDirectory) throws IOException {
+  void fileDeletedAfterItsFirstListingLeavesNoEntry(String blockedDirectory) throws IOException {
     laptop.faults.reportsWatched = true;
     attachFiles("source/other");
     writeFile("source/file", "content");
     writeFile("source/new/other", "");
     laptop.faults.afterListing =
         path -> {
-          if (path.toString().equals("source") && Files.exists(disk.resolve("source/file"))) {
-            moveEntry("source/file", "source/renamed");
-            laptop.faults.listener.onEntryMovedAway(VolumePath.parse("source/file"));
-            laptop.faults.listener.onEntryChanged(VolumePath.parse("source/renamed"));
+          if (path.toString().equals("source") && !Files.exists(disk.resolve("earlier"))) {
+            // Commits the baseline of the directory, so that only creations will be pending.
+            writeFile("earlier", "");
+            laptop.faults.listener.onEntryChanged(VolumePath.parse("earlier"));
+            waitUntil("the earlier file is recorded", () -> laptop.findEntry("earlier") != null);
           }
-          if (path.toString().equals(blockedDirectory)) {
-            waitUntil("the new name is recorded", () -> laptop.findEntry("source/renamed") != null);
+          if (path.toString().equals(blockedDirectory) && Files.deleteIfExists(disk.resolve("source/file"))) {
+            writeFile("source/later", "later content");
+            laptop.faults.listener.onEntryChanged(VolumePath.parse("source/file"));
+            laptop.faults.listener.onEntryChanged(VolumePath.parse("source/later"));
+            waitUntil("the new name is recorded", () -> laptop.findEntry("source/later") != null);
           }
         };
 
