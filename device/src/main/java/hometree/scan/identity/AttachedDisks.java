@@ -1,5 +1,6 @@
 package hometree.scan.identity;
 
+import hometree.model.Revision;
 import hometree.model.Id;
 import hometree.scan.disk.FileStatus;
 import java.util.List;
@@ -23,6 +24,11 @@ public interface AttachedDisks {
    * #UNKNOWN_IDENTITY} if there is none or other inodes may have it too.
    */
   long findIdentity(Id entry);
+
+  /** Returns whether {@link #findIdentity} stems from another revision than {@code winner}. */
+  default boolean isIdentityOutdated(Revision winner) {
+    return false;
+  }
 
   /** Returns the entries, deleted ones included, that were last seen with {@code identity}. */
   List<Id> listEntries(long identity);

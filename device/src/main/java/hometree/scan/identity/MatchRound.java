@@ -166,7 +166,9 @@ final class MatchRound {
       edits.accept(transaction -> anchor.writeTo(transaction, id));
     }
     long identity = context.disks().findIdentity(id);
-    if (identity != AttachedDisks.UNKNOWN_IDENTITY
+    // A restored device has the inodes from before the last saves, until it has scanned.
+    boolean isOutdated = entry.body().type() == RecordType.FILE && context.disks().isIdentityOutdated(entry);
+    if (identity != AttachedDisks.UNKNOWN_IDENTITY && !isOutdated
         && identity != InodeRecords.findIdentity(snapshot, id)) {
       edits.accept(transaction -> InodeRecords.writeIdentity(transaction, id, identity));
     }

@@ -1,5 +1,6 @@
 package hometree.scan.read;
 
+import hometree.model.Revision;
 import hometree.model.Id;
 import hometree.replica.Replica;
 import hometree.scan.VolumeStatus;
@@ -54,6 +55,13 @@ public final class ScannedDisks implements AttachedDisks {
       }
     }
     return UNKNOWN_IDENTITY;
+  }
+
+  @Override
+  public boolean isIdentityOutdated(Revision winner) {
+    return scanners.values().stream()
+        .map(scanner -> scanner.getBaselines().find(winner.key().subject()))
+        .anyMatch(baseline -> baseline != null && !baseline.isBoundTo(winner.id()));
   }
 
   @Override
