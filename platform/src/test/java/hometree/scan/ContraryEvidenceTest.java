@@ -131,6 +131,17 @@ class ContraryEvidenceTest extends IdentityTestBase {
     }
   }
 
+  @Test
+  void dismissedDuplicateDoesNotDisplaceAMovedFile() throws Exception {
+    runAndScan("cp -p a/trip/photo a");
+    addTag(laptop, "a/photo", "old");
+    putValue("a/photo", "tag:old", AnnotationWriter.REMOVAL);
+    addTag(laptop, "a/trip/photo", "kept");
+    runAndScan("rm a/photo", "cp -p a/trip/photo b; rm a/trip/photo");
+
+    assertThat(listTaggedPaths(laptop, "kept")).containsExactly("b/photo");
+  }
+
   private void putValue(String path, String field, Body body) {
     Id id = getId(laptop, path);
     laptop.replica.write(transaction -> {

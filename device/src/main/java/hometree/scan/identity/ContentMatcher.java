@@ -1,5 +1,6 @@
 package hometree.scan.identity;
 
+import hometree.tree.identity.Component;
 import static hometree.index.RecordTable.NONE;
 
 import hometree.index.RecordTable;
@@ -79,8 +80,13 @@ final class ContentMatcher {
           matches.addMatch(source, candidate, evidence);
         }
       }
-      strongest = strongest.isEmpty() ? sources : strongest;
+      strongest = strongest.isEmpty() ? selectAnnotated(sources) : strongest;
     }
+  }
+
+  /** A source that has only a history must not displace one that has a value. */
+  private List<Source> selectAnnotated(List<Source> sources) {
+    return sources.stream().filter(source -> Component.of(context.snapshot(), source.id()).isAnnotated()).toList();
   }
 
   private void indexSource(Source source) {
