@@ -24,6 +24,12 @@ public final class Fields {
   public static final String EDGE_PREFIX = "edge:";
 
   /**
+   * Followed by the field of an annotation of the same subject: its revision {@link
+   * Body#contentVersion} is an edit of {@link Body#parent}.
+   */
+  public static final String ORIGIN_PREFIX = "origin:";
+
+  /**
    * On an annotated entry: its volume ({@link Body#parent}), raw path in that volume, size, mtime
    * and content version.
    */

@@ -23,7 +23,10 @@ class RestoredInodeTest extends IdentityTestBase {
     laptop.close();
     runScript("mv a/photo a/rotated; echo unrelated > a/photo");
     laptop.faults.beforeListing =
-        _ -> Waiting.waitUntil("a round of the matcher", () -> laptop.replica.getSnapshot().findWinner(controlInode) != null);
+        _ ->
+            Waiting.waitUntil(
+                "a round of the matcher",
+                () -> laptop.replica.getSnapshot().findWinner(controlInode) != null);
 
     laptop.isRecovering = true;
     laptop.startFrom(backup);

@@ -26,7 +26,8 @@ class StaleListingTest extends ScanTestBase {
             laptop.faults.listener.onEntryChanged(VolumePath.parse("earlier"));
             waitUntil("the earlier file is recorded", () -> laptop.findEntry("earlier") != null);
           }
-          if (path.toString().equals(blockedDirectory) && Files.deleteIfExists(disk.resolve("source/file"))) {
+          if (path.toString().equals(blockedDirectory)
+              && Files.deleteIfExists(disk.resolve("source/file"))) {
             writeFile("source/later", "later content");
             laptop.faults.listener.onEntryChanged(VolumePath.parse("source/file"));
             laptop.faults.listener.onEntryChanged(VolumePath.parse("source/later"));

@@ -2,6 +2,7 @@ package hometree.tree.identity;
 
 import hometree.index.ReplicaSnapshot;
 import hometree.model.Body;
+import hometree.model.Fields;
 import hometree.model.Id;
 import hometree.model.RecordKey;
 import hometree.model.RecordState;
@@ -12,12 +13,6 @@ import java.util.stream.Stream;
 
 /** Reads and writes the member on which a person made an edit. */
 public final class EditOrigins {
-  /**
-   * Followed by the field of an annotation of the same subject: its revision {@link
-   * Body#contentVersion} is an edit of {@link Body#parent}.
-   */
-  private static final String FIELD_PREFIX = "origin:";
-
   private EditOrigins() {}
 
   /** Returns the origin of {@code revision}, or its subject if {@code component} has no other. */
@@ -43,6 +38,6 @@ public final class EditOrigins {
   }
 
   private static RecordKey createKey(RecordKey annotation) {
-    return new RecordKey(annotation.subject(), FIELD_PREFIX + annotation.field());
+    return new RecordKey(annotation.subject(), Fields.ORIGIN_PREFIX + annotation.field());
   }
 }

@@ -1,7 +1,7 @@
 package hometree.scan.identity;
 
-import hometree.model.Revision;
 import hometree.model.Id;
+import hometree.model.Revision;
 import hometree.scan.disk.FileStatus;
 import java.util.List;
 import java.util.Set;

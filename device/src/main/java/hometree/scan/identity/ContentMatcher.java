@@ -1,6 +1,5 @@
 package hometree.scan.identity;
 
-import hometree.tree.identity.Component;
 import static hometree.index.RecordTable.NONE;
 
 import hometree.index.RecordTable;
@@ -13,6 +12,7 @@ import hometree.model.Revision;
 import hometree.scan.disk.FileName;
 import hometree.scan.disk.VolumePath;
 import hometree.scan.identity.Matches.Evidence;
+import hometree.tree.identity.Component;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumSet;
@@ -86,7 +86,9 @@ final class ContentMatcher {
 
   /** A source that has only a history must not displace one that has a value. */
   private List<Source> selectAnnotated(List<Source> sources) {
-    return sources.stream().filter(source -> Component.of(context.snapshot(), source.id()).isAnnotated()).toList();
+    return sources.stream()
+        .filter(source -> Component.of(context.snapshot(), source.id()).isAnnotated())
+        .toList();
   }
 
   private void indexSource(Source source) {

@@ -167,8 +167,10 @@ final class MatchRound {
     }
     long identity = context.disks().findIdentity(id);
     // A restored device has the inodes from before the last saves, until it has scanned.
-    boolean isOutdated = entry.body().type() == RecordType.FILE && context.disks().isIdentityOutdated(entry);
-    if (identity != AttachedDisks.UNKNOWN_IDENTITY && !isOutdated
+    boolean isOutdated =
+        entry.body().type() == RecordType.FILE && context.disks().isIdentityOutdated(entry);
+    if (identity != AttachedDisks.UNKNOWN_IDENTITY
+        && !isOutdated
         && identity != InodeRecords.findIdentity(snapshot, id)) {
       edits.accept(transaction -> InodeRecords.writeIdentity(transaction, id, identity));
     }

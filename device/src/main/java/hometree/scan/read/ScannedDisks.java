@@ -1,7 +1,7 @@
 package hometree.scan.read;
 
-import hometree.model.Revision;
 import hometree.model.Id;
+import hometree.model.Revision;
 import hometree.replica.Replica;
 import hometree.scan.VolumeStatus;
 import hometree.scan.baseline.Baseline;

@@ -1,0 +1,36 @@
+# Three moves that stay unrecognized
+
+Each has a test in `IdentityLimitsTest` that is expected to fail.
+
+## A rotation shares annotations with the new file
+
+**Found by** the simulator: `FILES` seeds 1078933 on `298e23a` and 1205461 on `b21fe93`.
+
+**Cause.** `mv f f.1; write f` is a rotation, and also a save that keeps the original. The test runs the same commands for both, so no fix exists.
+
+| `KeptOriginalMatcher` | Failing seeds of 2,500 from 53,000,000 | Failing cases of `KeptOriginalTest` |
+|---|---|---|
+| Connects both files | 0 | 0 |
+| Connects none | 0 | 12 |
+
+It stays: without it, such a save leaves the annotations and album links on the old version only, and nothing lists them as missing.
+
+## A name that is saved often after its content moved
+
+**Found by** the simulator: `FILES` seed 41000193 on `bf24f69`.
+
+**Trace.** The annotated `file2` was swapped to `rotated9`. Before a scan, a branch switch deleted that name and rewrote `file2`, which was recorded as a save.
+180 ms later the old content returned at `rotated9` with a new inode. `file2` then got five more revisions within a second. The rating stayed with the name.
+
+**Cause.** `ReplacedContentMatcher` needs the revision before the save, and a disk entry retains four.
+
+**Not built.** The histories of the anchor and digest retain the content, but not the time of the save, without which every copy would match.
+Keeping the pair in memory until its digest arrives needs a round of the matcher within that second, and the trace shows none.
+
+## A rename before the owner has seen the annotation
+
+**Found by** an independent test.
+
+**Cause.** The owner was reinstalled before it recorded an inode or digest, and the file was renamed. Only the size and mtime are left.
+
+**Not built.** Files that a program creates together share both, so that match could annotate an unrelated file. The tag is listed as missing, and `missing attach` restores it.
