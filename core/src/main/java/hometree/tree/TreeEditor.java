@@ -6,7 +6,9 @@ import hometree.tree.identity.Detachment;
 import hometree.tree.identity.Side;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +28,13 @@ public interface TreeEditor {
    * @return false if it was applied before
    */
   boolean deliverEdit(Delivery delivery, Consumer<TreeEditor> edit);
+
+  /**
+   * Runs {@code edit}, which calls one method of its first argument. Its second argument returns
+   * the path that names a virtual folder in that call, whatever is moved concurrently, or throws
+   * {@code NOT_FOUND}.
+   */
+  <T> T editWithFolderPaths(BiFunction<TreeEditor, Function<Id, String>, T> edit);
 
   /**
    * Creates the folder at {@code path} and any missing ancestors, or replaces its definition.

@@ -319,6 +319,7 @@ paths:
       summary: Create a virtual folder, or replace its rule and grouping
       parameters:
         - $ref: "#/components/parameters/requiredPath"
+        - { name: parent_id, in: query, description: The folder that replaces all but the last segment of `path`, schema: { $ref: "#/components/schemas/Id" } }
         - { name: exclusive, in: query, description: Refuse with 409 `already_exists` if the folder exists, schema: { type: boolean, default: false } }
       requestBody: { content: { application/json: { schema: { $ref: "#/components/schemas/FolderDefinition" } } } }
       responses:
@@ -326,7 +327,7 @@ paths:
         default: { $ref: "#/components/responses/Problem" }
     patch:
       summary: Change the given members of an existing virtual folder and keep the others. A refused request writes nothing
-      parameters: [{ $ref: "#/components/parameters/requiredPath" }]
+      parameters: [{ $ref: "#/components/parameters/path" }, { $ref: "#/components/parameters/id" }]
       requestBody:
         required: true
         content:
@@ -337,6 +338,7 @@ paths:
                 rule: { type: [string, "null"] }
                 group_by: { type: [array, string, "null"], items: { type: string } }
                 new_path: { type: string, description: "The new path, including the name" }
+                name: { type: string, description: "Instead of `new_path`, a new name in the same parent" }
                 base_revisions:
                   type: object
                   description: "Of `location`, `rule` and `group_by` in `attribute_revisions`; 409 `edit_conflict` if one has changed"
@@ -346,7 +348,7 @@ paths:
         default: { $ref: "#/components/responses/Problem" }
     delete:
       summary: Delete a virtual folder with its subfolders; no file is touched
-      parameters: [{ $ref: "#/components/parameters/requiredPath" }]
+      parameters: [{ $ref: "#/components/parameters/path" }, { $ref: "#/components/parameters/id" }]
       responses:
         "200": { $ref: "#/components/responses/FolderId" }
         default: { $ref: "#/components/responses/Problem" }
@@ -394,10 +396,12 @@ paths:
           application/json:
             schema:
               type: object
-              required: [from, to]
               properties:
                 from: { type: string, description: The current path }
+                id: { type: string, description: "Instead of `from`, the folder's ID" }
                 to: { type: string, description: "The new path, including the name" }
+                into_id: { type: string, description: "Instead of `to`, the ID of the new parent. The folder keeps its name" }
+                into: { type: string, description: "Instead of `to`, the path of the new parent below `into_id` or the root. It is created if missing" }
       responses:
         "200": { $ref: "#/components/responses/Empty" }
         default: { $ref: "#/components/responses/Problem" }
@@ -1110,9 +1114,10 @@ components:
           additionalProperties: { $ref: "#/components/schemas/Id" }
     Links:
       type: object
-      required: [folder, ids]
+      required: [ids]
       properties:
         folder: { type: string, description: The path of the virtual folder }
+        folder_id: { type: string, description: "Its ID, which replaces `folder`" }
         ids: { type: array, maxItems: 10000, items: { $ref: "#/components/schemas/Id" } }
     DeletedFolder:
       type: object

@@ -91,6 +91,12 @@ final class FolderCommand {
               names = {"-y", "--yes"},
               description = "Do not ask for confirmation.")
           boolean isConfirmed) {
+    // The path may name another folder by the time the prompt is answered.
+    JsonNode folder = context.getClient().statEntry(path);
+    if (!folder.has("rule")) {
+      throw new CommandException(
+          Entries.normalizePath(path) + " is not a virtual folder: only those can be deleted");
+    }
     if (!isConfirmed) {
       context
           .getTerminal()
@@ -99,7 +105,10 @@ final class FolderCommand {
                   + Entries.normalizePath(path)
                   + " and its subfolders on every device? No file is deleted.");
     }
-    sendChange(new ApiRequest("DELETE", "/v1/folders").withPath(path), "Deleted", path);
+    sendChange(
+        new ApiRequest("DELETE", "/v1/folders").withParameter("id", folder.path("id").asText()),
+        "Deleted",
+        path);
   }
 
   @Command(

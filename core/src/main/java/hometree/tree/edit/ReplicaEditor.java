@@ -19,11 +19,13 @@ import hometree.tree.identity.Component;
 import hometree.tree.identity.Detachment;
 import hometree.tree.identity.Side;
 import hometree.tree.listing.TreeState;
+import hometree.tree.structure.FolderTree;
 import hometree.tree.view.Identities;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -74,6 +76,27 @@ public final class ReplicaEditor implements TreeEditor {
     } finally {
       folderLock.unlock();
     }
+  }
+
+  @Override
+  public <T> T editWithFolderPaths(BiFunction<TreeEditor, Function<Id, String>, T> edit) {
+    folderLock.lock();
+    try {
+      TreeState state = getState.get();
+      return edit.apply(
+          new ReplicaEditor(replica, () -> state, receipt), id -> getFolderPath(state, id));
+    } finally {
+      folderLock.unlock();
+    }
+  }
+
+  private static String getFolderPath(TreeState state, Id id) {
+    FolderTree.Node folder = state.folders.findNode(id);
+    if (folder == null) {
+      throw new HometreeException(
+          ErrorCode.NOT_FOUND, "no virtual folder has the ID " + id + ": it may have been deleted");
+    }
+    return folder.getPath();
   }
 
   @Override

@@ -2,8 +2,10 @@ package hometree.harness.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.contentOf;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import hometree.harness.Concurrency;
 import hometree.harness.Json;
 import hometree.harness.process.ChildProcesses;
 import hometree.harness.process.CommandResult;
@@ -16,7 +18,9 @@ import java.net.URI;
 import java.nio.channels.ServerSocketChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -52,6 +56,34 @@ class CommandLineIT {
     if (household != null) {
       household.close();
     }
+  }
+
+  @Test
+  void deletesTheFolderThatThePromptNamed() throws IOException, InterruptedException {
+    laptop.getClient().putFolder("/Draft", "");
+    ProcessBuilder builder = laptop.buildCommand(List.of("folder", "delete", "/Draft"));
+    String command = "'" + String.join("' '", builder.command()) + "'";
+    Path output = directory.resolve("prompt.txt");
+    Process process =
+        builder
+            .command("script", "-qec", command, "/dev/null")
+            .redirectOutput(output.toFile())
+            .start();
+    try {
+      Concurrency.waitUntil(
+          () -> "the prompt",
+          Duration.ofMinutes(1),
+          Duration.ofMillis(25),
+          () -> contentOf(output.toFile()).contains("[y/N]"));
+      runCommand(laptop, "folder", "move", "/Draft", "/Final");
+      laptop.getClient().putFolder("/Draft", "");
+      process.outputWriter(UTF_8).append("y\n").flush();
+      assertThat(process.waitFor(1, TimeUnit.MINUTES)).isTrue();
+    } finally {
+      process.destroyForcibly();
+    }
+    assertThat(runCommand(laptop, "ls")).contains("Draft").doesNotContain("Final");
+    laptop.getClient().deleteFolder("/Draft");
   }
 
   @Test

@@ -1,6 +1,7 @@
 package hometree.api.offline;
 
 import hometree.api.endpoint.EditEndpoints;
+import hometree.api.endpoint.FolderEndpoints;
 import hometree.http.Endpoints;
 import hometree.http.Exchange;
 import hometree.http.Grant;
@@ -86,12 +87,17 @@ public final class DeliveryEndpoints implements Endpoints {
             && tree.getView().findById(Id.parse(folderId)) == null) {
           editor.addLinkToDeletedFolder(Id.parse(folderId), entry);
         } else {
-          editor.addLinks(authorizeFolder(view, body), List.of(entry));
+          FolderEndpoints.writeLinks(
+              view, body, editor, (writer, path) -> writer.addLinks(path, List.of(entry)));
         }
       }
       case "unlink" ->
-          editor.removeLinks(
-              authorizeFolder(view, body), List.of(authorizeEntry(view, grant, body)));
+          FolderEndpoints.writeLinks(
+              view,
+              body,
+              editor,
+              (writer, path) ->
+                  writer.removeLinks(path, List.of(authorizeEntry(view, grant, body))));
       case "create_folder" -> {
         String path = body.requireString("folder");
         if (grant.isScoped()) {
@@ -136,17 +142,6 @@ public final class DeliveryEndpoints implements Endpoints {
       view.authorizeEdit(id);
     }
     return id;
-  }
-
-  /** Returns the folder's current path. One that was created offline has no ID on the client. */
-  private static String authorizeFolder(TreeReader view, JsonObject body) {
-    String id = body.findString("folder_id");
-    String path =
-        id == null
-            ? body.requireString("folder")
-            : Objects.requireNonNull(view.resolveId(id).path());
-    view.authorizeLinks(path);
-    return path;
   }
 
   private static Delivery parseDelivery(JsonObject body) {

@@ -2,7 +2,14 @@
 import { isPhotoOrVideo } from "../core/file-types.js";
 import { subscribe } from "../core/live.js";
 import { DEVICES_PATH, getBaseName, getParentPath, isWithin, joinPath } from "../core/paths.js";
-import { buildPathLink, getOverlay, recordVisit, setOverlay } from "../core/router.js";
+import {
+  buildPathLink,
+  getListedPath,
+  getOverlay,
+  recordVisit,
+  replaceListedPath,
+  setOverlay,
+} from "../core/router.js";
 import { createDetailsPanel } from "../details/details-panel.js";
 import { openPreview } from "../preview/preview-dialog.js";
 import { createBox, createElement, updateChildren } from "../ui/dom.js";
@@ -10,6 +17,7 @@ import { prefetchThumbnails } from "../ui/thumbnails.js";
 import { EntryList } from "./entry-list.js";
 import { EntrySelection } from "./entry-selection.js";
 import { EntryWindow } from "./entry-window.js";
+import { watchFolder } from "./folder-watcher.js";
 import { installListInput } from "./list-input.js";
 import { createListingMessage } from "./listing-message.js";
 import { createListingNotes } from "./listing-notes.js";
@@ -78,6 +86,19 @@ export function createBrowsePage(signal) {
     requested = listing;
     listingElement.ariaBusy = "true";
     window.reload();
+    if (source.path && source.path !== "/")
+      watchFolder(source.path, (path) => followFolder(listing, path), lifetime.signal);
+  }
+
+  /**
+   * @param {Listing} listing
+   * @param {string} path where its folder has moved
+   */
+  function followFolder(listing, path) {
+    if (getListedPath() !== listing.source.path) return;
+    writeViewSettings({ path }, listing.settings);
+    writeViewPosition({ path }, listing.initialPosition ?? list.getPosition());
+    replaceListedPath(path);
   }
 
   /** @param {Listing} listing */
@@ -112,7 +133,10 @@ export function createBrowsePage(signal) {
     );
     notes.showListing(source, window.summary);
     updateChildren(message, messageContent);
-    updateChildren(selectionBar, selection.isMultiple && createSelectionBar(selection, source));
+    updateChildren(
+      selectionBar,
+      selection.isMultiple && createSelectionBar(selection, source, shown.lifetime.signal),
+    );
     list.renderCells();
     const [id] = selection.ids;
     // An entry that is replaced or leaves the listing while its note is being typed keeps the panel.
@@ -127,13 +151,20 @@ export function createBrowsePage(signal) {
     else if (shown?.selection.focusedEntry) {
       const { selection, window } = shown;
       preview ??= openPreview({
-        moveSelection: (step) =>
-          selection.selectIndex(list.revealIndex(selection.focusedIndex + step)),
-        openDetails,
+        moveSelection: (step) => {
+          const distance = selection.isFocusUnlisted ? Math.min(step, 0) : step;
+          selection.selectIndex(list.revealIndex(selection.focusedIndex + distance));
+        },
+        openDetails: () => {
+          selection.selectFocusedEntry();
+          openDetails();
+        },
         handleClose: () => setOverlay(null),
       });
       preview.showEntry(shown.selection.focusedEntry, selection.focusedIndex, window.totalCount);
-    } else if (!preview && shown?.initialPosition === null) setOverlay(null);
+    } else if (preview && shown?.selection.isFocusUnlisted)
+      preview.showUnlisted(shown.selection.focusedIndex, shown.window.totalCount);
+    else if (!preview && shown?.initialPosition === null) setOverlay(null);
   }
 
   function closePreview() {

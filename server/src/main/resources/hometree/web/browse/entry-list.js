@@ -60,12 +60,10 @@ export class EntryList {
   showResponse(options, pivotTop) {
     if (!this.window) return;
     const { move } = this.window;
-    const oldIds = [...this.#contents.keys()];
     this.#pivotIndex = move.to;
     this.setOptions(options, move);
     if (pivotTop !== undefined) this.scroller.scrollToIndex((this.#pivotIndex = move.to), pivotTop);
     this.selection?.followWindow();
-    this.selection?.replaceUnlisted(oldIds);
   }
 
   /**

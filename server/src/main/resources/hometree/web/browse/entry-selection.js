@@ -1,8 +1,13 @@
 /** @import { EntryWindow } from "./entry-window.js" */
 import { formatInteger } from "../core/format.js";
+import { mapConcurrently, throttleCalls } from "../core/tasks.js";
 
 /** The most that one request may list or edit. */
 const MAX_SELECTED_COUNT = 10_000;
+/** One request checks a selected entry and those that follow it in the listing. */
+const MAX_CHECK_PAGE_SIZE = 500;
+const MAX_CONCURRENT_CHECKS = 4;
+const CHECK_PAUSE_FACTOR = 3;
 
 /** The selected entries of one listing. They are kept by ID, so they need not be in the window. */
 export class EntrySelection {
@@ -16,6 +21,10 @@ export class EntrySelection {
   #isPending = false;
   /** Where a range starts. */
   #originId = /** @type {string | undefined} */ (undefined);
+  /** The entries of the window before the focused one, which locate it after it has left the listing. */
+  #precedingEntries = /** @type {Entry[]} */ ([]);
+  #choice = new AbortController();
+  #checkedReloadCount = 0;
   #changeCount = 0;
   #window;
   #handleChange;
@@ -36,32 +45,68 @@ export class EntrySelection {
     return this.isToggling || this.ids.size > 1;
   }
 
+  /** Aborted when the user next changes the selection. */
+  get signal() {
+    return this.#choice.signal;
+  }
+
+  /** Whether the focused entry has left the listing. `focusedIndex` is then that of the next entry. */
+  get isFocusUnlisted() {
+    return !this.focusedEntry && !this.#isPending && this.focusedIndex >= 0;
+  }
+
   /** Follows the entries after a response. */
   followWindow() {
     const id = this.focusedEntry?.id ?? this.#originId;
     const index = id === undefined ? -1 : this.#window.findIndex(id);
     if (this.#isPending) this.selectIndex(Math.min(this.focusedIndex, this.#window.totalCount - 1));
     else if (index >= 0) this.#focusIndex(index);
+    else if (this.isFocusUnlisted) this.#followPrecedingEntries();
+    if (this.#checkedReloadCount === this.#window.reloadCount) return;
+    this.#checkedReloadCount = this.#window.reloadCount;
+    this.#checkEntries();
   }
 
-  /**
-   * Deselects those of `ids` that have left the listing, and selects what is listed instead.
-   * @param {string[]} ids
-   */
-  async replaceUnlisted(ids) {
-    for (const id of ids.filter((id) => this.ids.has(id))) {
-      // After a failure, the entry stays selected.
-      const result = await this.#window.locateEntry(id).catch(() => null);
-      if (!result || result.entry?.id === id || !this.ids.has(id)) continue;
-      if (id === this.#originId) this.#originId = result.entry?.id;
-      if (id === this.focusedEntry?.id) {
-        this.focusedEntry = result.entry ?? null;
-        if (result.entry) this.focusedIndex = result.index;
-      }
-      this.#setIds(
-        [...this.ids].flatMap((other) => (other === id ? (result.entry?.id ?? []) : other)),
-      );
+  /** After a failure, the entries stay selected until the next check. */
+  #checkEntries = throttleCalls(() => this.replaceUnlisted().catch(() => null), CHECK_PAUSE_FACTOR);
+
+  /** Deselects the entries that have left the listing, and selects what is listed instead. */
+  async replaceUnlisted() {
+    const uncheckedIds = new Set(this.#listIdsOutsideWindow());
+    /** @type {Map<string, {entry?: Entry, index: number}>} */
+    const results = new Map();
+    await mapConcurrently([...uncheckedIds], MAX_CONCURRENT_CHECKS, async (id) => {
+      if (!uncheckedIds.delete(id) || !this.ids.has(id)) return;
+      const limit = Math.min(uncheckedIds.size + 1, MAX_CHECK_PAGE_SIZE);
+      const { entries, offset } = await this.#window.loadPageFrom(id, limit);
+      results.set(id, { entry: entries[0], index: offset });
+      entries.forEach((entry, index) => {
+        if (uncheckedIds.delete(entry.id)) results.set(entry.id, { entry, index: offset + index });
+      });
+    });
+    // An entry may have returned, or been deselected, during the requests.
+    const staleIds = new Set(this.#listIdsOutsideWindow().filter((id) => results.has(id)));
+    if (staleIds.size === 0) return;
+    const getListedId = (/** @type {string} */ id) =>
+      staleIds.has(id) ? results.get(id)?.entry?.id : id;
+    this.#originId &&= getListedId(this.#originId);
+    if (this.focusedEntry && staleIds.has(this.focusedEntry.id)) {
+      const result = results.get(this.focusedEntry.id);
+      this.focusedEntry = result?.entry ?? null;
+      if (result?.entry) {
+        this.focusedIndex = result.index;
+        this.#precedingEntries = [];
+      } else this.#followPrecedingEntries();
     }
+    this.ids = new Set([...this.ids].flatMap((id) => getListedId(id) ?? []));
+    this.#handleChange();
+  }
+
+  /** Makes the focused entry the only selected one. */
+  selectFocusedEntry() {
+    this.isToggling = false;
+    this.#originId = this.focusedEntry?.id;
+    this.#setIds(this.#originId ? [this.#originId] : []);
   }
 
   /** @param {number} index -1 selects nothing */
@@ -70,7 +115,7 @@ export class EntrySelection {
     this.isToggling = false;
     this.#originId = this.focusedEntry?.id;
     this.#isPending = index >= 0 && !this.focusedEntry;
-    if (!this.#isPending) this.#setIds(this.#originId ? [this.#originId] : []);
+    if (!this.#isPending) this.selectFocusedEntry();
   }
 
   startToggling() {
@@ -79,14 +124,24 @@ export class EntrySelection {
   }
 
   /** @param {number} index */
-  toggleIndex(index) {
+  async toggleIndex(index) {
     const id = this.#window.getEntry(index)?.id;
     if (!id) return;
     this.#focusIndex(index);
-    this.#originId = id;
-    this.#setIds(
-      this.ids.has(id) ? [...this.ids].filter((other) => other !== id) : [...this.ids, id],
-    );
+    const ids = this.ids.has(id)
+      ? [...this.ids].filter((other) => other !== id)
+      : [...this.ids, id];
+    const lastId = (this.#originId = ids.at(-1));
+    if (lastId === id) return this.#setIds(ids);
+    // Keys must not act on the deselected entry.
+    this.focusedEntry = null;
+    this.#setIds(ids);
+    const { signal } = this;
+    const last = lastId === undefined ? null : await this.#window.locateEntry(lastId);
+    if (signal.aborted || !last?.entry || last.entry.id !== lastId) return;
+    this.#focusIndex(last.index);
+    this.focusedEntry = last.entry;
+    this.#handleChange();
   }
 
   /**
@@ -131,6 +186,19 @@ export class EntrySelection {
     this.#isPending = false;
     this.focusedIndex = index;
     this.focusedEntry = this.#window.getEntry(index) ?? null;
+    const { entries, offset } = this.#window;
+    this.#precedingEntries = this.focusedEntry ? entries.slice(0, index - offset) : [];
+  }
+
+  #listIdsOutsideWindow() {
+    const windowIds = new Set(this.#window.entries.map((entry) => entry.id));
+    return [...this.ids].filter((id) => !windowIds.has(id));
+  }
+
+  #followPrecedingEntries() {
+    const previous = this.#precedingEntries.findLast(({ id }) => this.#window.findIndex(id) >= 0);
+    if (previous) this.focusedIndex = this.#window.findIndex(previous.id) + 1;
+    else if (this.#precedingEntries.length === this.focusedIndex) this.focusedIndex = 0;
   }
 
   /** @param {string[]} ids */
@@ -139,6 +207,8 @@ export class EntrySelection {
     checkCount(distinctIds.size);
     this.#changeCount++;
     this.ids = distinctIds;
+    this.#choice.abort();
+    this.#choice = new AbortController();
     this.#handleChange();
   }
 }

@@ -26,6 +26,8 @@ export class EntryWindow {
   error = /** @type {unknown} */ (null);
   /** The index of the pivot before and after the latest response. */
   move = { from: 0, to: 0 };
+  /** Counts the responses to `reload`, after which entries outside the window may differ too. */
+  reloadCount = 0;
   /** The pivot and then its neighbors; empty if the window follows no entry. */
   anchors;
   #query;
@@ -71,8 +73,17 @@ export class EntryWindow {
   async locateEntry(id) {
     const index = this.findIndex(id);
     if (index >= 0) return { index, entry: this.getEntry(index) };
-    const page = await this.loadPage(INDEX_PAST_THE_END, 1, [{ id, index: INDEX_PAST_THE_END }]);
+    const page = await this.loadPageFrom(id, 1);
     return { index: page.offset, entry: page.entries[0] };
+  }
+
+  /**
+   * Reads the page that starts with what `locateEntry` finds. It is empty if that is nothing.
+   * @param {string} id
+   * @param {number} limit
+   */
+  loadPageFrom(id, limit) {
+    return this.loadPage(INDEX_PAST_THE_END, limit, [{ id, index: INDEX_PAST_THE_END }]);
   }
 
   /**
@@ -137,6 +148,7 @@ export class EntryWindow {
 
   #loadRange = coalesceCalls(async () => {
     if (!this.#isOutdated && this.#coversRange()) return;
+    const isReload = this.#isOutdated || this.error !== null;
     this.#isOutdated = false;
     const offset = Math.max(0, this.#range.start - MARGIN_ENTRY_COUNT);
     const limit = Math.max(this.#range.start, this.#range.end) + MARGIN_ENTRY_COUNT - offset;
@@ -154,6 +166,7 @@ export class EntryWindow {
       // An offset cannot move below 0.
       this.move.to += page.offset > 0 ? page.offset - offset : this.#getMedianShift(anchors);
       this.error = null;
+      if (isReload) this.reloadCount++;
     } catch (error) {
       this.error = error;
     }

@@ -16,26 +16,46 @@ const MAX_CONCURRENT_REQUESTS = 4;
  * Creates the actions on several selected entries.
  * @param {EntrySelection} selection
  * @param {Source} source
+ * @param {AbortSignal} listingSignal aborted when the listing is replaced
  */
-export function createSelectionBar(selection, source) {
-  /** Skips the entries that were deleted after they were selected. */
-  async function loadDetails() {
-    const results = await mapConcurrently([...selection.ids], MAX_CONCURRENT_REQUESTS, (id) =>
-      getJson("stat", { id }).catch(ignoreErrorCode("not_found")),
+export function createSelectionBar(selection, source, listingSignal) {
+  /**
+   * Runs `action` on the selected entries that are still listed, unless the user changes the
+   * selection or the listing while they load.
+   * @param {(entries: Details[]) => unknown} action
+   */
+  async function applyToSelection(action) {
+    const signal = AbortSignal.any([selection.signal, listingSignal]);
+    let results;
+    try {
+      await selection.replaceUnlisted();
+      results = await mapConcurrently([...selection.ids], MAX_CONCURRENT_REQUESTS, (id) => {
+        signal.throwIfAborted();
+        return getJson("stat", { id }, signal).catch(ignoreErrorCode("not_found"));
+      });
+      signal.throwIfAborted();
+    } catch (error) {
+      if (signal.aborted) return;
+      throw error;
+    }
+    await action(
+      results.filter((details) => details !== null).map((details) => scopeDetails(details, source)),
     );
-    return results
-      .filter((details) => details !== null)
-      .map((details) => scopeDetails(details, source));
   }
 
-  async function loadDiskEntries() {
-    const entries = (await loadDetails()).filter(hasAttributes);
-    if (entries.length === 0) throw new Error("Select files or directories that are on a disk.");
-    return entries;
+  /** @param {(entries: Details[]) => unknown} action */
+  function applyToDiskEntries(action) {
+    return applyToSelection((entries) => {
+      const diskEntries = entries.filter(hasAttributes);
+      if (diskEntries.length === 0)
+        throw new Error("Select files or directories that are on a disk.");
+      return action(diskEntries);
+    });
   }
 
-  async function downloadSelection() {
-    const ids = (await loadDetails()).map((details) => details.id);
+  /** @param {Details[]} entries */
+  async function downloadSelection(entries) {
+    const ids = entries.map((details) => details.id);
     await downloadArchive(await sendJson("POST", "archive/selections", {}, { ids }));
   }
 
@@ -50,15 +70,15 @@ export function createSelectionBar(selection, source) {
     createElement(
       "fieldset",
       { class: "button-row", disabled: selection.ids.size === 0 },
-      createButton("Tag or rate", async () => openBulkEditor(await loadDiskEntries()), {
+      createButton("Tag or rate", () => applyToDiskEntries(openBulkEditor), {
         icon: "tag",
         requires: "edit",
       }),
-      createButton("Add to folder", async () => openLinkDialog(await loadDiskEntries()), {
+      createButton("Add to folder", () => applyToDiskEntries(openLinkDialog), {
         icon: "newFolder",
         requires: "edit",
       }),
-      createButton("Download", downloadSelection, { icon: "download" }),
+      createButton("Download", () => applyToSelection(downloadSelection), { icon: "download" }),
     ),
   ];
 }

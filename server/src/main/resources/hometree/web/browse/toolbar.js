@@ -65,12 +65,12 @@ export function createToolbar({
     createBox(
       "listing-tools",
       rule &&
-        createButton("Save as folder", () => openRuleEditor({ parentPath: "/", rule }), {
+        createButton("Save as folder", () => openRuleEditor({ rule }), {
           icon: "newFolder",
           requires: "household",
         }),
       path === "/" &&
-        createButton("New folder", () => openRuleEditor({ parentPath: path }), {
+        createButton("New folder", () => openRuleEditor({}), {
           icon: "newFolder",
           requires: "household",
         }),

@@ -28,6 +28,18 @@ export function buildSearchLink(rule) {
   return buildLink("files", { rule });
 }
 
+/**
+ * Makes the current history entry name the new path of its folder.
+ * @param {string} path
+ */
+export function replaceListedPath(path) {
+  const { page, parameters } = getRoute();
+  parameters.set("path", path);
+  // The entry below an overlay has the old path, so closing the overlay must not go back to it.
+  history.replaceState({}, "", buildLink(page, Object.fromEntries(parameters)));
+  dispatchEvent(new HashChangeEvent("hashchange"));
+}
+
 /** Returns the path being listed, or null on another page or in a search. */
 export function getListedPath() {
   const { page, parameters } = getRoute();

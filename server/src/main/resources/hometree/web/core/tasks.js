@@ -29,6 +29,19 @@ export function coalesceCalls(task, gapMillis = 0) {
 }
 
 /**
+ * As `coalesceCalls`, with a gap of `pauseFactor` times the duration of each run.
+ * @param {() => unknown} task
+ * @param {number} pauseFactor
+ */
+export function throttleCalls(task, pauseFactor) {
+  return coalesceCalls(async () => {
+    const startMillis = performance.now();
+    await task();
+    await sleep(pauseFactor * (performance.now() - startMillis));
+  });
+}
+
+/**
  * Maps `items` with at most `workerCount` calls of `task` running at once.
  * @template Item, Result
  * @param {Item[]} items

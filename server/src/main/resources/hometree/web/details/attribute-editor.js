@@ -149,7 +149,9 @@ export function createAttributeEditor(initialDetails, source) {
     rating,
     createBox("field", createElement("span", {}, "Tags"), tags, tagInput),
     createField("Note", note.element),
+    note.failureNotice,
     createField("Name in folders and searches", displayName.element),
+    displayName.failureNotice,
   );
   return { element, showDetails };
 }

@@ -2,12 +2,14 @@
 import { getJson, sendJson } from "../core/api.js";
 import { formatCount } from "../core/format.js";
 import { buildEntryLink } from "../core/router.js";
+import { throttleCalls } from "../core/tasks.js";
 import { createAvailabilityMark } from "../ui/availability.js";
 import { createBadge, createButton, createErrorText, createHint } from "../ui/controls.js";
 import { createBox, createElement, updateChildren } from "../ui/dom.js";
 import { createPathLink } from "./facts.js";
 import { createFieldValue } from "./fields.js";
 
+const RELOAD_PAUSE_FACTOR = 10;
 const UNCOUNTED_LABELS = {
   shared_storage: "Not a copy: a hard link, snapshot or network mount of the same storage",
   retired_device: "Not counted: its device was retired",
@@ -40,10 +42,11 @@ export function createCopiesSection(signal) {
     }
   }
 
+  const reloadCopies = throttleCalls(loadCopies, RELOAD_PAUSE_FACTOR);
+
   /** @param {Details} details */
   function showDetails(details) {
     const { copy_count: copyCount = 1, annotated_copies: annotatedCopies } = details;
-    const hasChanged = details.copy_count !== shownDetails?.copy_count;
     shownDetails = details;
     element.hidden = details.type !== "file";
     updateChildren(
@@ -51,7 +54,8 @@ export function createCopiesSection(signal) {
       copyCount > 1 ? `${copyCount} copies` : "Copies",
       annotatedCopies.length > 0 && ", with other tags or notes",
     );
-    if (hasChanged) loadCopies();
+    // The paths and availability of the copies are not part of `details`.
+    reloadCopies();
   }
 
   const element = createElement("details", { id: "copies", ontoggle: loadCopies }, title, content);

@@ -47,7 +47,7 @@ export function createEntryActions(details, pins) {
       type === "file" &&
         createButton("Download", () => downloadFile(details), { icon: "download" }),
       type === "directory" &&
-        createButton("Download", () => downloadArchive({ path }), { icon: "download" }),
+        createButton("Download", () => downloadArchive({ id: details.id }), { icon: "download" }),
       type !== "symlink" && createPinButtons(details, pins),
       hasAttributes(details) &&
         createButton("Add to folder", () => openLinkDialog([details]), {
@@ -67,7 +67,7 @@ export function createEntryActions(details, pins) {
           icon: "edit",
           requires: "household",
         }),
-        createButton("New subfolder", () => openRuleEditor({ parentPath: path }), {
+        createButton("New subfolder", () => openRuleEditor({ parent: details }), {
           icon: "newFolder",
           requires: "household",
         }),
@@ -75,7 +75,7 @@ export function createEntryActions(details, pins) {
           icon: "move",
           requires: "household",
         }),
-        createButton("Delete", () => confirmDeleteFolder(path), {
+        createButton("Delete", () => confirmDeleteFolder(details), {
           icon: "trash",
           requires: "household",
         }),

@@ -1,11 +1,19 @@
 // A text attribute that is saved when its input loses the focus. Live updates never overwrite a
 // draft, and a draft never silently overwrites a concurrent edit.
 import { isOutcomeUnknown } from "../core/api.js";
-import { createErrorText, createHint } from "../ui/controls.js";
+import { createButton, createErrorText, createHint } from "../ui/controls.js";
 import { openDialog } from "../ui/dialog.js";
 import { createBox, createElement } from "../ui/dom.js";
 import { showToast } from "../ui/toast.js";
 import { describeField } from "./fields.js";
+
+/**
+ * The drafts whose save has failed, by entry ID and field. They outlive the panel of their entry.
+ * @type {Map<string, {text: string, baseText: string, baseRevision: string | null}>}
+ */
+const failedDrafts = new Map();
+const warnOfFailedDrafts = (/** @type {BeforeUnloadEvent} */ event) =>
+  failedDrafts.size > 0 && event.preventDefault();
 
 /**
  * @param {string} field
@@ -19,9 +27,38 @@ export function createTextAttribute(field, element, applyEdit) {
   let baseRevision = /** @type {string | null} */ (null);
   let latestDetails = /** @type {Details | null} */ (null);
   const hasDraft = () => element.value !== baseText;
+  let draftKey = "";
+  const failureNotice = createElement(
+    "div",
+    { class: "button-row unsaved", hidden: true },
+    createErrorText(`${label} not saved`),
+    createButton("Save", saveDraft),
+    createButton("Discard", discardDraft, { variant: "quiet" }),
+  );
+
+  function rememberDraft() {
+    failedDrafts.set(draftKey, { text: element.value, baseText, baseRevision });
+    failureNotice.hidden = false;
+    addEventListener("beforeunload", warnOfFailedDrafts);
+  }
+
+  function forgetDraft() {
+    failedDrafts.delete(draftKey);
+    failureNotice.hidden = true;
+  }
+
+  /** @param {string} id */
+  function restoreDraft(id) {
+    draftKey = `${id} ${field}`;
+    const draft = failedDrafts.get(draftKey);
+    if (!draft) return;
+    ({ text: element.value, baseText, baseRevision } = draft);
+    failureNotice.hidden = false;
+  }
 
   /** @param {Details} details */
   function showDetails(details) {
+    if (!latestDetails) restoreDraft(details.id);
     latestDetails = details;
     if (hasDraft()) return;
     const text = details.attributes[field] ?? "";
@@ -32,6 +69,7 @@ export function createTextAttribute(field, element, applyEdit) {
   }
 
   function discardDraft() {
+    forgetDraft();
     element.value = baseText;
     if (latestDetails) showDetails(latestDetails);
   }
@@ -50,6 +88,7 @@ export function createTextAttribute(field, element, applyEdit) {
       openConflictDialog(text, details);
       return;
     }
+    forgetDraft();
     baseText = text;
     // Any other text may be a later edit, which a continued draft must not supersede unseen.
     if ((details.attributes[field] ?? "") === text)
@@ -92,16 +131,21 @@ export function createTextAttribute(field, element, applyEdit) {
     try {
       await saveText(text, () => baseRevision);
     } catch (error) {
+      rememberDraft();
       const draft = createElement(
         "textarea",
         { rows: 5, "aria-label": label, autofocus: true },
         text,
       );
       const retry = () => saveText((element.value = draft.value), () => baseRevision);
-      openDialog({
+      const dialog = openDialog({
         title: isOutcomeUnknown(error) ? `${label} may not be saved` : `${label} not saved`,
         content: [createErrorText(error), draft],
         submit: { label: "Try again", action: retry },
+      });
+      dialog.addEventListener("input", () => {
+        element.value = draft.value;
+        rememberDraft();
       });
     }
   }
@@ -110,6 +154,6 @@ export function createTextAttribute(field, element, applyEdit) {
     hasDraft() && event.preventDefault();
   element.addEventListener("focus", () => addEventListener("beforeunload", warnOfDraft));
   element.addEventListener("blur", () => removeEventListener("beforeunload", warnOfDraft));
-  element.addEventListener("change", () => hasDraft() && saveDraft());
-  return { element, showDetails };
+  element.addEventListener("change", () => (hasDraft() ? saveDraft() : discardDraft()));
+  return { element, failureNotice, showDetails };
 }

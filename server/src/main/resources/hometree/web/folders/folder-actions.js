@@ -1,4 +1,4 @@
-import { sendJson } from "../core/api.js";
+import { getJson, sendJson } from "../core/api.js";
 import { formatCount } from "../core/format.js";
 import { getBaseName, getParentPath, isWithin, joinPath } from "../core/paths.js";
 import { buildPathLink, getListedPath } from "../core/router.js";
@@ -7,12 +7,13 @@ import { confirmAction, openDialog } from "../ui/dialog.js";
 import { showToast } from "../ui/toast.js";
 import { createFolderChooser } from "./folder-chooser.js";
 
-/** @param {string} path */
-export function confirmDeleteFolder(path) {
+/** @param {Details} folder */
+export function confirmDeleteFolder(folder) {
   const explanation =
     "The folder and its subfolders disappear from every device. No file is deleted, and “Missing” can restore the folder.";
-  confirmAction(`Delete “${getBaseName(path)}”?`, explanation, "Delete folder", async () => {
-    const { id } = await sendJson("DELETE", "folders", { path });
+  confirmAction(`Delete “${getBaseName(folder.path)}”?`, explanation, "Delete folder", async () => {
+    const { path } = await getJson("stat", { id: folder.id });
+    const { id } = await sendJson("DELETE", "folders", { id: folder.id });
     showToast(
       `Deleted ${getBaseName(path)}`,
       "success",
@@ -32,12 +33,13 @@ export async function restoreFolder(id) {
 /** @param {Details} folder */
 export function openMoveDialog(folder) {
   const name = getBaseName(folder.path);
-  const { content, ensureFolder } = createFolderChooser("Into", folder.path);
+  const { content, resolveChoice } = createFolderChooser("Into", folder.id);
   async function moveFolder() {
-    const newPath = joinPath(await ensureFolder(), name);
-    await sendJson("POST", "folders/move", {}, { from: folder.path, to: newPath });
-    showToast(`Moved to ${getBaseName(getParentPath(newPath))}`);
-    if (getListedPath() === folder.path) location.replace(buildPathLink(newPath));
+    const { id, path, newNames } = await resolveChoice();
+    const parentPath = newNames.reduce(joinPath, path);
+    const into = id ? newNames.join("/") : parentPath;
+    await sendJson("POST", "folders/move", {}, { id: folder.id, into_id: id, into });
+    showToast(`Moved to ${getBaseName(parentPath)}`);
   }
   openDialog({ title: `Move “${name}”`, content, submit: { label: "Move", action: moveFolder } });
 }
@@ -50,8 +52,9 @@ export function openLinkDialog(entries) {
   const { content, ensureFolder } = createFolderChooser("Folder or album");
   const subject = formatCount(entries.length, "item");
   async function linkEntries() {
-    const folder = await ensureFolder();
-    await sendJson("POST", "folders/link", {}, { folder, ids: entries.map((entry) => entry.id) });
+    const { id, path: folder } = await ensureFolder();
+    const ids = entries.map((entry) => entry.id);
+    await sendJson("POST", "folders/link", {}, { folder, folder_id: id, ids });
     showToast(`Added ${subject} to ${getBaseName(folder)}`);
   }
   openDialog({

@@ -1,6 +1,6 @@
 // Saves the folder editor's fields in one request, and asks before replacing a concurrent change.
 import { getJson, ignoreErrorCode, sendJson } from "../core/api.js";
-import { getBaseName, getParentPath, joinPath } from "../core/paths.js";
+import { getBaseName } from "../core/paths.js";
 import { createFieldValue } from "../details/fields.js";
 import { createHint } from "../ui/controls.js";
 import { openDialog } from "../ui/dialog.js";
@@ -21,22 +21,25 @@ export async function saveFolderEdit(original, values) {
   const { location: name, ...definition } = changes;
   // The folder is found by ID, because it may have been moved meanwhile.
   const loadFolder = () => getJson("stat", { id: original.id });
-  for (let base = original; ;) {
-    const { path } = await loadFolder();
-    if (fields.length === 0) return path;
+  for (let base = original; fields.length > 0;) {
     const body = {
       ...definition,
-      new_path: name && joinPath(getParentPath(path), name),
+      name,
       base_revisions: Object.fromEntries(
         fields.map((field) => [field, base.attribute_revisions[field] ?? null]),
       ),
     };
-    if (await sendJson("PATCH", "folders", { path }, body).catch(ignoreErrorCode("edit_conflict")))
-      return body.new_path ?? path;
+    if (
+      await sendJson("PATCH", "folders", { id: original.id }, body).catch(
+        ignoreErrorCode("edit_conflict"),
+      )
+    )
+      break;
     base = await loadFolder();
     if (!(await askToReplace(getValues(base), { ...getValues(base), ...changes })))
       throw new Error("Nothing was saved.");
   }
+  return (await loadFolder()).path;
 }
 
 /**

@@ -25,8 +25,8 @@ const GROUPING_LABELS = new Map([
   ["ext", "Extension"],
 ]);
 
-/** @param {{folder?: Details, parentPath?: string, rule?: string}} options `folder` to edit, or `parentPath` to create */
-export function openRuleEditor({ folder, parentPath = "/", rule = folder?.rule ?? "" }) {
+/** @param {{folder?: Details, parent?: Details, rule?: string}} options `folder` to edit; a new one is created in `parent` or the root */
+export function openRuleEditor({ folder, parent, rule = folder?.rule ?? "" }) {
   const grouping = folder?.group_by?.join(",") ?? "";
   const groupings = new Map(GROUPING_LABELS).set(
     grouping,
@@ -70,11 +70,7 @@ export function openRuleEditor({ folder, parentPath = "/", rule = folder?.rule ?
       return;
     }
     try {
-      const page = await getJson(
-        "search",
-        { rule: text, limit: SAMPLE_FILE_COUNT },
-        lifetime.signal,
-      );
+      const page = await loadFolderMatches(text, lifetime.signal);
       const key = JSON.stringify([page.total_count, page.entries, page.rule_warnings]);
       if (key !== resultsKey) results.replaceChildren(...createResults(page));
       resultsKey = key;
@@ -88,9 +84,15 @@ export function openRuleEditor({ folder, parentPath = "/", rule = folder?.rule ?
     const name = nameInput.value.trim();
     if (!name || name.includes("/")) throw new Error("The name must not be blank or contain “/”.");
     const definition = { rule: ruleInput.value.trim(), group_by: groupingSelect.value };
-    let path = joinPath(parentPath, name);
+    let path = joinPath(parent ? (await getJson("stat", { id: parent.id })).path : "/", name);
     if (folder) path = await saveFolderEdit(folder, { location: name, ...definition });
-    else await sendJson("PUT", "folders", { path, exclusive: true }, definition);
+    else
+      await sendJson(
+        "PUT",
+        "folders",
+        { path, parent_id: parent?.id, exclusive: true },
+        definition,
+      );
     location.assign(buildPathLink(path));
   }
 
@@ -117,6 +119,21 @@ export function openRuleEditor({ folder, parentPath = "/", rule = folder?.rule ?
   ruleInput.addEventListener("input", loadResults);
   subscribe("change", loadResults, lifetime.signal);
   loadResults();
+}
+
+/**
+ * Resolves to the first files of a folder with `rule`.
+ * @param {string} rule
+ * @param {AbortSignal} signal
+ */
+async function loadFolderMatches(rule, signal) {
+  const query = { rule, limit: SAMPLE_FILE_COUNT, directories_first: true };
+  // Errors and warnings must refer to the rule as it was typed.
+  const page = await getJson("search", query, signal);
+  if (page.entries[0]?.type !== "directory") return page;
+  // A search that tests the size lists only files, as a folder does.
+  const files = await getJson("search", { ...query, rule: `(${rule}) size:>=0` }, signal);
+  return { ...page, entries: files.entries, total_count: files.total_count };
 }
 
 /** @param {EntryPage} page */

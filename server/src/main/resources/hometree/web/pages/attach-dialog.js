@@ -1,7 +1,8 @@
 import { getJson, sendJson } from "../core/api.js";
-import { formatBytes, formatDate } from "../core/format.js";
+import { formatBytes, formatDate, formatInteger } from "../core/format.js";
 import { DEVICES_PATH, getParentPath, joinPath, quoteRuleValue } from "../core/paths.js";
 import { coalesceCalls } from "../core/tasks.js";
+import { hasAttributes } from "../details/fields.js";
 import { createErrorText, createField, createHint } from "../ui/controls.js";
 import { openDialog } from "../ui/dialog.js";
 import { createBox, createElement, createUserText } from "../ui/dom.js";
@@ -43,10 +44,16 @@ function createFileChooser(name) {
   const loadResults = coalesceCalls(async () => {
     const text = input.value.trim();
     try {
-      const query = { rule: quoteRuleValue(text), limit: MAX_CANDIDATE_FILES };
+      // A search that tests the size lists no directories.
+      const query = { rule: `${quoteRuleValue(text)} size:>=0`, limit: MAX_CANDIDATE_FILES };
       const page = text ? await getJson("search", query) : null;
-      const entries = page?.entries.filter(({ type }) => type === "file") ?? [];
+      const entries = page?.entries ?? [];
       results.replaceChildren(
+        page && page.total_count > entries.length
+          ? createHint(
+              `These are ${entries.length} of ${formatInteger(page.total_count)} matches: type more of the name.`,
+            )
+          : "",
         ...entries.map(createCandidate),
         entries.length > 0 ? "" : createHint("No files match."),
       );
@@ -94,7 +101,12 @@ function createDirectoryChooser() {
     const parent = path === DEVICES_PATH ? null : getParentPath(path);
     return { parent, directories, truncated: directories.length === MAX_LISTED_DIRECTORIES };
   }
-  const loadId = async () => (await getJson("stat", { path: input.value.trim() })).id;
+  async function loadId() {
+    const details = await getJson("stat", { path: input.value.trim() });
+    if (!hasAttributes(details))
+      throw new Error(`${details.path} is not inside a volume: choose a directory from the list.`);
+    return details.id;
+  }
   return {
     content: [createField("Directory", input), createPathPicker(input, loadListing)],
     loadId,

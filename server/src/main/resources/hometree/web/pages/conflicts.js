@@ -65,7 +65,7 @@ function createConflictCard({ id, name, path, field, winner, losers }) {
       createElement(
         "p",
         { class: "version-value" },
-        version.value === null ? createElement("em", {}, "Removed") : createUserText(version.value),
+        version.value ? createUserText(version.value) : createElement("em", {}, "Removed"),
       ),
       isWinner || !DISK_FIELDS.includes(field)
         ? createButton("Keep this", keepVersion, { requires: "household" })

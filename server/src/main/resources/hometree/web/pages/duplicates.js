@@ -7,7 +7,7 @@ import { createReportPage } from "./report-page.js";
 
 const MAX_SHOWN_GROUPS = 50;
 /** The report takes about a second of all cores at 3 million files. */
-const MIN_RELOAD_INTERVAL_MILLIS = 30_000;
+const RELOAD_PAUSE_FACTOR = 15;
 
 /**
  * @param {URLSearchParams} _parameters
@@ -38,7 +38,7 @@ export function createDuplicatesPage(_parameters, signal) {
     description,
     loadContent,
     reloadOn: "change",
-    gapMillis: MIN_RELOAD_INTERVAL_MILLIS,
+    pauseFactor: RELOAD_PAUSE_FACTOR,
     signal,
   });
 }

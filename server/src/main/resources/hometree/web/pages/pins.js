@@ -133,7 +133,7 @@ function describeReadiness({
     "warning",
     "warning",
     "Not ready yet",
-    `${formatBytes(missingBytes)} is missing. Each pin says what it needs.`,
+    `${missingBytes > 0 ? `${formatBytes(missingBytes)} is missing. ` : ""}Each pin says what it needs.`,
   ];
 }
 

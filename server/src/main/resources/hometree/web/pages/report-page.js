@@ -1,6 +1,6 @@
 import { formatError } from "../core/format.js";
 import { subscribe } from "../core/live.js";
-import { coalesceCalls } from "../core/tasks.js";
+import { coalesceCalls, throttleCalls } from "../core/tasks.js";
 import { createEmptyState, createHint } from "../ui/controls.js";
 import { createBox, createElement, updateChildren } from "../ui/dom.js";
 
@@ -11,10 +11,17 @@ import { createBox, createElement, updateChildren } from "../ui/dom.js";
  * @param {string} options.description
  * @param {(reload: () => unknown) => Promise<Child>} options.loadContent
  * @param {"change" | "status"} options.reloadOn
- * @param {number} [options.gapMillis] the least time between automatic reloads of an expensive report
+ * @param {number} [options.pauseFactor] the pause after an automatic reload, relative to its duration
  * @param {AbortSignal} options.signal
  */
-export function createReportPage({ title, description, loadContent, reloadOn, gapMillis, signal }) {
+export function createReportPage({
+  title,
+  description,
+  loadContent,
+  reloadOn,
+  pauseFactor = 0,
+  signal,
+}) {
   const content = createBox("page-content", createHint("Loading…"));
   const reload = coalesceCalls(async () => {
     if (signal.aborted) return;
@@ -27,7 +34,7 @@ export function createReportPage({ title, description, loadContent, reloadOn, ga
       );
     }
   });
-  const reloadAutomatically = coalesceCalls(reload, gapMillis);
+  const reloadAutomatically = throttleCalls(reload, pauseFactor);
   subscribe(reloadOn, reloadAutomatically, signal);
   reloadAutomatically();
   document.title = `${title} · hometree`;

@@ -11,7 +11,7 @@ import { createIcon } from "../ui/icons.js";
 import { createReportPage } from "./report-page.js";
 
 const MAX_SHOWN_CHILDREN = 50;
-const MIN_RELOAD_INTERVAL_MILLIS = 5000;
+const RELOAD_PAUSE_FACTOR = 15;
 
 /**
  * @param {URLSearchParams} parameters
@@ -56,7 +56,7 @@ export function createStoragePage(parameters, signal) {
     description,
     loadContent,
     reloadOn: "change",
-    gapMillis: MIN_RELOAD_INTERVAL_MILLIS,
+    pauseFactor: RELOAD_PAUSE_FACTOR,
     signal,
   });
 }

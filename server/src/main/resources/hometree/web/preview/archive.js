@@ -7,14 +7,17 @@ import { saveFile } from "../ui/save-file.js";
 
 /**
  * Says what a ZIP archive would contain and lack, and downloads it on request.
- * @param {{path: string} | {selection: string}} query
+ * @param {{id: string} | {selection: string}} target `id` is that of a folder or directory
  */
-export async function downloadArchive(query) {
+export async function downloadArchive(target) {
+  // The folder may be moved while the dialog is open.
+  const loadQuery = async () =>
+    "id" in target ? { path: (await getJson("stat", target)).path } : target;
   const {
     file_count: fileCount,
     byte_count: byteCount,
     unavailable,
-  } = await getJson("archive/summary", query);
+  } = await getJson("archive/summary", await loadQuery());
   const isPartial = unavailable.length > 0;
   openDialog({
     title: "Download as a ZIP archive",
@@ -28,7 +31,8 @@ export async function downloadArchive(query) {
     ],
     submit: {
       label: isPartial ? "Download the rest" : "Download",
-      action: () => saveFile(buildUrl("archive", { ...query, skip_unavailable: isPartial })),
+      action: async () =>
+        saveFile(buildUrl("archive", { ...(await loadQuery()), skip_unavailable: isPartial })),
     },
   });
 }

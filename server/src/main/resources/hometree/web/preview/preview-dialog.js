@@ -1,7 +1,7 @@
 import { formatBytes, formatInteger } from "../core/format.js";
 import { notifyChange } from "../core/live.js";
 import { createAvailabilityMark } from "../ui/availability.js";
-import { createHint, createIconButton } from "../ui/controls.js";
+import { createEmptyState, createHint, createIconButton } from "../ui/controls.js";
 import { showModal } from "../ui/dialog.js";
 import { createBox, createElement, createUserText, updateChildren } from "../ui/dom.js";
 import { downloadFile } from "./content.js";
@@ -17,7 +17,11 @@ const MIN_SWIPE_PIXELS = 60;
 export function openPreview({ moveSelection, openDetails, handleClose }) {
   const header = createElement("header");
   const lifetime = new AbortController();
-  const { element: stage, showEntry: showContent } = createPreviewStage(lifetime.signal);
+  const {
+    element: stage,
+    showEntry: showContent,
+    showNotice,
+  } = createPreviewStage(lifetime.signal);
   const previousButton = createIconButton("previous", "Previous", () => moveSelection(-1), {
     id: "preview-previous",
     "data-repeatable": true,
@@ -66,6 +70,24 @@ export function openPreview({ moveSelection, openDetails, handleClose }) {
     showContent(entry);
   }
 
+  /**
+   * Reports that the entry has left the listing.
+   * @param {number} nextIndex
+   * @param {number} totalCount
+   */
+  function showUnlisted(nextIndex, totalCount) {
+    updateChildren(header, createIconButton("close", "Close", handleClose));
+    previousButton.hidden = nextIndex === 0;
+    nextButton.hidden = nextIndex >= totalCount;
+    showNotice(
+      createEmptyState(
+        "warning",
+        "This file is no longer here",
+        createHint("It was deleted or moved, or has stopped matching the rule."),
+      ),
+    );
+  }
+
   dialog.addEventListener("keydown", (event) => {
     if (event.target instanceof HTMLMediaElement || event.altKey) return;
     if (event.key === "ArrowLeft") moveSelection(-1);
@@ -95,5 +117,5 @@ export function openPreview({ moveSelection, openDetails, handleClose }) {
     notifyChange();
   });
   showModal(dialog);
-  return { showEntry, close };
+  return { showEntry, showUnlisted, close };
 }

@@ -2,11 +2,12 @@
 import { ApiError, getJson, hasErrorCode } from "../core/api.js";
 import { getFileType } from "../core/file-types.js";
 import { formatError } from "../core/format.js";
-import { subscribe } from "../core/live.js";
+import { notifyChange, subscribe } from "../core/live.js";
+import { coalesceCalls } from "../core/tasks.js";
 import { createButton, createEmptyState, createHint } from "../ui/controls.js";
 import { createBox, createElement } from "../ui/dom.js";
 import { createThumbnail } from "../ui/thumbnails.js";
-import { downloadFile } from "./content.js";
+import { downloadFile, readPrefix } from "./content.js";
 import { createViewer } from "./viewers.js";
 
 /** @param {AbortSignal} signal aborted when the preview closes */
@@ -15,6 +16,7 @@ export function createPreviewStage(signal) {
   let shownEntry = /** @type {Entry | null} */ (null);
   let attempt = new AbortController();
   let hasFailed = false;
+  let needsOwner = false;
   /** Whether a device or drive has left or returned since the latest attempt started. */
   let hasConnectionChanged = false;
   let playbackSeconds = 0;
@@ -29,6 +31,25 @@ export function createPreviewStage(signal) {
     } else if ((entry.availability === "offline") !== (previous.availability === "offline"))
       handleConnectionChange();
   }
+
+  /** @param {HTMLElement} notice replaces the shown entry */
+  function showNotice(notice) {
+    if (!shownEntry) return;
+    shownEntry = null;
+    attempt.abort();
+    replaceContent(notice);
+    element.focus();
+  }
+
+  /** An owner that stalls can fail a read and recover without ever having been disconnected. */
+  const probeOwner = coalesceCalls(async () => {
+    if (!needsOwner || !shownEntry) return;
+    const { signal } = attempt;
+    const isReadable = await checkReadable(shownEntry, signal).catch(() => false);
+    if (!isReadable || signal.aborted) return;
+    handleConnectionChange();
+    notifyChange();
+  });
 
   /** @param {...Node} nodes */
   function replaceContent(...nodes) {
@@ -48,7 +69,7 @@ export function createPreviewStage(signal) {
   async function loadViewer(entry) {
     attempt.abort();
     const { signal } = (attempt = new AbortController());
-    hasFailed = hasConnectionChanged = false;
+    hasFailed = needsOwner = hasConnectionChanged = false;
     replaceContent(createThumbnail(entry));
     element.focus();
 
@@ -56,6 +77,7 @@ export function createPreviewStage(signal) {
     function showFailure(error) {
       if (signal.aborted) return;
       hasFailed = true;
+      needsOwner = hasErrorCode(error, "owner_unreachable");
       replaceContent(createFailure(entry, error, () => loadViewer(entry)));
       if (hasConnectionChanged) loadViewer(entry);
     }
@@ -86,11 +108,23 @@ export function createPreviewStage(signal) {
   element.addEventListener("seeking", savePlaybackTime, { capture: true });
   element.addEventListener("loadedmetadata", restorePlaybackTime, { capture: true });
   subscribe("connection", handleConnectionChange, signal);
+  subscribe("status", probeOwner, signal);
   signal.addEventListener("abort", () => {
     attempt.abort();
     replaceContent();
   });
-  return { element, showEntry };
+  return { element, showEntry, showNotice };
+}
+
+/**
+ * @param {Entry} entry
+ * @param {AbortSignal} signal
+ */
+async function checkReadable(entry, signal) {
+  // The first byte alone may be cached.
+  if ((await getJson("stat", { id: entry.id }, signal)).availability === "offline") return false;
+  await readPrefix(entry, 1, signal);
+  return true;
 }
 
 /**

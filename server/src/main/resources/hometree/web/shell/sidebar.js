@@ -88,7 +88,7 @@ export function createSidebar() {
     createBox(
       "section-title",
       createElement("h2", { class: "grow" }, "Folders"),
-      createIconButton("plus", "New folder", () => openRuleEditor({ parentPath: "/" }), {
+      createIconButton("plus", "New folder", () => openRuleEditor({}), {
         "data-requires": "household",
       }),
     ),
