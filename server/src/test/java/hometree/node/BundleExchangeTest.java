@@ -18,6 +18,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
@@ -316,6 +317,20 @@ class BundleExchangeTest {
     assertThat(hasMarker(cabin, "only-on-drive")).isTrue();
     assertThat(listNames(file.getParent())).containsExactly(file.getFileName().toString());
     assertThat(cabin.getStatus().warnings()).isEmpty();
+  }
+
+  @Test
+  void everyUserWhoCanWriteToADriveCanWriteItsBundles() throws IOException {
+    Path drive = Files.createDirectory(root.resolve("drive"));
+    Files.setPosixFilePermissions(drive, PosixFilePermissions.fromString("rwxrwxrwx"));
+
+    home.getVolumeManager().addVolume(drive, "travel", true, true);
+    home.getVolumeManager().rescanAll();
+
+    for (String name : List.of(".hometree", ".hometree/bundles")) {
+      assertThat(Files.getPosixFilePermissions(drive.resolve(name)))
+          .isEqualTo(Files.getPosixFilePermissions(drive));
+    }
   }
 
   /** Replaces the cabin with a backup that lacks a change which it has confirmed. */

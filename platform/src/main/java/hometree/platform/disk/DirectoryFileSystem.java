@@ -2,6 +2,7 @@ package hometree.platform.disk;
 
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
+import hometree.scan.disk.MarkerDirectories;
 import hometree.scan.disk.VolumeFileSystem;
 import hometree.store.DirectorySync;
 import java.io.IOException;
@@ -40,7 +41,7 @@ public abstract class DirectoryFileSystem implements VolumeFileSystem {
   @Override
   public final void createMarkerDirectory() throws IOException {
     if (!Files.isDirectory(markerDirectory, NOFOLLOW_LINKS)) {
-      Files.createDirectory(markerDirectory);
+      MarkerDirectories.createDirectory(markerDirectory);
     }
   }
 

@@ -3,6 +3,7 @@ package hometree.node.bundle;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
 import hometree.model.DeviceId;
+import hometree.scan.disk.MarkerDirectories;
 import hometree.scan.disk.VolumeFileSystem;
 import hometree.store.DirectorySync;
 import java.io.IOException;
@@ -119,7 +120,7 @@ final class BundleDirectory {
       throw new NotDirectoryException(markerDirectory.toString());
     }
     if (!Files.isDirectory(directory, NOFOLLOW_LINKS)) {
-      Files.createDirectory(directory);
+      MarkerDirectories.createDirectory(directory);
       DirectorySync.syncDirectory(markerDirectory);
     }
     Path temporary = getTemporaryFile(exporter);
