@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import hometree.model.Body;
 import hometree.model.Fields;
 import hometree.model.Id;
+import hometree.platform.disk.TestFileSystems;
 import hometree.tree.identity.AnnotationWriter;
 import hometree.tree.identity.Component;
 import hometree.tree.identity.Detachment;
@@ -140,6 +141,18 @@ class ContraryEvidenceTest extends IdentityTestBase {
     runAndScan("rm a/photo", "cp -p a/trip/photo b; rm a/trip/photo");
 
     assertThat(listTaggedPaths(laptop, "kept")).containsExactly("b/photo");
+  }
+
+  @Test
+  void tagFollowsSwapOfEqualMetadataWithoutBirthTimes() throws Exception {
+    laptop.fileSystems = TestFileSystems::openWithoutBirthTimes;
+    runScript("mkdir -p c/x c/y; echo one > c/x/f; echo two > c/y/f; touch -r c/x/f c/y/f");
+    addVolumes(laptop, "c");
+    addTag(laptop, "c/x/f", "kept");
+    runAndScan("true", "cd c; mv x/f t; mv y/f x; mv t y/f");
+
+    assertThat(listTaggedPaths(laptop, "kept")).containsExactly("c/y/f");
+    assertThat(listPaths(laptop)).containsKey("c/x/f");
   }
 
   private void putValue(String path, String field, Body body) {

@@ -3,7 +3,6 @@ package hometree.scan;
 import static hometree.testing.KnownIssues.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import hometree.platform.disk.TestFileSystems;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -23,18 +22,6 @@ class IdentityLimitsTest extends IdentityTestBase {
     expectFailure(
         "not expected",
         () -> assertThat(listTaggedPaths(laptop, "rotated")).containsExactly("a/rotated.1"));
-  }
-
-  @Test
-  void tagFollowsSwapOfEqualMetadataWithoutBirthTimes() throws Exception {
-    laptop.fileSystems = TestFileSystems::openWithoutBirthTimes;
-    runScript("mkdir -p a/x a/y; echo one > a/x/f; echo two > a/y/f; touch -r a/x/f a/y/f");
-    addVolumes(laptop, "a");
-    addTag(laptop, "a/x/f", "kept");
-    runAndScan("true", "cd a; mv x/f t; mv y/f x; mv t y/f");
-
-    expectFailure(
-        "a/y/f", () -> assertThat(listTaggedPaths(laptop, "kept")).containsExactly("a/y/f"));
   }
 
   @Test

@@ -9,10 +9,12 @@ import hometree.scan.disk.FileName;
 import hometree.scan.disk.FileStatus;
 import hometree.scan.disk.VolumePath;
 import hometree.scan.identity.BackupNames;
+import hometree.scan.identity.DiskDigests;
 import hometree.scan.identity.EntryHistory;
 import hometree.scan.record.Directory;
 import hometree.scan.record.DiskEntry;
 import hometree.scan.record.Records;
+import hometree.tree.column.Digests;
 import hometree.tree.column.Names;
 import hometree.tree.identity.Edges;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -194,10 +196,30 @@ final class MoveDetector {
                   || TemporaryFiles.hasBackup(context, oldPath, entry.status().identity()));
       return !isBackup
           && (oldPathStatus.hasUniqueIdentity()
-              || !resemblesRecord(winner, oldPath, oldPathStatus));
+              || !resemblesRecord(winner, oldPath, oldPathStatus)
+              || isMoveProvenByDigest(winner, oldPath, oldPathStatus, entry));
     } catch (IOException e) {
       return false;
     }
+  }
+
+  /**
+   * Returns whether {@code entry} has the content of the annotated {@code winner} and {@code
+   * oldPath} has not. Nothing else tells a swap of files with equal sizes and mtimes from inode
+   * numbers that a mount has invented.
+   */
+  private boolean isMoveProvenByDigest(
+      Revision winner, VolumePath oldPath, FileStatus oldPathStatus, DiskEntry entry)
+      throws IOException {
+    Id id = winner.key().subject();
+    byte[] digest = Digests.findDigest(context.getSnapshot(), id, winner.contentVersion());
+    return digest != null
+        && Records.isComponentMember(context.getSnapshot(), id)
+        && hasSizeAndTime(winner.body(), entry.status())
+        && !oldPathStatus.placeholder()
+        && !entry.status().placeholder()
+        && Arrays.equals(digest, DiskDigests.computeDigest(context.fileSystem(), entry.getPath()))
+        && !Arrays.equals(digest, DiskDigests.computeDigest(context.fileSystem(), oldPath));
   }
 
   /** An inode that seems to be at both paths may have moved between the two readings. */

@@ -1,14 +1,12 @@
 package hometree.scan.identity;
 
 import hometree.index.ReplicaSnapshot;
-import hometree.model.Sha256;
 import hometree.scan.disk.FileName;
 import hometree.scan.disk.FileStatus;
 import hometree.scan.disk.VolumeFileSystem;
 import hometree.scan.disk.VolumePath;
 import hometree.tree.identity.DirectorySample;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.HexFormat;
 import java.util.List;
 
@@ -47,13 +45,9 @@ final class ReturnedEntries {
     if (source.digest() == null || status.placeholder() || status.size() > MAX_HASHED_BYTES) {
       return false;
     }
-    try (VolumeFileSystem.OpenFile file = fileSystem.openFile(source.path())) {
-      ByteBuffer content = ByteBuffer.allocate((int) status.size());
-      file.readFully(content, 0);
-      return HexFormat.of()
-          .formatHex(Sha256.computeDigest(content.array()))
-          .equals(source.digest());
-    }
+    return HexFormat.of()
+        .formatHex(DiskDigests.computeDigest(fileSystem, source.path()))
+        .equals(source.digest());
   }
 
   private static boolean hasSampledName(
