@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """A power loss needs no action, and only an old copy of a disk becomes `old_copy`.
 
 A NAS with a mergerfs pool loses power just after a scan (within 5 s on ext4, 30 s on XFS). Every user file is durable.
@@ -7,6 +6,7 @@ Cause: DirectoryFileSystem.writeMarker renames the marker and syncs its director
 which the kernel reports as a success, so the replica's position is durable and the rename is not.
 --control has the same power loss with the volume directly on the disk.
 """
+
 import contextlib
 import fcntl
 import os
