@@ -8,7 +8,7 @@
 
 **Fix.** Each attachment is also the replicated property `attachment:DEVICE` of its volume (`AttachmentRecords`). A device includes only the classes that its attachment and every leaf of that record include, so a record never widens an existing attachment.
 While the device is recovering, or its scanner has wider options than the record, it scans nothing and serves only files that the default rules index.
-A restored device that has reached no peer with the record still uses the backup's options, as it does the backup's retirements.
+Before that sync, [the marker reveals the edit](bug-restored-device-shares-excluded-files-before-sync.md).
 
 **Cost.** One record per volume and host, which tells members the volume's path. A retired device can no longer change a volume's options.
 

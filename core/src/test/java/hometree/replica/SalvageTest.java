@@ -17,6 +17,7 @@ import hometree.store.KeyValueStore;
 import hometree.store.log.ChangeLog;
 import hometree.sync.TestNetwork;
 import hometree.sync.TestNetwork.Device;
+import hometree.testing.KnownIssues;
 import hometree.tree.Entry;
 import hometree.tree.PageRequest;
 import hometree.tree.SortKey;
@@ -83,6 +84,27 @@ class SalvageTest {
     salvageEditWithDamagedParent(NOTE);
     reconnectAbsentPeer();
     assertThat(readNoteLeaves()).containsExactly("salvaged");
+  }
+
+  @Test
+  void valueThatTheDamagedParentSupersededIsAConflictUntilThatArrives() {
+    network.setNote(author, "note", "superseded");
+    salvageEditWithDamagedParent(NOTE);
+    KnownIssues.expectFailure(
+        "superseded", () -> assertThat(readNoteLeaves()).containsExactly("salvaged"));
+    reconnectAbsentPeer();
+    assertThat(readNoteLeaves()).containsExactly("salvaged");
+  }
+
+  @Test
+  void folderIsListedTwiceUntilItsSalvagerReceivesTheOriginal() {
+    Id original = createFolder(Id.NONE, "Trip");
+    salvageEdits();
+    author.isRunning = false;
+    putBody(absent, RecordKey.ofEntity(original), encodeFolder(Id.NONE, "Italy"));
+    reconnectAbsentPeer();
+    KnownIssues.expectFailure(
+        "Expected size: 3 but was: 4", () -> assertThat(listNames("/")).hasSize(3));
   }
 
   @Test

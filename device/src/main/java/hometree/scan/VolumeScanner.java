@@ -197,8 +197,9 @@ final class VolumeScanner implements ScannedVolume, ScannerLoop.Handler, AutoClo
   @Override
   public boolean isFileExcluded(VolumePath file) throws IOException {
     // A restore may have undone a restriction of the options, which a peer is about to return.
-    if ((attachment.options().includesCredentials() || attachment.options().includesClutter())
-        && isRecovering.getAsBoolean()
+    if (attachment.options().includesAnyClass()
+        && ((getState() != State.IDLE && context.guard().hasLostRestriction())
+            || isRecovering.getAsBoolean())
         && scheduler.getRules().isFileExcludedByDefault(attachment.root(), file)) {
       throw new IOException("this device is catching up with its peers");
     }

@@ -10,13 +10,17 @@ import hometree.model.Id;
 import hometree.model.Revision;
 import hometree.scan.ignore.IgnoreOptions;
 import hometree.store.KeyValueStore;
+import hometree.testing.KnownIssues;
 import java.io.IOException;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A laptop is restored from a backup that predates a change of its attached volumes. */
 class RestoredAttachmentsTest extends ScanTestBase {
   private static final String KEY_PATH = ".ssh/id_ed25519";
+  private static final String LATER_KEY_PATH = ".ssh/id_rsa";
 
   private TestDevice nas;
 
@@ -25,8 +29,12 @@ class RestoredAttachmentsTest extends ScanTestBase {
     nas = createSyncedDevice("nas");
   }
 
-  @Test
-  void excludedCredentialsAreNeitherServedNorIndexedAfterTheFirstSync() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void excludedCredentialsAreNeitherServedNorIndexedAfterTheFirstSync(boolean isReadOnly)
+      throws IOException {
+    // Without a marker, only a peer can reveal the restriction.
+    laptop.faults.isReadOnly = isReadOnly;
     writeFile("letter", "text");
     writeFile(KEY_PATH, "exposed key");
     laptop.volumes.addVolume(disk, "disk", false, false);
@@ -56,6 +64,53 @@ class RestoredAttachmentsTest extends ScanTestBase {
     laptop.volumes.updateOptions("disk", _ -> new IgnoreOptions(true, true));
     laptop.rescan();
     assertThat(laptop.readText(KEY_PATH)).isEqualTo("replacement key");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void excludedCredentialsAreNeitherServedNorIndexedBeforeTheFirstSync(boolean hasPeer)
+      throws IOException {
+    restoreFromBeforeRestriction();
+
+    assertThat(laptop.rescan().state()).isEqualTo(VolumeStatus.State.WAITING);
+    assertThat(laptop.listEntries()).doesNotContainKey(LATER_KEY_PATH);
+    Revision key = laptop.findEntry(KEY_PATH);
+    assertThatThrownBy(() -> laptop.readText(key)).isInstanceOf(HometreeException.class);
+    assertThat(laptop.readText("letter")).isEqualTo("text");
+
+    if (hasPeer) {
+      laptop.receiveFrom(nas);
+    } else {
+      laptop.volumes.updateOptions("disk", _ -> new IgnoreOptions(true, false));
+      laptop.volumes.acceptVolume("disk");
+    }
+
+    assertThat(laptop.rescan().state()).isEqualTo(VolumeStatus.State.IDLE);
+    assertThat(laptop.listEntries()).containsOnlyKeys("letter");
+  }
+
+  @Test
+  void readOnlyVolumeIndexesExcludedCredentialsBeforeTheFirstSync() throws IOException {
+    laptop.faults.isReadOnly = true;
+    restoreFromBeforeRestriction();
+
+    laptop.rescan();
+
+    KnownIssues.expectFailure(
+        "not to contain key",
+        () -> assertThat(laptop.listEntries()).doesNotContainKey(LATER_KEY_PATH));
+  }
+
+  private void restoreFromBeforeRestriction() throws IOException {
+    writeFile("letter", "text");
+    writeFile(KEY_PATH, "key");
+    laptop.volumes.addVolume(disk, "disk", false, false);
+    laptop.rescan();
+    KeyValueStore backup = laptop.copyStore();
+    laptop.volumes.updateOptions("disk", _ -> new IgnoreOptions(true, false));
+    laptop.rescan();
+    writeFile(LATER_KEY_PATH, "later key");
+    restoreLaptop(backup);
   }
 
   @Test

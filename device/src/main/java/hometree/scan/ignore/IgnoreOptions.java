@@ -13,6 +13,10 @@ public record IgnoreOptions(boolean includesClutter, boolean includesCredentials
         includesClutter && other.includesClutter, includesCredentials && other.includesCredentials);
   }
 
+  public boolean includesAnyClass() {
+    return includesClutter || includesCredentials;
+  }
+
   public boolean ignoresClass(IgnoreReason reason) {
     return switch (reason) {
       case APPLICATION_STATE -> !includesCredentials;

@@ -99,6 +99,20 @@ public final class AttachmentRecords {
     return !attachment.equals(restrictAttachment(attachment));
   }
 
+  /**
+   * Returns the current revision of the record of {@code volume} if it excludes a class of files
+   * that an earlier one included, or else {@link Id#NONE}.
+   */
+  Id findRestriction(Id volume) {
+    RecordState state = replica.getSnapshot().findState(createKey(volume));
+    return state != null
+            && state.history().stream()
+                .filter(revision -> !revision.body().deleted())
+                .anyMatch(revision -> isOutdated(Attachment.decodeValue(revision.body().data())))
+        ? state.winner().id()
+        : Id.NONE;
+  }
+
   private RecordKey createKey(Id volume) {
     return new RecordKey(volume, field);
   }

@@ -14,9 +14,17 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The content of {@code .hometree/volume}: which volume a disk holds, and how recent it is. */
-record Marker(Id volume, ScanPosition position, DeviceId writer) {
+/**
+ * The content of {@code .hometree/volume}: which volume a disk holds, and how recent it is.
+ *
+ * @param restriction the result of {@link AttachmentRecords#findRestriction} on {@code writer}
+ */
+record Marker(Id volume, ScanPosition position, DeviceId writer, Id restriction) {
   private static final Logger logger = LoggerFactory.getLogger(Marker.class);
+
+  Marker(Id volume, ScanPosition position, DeviceId writer) {
+    this(volume, position, writer, Id.NONE);
+  }
 
   /** Returns the marker on {@code fileSystem}, or null if it is absent or damaged. */
   static @Nullable Marker readFrom(VolumeFileSystem fileSystem) throws IOException {
@@ -30,7 +38,10 @@ record Marker(Id volume, ScanPosition position, DeviceId writer) {
       return new Marker(
           Id.parse(fields.getProperty("volume", "")),
           ScanPosition.parse(fields.getProperty("position", "")),
-          DeviceId.parse(fields.getProperty("writer", "")));
+          DeviceId.parse(fields.getProperty("writer", "")),
+          fields.containsKey("restriction")
+              ? Id.parse(fields.getProperty("restriction", ""))
+              : Id.NONE);
     } catch (HometreeException | IllegalArgumentException e) {
       return null;
     }
@@ -46,6 +57,9 @@ record Marker(Id volume, ScanPosition position, DeviceId writer) {
         writer=%s
         """
             .formatted(volume, position, writer);
+    if (!restriction.isNone()) {
+      text += "restriction=" + restriction + "\n";
+    }
     try {
       // After an unmount, the write must fail for lack of a directory in the empty mount point.
       if (fileSystem.readMarker() == null) {

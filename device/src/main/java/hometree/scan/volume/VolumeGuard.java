@@ -179,7 +179,7 @@ public final class VolumeGuard {
       generation = Math.max(generation, marker.position().generation());
     }
     ScanPosition next = new ScanPosition(generation + 1, root.identity());
-    if (new Marker(attachment.volume(), next, replica.getDeviceId()).tryWriteTo(fileSystem)) {
+    if (createMarker(next).tryWriteTo(fileSystem)) {
       return next;
     }
     return latest.generation() == 0 ? new ScanPosition(0, root.identity()) : null;
@@ -218,6 +218,40 @@ public final class VolumeGuard {
       seenRollbackCount = rollbackCount;
     }
     return hasArrived;
+  }
+
+  /** Returns whether the marker names a restriction of the options that a restore has undone. */
+  public boolean hasLostRestriction() throws IOException {
+    Marker marker = Marker.readFrom(fileSystem);
+    return marker != null && hasLostRestriction(marker);
+  }
+
+  private boolean hasLostRestriction(Marker marker) {
+    return attachment.options().includesAnyClass()
+        && marker.volume().equals(attachment.volume())
+        && marker.writer().equals(replica.getDeviceId())
+        && !marker.restriction().isNone()
+        && !replica.getSnapshot().covers(marker.restriction());
+  }
+
+  /** Also records a new restriction, which need not cause a scan that advances the marker. */
+  private void checkRestriction(Marker marker, String remedy) {
+    if (hasLostRestriction(marker)) {
+      throw new ScanStoppedException(
+          State.WAITING,
+          "this device was restored from before a `volume edit` that excluded files, and waits for a"
+              + " peer; to scan now, repeat that edit and "
+              + remedy);
+    }
+    Marker current = createMarker(marker.position());
+    if (marker.writer().equals(current.writer()) && !marker.equals(current)) {
+      current.tryWriteTo(fileSystem);
+    }
+  }
+
+  private Marker createMarker(ScanPosition position) {
+    Id restriction = new AttachmentRecords(replica).findRestriction(attachment.volume());
+    return new Marker(attachment.volume(), position, replica.getDeviceId(), restriction);
   }
 
   private void claimVolume(FileStatus root) {
@@ -282,6 +316,7 @@ public final class VolumeGuard {
                     snapshot.getHousehold().getDeviceName(volume.host()),
                     remedy));
       }
+      checkRestriction(marker, remedy);
       if (lostScanWait.isWaiting(snapshot, marker)) {
         throw new ScanStoppedException(
             State.WAITING,
