@@ -125,7 +125,7 @@ paths:
         required: true
         content:
           application/json:
-            schema: { type: object, required: [ids], properties: { ids: { type: array, maxItems: 10000, items: { type: string } } } }
+            schema: { type: object, required: [ids], properties: { ids: { type: array, maxItems: 10000, items: { type: string } }, parent: { type: string, description: "The folder that listed them. Below a virtual folder, a directory omits its hidden entries" } } }
       responses:
         "200": { description: The name, content: { application/json: { schema: { type: object, properties: { selection: { type: string } } } } } }
         default: { $ref: "#/components/responses/Problem" }

@@ -56,7 +56,9 @@ export function createSelectionBar(selection, source, listingSignal) {
   /** @param {Details[]} entries */
   async function downloadSelection(entries) {
     const ids = entries.map((details) => details.id);
-    await downloadArchive(await sendJson("POST", "archive/selections", {}, { ids }));
+    await downloadArchive(
+      await sendJson("POST", "archive/selections", {}, { ids, parent: source.path }),
+    );
   }
 
   return [
