@@ -10,4 +10,6 @@
 
 **Cost.** None measured.
 
+The original script shows the bug only in some runs: it passed once on the unfixed code too.
+
 **Test.** `RuleEvaluatorTest.fullScansBeyondTheLimitWait`.

@@ -71,7 +71,7 @@ PROMISE_FAULTS = {
         "java.util.concurrent.locks.LockSupport.parkNanos(3_000_000_000L);"
         " throw reachability.createRefusal(file, ownerRefusal);", CHECK),
     "acknowledge-without-waiting": Fault(
-        "tree/edit/ReplicaEditor.java", "runTransaction(transaction -> { action.accept(transaction);",
+        "tree/edit/ReplicaEditor.java", "runTransaction(state, transaction -> { action.accept(transaction);",
         "replica.submit(transaction -> { action.accept(transaction);", CHECK),
     "ignore-session-token": Fault(
         "api/Dispatcher.java", "sessions.awaitReadable(requestToken, allowStale);",
