@@ -1,7 +1,7 @@
 """On a case-insensitive file system, a name whose letter case changed leaves the tree.
 
-The drive is edited at a second mount point, which stands for another computer: one file and one directory are renamed,
-and one file is deleted and written again. `--control` uses new names that differ in more than case.
+The drive is edited at a second mount point, which stands for another computer: one file and one directory are
+renamed, and one file is deleted and written again. `--control` uses new names that differ in more than case.
 """
 
 import contextlib
@@ -32,7 +32,9 @@ def mount_exfat_image(image, mount_point):
     try:
         yield mount_point
     finally:
-        if not wait_until(lambda: subprocess.run(["umount", mount_point], capture_output=True).returncode == 0, timeout_s=5):
+        if not wait_until(
+            lambda: subprocess.run(["umount", mount_point], capture_output=True).returncode == 0, timeout_s=5
+        ):
             run_command("umount", "--lazy", mount_point)
 
 
@@ -63,7 +65,10 @@ def find_violation():
             expected_names = [name for name in os.listdir(drive) if name != ".hometree"]
             laptop.kill_process()
         if copies or sorted(listed_names) != sorted(expected_names):
-            return f"the drive has {sorted(expected_names)}, the tree lists {listed_names}; {len(copies)} files that exist once are reported as duplicates"
+            return (
+                f"the drive has {sorted(expected_names)}, the tree lists {listed_names}; "
+                f"{len(copies)} files that exist once are reported as duplicates"
+            )
 
 
 run_case(find_violation)

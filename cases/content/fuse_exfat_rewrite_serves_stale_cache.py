@@ -34,7 +34,9 @@ def mount_exfat_image(image, mount_point):
     try:
         yield mount_point
     finally:
-        if not wait_until(lambda: subprocess.run(["umount", mount_point], capture_output=True).returncode == 0, timeout_s=5):
+        if not wait_until(
+            lambda: subprocess.run(["umount", mount_point], capture_output=True).returncode == 0, timeout_s=5
+        ):
             run_command("umount", "--lazy", mount_point)
 
 
@@ -67,7 +69,10 @@ def find_violation():
             status, content = laptop.send_request("GET", "content", path=FILE_PATH)
             nas.kill_process()
         if (status, content) != (200, NEW_CONTENT):
-            return f"with the owner connected and after a rescan, the read returned {status} with {content[:8]!r}; the disk has {NEW_CONTENT[:8]!r}"
+            return (
+                f"with the owner connected and after a rescan, the read returned "
+                f"{status} with {content[:8]!r}; the disk has {NEW_CONTENT[:8]!r}"
+            )
 
 
 run_case(find_violation)

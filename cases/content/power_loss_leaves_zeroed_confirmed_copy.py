@@ -1,7 +1,7 @@
 """A confirmed copy has the same bytes after a power loss.
 
-A photo is copied to the NAS by a program that sets the length before it writes, as SMB clients do. The NAS hashes it,
-and loses power before that disk's next journal commit. `--control` syncs the copy first; `--xfs` replaces ext4.
+A photo is copied to the NAS by a program that sets the length before it writes, as SMB clients do. The NAS hashes
+it, and loses power before that disk's next journal commit. `--control` syncs the copy first; `--xfs` replaces ext4.
 """
 
 import os
@@ -43,12 +43,17 @@ def find_violation(fixture):
     wait_for_convergence(laptop, nas)
 
     violations = []
-    if (disk.mount_point / "backup/wedding.jpg").read_bytes() != content and not wait_until(lambda: not has_second_copy(), 10):
+    if (disk.mount_point / "backup/wedding.jpg").read_bytes() != content and not wait_until(
+        lambda: not has_second_copy(), 10
+    ):
         violations.append("the damaged copy still counts for copies:2")
     for owner_state in ("connected", "stopped"):
         status, body = nas.send_request("GET", "content", path=ORIGINAL_PATH)
         if status == 200 and body != content:
-            violations.append(f"with the laptop {owner_state}, {ORIGINAL_PATH} returned 200 with {body.count(0)} zero bytes of {len(body)}")
+            violations.append(
+                f"with the laptop {owner_state}, {ORIGINAL_PATH} returned "
+                f"200 with {body.count(0)} zero bytes of {len(body)}"
+            )
         laptop.kill_process()
     return "; ".join(violations)
 

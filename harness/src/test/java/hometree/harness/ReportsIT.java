@@ -34,11 +34,15 @@ class ReportsIT {
       laptop.getClient().addVolume(laptopFiles, "home");
       household.waitUntilConverged();
 
+      assertThat(runJson(laptop, "duplicates", "--verify", "--json").findValuesAsText("match"))
+          .containsExactly("confirmed");
       laptop.getClient().pauseSync();
       assertThat(laptop.runCommand("du").requireSuccess().stdout())
           .containsPattern("13 B +2 +nas/")
           .containsPattern("26 B +4 +total");
-      JsonNode duplicates = runJson(laptop, "duplicates", "-kind:photo", "--verify", "--json");
+      CommandResult unverified = laptop.runCommand("duplicates", "--verify");
+      assertThat(unverified.exitCode()).as(unverified.stderr()).isEqualTo(3);
+      JsonNode duplicates = runJson(laptop, "duplicates", "-kind:photo", "--json");
       assertThat(duplicates.findValuesAsText("match")).containsExactly("confirmed");
       assertThat(duplicates.path("redundant_bytes").asLong()).isEqualTo(10);
       assertThat(laptop.runCommand("find", "copies:1").requireSuccess().stdout())
