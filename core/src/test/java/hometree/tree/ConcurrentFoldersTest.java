@@ -2,6 +2,7 @@ package hometree.tree;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import hometree.codec.BodyCodec;
@@ -16,6 +17,7 @@ import hometree.replica.Replica;
 import hometree.replica.Transaction;
 import hometree.store.MemoryKeyValueStore;
 import hometree.store.log.Batch;
+import hometree.testing.KnownIssues;
 import hometree.tree.identity.Side;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -28,6 +30,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Folder edits of two replicas that exchange changes only on request. */
 class ConcurrentFoldersTest {
@@ -314,6 +317,95 @@ class ConcurrentFoldersTest {
     syncDevices();
 
     assertThat(desktop.listNames("/Old/Album")).containsExactly("New");
+  }
+
+  @Test
+  void resolvingTheNameOfASubfolderLeavesItsAlbumDeletedAndRestorable() {
+    desktop.editor.moveFolder("/Album/Best", "/Album/Good");
+    laptop.editor.moveFolder("/Album/Best", "/Album/Great");
+    syncDevices();
+    String losingName = desktop.listNames("/Album").contains("Good") ? "Great" : "Good";
+    Id album = desktop.editor.deleteFolder("/Album");
+
+    keepLoser(desktop, desktop.listConflicts().getFirst());
+    syncDevices();
+
+    assertThat(laptop.listFolders("")).isEmpty();
+    laptop.editor.restoreFolder(album);
+    assertThat(laptop.listNames("/Album"))
+        .containsExactly(losingName, "Rest", "first.jpg", "second.jpg");
+  }
+
+  @Test
+  void keepingAMoveOutOfADeletedAlbumShowsTheSubfolder() throws InterruptedException {
+    laptop.editor.moveFolder("/Album/Best", "/Best");
+    Thread.sleep(5); // Gives the desktop's name the greater timestamp.
+    desktop.editor.moveFolder("/Album/Best", "/Album/Good");
+    syncDevices();
+    desktop.editor.deleteFolder("/Album");
+
+    keepLoser(desktop, desktop.listConflicts().getFirst());
+
+    assertThat(desktop.listFolders("")).containsExactly("/Best");
+  }
+
+  @Test
+  void mergedAlbumThatAResolutionDeletedIsRestoredWhole() throws InterruptedException {
+    Id album = desktop.editor.deleteFolder("/Album");
+    Thread.sleep(5); // Gives the laptop's name the greater timestamp.
+    laptop.editor.moveFolder("/Album", "/Italy");
+    syncDevices();
+    keepLoser(desktop, desktop.listConflicts().getFirst());
+    assertThat(desktop.listFolders("")).isEmpty();
+
+    desktop.editor.restoreFolder(album);
+
+    assertIsComplete("/Album");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void placeholderWithANewLinkIsRestorable(boolean isRestoredIdShown) {
+    Id album = desktop.editor.deleteFolder("/Album");
+    boolean isParentOfBest =
+        desktop.replica.getSnapshot().getAuthor(album).equals(desktop.replica.getDeviceId());
+    laptop.editor.createFolder(
+        isParentOfBest == isRestoredIdShown ? "/Album/Best/New" : "/Album/Rest/New", "", List.of());
+    syncDevices();
+    desktop.editor.addLinks("/Album", List.of(late));
+
+    desktop.editor.restoreFolder(album);
+
+    assertThat(desktop.listNames("/Album"))
+        .containsExactly("Best", "Rest", "first.jpg", "late.jpg", "second.jpg");
+  }
+
+  @Test
+  void albumWithLinksFromThousandsOfStreamsIsDeletableOnlyAfterUnlinking() {
+    List<Id> files =
+        IntStream.range(0, 3700).mapToObj(index -> createFile(index + ".jpg")).toList();
+    for (Id file : files) {
+      desktop.replica.endStream();
+      desktop.editor.addLinks("/Album", List.of(file));
+    }
+
+    KnownIssues.expectFailure(
+        "bytes; the limit is",
+        () ->
+            assertThatCode(() -> desktop.editor.deleteFolder("/Album")).doesNotThrowAnyException());
+    desktop.editor.removeLinks("/Album", files);
+    desktop.editor.deleteFolder("/Album");
+    assertThat(desktop.listFolders("")).isEmpty();
+  }
+
+  @Test
+  void subfolderOfADeletedAlbumIsRestorableByItsId() {
+    Id subfolder = desktop.editor.createFolder("/Album/New", "", List.of());
+    desktop.editor.deleteFolder("/Album");
+
+    desktop.editor.restoreFolder(subfolder);
+
+    assertThat(desktop.listFolders("")).containsExactly("/Album", "/Album/New");
   }
 
   /** A link that no deletion has seen keeps its folder's subfolders, whatever else happens. */

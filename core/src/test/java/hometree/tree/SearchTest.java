@@ -10,6 +10,7 @@ import hometree.model.Id;
 import hometree.model.Presence;
 import hometree.model.RecordKey;
 import hometree.model.RecordType;
+import hometree.testing.KnownIssues;
 import hometree.tree.column.Names;
 import java.time.LocalDate;
 import java.util.List;
@@ -100,6 +101,9 @@ class SearchTest extends TreeFixture {
         "a\\b.7z",
         "x=1, y=2.csv",
         "#1 [final].pdf",
+        "Budget -final.markdown",
+        "backup -old.001",
+        "a) intro.webarchive",
         "Smith, John"
       })
   void pastedNameFindsItsFile(String name) {
@@ -179,6 +183,24 @@ class SearchTest extends TreeFixture {
     createPath("draft.pdf");
     createPath("final.txt");
     assertThat(searchPaths(rule)).containsExactly("final.txt");
+  }
+
+  @Test
+  void negationBeforeAnUncommonExtensionStillExcludesOtherNames() {
+    createPath("Budget final.markdown");
+    createPath("Budget.txt");
+    assertThat(searchPaths("Budget -final.markdown")).containsExactly("Budget.txt");
+    createPath("-final.markdown");
+    assertThat(searchPaths("-final.markdown"))
+        .containsExactlyInAnyOrder("Budget.txt", "-final.markdown");
+  }
+
+  @Test
+  void nameWithANegationAndNoExtensionMissesItsFile() {
+    createPath("Budget -final");
+    KnownIssues.expectFailure(
+        "Budget -final",
+        () -> assertThat(searchPaths("Budget -final")).containsExactly("Budget -final"));
   }
 
   @Test

@@ -23,8 +23,9 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides what a request's changes of links, rules and groupings mean for the existence of their
- * folders. A live folder stays live, with all its merged records, and a deleted one stays deleted.
+ * Decides what a request's changes of links, rules, groupings and names mean for the existence of
+ * their folders. A live folder stays live, with all its merged records, and a deleted one stays
+ * deleted.
  */
 final class FolderSurvival {
   private FolderSurvival() {}
@@ -34,6 +35,10 @@ final class FolderSurvival {
     Set<FolderTree.Node> editedFolders = new LinkedHashSet<>();
     Map<Id, Id> lastInertEdits = new TreeMap<>();
     for (Revision revision : revisions) {
+      if (isRenameBelowDeletion(state, revision)
+          && !isRestored(revision.key().subject(), revisions)) {
+        lastInertEdits.put(revision.key().subject(), revision.id());
+      }
       Id folder = findFolder(revision.key());
       if (folder == null) {
         continue;
@@ -79,6 +84,30 @@ final class FolderSurvival {
       }
     }
     return roots;
+  }
+
+  /**
+   * Returns whether {@code revision} keeps the parent of a folder that only an ancestor's deletion
+   * covers, as the resolution of two names does.
+   */
+  private static boolean isRenameBelowDeletion(TreeState state, Revision revision) {
+    Id id = revision.key().subject();
+    if (!revision.key().isEntity()
+        || !state.folders.isCoveredByDeletion(state.table.findRecord(id))
+        || state.folders.isLive(id)) {
+      return false;
+    }
+    FolderRecord folder = FolderRecord.decodeUnparsed(state.snapshot, id);
+    return !folder.deleted()
+        && !revision.body().deleted()
+        && folder.parent().equals(revision.body().parent());
+  }
+
+  /** A restore also clears the vector of the folder's deletion. */
+  private static boolean isRestored(Id folder, List<Revision> revisions) {
+    return revisions.stream()
+        .map(Revision::key)
+        .anyMatch(new RecordKey(folder, Fields.DELETED_EDITS)::equals);
   }
 
   private static @Nullable Id findFolder(RecordKey key) {

@@ -128,10 +128,7 @@ final class FolderWriter {
   /** Deletes only the folder's own records, and returns the ID that restores them. */
   Id deleteFolder(String path) {
     Node folder = getFolder(path);
-    VersionVector edits =
-        state
-            .openStoredFolders()
-            .computeSubtreeVector(folder.records.stream().map(FolderRecord::id).toList());
+    VersionVector edits = computeDeletionVector(folder);
     for (FolderRecord record : folder.records) {
       writeDeletedEdits(record.id(), edits);
       transaction.put(RecordKey.ofEntity(record.id()), readBody(record.id()).asDeleted());
@@ -143,9 +140,17 @@ final class FolderWriter {
    * If {@code id} is a deleted folder, makes its deletion cover all that this device knows in it.
    */
   void extendDeletion(Id id) {
-    if (state.folders.findNode(id) != null && readBody(id).deleted()) {
-      writeDeletedEdits(id, state.openStoredFolders().computeSubtreeVector(List.of(id)));
+    Node folder = state.folders.findNode(id);
+    if (folder != null && readBody(id).deleted()) {
+      writeDeletedEdits(id, computeDeletionVector(folder));
     }
+  }
+
+  /** Merged records share one vector, by which a restore recognizes them as one folder. */
+  private VersionVector computeDeletionVector(Node folder) {
+    return state
+        .openStoredFolders()
+        .computeSubtreeVector(folder.records.stream().map(FolderRecord::id).toList());
   }
 
   private void requireDeletedFolder(Id id) {
@@ -170,8 +175,9 @@ final class FolderWriter {
     checkRuleLengths(ruleLengths.getSum());
     FolderRecord restored = FolderRecord.decode(state.snapshot, id);
     Node namesake = findMergeTarget(restored);
-    // Records with equal vectors were deleted as one folder.
+    // A placeholder is merged already, and records with equal vectors were deleted as one folder.
     if (namesake != null
+        && namesake.records.stream().map(FolderRecord::id).noneMatch(roots::contains)
         && !namesake.getDefinition().deleted()
         && (restored.deletedEdits().getEntries().isEmpty()
             || !namesake.getDefinition().deletedEdits().equals(restored.deletedEdits()))) {

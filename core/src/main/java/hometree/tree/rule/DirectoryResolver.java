@@ -35,8 +35,8 @@ public interface DirectoryResolver {
   @Nullable String findVolumePath(int containerRecord);
 
   /**
-   * Returns the volume or directory at the absolute {@code path}, whose segments are folded, or
-   * {@code RecordTable.NONE} if there is none.
+   * Returns the volume or directory at the absolute {@code path}, or {@code RecordTable.NONE} if
+   * there is none.
    */
   int findContainer(String path);
 

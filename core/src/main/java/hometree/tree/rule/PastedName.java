@@ -15,6 +15,10 @@ final class PastedName {
   private static final Pattern FILE_NAME =
       compilePattern("(?!-\\.)[^*\"\\p{Cntrl}][^*\\p{Cntrl}]{0,400}\\.\\d?[a-z][a-z0-9]{0,6}");
 
+  /** A long extension, or the number of a split archive. */
+  private static final Pattern UNCOMMON_FILE_NAME =
+      compilePattern("[^*\"/\\p{Cntrl}]{1,255}\\.(?:[a-z][a-z0-9]{7,}|\\d{3})");
+
   /** As in "Note: call back.txt", which is no term. */
   private static final Pattern HEADING = Pattern.compile("\\p{Lu}\\p{Ll}+: ");
 
@@ -36,13 +40,27 @@ final class PastedName {
    */
   static @Nullable Expression createExpression(String text, Pattern term) {
     String name = decodePath(text.strip());
-    if (!FILE_NAME.matcher(name).matches()
-        || UNKNOWN_KEY.matcher(name).find()
-        || term.matcher(HEADING.matcher(name).replaceAll(" ")).find()) {
+    if (!FILE_NAME.matcher(name).matches() || containsTerm(name, term)) {
       return null;
     }
     return CanonicalForm.createOr(
         List.of(createTerm(name), createTerm(DECORATION.matcher(name).replaceAll(""))));
+  }
+
+  /**
+   * Returns the search for exactly the name {@code text} if it has an uncommon extension and no
+   * {@code term}, or else null.
+   */
+  static @Nullable Expression createExactExpression(String text, Pattern term) {
+    String name = text.strip();
+    return UNCOMMON_FILE_NAME.matcher(name).matches() && !containsTerm(name, term)
+        ? new Expression.Pattern(Key.NAME, Glob.normalizePattern(Glob.escapeText(name)))
+        : null;
+  }
+
+  private static boolean containsTerm(String name, Pattern term) {
+    return UNKNOWN_KEY.matcher(name).find()
+        || term.matcher(HEADING.matcher(name).replaceAll(" ")).find();
   }
 
   /** Returns whether {@code text} has parts that the name on disk may lack. */

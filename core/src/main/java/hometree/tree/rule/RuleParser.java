@@ -96,7 +96,8 @@ final class RuleParser {
     RuleParser parser = new RuleParser(text, true);
     Expression fileName = PastedName.createExpression(text, KEYED_TERM);
     if (fileName == null) {
-      return parser.parseRule();
+      Expression exactName = PastedName.createExactExpression(text, KEYED_TERM);
+      return exactName == null ? parser.parseRule() : parser.parseRuleOrName(exactName);
     }
     try {
       Expression expression = parser.parseRule();
@@ -114,6 +115,18 @@ final class RuleParser {
   /** Parses {@code text} by the grammar alone. */
   static Expression parseLiteralRule(String text) {
     return new RuleParser(text, false).parseRule();
+  }
+
+  /** Adds only the files with {@code exactName}, so a stored rule keeps excluding all others. */
+  private Expression parseRuleOrName(Expression exactName) {
+    try {
+      Expression expression = parseRule();
+      return hasKeys || expression.containsNegation()
+          ? CanonicalForm.createOr(List.of(expression, exactName))
+          : expression;
+    } catch (HometreeException _) {
+      return exactName;
+    }
   }
 
   private Expression parseRule() {

@@ -144,17 +144,17 @@ public final class StoredFolders {
     }
     VersionVector seen = joinVectors(deletions);
     Predicate<Id> isSeen = edit -> SalvagedEdits.isCovered(snapshot, seen, folder.id(), edit);
-    boolean isCovered =
-        (folder.deleted() || isSeen.test(folder.revision()))
-            && listEditMarkers(folder.id()).stream().allMatch(isSeen);
     VersionVector inert =
         seen.join(
             FolderRecord.joinVectors(
                 snapshot.findState(new RecordKey(folder.id(), Fields.INERT_EDITS))));
+    Predicate<Id> isInert = edit -> SalvagedEdits.isCovered(snapshot, inert, folder.id(), edit);
+    boolean isCovered =
+        (folder.deleted() || (!deletions.isEmpty() && isInert.test(folder.revision())))
+            && listEditMarkers(folder.id()).stream().allMatch(isSeen);
     // Links and properties count too, because version 0.2.0 wrote no markers.
     return isCovered
-            && folder.arePropertiesCovered(
-                edit -> SalvagedEdits.isCovered(snapshot, inert, folder.id(), edit))
+            && folder.arePropertiesCovered(isInert)
             && links
                 .streamRevisions(table, folder.id())
                 .allMatch(link ->

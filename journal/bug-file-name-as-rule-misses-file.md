@@ -1,0 +1,15 @@
+# A file's name as a rule missed the file
+
+**Found by** the independent test of the core.
+
+**Symptom.** A search for `Budget -final.markdown` or `backup -old.001` omitted that file.
+
+**Cause.** `PastedName` recognized a name only by an extension of at most 7 characters that starts with a letter. Otherwise a dash negates the next word.
+
+**Fix.** Text with a longer extension, or one of three digits, also matches the files of exactly that name. A name such as `Budget -final`, with no extension or another numeric one, is still read as a rule: a known issue.
+
+**Rejected.** Adding the exact name to every rule with a negation: `a -b` and `-b a` would become different rules, which splits merged folders.
+
+**Cost.** None measured.
+
+**Test.** `SearchTest.pastedNameFindsItsFile`, and the expected failure `nameWithANegationAndNoExtensionMissesItsFile`.
