@@ -1,12 +1,11 @@
 """A phone that is paired with --folder reads only what was put into that folder.
 
 Trigger: an album links a blank form, which is deleted. Its private copy inherits the link, and is then filled in.
-Cause: Scope grants every file that the album lists, and cannot tell an inheriting copy from a moved or saved file.
+Cause: Scope granted every file that the album lists, and a read followed a change that the scanner had not recorded.
 --control keeps the linked form.
 Found by: the author of the restrictions on inherited links.
 """
 
-# Expected failure: the phone reads the rewritten private copy
 import shutil
 
 from disk_support import IS_CONTROL, run_case, start_household, write_file
@@ -32,6 +31,8 @@ def find_violation():
                 lambda: [entry["id"] for entry in nas.list_entries("/Kids")] == [private_id], "the inherited link"
             )
         (root / "parents/form.txt").write_text("salary")
+        if send_lan_request(port, token, "GET", f"/v1/content?id={private_id}") == (200, b"salary"):
+            return "the phone reads the rewritten private copy before it is scanned"
         nas.wait_for_comparison()
         if send_lan_request(port, token, "GET", f"/v1/content?id={private_id}") == (200, b"salary"):
             return "the phone reads the rewritten private copy"

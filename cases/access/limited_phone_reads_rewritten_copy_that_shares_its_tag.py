@@ -7,7 +7,6 @@ Cause: ScopedView.authorizeEdit allows the tag while both files are identical, a
 Found by: the author of the restrictions on shared annotations.
 """
 
-# Expected failure: the phone reads the rewritten private copy
 import shutil
 
 from disk_support import IS_CONTROL, move_across_volumes, run_case, start_household, write_file

@@ -15,6 +15,8 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What an album with a linked directory shows, and what a client that is limited to it reaches. */
 class ScopeTest extends TreeFixture {
@@ -125,6 +127,72 @@ class ScopeTest extends TreeFixture {
   }
 
   @Test
+  void inheritedLinkGrantsAFileOnlyWhileItHasTheLinkedContent() {
+    Id form = createComparedFile(volume, "form.txt", "blank");
+    Id copy = createComparedFile(volume, "copy.txt", "blank");
+    editor.createFolder("/Kids", "", List.of());
+    editor.addLinks("/Kids", List.of(form));
+    connectEntries(form, copy);
+    deleteEntry(form);
+    assertThat(listGrantedNames("/Kids")).containsExactly("copy.txt");
+
+    rewriteFile(copy, "copy.txt");
+    assertThat(listNames("/Kids")).containsExactly("copy.txt");
+    assertThat(listGrantedNames("/Kids")).isEmpty();
+
+    editor.addLinks("/Kids", List.of(copy));
+    assertThat(listGrantedNames("/Kids")).containsExactly("copy.txt");
+  }
+
+  @Test
+  void inheritedLinkGrantsAFileThatReplacesTheLinkedOneAtItsPath() {
+    Id form = createComparedFile(volume, "form.txt", "blank");
+    editor.createFolder("/Kids", "", List.of());
+    editor.addLinks("/Kids", List.of(form));
+    deleteEntry(form);
+    connectEntries(form, createComparedFile(volume, "form.txt", "saved"));
+
+    assertThat(listGrantedNames("/Kids")).containsExactly("form.txt");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"tag:todo", "todo", "rating:5", "note:shared", "ext:doc -tag:private", "ext:doc"})
+  void editOfAnotherFileDoesNotBringARewrittenCopyIntoARuleFolder(String rule) {
+    Id form = createComparedFile(volume, "form.doc", "blank");
+    Id copy = createComparedFile(volume, "copy.doc", "blank");
+    editor.applyEdits(List.of(createTagEdit(copy, List.of("private"), List.of())));
+    connectEntries(form, copy);
+    editor.applyEdits(List.of(createTagEdit(form, List.of("todo"), List.of("private"))));
+    setField(form, "rating", "5");
+    setField(form, "note", "shared");
+    if (rule.equals("ext:doc")) {
+      setField(copy, "hidden", "true");
+      setField(form, "hidden", "");
+    }
+    rewriteFile(copy, "copy.doc");
+    editor.createFolder("/Kids", rule, List.of());
+
+    assertThat(listNames("/Kids")).containsExactly("copy.doc", "form.doc");
+    assertThat(listGrantedNames("/Kids")).containsExactly("form.doc");
+  }
+
+  @Test
+  void ruleGrantsARewrittenCopyThatMatchesWithoutInheritedAnnotations() {
+    Id form = createComparedFile(volume, "form.doc", "blank");
+    Id copy = createComparedFile(volume, "copy.doc", "blank");
+    editor.applyEdits(List.of(createTagEdit(form, List.of("todo", "school"), List.of())));
+    setField(form, "note", "shared");
+    connectEntries(form, copy);
+    deleteEntry(form);
+    rewriteFile(copy, "copy.doc");
+    editor.applyEdits(List.of(createTagEdit(copy, List.of("todo"), List.of())));
+    editor.createFolder("/Kids", "ext:doc tag:todo -salary", List.of());
+
+    assertThat(listGrantedNames("/Kids")).containsExactly("copy.doc");
+  }
+
+  @Test
   void diskUsageOfAnAlbumOmitsHiddenDescendants() {
     assertThat(Stream.of("/Album", "/Album/Holiday", MEDIA + "/Holiday"))
         .map(path -> DiskUsage.measurePath(tree.getView(), path, 10).total().fileCount())
@@ -140,6 +208,19 @@ class ScopeTest extends TreeFixture {
     assertThat(openScopedView("/Kids").stat("/Kids").history())
         .extracting(RevisionInfo::value)
         .containsExactly("/Kids");
+  }
+
+  private void rewriteFile(Id file, String name) {
+    put(RecordKey.ofEntity(file), createFileBody(volume, name, 200));
+  }
+
+  private List<String> listGrantedNames(String path) {
+    return openScopedView(path)
+        .list(path, PageRequest.ofFirst(SortKey.NAME, false, 10))
+        .entries()
+        .stream()
+        .map(Entry::name)
+        .toList();
   }
 
   private Id resolveId(String relativePath) {

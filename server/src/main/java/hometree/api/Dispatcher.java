@@ -13,6 +13,7 @@ import hometree.model.HometreeException;
 import hometree.node.SessionGate;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.eclipse.jetty.http.HttpException;
 import org.eclipse.jetty.http.HttpStatus;
@@ -34,6 +35,9 @@ final class Dispatcher extends Handler.Abstract {
 
   /** The sender of a bundle that is too large for this device must still get the response. */
   private static final long MAX_AUTHORIZED_DISCARD_BYTES = 1L << 30;
+
+  /** With these, a paired client follows and ends a recovery. They reveal no name during it. */
+  private static final Set<String> RECOVERY_ROUTES = Set.of("GET /v1/status", "POST /v1/bundle");
 
   private final RouteTable routes;
   private final RequestGuard guard;
@@ -68,7 +72,7 @@ final class Dispatcher extends Handler.Abstract {
       String path = RequestGuard.getRoutePath(request);
       Route route = routes.resolveRoute(request.getMethod(), path);
       routePath = route.path();
-      Grant grant = guard.authorizeRoute(request, route);
+      Grant grant = authorizeRequest(request, route);
       if (route.requiredRole() != Route.Role.ANONYMOUS) {
         session = () -> sessions.issueToken(requestToken);
         callback = discardBodyBefore(completion, request, MAX_AUTHORIZED_DISCARD_BYTES);
@@ -76,10 +80,6 @@ final class Dispatcher extends Handler.Abstract {
       Query query = new Query(request.getHttpURI().getQuery(), route.parameters());
       boolean allowStale = query.getBoolean(Query.ALLOW_STALE);
       if (route.checksSession()) {
-        if (allowStale && request.getConnectionMetaData().isSecure()) {
-          // A paired client cannot waive recovery, which may bring its own revocation.
-          sessions.awaitReadable(null, false);
-        }
         sessions.awaitReadable(requestToken, allowStale);
       }
       try (Exchange exchange =
@@ -105,6 +105,18 @@ final class Dispatcher extends Handler.Abstract {
       }
     }
     return true;
+  }
+
+  /** A paired client waits for the end of recovery, which may bring its own revocation. */
+  private Grant authorizeRequest(Request request, Route route) {
+    Grant grant = guard.authorizeRoute(request, route);
+    if (!request.getConnectionMetaData().isSecure()
+        || route.requiredRole() == Route.Role.ANONYMOUS
+        || RECOVERY_ROUTES.contains(route.method() + " " + route.path())) {
+      return grant;
+    }
+    sessions.awaitReadable(null, false);
+    return guard.authorizeRoute(request, route);
   }
 
   /** Answers a request that Jetty refused before or while {@link #handle} read it. */

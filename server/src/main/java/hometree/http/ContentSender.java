@@ -43,8 +43,10 @@ public final class ContentSender {
   private static final String PDF_POLICY = "script-src 'none'; frame-ancestors 'self'";
 
   private final ContentService content;
+  private final ReadAuthorizer authorizer;
 
-  public ContentSender(ContentService content) {
+  public ContentSender(ContentService content, ReadAuthorizer authorizer) {
+    this.authorizer = authorizer;
     this.content = content;
   }
 
@@ -88,6 +90,7 @@ public final class ContentSender {
             opened -> getFirstPosition(exchange, opened),
             exchange.getArrivalNanos());
     try (ContentHandle handle = content.open(request)) {
+      authorizer.authorizeVersion(file, handle.getRevision().contentVersion());
       if (revision == null) {
         requireNoSplice(exchange, handle.getRevision(), path);
       }

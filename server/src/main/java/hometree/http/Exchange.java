@@ -93,6 +93,15 @@ public final class Exchange implements AutoCloseable {
     return grant.isScoped() ? tree.getScopedView(grant.folderIds()) : tree.getView();
   }
 
+  /** Returns the check that a file is still in the client's folders after a change of content. */
+  public ReadAuthorizer createReadAuthorizer(Tree tree) {
+    return (file, contentVersion) -> {
+      if (grant.isScoped() && !contentVersion.equals(file.contentVersion())) {
+        openTree(tree).resolveId(file.id());
+      }
+    };
+  }
+
   /** Returns the {@link System#nanoTime} at which the server began to receive the request. */
   long getArrivalNanos() {
     return request.getBeginNanoTime();

@@ -90,7 +90,8 @@ public final class WebDavEndpoints implements Endpoints {
       exchange.sendBytes(
           "text/plain; charset=utf-8", "Open this address in a WebDAV client.\n".getBytes(UTF_8));
     } else {
-      new ContentSender(node.getContentService()).sendFile(exchange, entry, path, null, false);
+      new ContentSender(node.getContentService(), exchange.createReadAuthorizer(node.getTree()))
+          .sendFile(exchange, entry, path, null, false);
     }
   }
 

@@ -10,6 +10,7 @@ info:
     Every response carries an opaque `Hometree-Session` header. A request that sends it back, to any device, is
     answered from a state at least as new, or after a short wait with 503 `replica_behind`. Operations marked
     `x-always-answers` never wait. Every operation accepts `allow_stale=true`, which waives the check.
+    A recovering device gives a paired client only the status of a `scoped` client, and `POST /v1/bundle`.
 
     Operations marked `x-owner-only` refuse a paired client's token with 403.
 

@@ -1,6 +1,5 @@
 package hometree.api;
 
-import static hometree.testing.KnownIssues.expectFailure;
 import static hometree.testing.Waiting.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,6 +12,8 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -61,13 +62,17 @@ class RestoredAccessTest extends PairedClientFixture {
 
   @Test
   void listenerThatWasEnabledAgainStaysOnAfterARestore() throws IOException {
+    List<JsonNode> statuses = new ArrayList<>();
     restoreBackupAfter(() -> {
-      owner.send("DELETE", "/v1/lan", "").requireJson();
-      owner.sendJson("PUT", "/v1/lan", "{'listen':'127.0.0.1:0'}").requireJson();
+      for (int index = 0; index < 2; index++) {
+        owner.send("DELETE", "/v1/lan", "").requireJson();
+        statuses.add(owner.sendJson("PUT", "/v1/lan", "{'listen':'127.0.0.2:0'}").requireJson());
+      }
     });
 
-    JsonNode urls = owner.get("/v1/lan").requireJson().path("urls");
-    expectFailure("not to be empty", () -> assertThat(urls).isNotEmpty());
+    assertThat(owner.get("/v1/lan").requireJson().path("urls"))
+        .isNotEmpty()
+        .isEqualTo(statuses.getLast().path("urls"));
   }
 
   @Test
@@ -132,10 +137,13 @@ class RestoredAccessTest extends PairedClientFixture {
               .asText();
       laptop.getClient().get("/v1/list?allow_stale=true").requireJson();
       try (HttpClient http = laptop.createTlsClient()) {
-        new TestClient(http, url, Map.of())
-            .withToken("released-token")
-            .get("/v1/list?allow_stale=true")
-            .assertProblem(503, "replica_behind");
+        TestClient tablet = new TestClient(http, url, Map.of()).withToken("released-token");
+        assertThat(tablet.get("/v1/status").getText())
+            .contains("recovering")
+            .doesNotContain("peers", "volumes");
+        for (String route : List.of("list?allow_stale=true", "devices", "volumes", "events")) {
+          tablet.get("/v1/" + route).assertProblem(503, "replica_behind");
+        }
       }
     }
   }

@@ -9,10 +9,13 @@ import hometree.model.Fields;
 import hometree.model.Id;
 import hometree.model.RecordKey;
 import hometree.model.RecordType;
+import hometree.model.Revision;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,6 +58,21 @@ public record Fingerprint(long sampleHash, int inodeHash, boolean isOnNetworkMou
     return decodeCurrent(snapshot, fileRow, readProperty(snapshot, fileRow, Fields.FINGERPRINT));
   }
 
+  /** Returns the fingerprint of {@code contentVersion} of {@code file}, deleted or not, or null. */
+  public static @Nullable Fingerprint findOfVersion(
+      ReplicaSnapshot snapshot, Id file, Id contentVersion) {
+    Function<String, byte[]> readValue =
+        field -> {
+          Revision value = snapshot.findWinner(new RecordKey(file, field));
+          return value != null
+                  && !value.body().deleted()
+                  && value.body().contentVersion().equals(contentVersion)
+              ? value.body().data()
+              : new byte[0];
+        };
+    return decodeData(readValue.apply(Fields.FINGERPRINT), () -> readValue.apply(Fields.SHA256));
+  }
+
   /**
    * Returns the fingerprint of the listed content version if its owner has withdrawn it, or null.
    * That is a deletion which retains the value, to be compared with the bytes on the disk.
@@ -89,6 +107,10 @@ public record Fingerprint(long sampleHash, int inodeHash, boolean isOnNetworkMou
 
   /** As {@link #findCurrent}, given the {@code data} that describes the listed content version. */
   static @Nullable Fingerprint decodeCurrent(ReplicaSnapshot snapshot, int fileRow, byte[] data) {
+    return decodeData(data, () -> readProperty(snapshot, fileRow, Fields.SHA256));
+  }
+
+  private static @Nullable Fingerprint decodeData(byte[] data, Supplier<byte[]> readSha256) {
     if (data.length < Long.BYTES) {
       return null;
     }
@@ -102,7 +124,7 @@ public record Fingerprint(long sampleHash, int inodeHash, boolean isOnNetworkMou
     if (recorded.hasDigest()) {
       return recorded;
     }
-    byte[] sha256 = readProperty(snapshot, fileRow, Fields.SHA256);
+    byte[] sha256 = readSha256.get();
     return sha256.length < DIGEST_BYTES ? recorded : recorded.withDigest(sha256);
   }
 

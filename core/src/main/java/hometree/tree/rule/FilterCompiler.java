@@ -7,6 +7,7 @@ import hometree.model.Volume;
 import hometree.tree.column.RowColumns;
 import hometree.tree.copies.CopyGroups;
 import hometree.tree.identity.AnnotationIndex;
+import hometree.tree.order.Bitmaps;
 import hometree.tree.rule.Expression.And;
 import hometree.tree.rule.Expression.Calendar;
 import hometree.tree.rule.Expression.Literal;
@@ -45,6 +46,7 @@ final class FilterCompiler {
   private final DirectoryResolver resolver;
   private final LocationFilters locations;
   private final RangeFilters ranges;
+  private final UntrustedFields untrusted;
   private final boolean isFullScan;
   private final boolean isExact;
   private final boolean excludesByCopies;
@@ -60,7 +62,9 @@ final class FilterCompiler {
       ReplicaSnapshot snapshot,
       RowColumns columns,
       DirectoryResolver resolver,
-      int scannedRowCount) {
+      int scannedRowCount,
+      UntrustedFields untrusted) {
+    this.untrusted = untrusted;
     this.rule = rule;
     this.expression = rule.getExpression();
     this.snapshot = snapshot;
@@ -209,7 +213,10 @@ final class FilterCompiler {
                             .filter(field -> PropertyFilter.matchesTag(glob, field))))
             : annotations.getCandidates(Fields.TAG_PREFIX);
     return restrictToRecords(
-        records, isExcluding, PropertyFilter.createTagFilter(snapshot, annotations, glob));
+        records,
+        isExcluding,
+        PropertyFilter.createTagFilter(snapshot, annotations, glob)
+            .withUntrustedFields(untrusted, isExcluding));
   }
 
   private RowFilter compileRange(Range range, boolean isExcluding) {
@@ -223,7 +230,13 @@ final class FilterCompiler {
 
   private RowFilter createHiddenFilter(boolean isExcluding) {
     AnnotationIndex annotations = resolver.getAnnotationIndex();
-    RoaringBitmap hidden = annotations.getHiddenRecords();
+    if (isExcluding && untrusted.replacedFields().contains(Fields.HIDDEN)) {
+      return (_, candidates) -> candidates;
+    }
+    RoaringBitmap hidden =
+        !isExcluding && untrusted.fields().contains(Fields.HIDDEN)
+            ? Bitmaps.EMPTY
+            : annotations.getHiddenRecords();
     RowFilter files = restrictToRecords(hidden, isExcluding, (_, candidates) -> candidates);
     return annotations.getHiddenDirectories().isEmpty()
         ? files
@@ -231,9 +244,11 @@ final class FilterCompiler {
   }
 
   /** Returns {@code filter}, applied only to the files that may have the field {@code prefix}. */
-  private RowFilter restrictToAnnotated(String prefix, boolean isExcluding, RowFilter filter) {
+  private RowFilter restrictToAnnotated(String prefix, boolean isExcluding, PropertyFilter filter) {
     return restrictToRecords(
-        resolver.getAnnotationIndex().getCandidates(prefix), isExcluding, filter);
+        resolver.getAnnotationIndex().getCandidates(prefix),
+        isExcluding,
+        filter.withUntrustedFields(untrusted, isExcluding));
   }
 
   private synchronized RowFilter restrictToRecords(

@@ -19,6 +19,7 @@ final class PropertyFilter implements RowFilter, IntConsumer {
 
   private final ReplicaSnapshot snapshot;
   private final RecordTable table;
+  private final AnnotationIndex annotations;
   private final RoaringBitmap connectedRecords;
   private final Predicate<String> fieldTest;
   private final IntPredicate valueTest;
@@ -31,6 +32,7 @@ final class PropertyFilter implements RowFilter, IntConsumer {
       IntPredicate valueTest) {
     this.snapshot = snapshot;
     this.table = snapshot.getTable();
+    this.annotations = annotations;
     this.connectedRecords = annotations.getCandidates(Fields.EDGE_PREFIX);
     this.fieldTest = fieldTest;
     this.valueTest = valueTest;
@@ -48,7 +50,7 @@ final class PropertyFilter implements RowFilter, IntConsumer {
     return (firstRow, candidates) -> candidates & words[firstRow / Long.SIZE];
   }
 
-  static RowFilter createTagFilter(
+  static PropertyFilter createTagFilter(
       ReplicaSnapshot snapshot, AnnotationIndex annotations, Glob glob) {
     Map<String, Boolean> resultByField = new HashMap<>();
     return new PropertyFilter(
@@ -69,7 +71,7 @@ final class PropertyFilter implements RowFilter, IntConsumer {
         && glob.matchesText(field.substring(Fields.TAG_PREFIX.length()));
   }
 
-  static RowFilter createTextFilter(
+  static PropertyFilter createTextFilter(
       ReplicaSnapshot snapshot, AnnotationIndex annotations, String field, Glob glob) {
     NameBuffer buffer = new NameBuffer(snapshot.getTable());
 
@@ -83,7 +85,7 @@ final class PropertyFilter implements RowFilter, IntConsumer {
         });
   }
 
-  static RowFilter createRatingFilter(
+  static PropertyFilter createRatingFilter(
       ReplicaSnapshot snapshot, AnnotationIndex annotations, long min, long max) {
 
     NameBuffer buffer = new NameBuffer(snapshot.getTable());
@@ -95,6 +97,24 @@ final class PropertyFilter implements RowFilter, IntConsumer {
           int rating = buffer.loadFolded(row) == 1 ? buffer.getBytes()[0] - '0' : 0;
           return min <= rating && rating <= max;
         });
+  }
+
+  /**
+   * Returns this filter with the result least favorable to a file for its {@code untrusted} fields.
+   */
+  RowFilter withUntrustedFields(UntrustedFields untrusted, boolean isExcluding) {
+    if (isExcluding) {
+      return untrusted.replacedFields().stream().anyMatch(fieldTest)
+          ? (_, candidates) -> candidates
+          : this;
+    }
+    return untrusted.fields().isEmpty()
+        ? this
+        : new PropertyFilter(
+            snapshot,
+            annotations,
+            fieldTest.and(field -> !untrusted.fields().contains(field)),
+            valueTest);
   }
 
   @Override

@@ -57,7 +57,8 @@ public final class RuleEvaluator {
   private RoaringBitmap scanRows(int fromRow) {
     int rowCount = snapshot.getRowCount();
     FilterCompiler compiler =
-        new FilterCompiler(rule, snapshot, columns, resolver, rowCount - fromRow);
+        new FilterCompiler(
+            rule, snapshot, columns, resolver, rowCount - fromRow, UntrustedFields.NONE);
     // The first filter makes the shared preparations, in parallel while the executor is still free.
     AtomicReference<@Nullable RowFilter> firstFilter =
         new AtomicReference<>(compiler.createFilter());
@@ -79,9 +80,18 @@ public final class RuleEvaluator {
     return filterWord(getSingleRowFilter(), row / Long.SIZE, 1L << row) != 0;
   }
 
+  /** Returns whether {@code row} matches without relying on its {@code untrusted} annotations. */
+  public boolean matchesRow(int row, UntrustedFields untrusted) {
+    return filterWord(createSingleRowFilter(untrusted), row / Long.SIZE, 1L << row) != 0;
+  }
+
+  private RowFilter createSingleRowFilter(UntrustedFields untrusted) {
+    return new FilterCompiler(rule, snapshot, columns, resolver, 0, untrusted).createFilter();
+  }
+
   private RowFilter getSingleRowFilter() {
     if (singleRowFilter == null) {
-      singleRowFilter = new FilterCompiler(rule, snapshot, columns, resolver, 0).createFilter();
+      singleRowFilter = createSingleRowFilter(UntrustedFields.NONE);
     }
     return singleRowFilter;
   }

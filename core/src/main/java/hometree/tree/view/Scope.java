@@ -1,11 +1,8 @@
 package hometree.tree.view;
 
 import hometree.index.RecordTable;
-import hometree.model.Fields;
 import hometree.model.Id;
 import hometree.tree.RowAccess;
-import hometree.tree.identity.Component;
-import hometree.tree.identity.EditOrigins;
 import hometree.tree.listing.CanonicalPaths;
 import hometree.tree.listing.Contents;
 import hometree.tree.listing.Listing;
@@ -14,7 +11,6 @@ import hometree.tree.listing.Navigator;
 import hometree.tree.listing.TreeState;
 import hometree.tree.name.TreePaths;
 import hometree.tree.order.Bitmaps;
-import hometree.tree.structure.FolderRecord;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,6 +27,7 @@ final class Scope {
   /** The disk entries. */
   final RoaringBitmap rows = new RoaringBitmap();
 
+  private final InheritedAnnotations inherited;
   private final List<String> canonicalPaths = new ArrayList<>();
 
   /** The visited rows, by whether their hidden descendants were omitted. */
@@ -46,6 +43,7 @@ final class Scope {
    */
   Scope(TreeState state, List<String> folderIds) {
     this.state = state;
+    inherited = new InheritedAnnotations(state);
     for (String id : folderIds) {
       Location location = Identities.findLocation(state, id);
       boolean isRedirected =
@@ -113,36 +111,21 @@ final class Scope {
       contents.subfolders().forEach(this::addSubtree);
       Listing listing = contents.listing();
       if (listing != null) {
-        RoaringBitmap directoryRows = listing.getDirectoryRows();
+        RoaringBitmap grantedRows =
+            switch (location) {
+              case Location.OfFolder folder ->
+                  inherited.selectGrantedRows(folder.node(), listing.rows);
+              case Location.OfGroup group ->
+                  inherited.selectGrantedRows(group.folder(), listing.rows);
+              default -> listing.rows;
+            };
+        RoaringBitmap directoryRows = RoaringBitmap.and(listing.getDirectoryRows(), grantedRows);
         for (int row : directoryRows) {
-          if (!hasInheritedLink(location, row)) {
-            addDescendants(listing.createChild(location, "", row));
-          }
+          addDescendants(listing.createChild(location, "", row));
         }
-        rows.or(RoaringBitmap.andNot(listing.rows, directoryRows));
+        rows.or(RoaringBitmap.andNot(grantedRows, directoryRows));
       }
     }
-  }
-
-  /**
-   * Returns whether {@code parent} lists the directory {@code row} in place of the one that was
-   * linked. A scanner's match is no permission, because a copy may hold further files.
-   */
-  private boolean hasInheritedLink(Location parent, int row) {
-    List<FolderRecord> folders =
-        switch (parent) {
-          case Location.OfFolder folder -> folder.node().records;
-          case Location.OfGroup group -> group.folder().records;
-          default -> List.of();
-        };
-    int record = state.table.getRecord(row);
-    Component component = Component.ofRecord(state.snapshot, record);
-    return folders.stream()
-        .mapToInt(folder -> component.findValueRow(Fields.LINK_PREFIX + folder.id()))
-        .filter(link -> link != RecordTable.NONE)
-        .mapToObj(
-            link -> EditOrigins.findOrigin(state.snapshot, component, state.table.readWinner(link)))
-        .anyMatch(origin -> !origin.equals(state.table.getRecordId(record)));
   }
 
   private void addDescendants(Location.OfRow top) {

@@ -119,7 +119,12 @@ public final class ArchiveEndpoints implements Endpoints {
                   (name.isEmpty() ? DEFAULT_NAME : name) + ".zip", true));
       OutputStream body = exchange.openBody(HttpStatus.OK_200, "application/zip");
       if (!exchange.isHead()) {
-        ArchiveWriter.writeArchive(plan, node.getContentService(), skipsUnavailable, body);
+        ArchiveWriter.writeArchive(
+            plan,
+            node.getContentService(),
+            exchange.createReadAuthorizer(node.getTree()),
+            skipsUnavailable,
+            body);
       }
     }
   }

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import hometree.content.ContentHandle;
 import hometree.content.ContentService;
 import hometree.content.ReadRequest;
+import hometree.http.ReadAuthorizer;
 import hometree.model.HometreeException;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
@@ -47,7 +48,11 @@ final class ArchiveWriter {
    *     of failing the archive
    */
   static void writeArchive(
-      ArchivePlan plan, ContentService content, boolean skipsUnavailable, OutputStream output)
+      ArchivePlan plan,
+      ContentService content,
+      ReadAuthorizer authorizer,
+      boolean skipsUnavailable,
+      OutputStream output)
       throws IOException {
     ZipArchiveOutputStream zip =
         new ZipArchiveOutputStream(new BufferedOutputStream(output, BUFFER_BYTES));
@@ -70,6 +75,7 @@ final class ArchiveWriter {
         continue;
       }
       try (handle) {
+        authorizer.authorizeVersion(member.entry(), handle.getRevision().contentVersion());
         ZipArchiveEntry zipEntry =
             createEntry(
                 member.name(),

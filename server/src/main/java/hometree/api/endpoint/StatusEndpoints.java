@@ -38,7 +38,8 @@ public final class StatusEndpoints implements Endpoints {
       json.writeStringField("device_name", status.name());
       json.writeBooleanField("read_only", grant.isReadOnly());
       json.writeBooleanField("scoped", grant.isScoped());
-      if (!grant.isScoped()) {
+      // Recovery may bring the revocation of a paired client.
+      if (!grant.isScoped() && !(exchange.isSecure() && status.recovering())) {
         writeHouseholdStatus(json, status);
       }
     });

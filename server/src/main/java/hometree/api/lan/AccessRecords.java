@@ -13,8 +13,9 @@ import hometree.replica.Replica;
 import java.util.List;
 
 /**
- * Replicates revocations and changed grants, so that a device that is restored from a backup learns
- * them again. They prevail over its {@link LanSettings}, and hold no token. Thread-safe.
+ * Replicates revocations, changed grants and replaced listeners, so that a device that is restored
+ * from a backup learns them again. They prevail over its {@link LanSettings}, and hold no token.
+ * Thread-safe.
  */
 final class AccessRecords {
   private final Replica replica;
@@ -25,7 +26,7 @@ final class AccessRecords {
 
   /** Returns {@code settings} without what has been revoked, and with the current grants. */
   LanSettings applyTo(LanSettings settings) {
-    return (isRevoked(settings.listenerId()) ? settings.withoutListener() : settings)
+    return applyListener(settings)
         .withClients(
             settings.clients().stream()
                 .filter(client -> !isRevoked(client.computeId()))
@@ -45,6 +46,28 @@ final class AccessRecords {
     replica.write(transaction ->
         transaction.putResolved(
             createKey("grant", client.computeId()), Body.of(RecordType.PROPERTY, Id.NONE, value)));
+  }
+
+  /** Records that the listener of {@code successor} replaces the listener {@code previousId}. */
+  void writeSuccessor(String previousId, LanSettings successor) {
+    byte[] value = Json.encodeObject(successor::writeListener);
+    replica.write(transaction ->
+        transaction.putResolved(
+            createKey("successor", previousId), Body.of(RecordType.PROPERTY, Id.NONE, value)));
+  }
+
+  private LanSettings applyListener(LanSettings settings) {
+    if (!settings.followsSuccessor()) {
+      return settings;
+    }
+    LanSettings latest = settings;
+    Revision successor;
+    while ((successor =
+            replica.getSnapshot().findWinner(createKey("successor", latest.listenerId())))
+        != null) {
+      latest = latest.withSuccessor(Json.parseObject(successor.body().data(), "a LAN listener"));
+    }
+    return isRevoked(latest.listenerId()) ? latest.withoutListener(true) : latest;
   }
 
   private PairedClient applyGrant(PairedClient client) {

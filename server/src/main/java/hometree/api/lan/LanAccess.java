@@ -108,6 +108,7 @@ public final class LanAccess implements AutoCloseable {
       }
     }
     closeListener();
+    LanSettings previous = settings;
     try {
       int port = openListener(address, names);
       if (authority != null && replacesAuthority) {
@@ -121,12 +122,15 @@ public final class LanAccess implements AutoCloseable {
       tryReopenListener();
       throw e;
     }
+    if (!settings.listenerId().equals(previous.listenerId())) {
+      publishSuccessor(previous.listenerId());
+    }
   }
 
   /** Stops listening. Clients stay paired. */
   synchronized void disableListener() {
     closeListener();
-    revokeId(settings.listenerId(), settings.withoutListener());
+    revokeId(settings.listenerId(), settings.withoutListener(false));
   }
 
   synchronized Status getStatus() {
@@ -226,9 +230,11 @@ public final class LanAccess implements AutoCloseable {
     if (newSettings.equals(settings)) {
       return;
     }
+    boolean isReplaced = !newSettings.listenerId().equals(settings.listenerId());
     settings = newSettings;
-    if (newSettings.address() == null) {
+    if (newSettings.address() == null || isReplaced) {
       closeListener();
+      tryReopenListener();
     } else if (listening != null) {
       listening.listener().closeConnections();
     }
@@ -253,6 +259,14 @@ public final class LanAccess implements AutoCloseable {
     } catch (HometreeException e) {
       // They are in effect, the replica reports its storage error, and updateListener tries again.
       LOG.debug("cannot publish the revocations", e);
+    }
+  }
+
+  private void publishSuccessor(String previousId) {
+    try {
+      records.writeSuccessor(previousId, settings);
+    } catch (HometreeException e) {
+      LOG.warn("a restored backup will not learn that the LAN listener is on: {}", e.getMessage());
     }
   }
 

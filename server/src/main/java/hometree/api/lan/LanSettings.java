@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param address where it listens; null while it is disabled
  * @param names the host names under which phones reach it
  * @param listenerId new each time that it is enabled, because disabling it revokes that ID
+ * @param followsSuccessor false once it is disabled locally, so that no record enables it
  * @param pendingRevocations the revoked IDs that {@link AccessRecords} does not have yet
  */
 record LanSettings(
@@ -33,12 +34,14 @@ record LanSettings(
     List<String> names,
     List<PairedClient> clients,
     String listenerId,
+    boolean followsSuccessor,
     List<String> pendingRevocations) {
   static final int MAX_CLIENTS = 64;
   static final int MAX_NAMES = 16;
   static final int MAX_FOLDERS = 64;
   static final String FILE_NAME = "lan.json";
-  static final LanSettings DISABLED = new LanSettings(null, List.of(), List.of(), "", List.of());
+  static final LanSettings DISABLED =
+      new LanSettings(null, List.of(), List.of(), "", false, List.of());
 
   /** A phone or tablet with its own token; {@code pairedAt} is RFC 3339. */
   record PairedClient(String name, Credential credential, String pairedAt) {
@@ -58,20 +61,40 @@ record LanSettings(
   }
 
   LanSettings withClients(Stream<PairedClient> newClients) {
-    return new LanSettings(address, names, newClients.toList(), listenerId, pendingRevocations);
+    return new LanSettings(
+        address, names, newClients.toList(), listenerId, followsSuccessor, pendingRevocations);
   }
 
   LanSettings withListener(Address newAddress, List<String> newNames) {
     String newId = address == null ? UUID.randomUUID().toString() : listenerId;
-    return new LanSettings(newAddress, newNames, clients, newId, pendingRevocations);
+    return new LanSettings(newAddress, newNames, clients, newId, true, pendingRevocations);
   }
 
-  LanSettings withoutListener() {
-    return new LanSettings(null, names, clients, listenerId, pendingRevocations);
+  LanSettings withoutListener(boolean newFollowsSuccessor) {
+    return new LanSettings(
+        null, names, clients, listenerId, newFollowsSuccessor, pendingRevocations);
   }
 
   LanSettings withPendingRevocations(Stream<String> ids) {
-    return new LanSettings(address, names, clients, listenerId, ids.distinct().toList());
+    return new LanSettings(
+        address, names, clients, listenerId, followsSuccessor, ids.distinct().toList());
+  }
+
+  /** Returns these settings with the listener that {@link #writeListener} wrote to {@code json}. */
+  LanSettings withSuccessor(JsonObject json) {
+    return new LanSettings(
+        Address.parse(json.requireString("address")),
+        json.getStrings("names", MAX_NAMES),
+        clients,
+        json.requireString("listener_id"),
+        true,
+        pendingRevocations);
+  }
+
+  void writeListener(JsonGenerator json) throws IOException {
+    Json.writeText(json, "address", address);
+    Json.writeStrings(json, "names", names);
+    json.writeStringField("listener_id", listenerId);
   }
 
   static Grant readGrant(JsonObject json) {
@@ -102,6 +125,7 @@ record LanSettings(
                     client.requireString("paired_at")))
             .toList(),
         Objects.requireNonNullElse(settings.findString("listener_id"), ""),
+        address != null || settings.getBoolean("follows_successor", false),
         settings.getStrings("pending_revocations", Integer.MAX_VALUE));
   }
 
@@ -109,9 +133,8 @@ record LanSettings(
     directory.writeFileUsingReserve(
         FILE_NAME,
         Json.encodeObject(json -> {
-          Json.writeText(json, "address", address);
-          Json.writeStrings(json, "names", names);
-          json.writeStringField("listener_id", listenerId);
+          writeListener(json);
+          json.writeBooleanField("follows_successor", followsSuccessor);
           Json.writeStrings(json, "pending_revocations", pendingRevocations);
           Json.writeObjects(
               json,

@@ -42,7 +42,7 @@ export function createDevicesPage(_parameters, signal) {
     return [
       createBox(
         "stack",
-        liveState.status?.errors.map(createErrorText),
+        liveState.status?.errors?.map(createErrorText),
         isOwner &&
           liveState.status?.missing_programs.map((program) =>
             createHint(`Install ${program.package} on this device for ${program.purpose}.`),

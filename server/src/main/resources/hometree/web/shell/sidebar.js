@@ -70,7 +70,8 @@ export function createSidebar() {
     const { status } = liveState;
     if (!status) return;
     const fileCount =
-      !status.scoped && `${formatCount(status.file_count, "file")} in the household`;
+      status.file_count !== undefined &&
+      `${formatCount(status.file_count, "file")} in the household`;
     updateChildren(
       footer,
       createUserText(status.device_name, "strong"),

@@ -1,0 +1,14 @@
+package hometree.http;
+
+import hometree.model.Id;
+import hometree.tree.Entry;
+
+/** Authorizes the version that a read has opened, which may be newer than the listed one. */
+@FunctionalInterface
+public interface ReadAuthorizer {
+  /**
+   * Throws with {@code NOT_FOUND} if the client may not read {@code contentVersion} of {@code
+   * file}.
+   */
+  void authorizeVersion(Entry file, Id contentVersion);
+}
