@@ -10,7 +10,6 @@ import hometree.transport.membership.PeerDirectory;
 import hometree.transport.tls.Tls;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,7 +19,6 @@ final class Acceptor {
   static final Duration HANDSHAKE_TIMEOUT = Duration.ofSeconds(10);
 
   private static final Logger LOG = LoggerFactory.getLogger(Acceptor.class);
-  private static final int MAX_HANDSHAKE_COUNT = 128;
 
   /** Takes over a connection that may be served. */
   interface Dispatcher {
@@ -33,7 +31,7 @@ final class Acceptor {
   private final PeerDirectory directory;
   private final SocketRegistry sockets;
   private final TaskGroup threads;
-  private final Semaphore handshakePermits = new Semaphore(MAX_HANDSHAKE_COUNT);
+  private final HandshakeLimiter handshakes = new HandshakeLimiter();
 
   Acceptor(
       Tls tls,
@@ -51,7 +49,8 @@ final class Acceptor {
 
   /** Returns at once. {@code dispatcher} gets members, and non-members that request to join. */
   void accept(MeteredSocket socket, Dispatcher dispatcher) {
-    if (sockets.isEnabled() && handshakePermits.tryAcquire()) {
+    if (sockets.isEnabled()) {
+      handshakes.addSocket(socket);
       threads.execute(() -> serve(socket, dispatcher));
     } else {
       socket.close();
@@ -74,7 +73,7 @@ final class Acceptor {
         }
       } finally {
         timeout.cancel();
-        handshakePermits.release();
+        handshakes.removeSocket(socket);
       }
       connection.setReadTimeout(HANDSHAKE_TIMEOUT);
       dispatcher.dispatch(connection, hello);

@@ -21,6 +21,7 @@ import java.io.IOException;
 import java.net.DatagramPacket;
 import java.net.DatagramSocket;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.nio.charset.StandardCharsets;
@@ -274,6 +275,32 @@ class TransportTest {
       assertThat(socket.getInputStream().readAllBytes().length).isLessThan(16);
     }
     assertThat(first.sessionCount).hasValue(0);
+  }
+
+  @Test
+  void idleConnectionsOfAnotherHostBlockNoHandshake() throws IOException {
+    first.setMembers(second);
+    first.start();
+    List<Socket> idleSockets = new ArrayList<>();
+    try (Connection earlier = dial(second, first)) {
+      for (int index = 0; index < HandshakeLimiter.MAX_HANDSHAKE_COUNT; index++) {
+        Socket socket = new Socket();
+        idleSockets.add(socket);
+        socket.bind(new InetSocketAddress("127.0.0.2", 0));
+        socket.connect(first.transport.getAddresses().getFirst().resolve());
+      }
+      try (Connection later = dial(second, first)) {
+        for (Connection connection : List.of(earlier, later)) {
+          connection.sendFrame(
+              new ByteWriter().writeInt(Hello.MAGIC).writeVarint(99).toByteArray());
+          assertThatThrownBy(() -> Hello.read(connection)).hasMessageContaining("protocol version");
+        }
+      }
+    } finally {
+      for (Socket socket : idleSockets) {
+        socket.close();
+      }
+    }
   }
 
   @Test
