@@ -1,7 +1,9 @@
 package hometree.replica;
 
+import static hometree.testing.KnownIssues.expectFailure;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import hometree.codec.BodyCodec;
@@ -12,7 +14,10 @@ import hometree.index.RecordTable;
 import hometree.index.ReplicaSnapshot;
 import hometree.model.Body;
 import hometree.model.Change;
+import hometree.model.DeviceId;
+import hometree.model.Fields;
 import hometree.model.Id;
+import hometree.model.Member;
 import hometree.model.RecordKey;
 import hometree.model.RecordState;
 import hometree.model.RecordType;
@@ -24,7 +29,10 @@ import hometree.store.log.Batch;
 import hometree.store.log.ChangeLog;
 import hometree.sync.TestNetwork;
 import hometree.sync.TestNetwork.Device;
+import hometree.tree.PageRequest;
+import hometree.tree.SortKey;
 import hometree.tree.Tree;
+import hometree.tree.TreeFixture;
 import hometree.tree.identity.Anchor;
 import hometree.tree.identity.DirectorySample;
 import java.nio.ByteBuffer;
@@ -142,6 +150,48 @@ class IndexDamageTest {
     assertThat(table.isDamaged()).isFalse();
     tree.getView();
     assertRepairedAfter(1200);
+  }
+
+  @Test
+  void theFirstSearchAfterDamageFindsTheFileOrIsRefused() {
+    DeviceId id = device.replica.getDeviceId();
+    network.write(
+        device,
+        transaction -> {
+          transaction.put(
+              RecordKey.ofHousehold(Fields.MEMBER_PREFIX + id),
+              BodyCodec.encodeMember(new Member(id, "nas", "")));
+          Id volume = transaction.create(BodyCodec.encodeVolume(new Volume("disk", id, false)));
+          return transaction.create(TreeFixture.createFileBody(volume, "holiday", 1));
+        });
+    Tree tree = new Tree(device.replica);
+    PageRequest request = PageRequest.ofFirst(SortKey.NAME, false, 10);
+    assertThat(tree.getView().search("name:holi*", request).entries()).hasSize(1);
+    device.allocator.damageText("holiday");
+
+    expectFailure(
+        "not to be empty",
+        () -> assertThat(tree.getView().search("name:holid*", request).entries()).isNotEmpty());
+    network.runFor(1200);
+    assertThat(tree.getView().search("name:holid*", request).entries()).hasSize(1);
+  }
+
+  @Test
+  void damageToBothIndexAndStoreDoesNotFailTheApplyThread() {
+    writeAndDamageNote();
+    KeyValueStore store = device.replica.getStore();
+    TestNetwork.copyStore(store)
+        .scan(
+            new byte[0],
+            (key, _) -> {
+              store.putDurably(key, null);
+              return true;
+            });
+    device.replica.recordRead();
+
+    expectFailure(
+        "cannot be rebuilt from the store",
+        () -> assertThatCode(() -> network.runFor(1200)).doesNotThrowAnyException());
   }
 
   @Test

@@ -1,0 +1,8 @@
+# A stolen device can retire the others (open)
+
+- **Found by** the audit of the limits that the manual admits.
+- **Symptom.** A member that has not heard of a device's retirement accepts that device's retirement of another, for good.
+- **Cause.** All members have equal authority, and a retirement is final.
+- **Considered, not built.** Voiding the membership changes that a retirement had not seen. "A retires B while B retires A" leaves the same records whichever was stolen.
+  Voiding both lets a thief undo its own retirement at any later time, and timestamps are the thief's to choose. Only a secret that no device holds, such as a recovery key, tells them apart, and that is a new feature.
+- **Test.** `StolenDeviceTest.retiredDeviceCannotRetireAnother`, expected to fail.
