@@ -62,9 +62,11 @@ final class Readiness {
       replica.getRollbackStatus().markKnown();
     }
     if (isInStartupGrace && graceDeadlineMillis != Long.MAX_VALUE) {
+      // The first frame of a busy peer is a pong, and its hello follows.
       isInStartupGrace =
           environment.getMonotonicMillis() < graceDeadlineMillis
-              && sessions.stream().anyMatch(expander::isAwaitingHeaders);
+              && sessions.stream()
+                  .anyMatch(peer -> !peer.isEstablished() || expander.isAwaitingHeaders(peer));
     }
   }
 

@@ -156,7 +156,7 @@ public final class SyncEngine {
 
   /**
    * Ends the time after start in which peers get a chance to report a rollback. It takes effect
-   * once the vectors received so far are expanded, or after at most half a second.
+   * once the vectors of the connected peers are expanded, or after at most half a second.
    */
   public void endStartupGrace() {
     environment.applyExecutor().execute(readiness::endStartupGrace);
