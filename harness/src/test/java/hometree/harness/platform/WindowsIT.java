@@ -1,5 +1,6 @@
 package hometree.harness.platform;
 
+import static hometree.testing.KnownIssues.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -120,6 +121,15 @@ class WindowsIT {
     assertThat(runOnLinux("cat", "/Documents/pc 17.doc")).isEqualTo("pc 17");
     assertThat(queryWindows("cat", "/Documents/nas 17.doc")).isEqualTo("nas 17");
     queryWindows("verify");
+  }
+
+  @Test
+  void initSucceedsWithAProfileOutsideTheCodePage() throws IOException {
+    Files.createDirectory(wine.resolvePath("日本"));
+    CommandResult result = runInitWithCache("%PROFILE%");
+    expectFailure("UnsatisfiedLinkError", () -> assertThat(result.stderr()).isEmpty());
+
+    runInitWithCache("C:\\cache").requireSuccess();
   }
 
   @Test
@@ -286,6 +296,18 @@ class WindowsIT {
 
   private static String runOnLinux(String... arguments) {
     return nas.runCommand(arguments).requireSuccess().stdout();
+  }
+
+  private static CommandResult runInitWithCache(String cacheDirectory) {
+    return wine.runProgram(
+        "env",
+        "PROFILE=C:\\日本",
+        "wine",
+        "cmd",
+        "/c",
+        "set TMP=%PROFILE%&& set HOMETREE_HOME=%PROFILE%\\state&& set XDG_CACHE_HOME="
+            + cacheDirectory
+            + "&& hometree init --name other");
   }
 
   private static String runOnWindows(String... arguments) {

@@ -1,0 +1,29 @@
+package hometree.harness.web;
+
+import static hometree.testing.KnownIssues.expectFailure;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.openqa.selenium.Keys;
+
+/** A phone whose browser deletes the page's storage. */
+class PhoneEvictionIT extends PairedPhoneFixture {
+  @Test
+  void pendingEditSurvivesAnEviction() {
+    reloadOffline();
+    selectEntry(TICKET);
+    browser.typeKeys("#note", "window", Keys.TAB);
+    browser.waitForText("#banner", "1 edit is pending");
+
+    Object origin = browser.evaluateScript("return location.origin");
+    browser.sendDevToolsCommand(
+        "Storage.clearDataForOrigin", Map.of("origin", origin, "storageTypes", "indexeddb"));
+    browser.blockUrls();
+    phone.pairAndSync(browser);
+
+    Object outbox = runScript("return JSON.stringify(await database.readValues('outbox'))");
+    String note = client.statId(client.getFileId(TICKET)).at("/attributes/note").asText();
+    expectFailure("window", () -> assertThat(outbox + note).contains("window"));
+  }
+}
