@@ -37,6 +37,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
@@ -183,16 +184,12 @@ final class AttachedVolumes implements VolumeManager {
   public VolumeStatus rescanVolume(String volume) {
     reconcileAttachments();
     followMovedDrives();
-    VolumeScanner scanner = getScanner(volume);
-    rescan(List.of(scanner), false);
-    return scanner.getStatus();
+    return rescanScanner(getScanner(volume), false);
   }
 
   @Override
   public VolumeStatus acceptVolume(String volume) {
-    VolumeScanner scanner = getScanner(volume);
-    rescan(List.of(scanner), true);
-    return scanner.getStatus();
+    return rescanScanner(getScanner(volume), true);
   }
 
   @Override
@@ -274,6 +271,11 @@ final class AttachedVolumes implements VolumeManager {
     scanners.keySet().forEach(this::stopScanner);
   }
 
+  private VolumeStatus rescanScanner(VolumeScanner scanner, boolean acceptsDisk) {
+    rescan(List.of(scanner), acceptsDisk);
+    return scanners.getOrDefault(scanner.getAttachment().volume(), scanner).getStatus();
+  }
+
   private void rescan(List<VolumeScanner> targets, boolean acceptsDisk) {
     requireRecovered();
     targets.stream()
@@ -282,6 +284,12 @@ final class AttachedVolumes implements VolumeManager {
         .forEach(environment::awaitResult);
     for (VolumeScanner scanner : targets) {
       if (scanner.getState() == State.FAILED) {
+        List<VolumeScanner> current = listCurrentScanners(targets);
+        // A moved drive or new options have replaced the scanner.
+        if (current.size() == targets.size() && !current.contains(scanner)) {
+          rescan(current, acceptsDisk);
+          return;
+        }
         throw new HometreeException(
             STORAGE_FAILURE,
             "cannot scan " + scanner.getAttachment().root() + ": " + scanner.getMessage());
@@ -290,6 +298,14 @@ final class AttachedVolumes implements VolumeManager {
     requireRecovered();
     identities.matchAfterRescan();
     targets.stream().map(VolumeScanner::flushBundle).toList().forEach(environment::awaitResult);
+  }
+
+  /** Returns the scanners of the volumes of {@code previous}, after any restart in progress. */
+  private synchronized List<VolumeScanner> listCurrentScanners(List<VolumeScanner> previous) {
+    return previous.stream()
+        .map(scanner -> scanners.get(scanner.getAttachment().volume()))
+        .filter(Objects::nonNull)
+        .toList();
   }
 
   private VolumeScanner startScanner(Attachment attachment, VolumeFileSystem fileSystem) {

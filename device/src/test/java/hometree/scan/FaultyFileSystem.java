@@ -160,6 +160,11 @@ public class FaultyFileSystem implements VolumeFileSystem {
   }
 
   @Override
+  public boolean canReplaceMarker() {
+    return !faults.isReadOnly && disk.canReplaceMarker();
+  }
+
+  @Override
   public void createMarkerDirectory() throws IOException {
     if (!faults.isReadOnly) {
       disk.createMarkerDirectory();

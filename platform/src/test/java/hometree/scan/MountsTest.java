@@ -35,6 +35,7 @@ class MountsTest extends ScanTestBase {
         "otherDiskAtMountPointDeletesNothing",
         "otherFatDiskAtMountPointDeletesNothing",
         "changesAroundEmptyMountPointDeleteNothing",
+        "mountPointWithoutEntriesIsDeletedWithItsParent",
         "formerMountPointCanBeDeleted"
       })
   void runsScenario(String scenario) throws Exception {
@@ -58,6 +59,7 @@ class MountsTest extends ScanTestBase {
         "bindMountOfPoolWithHiddenBranchesIsGuarded",
         "reinstalledDeviceKnowsPoolBranches",
         "renamedPoolDirectoryKeepsItsId",
+        "poolDirectoryThatReceivesFilesGetsNewId",
         "lookupFailureOnBranchDeletesNothing",
         "poolSharesTheStorageOfItsBranch"
       })
@@ -146,6 +148,7 @@ class MountsTest extends ScanTestBase {
     laptop.start();
 
     assertThat(laptop.rescan().problems()).extracting(Problem::path).containsExactly("usb");
+    assertThat(laptop.rescan().problems().getFirst().message()).contains("the mounted disk lacks");
     assertFailure(ErrorCode.OWNER_UNREACHABLE, () -> laptop.open(laptop.findEntry("usb/DCIM/one")));
     assertThat(laptop.listIds()).isEqualTo(expectedIds);
 
@@ -254,6 +257,40 @@ class MountsTest extends ScanTestBase {
 
     assertMatchesDisk(laptop);
     assertThat(laptop.listIds().values()).containsExactlyElementsOf(expectedIds);
+  }
+
+  void poolDirectoryThatReceivesFilesGetsNewId() throws Exception {
+    Path drive = createDrive("drive", "Shared/photo");
+    for (String name : List.of("a", "b", "c")) {
+      createDrive("drive", "Old/2019/" + name);
+    }
+    mountPool("", drive.toString());
+    attachFiles();
+    Map<String, Id> oldIds = laptop.listIds();
+
+    writeFile("Private/tax", "tax");
+    moveEntry("Shared/photo", "Private/photo");
+    Files.createDirectories(disk.resolve("Best/2019"));
+    moveEntry("Old/2019/a", "Best/2019/a");
+    deleteTree(disk.resolve("Shared"));
+    deleteTree(disk.resolve("Old"));
+    laptop.rescan();
+
+    assertMatchesDisk(laptop);
+    assertThat(laptop.listIds().values())
+        .contains(oldIds.get("Shared/photo"), oldIds.get("Old/2019/a"))
+        .doesNotContain(oldIds.get("Shared"), oldIds.get("Old"));
+  }
+
+  void mountPointWithoutEntriesIsDeletedWithItsParent() throws Exception {
+    bindDirectory(Files.createDirectory(disk.resolveSibling("empty")), disk.resolve("project/tmp"));
+    attachFiles("local");
+    runCommand("umount", "-l", disk.resolve("project/tmp").toString());
+
+    deleteTree(disk.resolve("project"));
+
+    assertThat(laptop.rescan().problems()).isEmpty();
+    assertThat(laptop.listIds()).containsOnlyKeys("local");
   }
 
   void lookupFailureOnBranchDeletesNothing() throws Exception {

@@ -56,7 +56,26 @@ class SwappedDiskTest extends ScanTestBase {
   }
 
   @Test
-  void readOnlyBackupDoesNotTakeOverMarkedOriginal() throws IOException {
+  void readOnlyFatBackupWithMarkerOfItsSourceIsScanned() throws IOException {
+    laptop.faults.statusFilter = SwappedDiskTest::removeDirectoryIdentity;
+    attachFiles("photo");
+    Path backup = copyDisk("backup");
+    assertThat(backup.resolve(VolumeRegistrar.MARKER_FILE)).exists();
+    laptop.faults.isReadOnly = true;
+
+    laptop.addVolume(backup, "backup", false);
+
+    assertThat(laptop.volumes.rescanAll())
+        .extracting(VolumeStatus::state)
+        .containsExactly(State.IDLE, State.IDLE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void readOnlyBackupDoesNotTakeOverMarkedOriginal(boolean isFat) throws IOException {
+    if (isFat) {
+      laptop.faults.statusFilter = SwappedDiskTest::removeDirectoryIdentity;
+    }
     writeFile("photo", "photo");
     Path backup = copyDisk("backup");
     laptop.addVolume(disk, "original", false);
@@ -65,6 +84,9 @@ class SwappedDiskTest extends ScanTestBase {
     laptop.faults.isReadOnly = true;
     laptop.addVolume(disk, "backup", false);
     Files.move(disk, backup);
+    if (isFat) {
+      laptop.volumes.rescanAll(); // These disks also share a mount ID, unlike real ones.
+    }
     Files.move(original, disk);
     laptop.faults.isReadOnly = false;
 

@@ -155,8 +155,12 @@ final class MissingEntries {
             && name.isValid()
             && context.tryReadStatus(directory.resolve(name)) == null
             && !rules.isIgnored(directory, name, true);
-    if (deleteSubtreeExcept(
-        context, winner.key().subject(), id -> keepsMounts && wasMountPoint(id))) {
+    Predicate<Id> isRetained =
+        id ->
+            keepsMounts
+                && wasMountPoint(id)
+                && !Records.listChildRows(context.getSnapshot(), id).isEmpty();
+    if (deleteSubtreeExcept(context, winner.key().subject(), isRetained)) {
       context.reportUnmounted(directory.resolve(name));
     }
   }

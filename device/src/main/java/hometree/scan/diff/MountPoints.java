@@ -44,7 +44,16 @@ final class MountPoints {
         return true;
       }
       updateProperty(context, id, involvesMount);
-      context.reportUnmounted(entry.getPath());
+      if (entry.isMountPoint()) {
+        context
+            .report()
+            .addProblem(
+                entry.getPath(),
+                "the mounted disk lacks most of the recorded files; mount the recorded disk, or run"
+                    + " `hometree volume accept NAME` if its files were moved, changed or deleted");
+      } else {
+        context.reportUnmounted(entry.getPath());
+      }
     } catch (IOException e) {
       context.reportUnreadable(entry.getPath(), e);
     }

@@ -114,6 +114,7 @@ final class MoveDetector {
             && oldPath != null
             && context.fileSystem().readStatus(oldPath) == null
             && resemblesRecord(winner, entry.getPath(), entry.status())
+            && PoolDirectoryMoves.hasSameContent(context, id, entry.getPath())
             && !formsCycle(id, entry)) {
           return winner;
         }

@@ -3,14 +3,18 @@ package hometree.scan.diff;
 import hometree.index.ReplicaSnapshot;
 import hometree.model.Id;
 import hometree.model.Revision;
+import hometree.scan.disk.FileName;
 import hometree.scan.disk.VolumePath;
 import hometree.scan.record.Records;
+import hometree.scan.volume.RecordedFiles;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +22,8 @@ import org.jspecify.annotations.Nullable;
 final class PoolDirectoryMoves {
   /** Bounds the search in a tree of empty directories. */
   private static final int MAX_LISTINGS = 64;
+
+  private record Subtree(Id directory, VolumePath path) {}
 
   private PoolDirectoryMoves() {}
 
@@ -54,6 +60,40 @@ final class PoolDirectoryMoves {
       }
     }
     return List.of();
+  }
+
+  /**
+   * Returns whether {@code path} has most files of {@code candidate}, and mostly its names. A
+   * directory that has only received some of its files is another one.
+   */
+  static boolean hasSameContent(ScanContext context, Id candidate, VolumePath path)
+      throws IOException {
+    ReplicaSnapshot snapshot = context.getSnapshot();
+    if (!RecordedFiles.hasMostFiles(snapshot, candidate, context.fileSystem(), path)) {
+      return false;
+    }
+    long nameCount = 0;
+    long recordedCount = 0;
+    Deque<Subtree> pending = new ArrayDeque<>(List.of(new Subtree(candidate, path)));
+    for (int count = 0; count < MAX_LISTINGS && !pending.isEmpty(); count++) {
+      Subtree subtree = pending.remove();
+      Map<FileName, Boolean> isDirectoryByName = new HashMap<>();
+      context
+          .fileSystem()
+          .listDirectory(
+              subtree.path(), (name, status) -> isDirectoryByName.put(name, status.isDirectory()));
+      nameCount += isDirectoryByName.size();
+      for (int row : Records.listChildRows(snapshot, subtree.directory())) {
+        FileName name = new FileName(snapshot.getTable().readData(row));
+        recordedCount += isDirectoryByName.containsKey(name) ? 1 : 0;
+        if (isDirectoryByName.getOrDefault(name, false)
+            && context.guard().getMounts().isInPool(subtree.path().resolve(name))) {
+          pending.add(
+              new Subtree(Records.getId(snapshot.getTable(), row), subtree.path().resolve(name)));
+        }
+      }
+    }
+    return recordedCount * 2 > nameCount;
   }
 
   private static @Nullable Id findLiveAncestor(ReplicaSnapshot snapshot, Id file, int levelCount) {

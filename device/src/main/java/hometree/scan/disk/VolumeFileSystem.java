@@ -162,6 +162,11 @@ public interface VolumeFileSystem {
   /** Returns the content of the marker, or null if the volume has none. */
   byte @Nullable [] readMarker() throws IOException;
 
+  /** Returns whether the mount and the permissions allow replacing an existing marker. */
+  default boolean canReplaceMarker() {
+    return true;
+  }
+
   /** Creates {@link #MARKER_DIRECTORY} unless it exists. */
   default void createMarkerDirectory() throws IOException {}
 

@@ -39,12 +39,23 @@ public final class RecordedFiles {
       return false;
     }
     Map<VolumePath, Body> sample = sampleFiles(snapshot, directory, path);
+    return countMatches(sample, fileSystem) * 2 >= sample.size();
+  }
+
+  /** As {@link #matchesDisk}, but requires more than half of a sample that is not empty. */
+  public static boolean hasMostFiles(
+      ReplicaSnapshot snapshot, Id directory, VolumeFileSystem fileSystem, VolumePath path) {
+    Map<VolumePath, Body> sample = sampleFiles(snapshot, directory, path);
+    return countMatches(sample, fileSystem) * 2 > sample.size();
+  }
+
+  private static int countMatches(Map<VolumePath, Body> sample, VolumeFileSystem fileSystem) {
     int matchCount = 0;
     for (Map.Entry<VolumePath, Body> file : sample.entrySet()) {
       FileStatus status = fileSystem.tryReadStatus(file.getKey());
       matchCount += status != null && matchesFile(file.getValue(), status) ? 1 : 0;
     }
-    return matchCount * 2 >= sample.size();
+    return matchCount;
   }
 
   /** Divides the sample evenly among the entries of each directory, which bounds the walk. */

@@ -372,7 +372,9 @@ public final class VolumeGuard {
     Volume other = VolumeRegistrar.listActiveVolumes(snapshot.getHousehold()).get(marker.volume());
     return other != null
         && (other.portable() || other.host().equals(replica.getDeviceId()))
-        && marker.position().rootIdentity() == root.identity();
+        && marker.position().rootIdentity() == root.identity()
+        // All FAT roots have one identity, so a read-only backup has that of its source's marker.
+        && (root.hasUniqueIdentity() || fileSystem.canReplaceMarker());
   }
 
   private FileStatus readRoot() {

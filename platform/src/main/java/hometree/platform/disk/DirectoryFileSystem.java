@@ -39,6 +39,11 @@ public abstract class DirectoryFileSystem implements VolumeFileSystem {
   }
 
   @Override
+  public final boolean canReplaceMarker() {
+    return Files.isWritable(markerDirectory);
+  }
+
+  @Override
   public final void createMarkerDirectory() throws IOException {
     if (!Files.isDirectory(markerDirectory, NOFOLLOW_LINKS)) {
       MarkerDirectories.createDirectory(markerDirectory);

@@ -1,0 +1,30 @@
+"""A directory of a mergerfs pool keeps its ID when it is renamed, also if it holds no file.
+
+Cause: mergerfs derives a directory's inode from its path, so PoolDirectoryMoves recognises it only by its files.
+--control puts a file into the directory.
+Found by: the developer of the volume guard, by reading the code.
+"""
+
+# Expected failure: the renamed directory has a new ID
+
+from disk_support import IS_CONTROL, create_drive, enter_mount_namespace, run_case, start_household, write_file
+from pool_support import mount_pool
+
+
+def find_violation():
+    with start_household("nas") as (root, nas), create_drive(root / "disk") as disk, mount_pool(root / "pool", disk):
+        (root / "pool/Import").mkdir()
+        if IS_CONTROL:
+            write_file(root / "pool/Import/photo.raw")
+        nas.add_volume(root / "pool")
+        expected_id = nas.get_id("/Devices/nas/pool/Import")
+        nas.stop_process()
+        (root / "pool/Import").rename(root / "pool/Italy")
+        nas.start_process()
+        nas.rescan_volumes()
+        if nas.get_id("/Devices/nas/pool/Italy") != expected_id:
+            return "the renamed directory has a new ID"
+
+
+enter_mount_namespace()
+run_case(find_violation)
