@@ -5,8 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import hometree.codec.ByteWriter;
+import hometree.model.Id;
 import hometree.store.KeySpace;
 import hometree.store.KeyValueStore;
+import hometree.testing.KnownIssues;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -25,6 +28,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The chunks that a phone stores, and the delivery of its queued edits. */
 class OfflineApiTest extends PairedClientFixture {
+  private static final String NOTE_EDIT = "'action':'annotate','set':{'note':'open'}";
+
   private UUID queueId = UUID.randomUUID();
 
   @Test
@@ -137,16 +142,7 @@ class OfflineApiTest extends PairedClientFixture {
   @Test
   void receiptOfTheReleasedVersionIsRecognized() {
     queueId = UUID.fromString("00000000-0000-0000-0000-000000000001");
-    // Version 0.2.0 stored the last sequence, 2, and a list of ranges.
-    byte[] key =
-        KeySpace.NODE.startKey().writeByte('q').writeString(queueId.toString()).toByteArray();
-    device
-        .node()
-        .getReplica()
-        .write(transaction -> {
-          transaction.putLocal(new KeyValueStore.Mutation(key, new byte[] {2, 0}));
-          return true;
-        });
+    writeLegacyReceipt(new byte[] {2, 0});
     assertThat(deliverEdit(owner, 2, "'action':'annotate','set':{'note':'old'}")).isFalse();
     assertThat(deliverEdit(owner, 3, "'action':'annotate','set':{'note':'new'}")).isTrue();
     assertNote("new");
@@ -207,6 +203,79 @@ class OfflineApiTest extends PairedClientFixture {
     assertThat(getDetails(STORY_FILE).path("links").toString()).doesNotContain("/Music");
   }
 
+  @Test
+  void clientWithEqualFoldersCannotEditAFileThatAnotherMovedOut() {
+    moveStoryOutOfScope();
+    sendDelivery(pairClient("other", "'folders':['/Unpaid']"), 2, getId(STORY_FILE), NOTE_EDIT)
+        .assertProblem(404, "not_found");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void limitedClientCannotRegainAFileThatChangedOutsideItsFolders(boolean changesContent)
+      throws IOException {
+    TestClient tablet = moveStoryOutOfScope();
+    if (changesContent) {
+      Files.writeString(disk.resolve("family/kids/story.txt"), "secret");
+      owner.sendJson("POST", "/v1/volumes/rescan", "{}").requireJson();
+    } else {
+      setNote(owner, STORY_FILE, "paid, secret").requireJson();
+    }
+    sendDelivery(tablet, 2, getId(STORY_FILE), NOTE_EDIT).assertProblem(404, "not_found");
+  }
+
+  @Test
+  void limitedClientContinuesItsEditsAfterARestart() {
+    TestClient tablet = moveStoryOutOfScope();
+    restartDevice();
+    KnownIssues.expectFailure("no entry has the ID", () -> deliverEdit(tablet, 2, NOTE_EDIT));
+  }
+
+  @Test
+  void limitedClientLinksIntoAFolderThatWasDeletedMeanwhile() {
+    String folder = "'folder':'/Shared/Songs','folder_id':'" + getId("/Shared/Songs") + "'";
+    TestClient tablet = pairTablet("'folders':['" + VOLUME + "/family/kids','/Shared']");
+    owner.send("DELETE", "/v1/folders?path=/Shared/Songs", "").requireJson();
+    KnownIssues.expectFailure(
+        "no entry has the ID", () -> deliverEdit(tablet, 1, "'action':'link'," + folder));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"limited client", "queued by 0.2.0", "renamed volume"})
+  void everyQueuedEditOfAMovedFileIsAccepted(String condition, @TempDir Path archive)
+      throws IOException {
+    device.addVolume(archive, "archive");
+    TestClient client =
+        condition.equals("limited client") ? pairTablet("'folders':['/Shared/Songs']") : owner;
+    ObjectNode seen = (ObjectNode) getDetails(VOLUME + "/music/song.mp3");
+    String id = seen.path("id").asText();
+    String edit =
+        condition.equals("queued by 0.2.0")
+            ? NOTE_EDIT
+            : NOTE_EDIT + ",'seen_entry':" + seen.retain("path", "size", "modified");
+    Files.move(disk.resolve("music/song.mp3"), archive.resolve("song.mp3"));
+    owner.sendJson("POST", "/v1/volumes/rescan", "{}").requireJson();
+    if (condition.equals("renamed volume")) {
+      device.addVolume(Files.move(disk, disk.resolveSibling("renamed")), "renamed");
+    }
+    KnownIssues.expectFailure(
+        "no entry has the ID", () -> sendDelivery(client, 1, id, edit).requireJson());
+  }
+
+  @Test
+  void editSupersedesWhatTheReleasedVersionAppliedOfItsQueue() {
+    setNote(owner, STORY_FILE, "first").requireJson();
+    Id revision = Id.parse(getDetails(STORY_FILE).at("/attribute_revisions/note").asText());
+    writeLegacyReceipt(
+        new ByteWriter()
+            .writeVarint(1)
+            .writeList(
+                List.of(revision), (item, id) -> item.writeId(id).writeVarint(id.sequence() + 1))
+            .toByteArray());
+    deliverEdit(owner, 2, "'action':'annotate','set':{'note':'second'}");
+    assertNote("second");
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"/Shared/Songs", "/Shared"})
   void queuedLinkKeepsAFolderThatWasDeletedMeanwhile(String deletedPath) {
@@ -225,14 +294,37 @@ class OfflineApiTest extends PairedClientFixture {
 
   /** Returns whether the edit of the story was new to the device. */
   private boolean deliverEdit(TestClient client, int sequence, String members) {
-    String body =
-        "{'delivery_id':'%s/%d','id':'%s',%s}"
-            .formatted(queueId, sequence, getId(STORY_FILE), members);
-    return !client
-        .sendJson("POST", "/v1/offline/edits", body)
+    return !sendDelivery(client, sequence, getId(STORY_FILE), members)
         .requireJson()
         .path("duplicate")
         .asBoolean();
+  }
+
+  private TestClient.Reply sendDelivery(
+      TestClient client, int sequence, String id, String members) {
+    String body = "{'delivery_id':'%s/%d','id':'%s',%s}".formatted(queueId, sequence, id, members);
+    return client.sendJson("POST", "/v1/offline/edits", body);
+  }
+
+  /** Returns a tablet whose first delivery has removed the story from its only folder. */
+  private TestClient moveStoryOutOfScope() {
+    owner.sendJson("PUT", "/v1/folders?path=/Unpaid", "{'rule':'story -note:paid'}").requireJson();
+    TestClient tablet = pairTablet("'folders':['/Unpaid']");
+    deliverEdit(tablet, 1, "'action':'annotate','set':{'note':'paid'}");
+    return tablet;
+  }
+
+  /** Version 0.2.0 stored the last sequence and a list of ranges. */
+  private void writeLegacyReceipt(byte[] value) {
+    byte[] key =
+        KeySpace.NODE.startKey().writeByte('q').writeString(queueId.toString()).toByteArray();
+    device
+        .node()
+        .getReplica()
+        .write(transaction -> {
+          transaction.putLocal(new KeyValueStore.Mutation(key, value));
+          return true;
+        });
   }
 
   private static List<String> listHashes(TestClient client) {

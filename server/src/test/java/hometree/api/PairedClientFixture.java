@@ -22,11 +22,12 @@ abstract class PairedClientFixture {
 
   TestDevice device;
   TestClient owner;
+  Path disk;
   private TestClient anonymous;
 
   @BeforeEach
   void startDevice(@TempDir Path directory) throws Exception {
-    Path disk = directory.resolve("disk");
+    disk = directory.resolve("disk");
     for (String name :
         List.of(
             "family/kids/story.txt",
@@ -68,9 +69,13 @@ abstract class PairedClientFixture {
 
   /** Pairs the tablet with these further {@code members} in the request. */
   TestClient pairTablet(String members) {
+    return pairClient("tablet", members);
+  }
+
+  TestClient pairClient(String name, String members) {
     return anonymous.withToken(
         owner
-            .sendJson("POST", "/v1/lan/clients", "{'name':'tablet'," + members + "}")
+            .sendJson("POST", "/v1/lan/clients", "{'name':'" + name + "'," + members + "}")
             .requireJson()
             .path("token")
             .asText());

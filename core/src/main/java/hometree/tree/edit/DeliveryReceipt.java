@@ -48,6 +48,9 @@ final class DeliveryReceipt {
     }
   }
 
+  /** What version 0.2.0 applied of a queue, which it stored on the device alone. */
+  private record LegacyReceipt(long lastSequence, List<Range> ranges) {}
+
   private final KeyValueStore store;
   private final ReplicaSnapshot snapshot;
   private final Delivery delivery;
@@ -64,7 +67,7 @@ final class DeliveryReceipt {
 
   boolean isApplied() {
     long sequence = delivery.id().sequence();
-    return sequence <= readLegacySequence()
+    return sequence <= readLegacyReceipt().lastSequence()
         || readRanges(delivery.id().queueId()).anyMatch(range -> sequence <= range.sequence());
   }
 
@@ -96,7 +99,7 @@ final class DeliveryReceipt {
   private Stream<Range> readBaseRanges() {
     Set<DeliveryId> bases = delivery.baseDeliveries();
     return bases == null
-        ? readRanges(delivery.id().queueId())
+        ? Stream.concat(readLegacyReceipt().ranges().stream(), readRanges(delivery.id().queueId()))
         : bases.stream()
             .flatMap(base ->
                 readRanges(base.queueId()).filter(range -> range.sequence() == base.sequence()));
@@ -115,11 +118,20 @@ final class DeliveryReceipt {
     return new RecordKey(delivery.subject(), Fields.DELIVERY_PREFIX + queueId);
   }
 
-  /** Returns the last sequence that version 0.2.0 applied, which it stored on the device alone. */
-  private long readLegacySequence() {
+  private LegacyReceipt readLegacyReceipt() {
     String queueId = delivery.id().queueId().toString();
     byte[] stored =
         store.get(KeySpace.NODE.startKey().writeByte('q').writeString(queueId).toByteArray());
-    return stored == null ? 0 : new ByteReader(stored).readVarint();
+    if (stored == null) {
+      return new LegacyReceipt(0, List.of());
+    }
+    ByteReader reader = new ByteReader(stored);
+    long lastSequence = reader.readVarint();
+    return new LegacyReceipt(
+        lastSequence,
+        reader.readList(item -> {
+          Id first = item.readId();
+          return new Range(lastSequence, first, item.readVarint() - first.sequence());
+        }));
   }
 }

@@ -4,7 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import hometree.harness.client.Edit;
+import hometree.model.RecordState;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.openqa.selenium.Keys;
 
@@ -116,6 +121,42 @@ class PhoneEditsIT extends PairedPhoneFixture {
     reloadOffline();
     selectEntry(TICKET);
     browser.waitForExactTexts("#note", "window");
+  }
+
+  @Test
+  void editSupersedesItsBaseAfterManyOtherEditsOfTheFile() {
+    List<Map<String, String>> values = new ArrayList<>(List.of(Map.of("note", "first")));
+    values.addAll(Collections.nCopies(RecordState.MAX_EDITED_HISTORY + 1, Map.of("rating", "3")));
+    values.add(Map.of("note", "second"));
+    queueAndDeliverEdits(values);
+    waitForNote("second");
+  }
+
+  @Test
+  void removalOfAnAbsentValueCausesNoConflict() {
+    queueAndDeliverEdits(
+        Stream.of("first", "", "", "second").map(note -> Map.of("note", note)).toList());
+    waitForNote("second");
+  }
+
+  /**
+   * Queues one edit of the ticket for each element of {@code values}, based on the earlier ones.
+   */
+  private void queueAndDeliverEdits(List<Map<String, String>> values) {
+    reloadOffline();
+    runScript(
+        """
+        const { routeRequest } = await import(new URL("offline/transport.js", location));
+        const { buildEdit } = await import(new URL("details/entry-edits.js", location));
+        for (const set of arguments[1]) {
+          const response = await routeRequest("GET", "stat", { query: { path: arguments[0] } });
+          const edits = [buildEdit(await response.json(), { set })];
+          await routeRequest("POST", "edits", { body: JSON.stringify({ edits }) });
+        }
+        """,
+        TICKET,
+        values);
+    browser.blockUrls();
   }
 
   private void waitForNote(String expectedNote, String... expectedLosers) {

@@ -97,6 +97,44 @@ class PhonePinsIT extends PairedPhoneFixture {
     assertSignedOutPageKeepsFile(newUrl);
   }
 
+  @Test
+  void revocationDeletesTheDataAfterAVisitOfTheBareAddress() {
+    pinEntry(TRIP);
+    String url = getPageUrl();
+    browser.getDriver().get(url.substring(0, url.indexOf("/b/") + 1));
+    browser.waitForExpression("'session:/' in localStorage");
+    assertThat(countFiles()).isOne();
+    browser.openSignInLink(url);
+    client.sendRequest("DELETE", "/v1/lan/clients?name=phone", null).requireSuccess();
+    browser.waitUntil("the deletion", () -> countFiles() == 0);
+  }
+
+  @Test
+  void truncatedFileOfTheReleasedVersionIsDownloadedAfterAnOfflineStart() {
+    pinEntry(TRIP);
+    reloadOffline();
+    // A script cannot store a blob whose file is shorter than its size, so slice simulates one.
+    runScript(
+        """
+        await navigator.locks.request("pins", async () => {
+          const [key] = await database.readKeys("files");
+          const [file] = await database.readValues("files");
+          await database.writeValue("files", { ...file, blob: new Blob(["damaged!"]) }, key);
+          const { slice } = Blob.prototype;
+          Blob.prototype.slice = function (start, end) {
+            return start === -1 ? new Blob() : slice.call(this, start, end);
+          };
+          const [pin] = await database.readValues("pins");
+          await database.writeValue("pins", { ...pin, syncMillis: undefined }, pin.path);
+        })
+        """);
+    browser.waitForText("#readiness", "8 B is missing");
+    browser.blockUrls();
+    waitUntilReady();
+    reloadOffline();
+    assertPreview(TICKET, "seat 12A");
+  }
+
   private void assertSignedOutPageKeepsFile(String url) {
     browser.openSignInLink(url);
     browser.waitForText("#banner", "signed out");

@@ -81,6 +81,21 @@ class PhoneTreeIT extends PairedPhoneFixture {
     browser.waitForExactTexts(".entry-name", "ticket.txt");
   }
 
+  @Test
+  void pageChecksForANewReleaseWhenItReconnects() {
+    reloadOffline();
+    runScript(
+        """
+        const { update } = ServiceWorkerRegistration.prototype;
+        ServiceWorkerRegistration.prototype.update = async function () {
+          await update.call(this);
+          window.isUpdated = true;
+        }
+        """);
+    browser.blockUrls();
+    browser.waitForExpression("window.isUpdated === true");
+  }
+
   private void linkTrip() {
     client.rescanVolumes();
     client.putFolder("/Album", "");

@@ -34,10 +34,11 @@ public final class DeliveryEndpoints implements Endpoints {
       Pattern.compile("(\\p{XDigit}{8}(?:-\\p{XDigit}{4}){3}-\\p{XDigit}{12})/([1-9][0-9]{0,14})");
 
   private final Tree tree;
-  private final EditLeases leases = new EditLeases();
+  private final EditLeases leases;
 
   public DeliveryEndpoints(Tree tree) {
     this.tree = tree;
+    this.leases = new EditLeases(tree);
   }
 
   @Override
@@ -74,13 +75,13 @@ public final class DeliveryEndpoints implements Endpoints {
           editor.applyEdits(
               List.of(
                   new Edit(
-                      authorizeEntry(view, grant, body),
+                      authorizeEntry(view, exchange, body),
                       body.getScalars("set"),
                       body.getStrings("add_tags", EditEndpoints.MAX_TAGS_PER_EDIT),
                       body.getStrings("remove_tags", EditEndpoints.MAX_TAGS_PER_EDIT),
                       Map.of())));
       case "link" -> {
-        Id entry = authorizeEntry(view, grant, body);
+        Id entry = authorizeEntry(view, exchange, body);
         String folderId = body.findString("folder_id");
         if (folderId != null
             && !grant.isScoped()
@@ -97,7 +98,7 @@ public final class DeliveryEndpoints implements Endpoints {
               body,
               editor,
               (writer, path) ->
-                  writer.removeLinks(path, List.of(authorizeEntry(view, grant, body))));
+                  writer.removeLinks(path, List.of(authorizeEntry(view, exchange, body))));
       case "create_folder" -> {
         String path = body.requireString("folder");
         if (grant.isScoped()) {
@@ -117,9 +118,11 @@ public final class DeliveryEndpoints implements Endpoints {
     if (grant.isScoped()) {
       Id id = Id.parse(body.requireString("id"));
       if (showsEntry(tree.getScopedView(grant.folderIds()), id)) {
-        leases.endLease(grant, id);
+        leases.endLease(exchange, id);
       } else if (showsEntry(view, id)) {
-        leases.startLease(grant, id);
+        leases.startLease(exchange, id);
+      } else {
+        leases.updateLease(exchange, id);
       }
     }
   }
@@ -136,9 +139,9 @@ public final class DeliveryEndpoints implements Endpoints {
     }
   }
 
-  private Id authorizeEntry(TreeReader view, Grant grant, JsonObject body) {
+  private Id authorizeEntry(TreeReader view, Exchange exchange, JsonObject body) {
     Id id = Id.parse(body.requireString("id"));
-    if (!leases.hasLease(grant, id)) {
+    if (!leases.hasLease(exchange, id)) {
       view.authorizeEdit(id);
     }
     return id;

@@ -6,7 +6,7 @@ import { readValues } from "./database.js";
 import { deliverEdits, isPending, readEdits } from "./outbox.js";
 import { syncPins } from "./phone-pins.js";
 import { pinState } from "./pin-store.js";
-import { registerServiceWorker } from "./registration.js";
+import { registerServiceWorker, updateServiceWorker } from "./registration.js";
 import { deleteDataIfRevoked } from "./revocation.js";
 import { routeRequest } from "./transport.js";
 import { loadManifest, syncTree } from "./tree-sync.js";
@@ -36,6 +36,8 @@ export function startOfflineSupport() {
     () => navigator.storage.persist(),
     () => null, // The "Offline" page says that no service worker is active.
   );
+  // After a failure, the installed release stays until the next connection.
+  subscribe("connection", () => liveState.errorCode || updateServiceWorker().catch(() => null));
   scheduleTask("state", refreshState);
   scheduleTask("edits", async () => liveState.errorCode || deliverEdits());
   subscribe("records", () => changeCount++);

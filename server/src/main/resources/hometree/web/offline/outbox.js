@@ -4,6 +4,8 @@ import { ApiError, sendToDevice } from "../core/api.js";
 import { deleteValues, isStorageFull, readValues, runTransaction, writeValue } from "./database.js";
 
 const DELIVERY_TIMEOUT_MILLIS = 30_000;
+/** The device retains this many receipts per entry and queue, and needs that of an edit's base. */
+const MAX_RECEIPTS_PER_ENTRY = 32;
 /** After any other failure, the edit is sent again. */
 const FINAL_ERROR_CODES = [
   "already_exists",
@@ -19,6 +21,8 @@ const FINAL_ERROR_CODES = [
 /** Each start of the page has its own, so that restored browser data cannot repeat a delivery ID. */
 let queueId = "";
 let lastDeliveryNumber = 0;
+/** @type {Map<string | undefined, number>} by entry ID, the number of edits under `queueId` */
+const editCounts = new Map();
 
 /** @type {Map<number, QueuedEdit>} by sequence, the answered edits that full storage left pending */
 const unstoredEdits = new Map();
@@ -50,11 +54,20 @@ export async function readEdits() {
   );
 }
 
+/** @param {string | undefined} entryId */
+function createDeliveryId(entryId) {
+  if (!queueId || editCounts.get(entryId) === MAX_RECEIPTS_PER_ENTRY) {
+    queueId = crypto.randomUUID();
+    editCounts.clear();
+  }
+  editCounts.set(entryId, (editCounts.get(entryId) ?? 0) + 1);
+  return `${queueId}/${++lastDeliveryNumber}`;
+}
+
 /** @param {NewEdit[]} edits */
 export function appendEdits(edits) {
-  queueId ||= crypto.randomUUID();
   return runTransaction("outbox", "readwrite", (store) =>
-    edits.map((edit) => store.add({ ...edit, deliveryId: `${queueId}/${++lastDeliveryNumber}` })),
+    edits.map((edit) => store.add({ ...edit, deliveryId: createDeliveryId(edit.request.id) })),
   );
 }
 
@@ -147,6 +160,8 @@ export function applyQueuedEdits(original, edits) {
       add_tags: added = [],
       remove_tags: removed = [],
     } = edit.request;
+    for (const field of listWrittenFields(details, edit.request))
+      details.attribute_revisions[field] = edit.deliveryId;
     for (const [field, value] of Object.entries(set)) {
       if (value === null || value === "") delete details.attributes[field];
       else details.attributes[field] = String(value);
@@ -154,21 +169,29 @@ export function applyQueuedEdits(original, edits) {
     details.tags = [...new Set([...details.tags, ...added])].filter(
       (tag) => !removed.includes(tag),
     );
-    // The device stores a tag under the spelling that the entry already has.
-    const foldedTags = [...added, ...removed].map((tag) => tag.toLowerCase());
-    const tags = [...original.tags, ...added, ...removed].filter((tag) =>
-      foldedTags.includes(tag.toLowerCase()),
-    );
-    const fields = folder
-      ? [`link:${edit.request.folder_id ?? folder}`]
-      : [...Object.keys(set), ...tags.map((tag) => `tag:${tag}`)];
-    for (const field of fields) details.attribute_revisions[field] = edit.deliveryId;
     details.links = details.links
       .filter((link) => link !== folder)
       .concat(action === "link" ? [folder] : []);
     details.pending ||= isPending(edit);
   }
   return details;
+}
+
+/**
+ * Returns the fields that get a new revision. The removal of an absent value or tag writes none.
+ * @param {Details} details before the edit
+ * @param {QueuedEdit["request"]} request
+ */
+function listWrittenFields(details, request) {
+  const { folder, set = {}, add_tags: added = [], remove_tags: removed = [] } = request;
+  if (folder) return [`link:${request.folder_id ?? folder}`];
+  const fields = Object.keys(set).filter(
+    (field) => (set[field] ?? "") !== "" || field in details.attributes,
+  );
+  // The device stores a tag under the spelling that the entry already has.
+  const foldedTags = [...added, ...removed].map((tag) => tag.toLowerCase());
+  const tags = [...details.tags, ...added].filter((tag) => foldedTags.includes(tag.toLowerCase()));
+  return [...fields, ...tags.map((tag) => `tag:${tag}`)];
 }
 
 /** Version 0.2.0 stored it with its first delivery. Creating one must work with a full database. */

@@ -3,7 +3,7 @@
 import { hasErrorCode, ignoreErrorCode } from "../core/api.js";
 import { mayHaveThumbnail } from "../core/file-types.js";
 import { getParentPath, joinPath } from "../core/paths.js";
-import { readValues } from "./database.js";
+import { deleteValues, readValues } from "./database.js";
 import { updatePin } from "./pin-store.js";
 import { findFileKeys, getFileKey, getKeyPrefix, isFileTruncated } from "./stored-files.js";
 import { findListedEntry, openChildListing, openListing, resolvePath } from "./stored-listing.js";
@@ -42,6 +42,9 @@ export class PinPlanner {
         // Version 0.2.0 did not sync files, so a power loss may have truncated one.
         if (key && (pin.syncMillis || !(await isFileTruncated(key)))) this.#usedKeys.add(key);
         else {
+          // Later plans do not repeat the check, and the download may fail or wait for a network.
+          if (key) await deleteValues("files", [key]);
+          this.#storedKeys.delete(key ?? "");
           this.#missingPrefixes.add(getKeyPrefix(getFileKey(operation, entry)));
           operations.push(operation);
         }

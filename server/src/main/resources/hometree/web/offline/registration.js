@@ -7,6 +7,14 @@ export function getScriptUrl(name) {
   return policy.createScriptURL(name);
 }
 
+/**
+ * Installs the device's release for the next start. Chromium postpones its own check while the
+ * event stream is open, and omits it if the page is reloaded or the browser is killed.
+ */
+export async function updateServiceWorker() {
+  await (await navigator.serviceWorker.getRegistration())?.update();
+}
+
 /** Rejects unless the browser trusts the device's certificate. */
 export async function registerServiceWorker() {
   return navigator.serviceWorker.register(getScriptUrl("../service-worker.js"), { type: "module" });

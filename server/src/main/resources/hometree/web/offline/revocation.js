@@ -10,7 +10,10 @@ let isHttpCacheCleared = false;
 /** Deletes everything but the edits, which exist nowhere else and are delivered after a new pairing. */
 export async function deleteDataIfRevoked() {
   const paths = new Set([new URL(".", location.href).pathname, ...listSessionPaths()]);
-  if (!(await Promise.all([...paths].map(isRevoked))).every(Boolean)) return;
+  // The page at "/" belongs to no pairing, and so is never revoked.
+  const pairedPaths = [...paths].filter((path) => path.startsWith("/b/"));
+  const results = await Promise.all(pairedPaths.map(isRevoked));
+  if (results.length === 0 || results.includes(false)) return;
   await deleteManifest();
   for (const name of await listStoreNames()) {
     if (name !== "outbox" && name !== "state")
