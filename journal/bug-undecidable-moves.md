@@ -1,4 +1,4 @@
-# Three moves that stay unrecognized
+# Matches that stay wrong
 
 Each has a test in `IdentityLimitsTest` that is expected to fail.
 
@@ -34,3 +34,13 @@ Keeping the pair in memory until its digest arrives needs a round of the matcher
 **Cause.** The owner was reinstalled before it recorded an inode or digest, and the file was renamed. Only the size and mtime are left.
 
 **Not built.** Files that a program creates together share both, so that match could annotate an unrelated file. The tag is listed as missing, and `missing attach` restores it.
+
+## A copy that is rewritten on the original's last day
+
+**Cause.** A copy, its rewrite and the original's deletion leave the same records as a move and an edit whose old owner scans late. Nothing records when an unchanged file was last seen.
+
+## A volume that is removed and restored
+
+**Cause.** A removed volume's files count as deleted, so their copies get the annotations. As after a restore from the trash, the edges stay.
+
+**Not built.** An edge does not record its cause, and removing one is a rejection, which would keep the annotations from reaching that copy when the volume is really lost.

@@ -1,5 +1,6 @@
 package hometree.scan;
 
+import static hometree.testing.KnownIssues.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hometree.model.Body;
@@ -94,12 +95,8 @@ class ContraryEvidenceTest extends IdentityTestBase {
     runAndScan("cp -p a/trip/photo a");
     addTag(laptop, "a/photo", "rejected");
     runAndScan("true", "rm a/photo");
-    Id id = getId(laptop, "a/trip/photo");
     setRecordAge(Duration.ofMinutes(4));
-    laptop.replica.write(transaction -> {
-      new Detachment(transaction.getSnapshot(), id).writeTo(transaction, Map.of(), null);
-      return id;
-    });
+    detachEntry("a/trip/photo");
     addTag(laptop, "a/trip/photo", "own");
     setRecordAge(Duration.ZERO);
     runAndScan("cp -p a/trip/photo b", "rm a/trip/photo");
@@ -153,6 +150,83 @@ class ContraryEvidenceTest extends IdentityTestBase {
 
     assertThat(listTaggedPaths(laptop, "kept")).containsExactly("c/y/f");
     assertThat(listPaths(laptop)).containsKey("c/x/f");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"trip/photo", "trip"})
+  void removalOnDeletedDuplicateLeavesTheValueOfAMovedEntry(String path) throws Exception {
+    runAndScan("mkdir a/old; cp -a a/trip a/old");
+    addTag(laptop, "a/" + path, "kept");
+    addTag(laptop, "a/old/" + path, "kept");
+    scanAndHash(laptop);
+    setRecordAge(Duration.ZERO);
+    putValue("a/old/" + path, "tag:kept", AnnotationWriter.REMOVAL);
+    runAndScan("rm -r a/old", "cp -a a/trip b", "rm -r a/trip");
+
+    assertThat(listTaggedPaths(laptop, "kept")).containsExactly("b/" + path);
+  }
+
+  @Test
+  void removalOnMissingDuplicateLeavesTheValueOfAMovedFile() throws Exception {
+    runAndScan("cp -p a/trip/photo a");
+    addTag(laptop, "a/trip/photo", "kept");
+    setRecordAge(Duration.ZERO);
+    addTag(laptop, "a/photo", "kept");
+    putValue("a/photo", "tag:kept", AnnotationWriter.REMOVAL);
+    addTag(laptop, "a/photo", "duplicate");
+    runAndScan("true", "rm a/photo", "mkdir b/new; cp -p a/trip/photo b/new", "rm a/trip/photo");
+
+    expectFailure(
+        "b/new/photo",
+        () -> assertThat(listTaggedPaths(laptop, "kept")).containsExactly("b/new/photo"));
+  }
+
+  @Test
+  void hiddenFlagThatIsWrittenAfterAMoveFollowsIt() throws Exception {
+    Id id = getId(laptop, "a/trip");
+    TestDevice nas = createSyncedDevice("nas");
+    runAndScan("cp -a a/trip b; rm -r a/trip");
+    setRecordAge(Duration.ZERO);
+    nas.replica.write(transaction -> {
+      new AnnotationWriter(transaction, id).putValue(Fields.HIDDEN, Body.ofText("true"));
+      return id;
+    });
+    laptop.receiveFrom(nas);
+    scanAndHash(laptop);
+
+    assertThat(getComponent("b/trip").isAnnotated()).isTrue();
+  }
+
+  @Test
+  void detachedBackupDoesNotBlockALateMove() throws Exception {
+    addTag(laptop, "a/trip/photo", "kept");
+    runAndScan("cp -a a/trip b", "mv a/trip/photo outside", "mv outside a/trip/photo");
+    detachEntry("b/trip/photo");
+    setRecordAge(Duration.ofMinutes(4));
+    runAndScan("mv a/trip/photo outside");
+    setRecordAge(Duration.ofMinutes(-7));
+    runAndScan("cp -p outside b/photo");
+
+    assertThat(listTaggedPaths(laptop, "kept")).containsExactly("b/photo");
+  }
+
+  @Test
+  void detachedBackupThatMovesGetsNothingFromTheDeletedOriginal() throws Exception {
+    addTag(laptop, "a/trip/photo", "kept");
+    runAndScan("cp -a a/trip b", "mv a/trip/photo outside", "mv outside a/trip/photo");
+    detachEntry("b/trip/photo");
+    setRecordAge(Duration.ZERO);
+    runAndScan("rm a/trip/photo", "cp -p b/trip/photo a", "rm b/trip/photo");
+
+    expectFailure("a/photo", () -> assertThat(listTaggedPaths(laptop, "kept")).isEmpty());
+  }
+
+  private void detachEntry(String path) {
+    Id id = getId(laptop, path);
+    laptop.replica.write(transaction -> {
+      new Detachment(transaction.getSnapshot(), id).writeTo(transaction, Map.of(), null);
+      return id;
+    });
   }
 
   private void putValue(String path, String field, Body body) {

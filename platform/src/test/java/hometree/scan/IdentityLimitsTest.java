@@ -3,6 +3,7 @@ package hometree.scan;
 import static hometree.testing.KnownIssues.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -54,5 +55,34 @@ class IdentityLimitsTest extends IdentityTestBase {
     expectFailure(
         "a/renamed",
         () -> assertThat(listTaggedPaths(reinstalled, "kept")).containsExactly("a/renamed"));
+  }
+
+  @Test
+  void copyThatIsRewrittenOnTheLastDayOfTheOriginalGetsNothing() throws Exception {
+    setRecordAge(Duration.ofHours(2));
+    runScript("mkdir a; echo beach > a/photo; touch -d 2019-07-01 a/photo");
+    addVolumes(laptop, "a", "b");
+    addTag(laptop, "a/photo", "kept");
+    runAndScan("cp -p a/photo b");
+    setRecordAge(Duration.ZERO);
+    runAndScan("echo rewritten > b/photo", "rm a/photo");
+
+    expectFailure("b/photo", () -> assertThat(listTaggedPaths(laptop, "kept")).isEmpty());
+  }
+
+  @Test
+  void restoringARemovedVolumeSeparatesItsFilesFromTheirCopies() throws Exception {
+    runScript("mkdir a b; echo beach > a/photo; cp -p a/photo b");
+    addVolumes(laptop, "a", "b");
+    addTag(laptop, "b/photo", "backup");
+    scanAndHash(laptop);
+    laptop.volumes.removeVolume("b");
+    scanAndHash(laptop);
+    laptop.volumes.restoreVolume("b");
+    scanAndHash(laptop);
+
+    assertThat(listTaggedPaths(laptop, "backup")).contains("b/photo");
+    expectFailure(
+        "a/photo", () -> assertThat(listTaggedPaths(laptop, "backup")).containsExactly("b/photo"));
   }
 }

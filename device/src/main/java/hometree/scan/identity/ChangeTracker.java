@@ -106,6 +106,10 @@ final class ChangeTracker {
     membersAwaitingDigest.add(record);
   }
 
+  IntStream streamMemberRecords() {
+    return memberRecords.stream();
+  }
+
   IntStream streamDeletedMemberRows(ReplicaSnapshot snapshot) {
     return memberRecords.stream()
         .map(snapshot::findRow)

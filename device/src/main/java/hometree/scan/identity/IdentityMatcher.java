@@ -157,7 +157,7 @@ public final class IdentityMatcher {
 
   private void matchPaths(MatchContext context, ChangeTracker current, Predicate<Source> isDue) {
     PathMatcher pathMatcher = new PathMatcher(context, current, refusals);
-    Matches matches = new Matches(context);
+    Matches matches = new Matches(context, current);
     RoaringBitmap postponed = new RoaringBitmap();
     for (int record : pathSources) {
       Source source = Source.findSource(context, record);

@@ -50,7 +50,7 @@ final class MatchRound {
     this.snapshot = context.snapshot();
     this.tracker = tracker;
     this.edits = edits;
-    this.matches = new Matches(context);
+    this.matches = new Matches(context, tracker);
     this.replacedContentMatcher = new ReplacedContentMatcher(context, tracker, matches);
     this.keptOriginalMatcher = new KeptOriginalMatcher(context, tracker);
     this.directoryMatcher = new DirectoryMatcher(context, tracker, arrivals);

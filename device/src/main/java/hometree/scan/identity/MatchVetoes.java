@@ -69,9 +69,11 @@ final class MatchVetoes {
       return false;
     }
     Revision flag = context.snapshot().getTable().readWinner(row);
+    // A flag that is later than the deletion was written on a device that had not seen the move.
+    long lastSeenMillis =
+        flag.timestamp() > source.deletionMillis() ? Long.MIN_VALUE : flag.timestamp();
     long earliestMoveMillis =
-        Math.max(
-            flag.timestamp(), source.deletionMillis() - DirectoryMatcher.MAX_SCAN_DELAY_MILLIS);
+        Math.max(lastSeenMillis, source.deletionMillis() - DirectoryMatcher.MAX_SCAN_DELAY_MILLIS);
     return flag.body().equals(Body.ofText("true"))
         && candidate.history().getCreationMillis() < earliestMoveMillis;
   }
@@ -93,7 +95,9 @@ final class MatchVetoes {
     return (digest == null || source.digest() == null || digest.equals(source.digest()))
         && (deletionMillis == null || deletionMillis > source.deletionMillis())
         && (source.deletionMillis() <= rejection.timestamp()
-            || candidate.history().getCreationMillis()
-                > source.deletionMillis() + EntryHistory.MOVE_WINDOW_MILLIS);
+            // While the copy exists, only source is known to have left its path.
+            || (deletionMillis != null
+                && candidate.history().getCreationMillis()
+                    > source.deletionMillis() + EntryHistory.MOVE_WINDOW_MILLIS));
   }
 }

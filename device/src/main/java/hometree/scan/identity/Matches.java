@@ -46,9 +46,11 @@ final class Matches {
 
   private final MatchContext context;
   private final Map<Id, List<Match>> matchesBySource = new TreeMap<>();
+  private final MembersBySize membersBySize;
 
-  Matches(MatchContext context) {
+  Matches(MatchContext context, ChangeTracker tracker) {
     this.context = context;
+    this.membersBySize = new MembersBySize(context.snapshot(), tracker);
   }
 
   void addMatch(Source source, Candidate candidate, Evidence evidence) {
@@ -96,6 +98,13 @@ final class Matches {
                 .allMatch(
                     row -> context.roles().findDeletionMillis(context.snapshot(), row) != null))
         && !MatchVetoes.isVetoed(
-            context, component, match.source(), match.candidate(), match.evidence());
+            context, component, match.source(), match.candidate(), match.evidence())
+        && (component.isAnnotated() || !mayRemoveValueOfDuplicate(component, match.source()));
+  }
+
+  /** The candidate may be the target of a duplicate's move, whose edge is not written yet. */
+  private boolean mayRemoveValueOfDuplicate(Component component, Source source) {
+    return component.readAnnotations().keySet().stream()
+        .anyMatch(field -> membersBySize.hasValueAtEqualSize(source, field));
   }
 }
