@@ -16,6 +16,7 @@ import hometree.scan.DriveBundles;
 import hometree.scan.SystemEnvironment;
 import hometree.scan.VolumeManager;
 import hometree.store.KeyValueStore;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -173,6 +174,19 @@ class ReleasedStateTest {
 
       assertHoldsRecordsOf("desktop", device);
     }
+  }
+
+  /** A release refuses only bundles of a later version, and would misread their new properties. */
+  @Test
+  void exportsBundlesOfALaterVersion() throws IOException {
+    ByteArrayOutputStream bundle = new ByteArrayOutputStream();
+    try (TestDevice desktop = startReady("desktop")) {
+      desktop.node().getBundleService().exportBundle(/* includesAll= */ true, bundle);
+    }
+
+    int versionOffset = "hometree-bundle\n".length();
+    assertThat(bundle.toByteArray()[versionOffset])
+        .isGreaterThan(Files.readAllBytes(root.resolve("all.bundle"))[versionOffset]);
   }
 
   @Test

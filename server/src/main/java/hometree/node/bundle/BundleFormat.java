@@ -23,9 +23,9 @@ import javax.crypto.spec.SecretKeySpec;
  */
 final class BundleFormat {
   static final byte[] MAGIC = "hometree-bundle\n".getBytes(StandardCharsets.US_ASCII);
-  static final int VERSION = 3;
+  static final int VERSION = 4;
 
-  /** Version 1 has the same layout, and a subset of the encodings and records. */
+  /** Earlier versions have the same layout, and a subset of the encodings and records. */
   static final int MIN_VERSION = 1;
 
   static final String KEY_CONTEXT = "bundle key 1";
