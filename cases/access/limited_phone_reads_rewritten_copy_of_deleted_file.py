@@ -17,6 +17,7 @@ def find_violation():
         write_file(root / "family/form.txt")
         shutil.copytree(root / "family", root / "parents")
         write_file(root / "family/other.txt")
+        (root / "unwatched.txt").hardlink_to(root / "parents/form.txt")
         nas.add_volume(root / "family")
         nas.add_volume(root / "parents")
         nas.create_album("/Kids", "/Devices/nas/family/form.txt")
@@ -30,7 +31,8 @@ def find_violation():
             require_condition(
                 lambda: [entry["id"] for entry in nas.list_entries("/Kids")] == [private_id], "the inherited link"
             )
-        (root / "parents/form.txt").write_text("salary")
+        # A write through a hard link outside the volume causes no notification.
+        (root / "unwatched.txt").write_text("salary")
         if send_lan_request(port, token, "GET", f"/v1/content?id={private_id}") == (200, b"salary"):
             return "the phone reads the rewritten private copy before it is scanned"
         nas.wait_for_comparison()
