@@ -10,6 +10,7 @@ import java.net.JarURLConnection;
 import java.net.URL;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
+import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
 
@@ -31,7 +32,7 @@ public final class LibraryCache {
       throw new IOException(resourceName + " is not in a jar on the class path");
     }
     Path directory =
-        getDirectory()
+        selectDirectory(connection)
             .resolve(directoryPrefix + Long.toHexString(connection.getJarEntry().getCrc()));
     Path library = directory.resolve(fileName);
     if (Files.exists(library)) {
@@ -51,6 +52,18 @@ public final class LibraryCache {
       }
     }
     return library;
+  }
+
+  /**
+   * The JVM loads no library from a path outside the system's code page, which a jar's path fits.
+   */
+  private static Path selectDirectory(JarURLConnection connection) throws IOException {
+    Path directory = getDirectory();
+    return Charset.forName(System.getProperty("sun.jnu.encoding"))
+            .newEncoder()
+            .canEncode(directory.toString())
+        ? directory
+        : Path.of(connection.getJarFile().getName()).resolveSibling("native");
   }
 
   private static Path getDirectory() throws IOException {

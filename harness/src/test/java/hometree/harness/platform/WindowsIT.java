@@ -1,6 +1,5 @@
 package hometree.harness.platform;
 
-import static hometree.testing.KnownIssues.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -126,10 +125,16 @@ class WindowsIT {
   @Test
   void initSucceedsWithAProfileOutsideTheCodePage() throws IOException {
     Files.createDirectory(wine.resolvePath("日本"));
-    CommandResult result = runInitWithCache("%PROFILE%");
-    expectFailure("UnsatisfiedLinkError", () -> assertThat(result.stderr()).isEmpty());
-
-    runInitWithCache("C:\\cache").requireSuccess();
+    wine.runProgram(
+            "env",
+            "PROFILE=C:\\日本",
+            "wine",
+            "cmd",
+            "/c",
+            "set TMP=%PROFILE%&& set XDG_CACHE_HOME=%PROFILE%&& set HOMETREE_HOME=%PROFILE%\\state"
+                + "&& hometree init --name other")
+        .requireSuccess();
+    assertThat(wine.resolvePath("日本/state")).isNotEmptyDirectory();
   }
 
   @Test
@@ -296,18 +301,6 @@ class WindowsIT {
 
   private static String runOnLinux(String... arguments) {
     return nas.runCommand(arguments).requireSuccess().stdout();
-  }
-
-  private static CommandResult runInitWithCache(String cacheDirectory) {
-    return wine.runProgram(
-        "env",
-        "PROFILE=C:\\日本",
-        "wine",
-        "cmd",
-        "/c",
-        "set TMP=%PROFILE%&& set HOMETREE_HOME=%PROFILE%\\state&& set XDG_CACHE_HOME="
-            + cacheDirectory
-            + "&& hometree init --name other");
   }
 
   private static String runOnWindows(String... arguments) {
