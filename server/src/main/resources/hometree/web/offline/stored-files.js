@@ -74,13 +74,11 @@ export async function checkStoredContent(entries) {
 export async function isFileTruncated(key) {
   const [file] = await readValues("files", key);
   if (!file || file.blob.size === 0) return false;
-  return file.blob
-    .slice(-1)
-    .arrayBuffer()
-    .then(
-      (bytes) => bytes.byteLength === 0,
-      () => true,
-    );
+  // In Chromium, Blob.arrayBuffer never settles for a slice beyond the end of the file.
+  return new Response(file.blob.slice(-1)).arrayBuffer().then(
+    (bytes) => bytes.byteLength === 0,
+    () => true,
+  );
 }
 
 /**
