@@ -8,6 +8,6 @@
 
 **Fix.** A long chain is a `MemberList`, which retains only rows and sorts by merging runs. Short chains are decoded in bounded batches, and `GroupWriter` uses primitive maps.
 
-**Cost.** A chain of over 8,192 members is decoded several times per change. A member still takes some tens of bytes.
+**Cost.** A chain of over 8,192 members is decoded several times per change. A member still takes some tens of bytes. On a heavily loaded machine, the original script took 26 minutes, most of it to compare the files; the old code was not timed there.
 
 **Test.** `HeapBoundsTest.smallHeapGroupsManyIdenticalFiles`.
