@@ -1,14 +1,13 @@
 package hometree.mount;
 
 import java.io.IOException;
-import java.util.concurrent.TimeoutException;
 
 /** A mounted tree. */
 public interface Mount extends AutoCloseable {
   /** Returns false once another program has unmounted the directory. */
   boolean isMounted() throws IOException;
 
-  /** Unmounts the directory. */
+  /** Unmounts the directory. Files that stay open fail once this process has ended. */
   @Override
-  void close() throws TimeoutException;
+  void close();
 }

@@ -26,6 +26,9 @@ public final class NodeTable {
   /** The kernel forgets nodes only when memory is short, and looks an evicted one up again. */
   private static final int MAX_IDLE_FILE_COUNT = 131_072;
 
+  /** A node with a long path takes a quarter of this. */
+  private static final int HEAP_BYTES_PER_IDLE_FILE = 3072;
+
   /** A directory, or a version of a file, at one path. Guarded by its table. */
   public static final class Node {
     private final long id;
@@ -70,8 +73,11 @@ public final class NodeTable {
     }
   }
 
+  /** The calling thread and the path of an open. */
+  public record Opener(int threadId, String path) {}
+
   /** An opened version that waits for the kernel to repeat its open on {@code node}. */
-  private record PendingFile(Node node, OpenFile file) {}
+  public record PendingFile(Opener opener, Node node, OpenFile file) {}
 
   private final Map<Long, Node> nodesById = new HashMap<>();
   private final Map<String, Node> currentNodesByPath = new HashMap<>();
@@ -80,9 +86,11 @@ public final class NodeTable {
   /** The files that are not open, least recently used first. */
   private final SequencedSet<Node> idleFiles = new LinkedHashSet<>();
 
+  private final long maxIdleFileCount;
   private long lastDirectoryId = ROOT_ID - 1;
 
-  public NodeTable() {
+  public NodeTable(long heapBytes) {
+    maxIdleFileCount = Math.min(MAX_IDLE_FILE_COUNT, heapBytes / HEAP_BYTES_PER_IDLE_FILE);
     createNode("/", new Entry("", "", true, 0, Instant.EPOCH));
   }
 
@@ -95,7 +103,7 @@ public final class NodeTable {
     Node node = currentNodesByPath.get(path);
     if (node != null && node.canDescribe(entry)) {
       node.entry = entry;
-    } else if (node == null || findPendingFile(node) == null) {
+    } else {
       node = createNode(path, entry);
     }
     node.lookupCount++;
@@ -132,24 +140,32 @@ public final class NodeTable {
   }
 
   /**
-   * Makes lookups of {@code path} return a node of the version of {@code file} until that is taken.
+   * Keeps {@code file} for {@code opener} alone: another open may have started after its version
+   * was replaced.
    */
-  public synchronized void addPendingFile(String path, Entry opened, OpenFile file) {
-    Node node = currentNodesByPath.get(path);
+  public synchronized void addPendingFile(Opener opener, Entry opened, OpenFile file) {
+    Node node = currentNodesByPath.get(opener.path());
     while (node == null || !tryAttachFile(node, opened, file)) {
-      node = createNode(path, opened);
+      node = createNode(opener.path(), opened);
     }
-    pendingFiles.add(new PendingFile(node, file));
+    pendingFiles.add(new PendingFile(opener, node, file));
   }
 
-  /** Returns a pending file of {@code node}, which stays attached to it, or null. */
-  public synchronized @Nullable OpenFile takePendingFile(Node node) {
-    PendingFile pending = findPendingFile(node);
+  /** Counts a lookup of the node of the pending file of {@code opener}, and returns it or null. */
+  public synchronized @Nullable Node addPendingLookup(Opener opener) {
+    PendingFile pending = findPendingFile(opener);
     if (pending == null) {
       return null;
     }
+    pending.node().lookupCount++;
+    return pending.node();
+  }
+
+  /** Returns the pending file of {@code opener}, which stays attached to its node, or null. */
+  public synchronized @Nullable PendingFile takePendingFile(Opener opener) {
+    PendingFile pending = findPendingFile(opener);
     pendingFiles.remove(pending);
-    return pending.file();
+    return pending;
   }
 
   /** Returns whether {@code file} was still pending, so that the caller must close it. */
@@ -163,8 +179,11 @@ public final class NodeTable {
     return pending != null;
   }
 
-  private @Nullable PendingFile findPendingFile(Node node) {
-    return pendingFiles.stream().filter(each -> each.node().equals(node)).findAny().orElse(null);
+  private @Nullable PendingFile findPendingFile(Opener opener) {
+    return pendingFiles.stream()
+        .filter(each -> each.opener().equals(opener))
+        .findAny()
+        .orElse(null);
   }
 
   private Node createNode(String path, Entry entry) {
@@ -196,7 +215,7 @@ public final class NodeTable {
       removeNode(node);
     } else if (!node.entry.directory()) {
       idleFiles.addLast(node);
-      if (idleFiles.size() > MAX_IDLE_FILE_COUNT) {
+      if (idleFiles.size() > maxIdleFileCount) {
         removeNode(idleFiles.getFirst());
       }
     }

@@ -1,5 +1,6 @@
 package hometree.scan;
 
+import static hometree.testing.KnownIssues.expectFailure;
 import static hometree.testing.Waiting.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -101,6 +102,31 @@ class FatRewriteTest extends ScanTestBase {
     assertThat(laptop.readText(FILE.toString())).isEqualTo("old");
     assertThat(System.currentTimeMillis())
         .isGreaterThan(modifiedMillis + FileStatus.FAT_MTIME_STEP_MILLIS);
+  }
+
+  @Test
+  void rewriteWithoutAWatchIsNotServedAsOldRevision() throws IOException {
+    writeFile(FILE.toString(), "new");
+    laptop.rescan();
+
+    assertThat(laptop.readText(FILE.toString())).isEqualTo("new");
+    expectFailure("not to be equal", this::assertRecordedAsNewVersion);
+  }
+
+  @Test
+  void rewriteWithinMtimeRoundingIsListedBeforeItIsRead() throws IOException {
+    modifiedMillis = 1_600_000_010_500L;
+    laptop.rescan();
+    Revision listed = laptop.findEntry(FILE.toString());
+    writeFile(FILE.toString(), "new");
+    modifiedMillis = 1_600_000_012_000L;
+    laptop.rescan();
+
+    expectFailure(
+        "not to be equal",
+        () ->
+            assertThat(laptop.findEntry(FILE.toString()).contentVersion())
+                .isNotEqualTo(listed.contentVersion()));
   }
 
   private void rewriteWithQueuedNotification() throws IOException {

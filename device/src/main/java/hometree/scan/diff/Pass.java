@@ -3,6 +3,7 @@ package hometree.scan.diff;
 import hometree.model.Id;
 import hometree.scan.baseline.Baseline;
 import hometree.scan.disk.FileStatus;
+import hometree.scan.disk.VolumePath;
 import hometree.scan.ignore.IgnoreRules;
 import hometree.scan.record.Directory;
 import hometree.scan.record.DiskEntry;
@@ -11,8 +12,10 @@ import hometree.scan.watch.DirtyPaths;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -80,6 +83,12 @@ public final class Pass {
   private int inodeSearchCount;
   private int openListingCount;
   private int recheckRoundCount;
+
+  /** Whether the replacements wait for the sweep of the next reader's pass. */
+  private boolean isQueuedForSweep;
+
+  /** The pass that has taken over the replacements. */
+  private @Nullable Pass delegate;
 
   private long firstChangeNanos;
   private volatile PassState state;
@@ -206,6 +215,7 @@ public final class Pass {
 
   /** Does the next short step. */
   Progress advance(PendingChanges pending) {
+    isQueuedForSweep = false;
     while (openListingCount < MAX_OPEN_LISTINGS && !findings.listings.isEmpty()) {
       openListingCount++;
       lister.submitListing(
@@ -225,7 +235,8 @@ public final class Pass {
       links.queueDeferredListings(findings);
       return Progress.BUSY;
     }
-    if (!hasRechecks() && mayHaveMovedReplacement() && isAwaitingMoves(pending)) {
+    if ((!hasRechecks() && mayHaveMovedReplacement() && isAwaitingMoves(pending))
+        || isAwaitingSharedSweep(pending)) {
       context.batch().commit();
       return Progress.WAITING;
     }
@@ -273,6 +284,33 @@ public final class Pass {
         moveDeadlineNanos, isExhaustive() || now - moveDeadlineNanos < 0);
   }
 
+  /**
+   * Returns whether a reader's pass waits for another's sweep. With one sweep for each, concurrent
+   * reads would starve each other and the crawl.
+   */
+  private boolean isAwaitingSharedSweep(PendingChanges pending) {
+    isQueuedForSweep =
+        kind == Kind.RECORD
+            && inodeSearchCount == 0
+            && !hasRechecks()
+            && !findings.replacements.isEmpty()
+            && pending.mayLackNotifications()
+            && pending.getOpenPasses().stream()
+                .anyMatch(other -> other.kind == Kind.RECORD && other.inodeSearchCount > 0);
+    return isQueuedForSweep || (delegate != null && !delegate.isDone());
+  }
+
+  private void takeQueuedReplacements(List<Pass> passes) {
+    for (Pass other : passes) {
+      if (other.isQueuedForSweep) {
+        findings.replacements.addAll(other.findings.replacements);
+        other.findings.replacements.clear();
+        other.isQueuedForSweep = false;
+        other.delegate = this;
+      }
+    }
+  }
+
   private long getMoveDeadlineNanos() {
     return switch (state) {
       case PassState.AwaitingMoves awaiting -> awaiting.deadlineNanos();
@@ -312,6 +350,9 @@ public final class Pass {
       boolean mayMissMoves =
           isFull ? !context.report().isFullyWatched() : pending.mayLackNotifications();
       if (mayMissMoves && (inodeSearchCount == 0 || isInodeSearchStale())) {
+        if (kind == Kind.RECORD && inodeSearchCount == 0) {
+          takeQueuedReplacements(pending.getOpenPasses());
+        }
         searchReplacedInodes();
       } else {
         adoptMoveTargets(pending.getOpenPasses());
@@ -376,9 +417,10 @@ public final class Pass {
       sweep = new StampSweep(context, findings);
     }
 
+    Set<VolumePath> listedPaths = new HashSet<>();
     findings.replacements.stream()
         .map(found -> found.entry().directory())
-        .distinct()
+        .filter(directory -> listedPaths.add(directory.getPath()))
         .forEach(directory -> findings.listings.push(new Findings.Listing(directory, false)));
   }
 }

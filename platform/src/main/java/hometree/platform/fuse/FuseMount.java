@@ -16,7 +16,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.TimeoutException;
 
 /** A tree that is mounted through libfuse 3. */
 public final class FuseMount implements Mount {
@@ -134,14 +133,14 @@ public final class FuseMount implements Mount {
   }
 
   @Override
-  public void close() throws TimeoutException {
+  public void close() {
     library.callFunction("fuse_session_exit", session);
     library.callFunction("fuse_session_unmount", session);
     try {
-      if (!loopThread.join(CLOSE_TIMEOUT)) {
-        throw new TimeoutException("programs still have files open in " + realMountPoint);
+      // The loop uses the session for as long as a program has a file or directory open.
+      if (loopThread.join(CLOSE_TIMEOUT)) {
+        library.callFunction("fuse_session_destroy", session);
       }
-      library.callFunction("fuse_session_destroy", session);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }

@@ -9,8 +9,11 @@ import hometree.mount.MountSource.Entry;
 import hometree.mount.MountSource.OpenFile;
 import hometree.mount.NodeTable;
 import hometree.mount.NodeTable.Node;
+import hometree.mount.NodeTable.Opener;
+import hometree.mount.NodeTable.PendingFile;
 import hometree.mount.OpenedAttributes;
 import hometree.mount.PathLookups;
+import hometree.runtime.ResourceBudget;
 import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -59,7 +62,8 @@ final class TreeFileSystem {
   private static final int GETXATTR = 26;
   private static final int READDIRPLUS = 41;
 
-  // Offsets in struct fuse_file_info and struct statvfs.
+  // Offsets in struct fuse_ctx, struct fuse_file_info and struct statvfs.
+  private static final int CTX_PID = 8;
   private static final int FI_FLAGS = 4;
   private static final int FI_HANDLE = 16;
   private static final int DIRECT_IO_FLAG = 2;
@@ -81,7 +85,7 @@ final class TreeFileSystem {
   private final MountSource source;
   private final Libfuse library;
   private final PathLookups lookups;
-  private final NodeTable nodes = new NodeTable();
+  private final NodeTable nodes = new NodeTable(ResourceBudget.PROCESS.getHeapBytes());
   private final OpenedAttributes openedAttributes = new OpenedAttributes(System::nanoTime);
   private final AtomicLong lastHandle = new AtomicLong();
   private final Map<Long, OpenFile> files = new ConcurrentHashMap<>();
@@ -145,7 +149,10 @@ final class TreeFileSystem {
     if (entry == null) {
       return ENOENT;
     }
-    Node node = nodes.addLookup(path, openedAttributes.resolveEntry(entry));
+    Node node = nodes.addPendingLookup(new Opener(readThreadId(request), path));
+    if (node == null) {
+      node = nodes.addLookup(path, openedAttributes.resolveEntry(entry));
+    }
     EntryParameters parameters = new EntryParameters(request.arena());
     parameters.writeNode(node, node.getEntry());
     if (!sendReply("fuse_reply_entry", request, parameters.getAddress())) {
@@ -249,8 +256,18 @@ final class TreeFileSystem {
 
   private int openFile(Request request) {
     Node node = request.node();
-    OpenFile file = nodes.takePendingFile(node);
-    if (file == null) {
+    Opener opener = new Opener(readThreadId(request), node.getPath());
+    PendingFile pending = nodes.takePendingFile(opener);
+    OpenFile file;
+    if (pending != null) {
+      file = pending.file();
+      if (!pending.node().equals(node)) {
+        // An open through /proc/PID/fd is repeated without a lookup.
+        nodes.detachFile(pending.node());
+        file.close();
+        return ESTALE;
+      }
+    } else {
       Entry entry = source.findEntry(node.getPath());
       if (entry == null) {
         return ENOENT;
@@ -258,7 +275,7 @@ final class TreeFileSystem {
       file = source.openFile(node.getPath(), entry);
       Entry opened = openedAttributes.recordOpen(entry, file.getSize(), file.getModified());
       if (!nodes.tryAttachFile(node, opened, file)) {
-        keepForReopen(node.getPath(), opened, file);
+        keepForReopen(opener, opened, file);
         return ESTALE;
       }
     }
@@ -275,8 +292,8 @@ final class TreeFileSystem {
   }
 
   /** The kernel repeats an open only once, and a file that grows could have changed again. */
-  private void keepForReopen(String path, Entry opened, OpenFile file) {
-    nodes.addPendingFile(path, opened, file);
+  private void keepForReopen(Opener opener, Entry opened, OpenFile file) {
+    nodes.addPendingFile(opener, opened, file);
     CompletableFuture.delayedExecutor(
             REOPEN_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS, Thread::startVirtualThread)
         .execute(() -> {
@@ -310,6 +327,11 @@ final class TreeFileSystem {
   /** Returns false if the kernel has abandoned the request. */
   private boolean sendReply(String function, Request request, long argument) {
     return (int) library.callFunction(function, request.address(), argument) == 0;
+  }
+
+  private int readThreadId(Request request) {
+    long context = library.callFunction("fuse_req_ctx", request.address());
+    return Libfuse.wrapMemory(context, CTX_PID + Integer.BYTES).getInt(CTX_PID);
   }
 
   private static long readHandle(long fileInfoAddress) {

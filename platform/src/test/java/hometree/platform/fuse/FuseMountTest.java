@@ -8,12 +8,12 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import hometree.mount.Mount;
 import hometree.mount.MountSource;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ConcurrentModificationException;
 import java.util.List;
-import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
@@ -69,12 +69,12 @@ class FuseMountTest {
       if (path.equals("/changing")) {
         throw new ConcurrentModificationException("the file keeps changing");
       }
-      openCount.incrementAndGet();
+      int openNumber = openCount.incrementAndGet();
       waitUntil("all opens have started", () -> openCount.get() >= concurrentOpenCount);
       // Each open of "/versions-A-B" gets the next version.
       return new ServedFile(
           path.startsWith("/versions-")
-              ? path.split("-", -1)[openCount.get()].repeat(4096)
+              ? path.split("-", -1)[openNumber].repeat(4096)
               : new String(SERVED_BYTES, UTF_8));
     }
 
@@ -109,8 +109,7 @@ class FuseMountTest {
   }
 
   @Test
-  void versionThatIsNotListedYetOpensOnceAndHasItsOwnAttributes()
-      throws IOException, TimeoutException {
+  void versionThatIsNotListedYetOpensOnceAndHasItsOwnAttributes() throws IOException {
     LaggingSource source = new LaggingSource(1, new AtomicInteger());
     assertThat(
             runScript(source, "stat -c %s $1/a; exec 3<$1/a; stat -Lc '%s %Y' /dev/fd/3; cat <&3"))
@@ -119,13 +118,13 @@ class FuseMountTest {
   }
 
   @Test
-  void fileThatKeepsChangingIsStaleAndNotUnavailable() throws IOException, TimeoutException {
+  void fileThatKeepsChangingIsStaleAndNotUnavailable() throws IOException {
     assertThat(runScript(new LaggingSource(1, new AtomicInteger()), "LC_ALL=C cat $1/changing"))
         .contains("Stale file handle");
   }
 
   @Test
-  void slowOpensDoNotBlockEachOther() throws IOException, TimeoutException {
+  void slowOpensDoNotBlockEachOther() throws IOException {
     LaggingSource source = new LaggingSource(24, new AtomicInteger());
     assertThat(runScript(source, "for name in {1..24}; do cat $1/$name & done | wc -c"))
         .isEqualTo(24 * SERVED_BYTES.length + "\n");
@@ -133,7 +132,7 @@ class FuseMountTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"b", "bb", "bbb"})
-  void sendfileAndFstatStayOnTheOpenedVersion(String newText) throws IOException, TimeoutException {
+  void sendfileAndFstatStayOnTheOpenedVersion(String newText) throws IOException {
     String script =
         """
         python3 - $1/versions-aa-%s <<END
@@ -153,8 +152,44 @@ class FuseMountTest {
         .isEqualTo("a".repeat(8192) + "8192 " + 4096 * newText.length());
   }
 
+  /** The kernel repeats such an open without a lookup, so it never takes the newer version. */
+  @Test
+  void failedReopenOfADescriptorLeavesNoOldVersionForLaterOpens() throws IOException {
+    String script =
+        """
+        file=$1/versions-a-b-c-d-d
+        exec 3<$file
+        cat /dev/fd/3 2>/dev/null
+        : <$1/other # Advances the version.
+        sleep 0.2 # The cached name expires.
+        head -c 1 $file
+        """;
+    assertThat(runScript(new LaggingSource(1, new AtomicInteger()), script)).isEqualTo("d");
+  }
+
+  @Test
+  void concurrentOpensEachGetTheirOwnVersion() throws IOException {
+    String script = "for index in {1..4}; do head -c 1 $1/versions-a-b-c-d & done; wait";
+    assertThat(runScript(new LaggingSource(4, new AtomicInteger()), script).toCharArray())
+        .containsExactlyInAnyOrder('a', 'b', 'c', 'd');
+  }
+
+  @Test
+  void unmountSucceedsWhileAFileIsOpen() throws IOException {
+    Mount mount = FuseMount.mountTree(new LaggingSource(1, new AtomicInteger()), directory);
+    Process reader =
+        new ProcessBuilder("bash", "-c", "exec 3<$0/a; echo; read", directory.toString()).start();
+    try (mount;
+        InputStream output = reader.getInputStream()) {
+      assertThat(output.read()).isEqualTo('\n');
+    } finally {
+      reader.destroy();
+    }
+    waitUntil("the directory is unmounted", () -> !Files.exists(directory.resolve("a")));
+  }
+
   /** Returns the output of {@code script}, whose first argument is the mount point. */
-  private String runScript(MountSource source, String script) throws IOException, TimeoutException {
+  private String runScript(MountSource source, String script) throws IOException {
     try (Mount _ = FuseMount.mountTree(source, directory)) {
       Process process =
           new ProcessBuilder("bash", "-c", script, "bash", directory.toString())

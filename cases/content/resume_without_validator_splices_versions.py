@@ -1,0 +1,49 @@
+"""Versions are never spliced.
+
+A restart interrupts a download, the file is replaced, and the client requests the rest without If-Range, as `curl -C -`
+does. AbortedTransfers knows only the responses that the running process has ended, so it takes the range for a seek.
+--control sends If-Range.
+
+Found by: the developer of the content fixes.
+"""
+
+# Expected failure: the resumed download has bytes of two versions
+
+import urllib.error
+import urllib.request
+
+from client_support import IS_CONTROL, require
+from household import run_case, start_household
+
+FILE_BYTES = 20_000_000
+PREFIX_BYTES = 1000
+
+
+def open_content(device, headers):
+    url = f"{device.api['url'].rstrip('/')}/v1/content?path=/Devices/nas/media/film.bin"
+    request = urllib.request.Request(url, headers={"Authorization": f"Bearer {device.api['token']}", **headers})
+    return urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request)
+
+
+def find_violation():
+    with start_household("nas") as (root, nas):
+        film_path = root / "media/film.bin"
+        film_path.parent.mkdir()
+        film_path.write_bytes(b"a" * FILE_BYTES)
+        nas.add_volume(film_path.parent)
+        with open_content(nas, {}) as response:
+            prefix = response.read(PREFIX_BYTES)
+            validator = {"If-Range": response.headers["ETag"]} if IS_CONTROL else {}
+            nas.kill_process()
+        film_path.write_bytes(b"b" * FILE_BYTES)
+        nas.start_process()
+        nas.rescan_volumes()
+        try:
+            with open_content(nas, {"Range": f"bytes={PREFIX_BYTES}-", **validator}) as response:
+                if response.status == 206 and response.read(PREFIX_BYTES) != prefix:
+                    return "the resumed download has bytes of two versions"
+        except urllib.error.HTTPError as error:
+            require(error.code == 409, f"the range request returned {error.code}")
+
+
+run_case(find_violation)
