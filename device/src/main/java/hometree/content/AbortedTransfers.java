@@ -17,7 +17,7 @@ public final class AbortedTransfers {
   private static final int MAX_TRANSFER_COUNT = 1024;
 
   private record Transfer(
-      Revision revision, long startPosition, long endPosition, long abortNanos) {}
+      String userAgent, Revision revision, long startPosition, long endPosition, long abortNanos) {}
 
   private final LongSupplier nanoClock;
   private final Deque<Transfer> transfers = new ArrayDeque<>();
@@ -27,22 +27,35 @@ public final class AbortedTransfers {
   }
 
   /** Records a transfer of {@code revision} that failed before it reached {@code endPosition}. */
-  public synchronized void addTransfer(Revision revision, long startPosition, long endPosition) {
+  public synchronized void addTransfer(
+      String userAgent, Revision revision, long startPosition, long endPosition) {
     if (transfers.size() == MAX_TRANSFER_COUNT) {
       transfers.removeFirst();
     }
-    transfers.addLast(new Transfer(revision, startPosition, endPosition, nanoClock.getAsLong()));
+    transfers.addLast(
+        new Transfer(userAgent, revision, startPosition, endPosition, nanoClock.getAsLong()));
   }
 
-  /** Returns whether {@code position} is inside an aborted transfer of another content version. */
-  public synchronized boolean mayResumeOtherVersion(Revision current, long position) {
+  /** Forgets the transfers to {@code userAgent} that {@code current} has made outdated. */
+  public synchronized void removeOutdatedTransfers(String userAgent, Revision current) {
+    transfers.removeIf(transfer -> isOutdated(transfer, userAgent, current));
+  }
+
+  /** Returns whether {@code position} is inside an outdated transfer to {@code userAgent}. */
+  public synchronized boolean mayResumeOtherVersion(
+      String userAgent, Revision current, long position) {
     long nowNanos = nanoClock.getAsLong();
     transfers.removeIf(transfer -> nowNanos - transfer.abortNanos() > RETENTION.toNanos());
     return transfers.stream()
         .anyMatch(transfer ->
-            transfer.revision().key().equals(current.key())
-                && !transfer.revision().contentVersion().equals(current.contentVersion())
+            isOutdated(transfer, userAgent, current)
                 && position > transfer.startPosition()
                 && position < transfer.endPosition());
+  }
+
+  private static boolean isOutdated(Transfer transfer, String userAgent, Revision current) {
+    return transfer.userAgent().equals(userAgent)
+        && transfer.revision().key().equals(current.key())
+        && !transfer.revision().contentVersion().equals(current.contentVersion());
   }
 }

@@ -154,7 +154,7 @@ public final class ContentSender {
     if (requestedRange == null) {
       OutputStream body = exchange.openBody(HttpStatus.OK_200, type);
       if (!exchange.isHead()) {
-        transferBytes(handle, 0, handle.getSize(), body);
+        transferBytes(exchange, handle, 0, handle.getSize(), body);
       }
     } else {
       sendRange(exchange, handle, requestedRange, type);
@@ -176,33 +176,47 @@ public final class ContentSender {
     exchange.getResponseHeaders().put(HttpHeader.CONTENT_RANGE, range.toHeaderValue(size));
     exchange.getResponseHeaders().put(HttpHeader.CONTENT_LENGTH, range.getLength());
     transferBytes(
+        exchange,
         handle,
         range.first(),
         range.getLength(),
         exchange.openBody(HttpStatus.PARTIAL_CONTENT_206, type));
   }
 
-  private void transferBytes(ContentHandle handle, long position, long length, OutputStream body)
+  private void transferBytes(
+      Exchange exchange, ContentHandle handle, long position, long length, OutputStream body)
       throws IOException {
     try {
       handle.transferTo(position, length, body);
     } catch (HometreeException e) {
-      content.getAbortedTransfers().addTransfer(handle.getRevision(), position, position + length);
+      content
+          .getAbortedTransfers()
+          .addTransfer(getUserAgent(exchange), handle.getRevision(), position, position + length);
       throw e;
     }
   }
 
   private void requireNoSplice(Exchange exchange, Revision revision, String path) {
+    RequestedRange range = findRange(exchange, revision);
+    if (range != null && range.first() == 0) {
+      // A player opens a file this way, and then seeks in the version that it got.
+      content.getAbortedTransfers().removeOutdatedTransfers(getUserAgent(exchange), revision);
+    }
     if (exchange.findHeader("If-Range") == null
         && exchange.findHeader("If-Match") == null
         && content
             .getAbortedTransfers()
-            .mayResumeOtherVersion(revision, getFirstPosition(exchange, revision))) {
+            .mayResumeOtherVersion(
+                getUserAgent(exchange), revision, getFirstPosition(exchange, revision))) {
       throw new HometreeException(
           ErrorCode.REVISION_CHANGED,
           "cannot resume %s: it changed during a download; read it from the start, or send If-Range"
               .formatted(path));
     }
+  }
+
+  private static String getUserAgent(Exchange exchange) {
+    return String.valueOf(exchange.findHeader("User-Agent"));
   }
 
   /** A client that resumes with this header would otherwise splice two versions. */

@@ -141,6 +141,13 @@ class ContentApiTest {
     assertThat(whole.getStatus()).isEqualTo(200);
     assertThat(resuming.withHeader("If-Range", whole.getHeader("ETag")).get(target).getStatus())
         .isEqualTo(206);
+
+    TestClient player = resuming.withHeader("User-Agent", "player");
+    assertThat(player.get(target).getStatus()).isEqualTo(206);
+    assertThat(player.withHeader("Range", "bytes=0-").get(target).getStatus()).isEqualTo(206);
+    resuming.get(target).assertProblem(409, "revision_changed");
+    assertThat(client.withHeader("Range", "bytes=0-").get(target).getStatus()).isEqualTo(206);
+    assertThat(resuming.get(target).getStatus()).isEqualTo(206);
   }
 
   @Test
