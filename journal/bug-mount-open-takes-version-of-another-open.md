@@ -7,5 +7,6 @@
 **Cause.** A newer version stayed open until the kernel repeated the open, but any open of that path could take it.
 
 **Fix.** `NodeTable` keeps it for the calling thread, whose lookups find its node. An open of `/dev/fd/N` is repeated without a lookup, so it fails if that descriptor's version was replaced.
+That alone left 3 old versions in 317 opens of a file that grew every 20 ms: a first attempt had used up the kernel's repetition. The mount now makes that retry itself.
 
-**Test.** `FuseMountTest.concurrentOpensEachGetTheirOwnVersion` and `failedReopenOfADescriptorLeavesNoOldVersionForLaterOpens`.
+**Test.** `FuseMountTest.fileThatStopsChangingOpensInTheSameCall`, `concurrentOpensEachGetTheirOwnVersion` and `failedReopenOfADescriptorLeavesNoOldVersionForLaterOpens`.

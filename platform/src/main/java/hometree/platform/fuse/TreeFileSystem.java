@@ -18,6 +18,7 @@ import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -39,6 +40,7 @@ final class TreeFileSystem {
   /** How long the kernel may take to repeat an open on the right node. */
   private static final Duration REOPEN_TIMEOUT = Duration.ofSeconds(1);
 
+  private static final int MAX_OPEN_ATTEMPTS = 2;
   private static final int DOT_ENTRY_COUNT = 2;
   private static final int BLOCK_BYTES = 4096;
 
@@ -90,6 +92,9 @@ final class TreeFileSystem {
   private final AtomicLong lastHandle = new AtomicLong();
   private final Map<Long, OpenFile> files = new ConcurrentHashMap<>();
   private final Map<Long, DirectoryHandle> directories = new ConcurrentHashMap<>();
+
+  /** The opens of files that kept changing, until the kernel has repeated them. */
+  private final Set<Opener> refusedOpeners = ConcurrentHashMap.newKeySet();
 
   TreeFileSystem(MountSource source, Libfuse library) {
     this.source = source;
@@ -267,12 +272,14 @@ final class TreeFileSystem {
         file.close();
         return ESTALE;
       }
+    } else if (refusedOpeners.remove(opener)) {
+      return ESTALE;
     } else {
       Entry entry = source.findEntry(node.getPath());
       if (entry == null) {
         return ENOENT;
       }
-      file = source.openFile(node.getPath(), entry);
+      file = openWithRetry(opener, entry);
       Entry opened = openedAttributes.recordOpen(entry, file.getSize(), file.getModified());
       if (!nodes.tryAttachFile(node, opened, file)) {
         keepForReopen(opener, opened, file);
@@ -291,16 +298,38 @@ final class TreeFileSystem {
     return 0;
   }
 
+  /** Retries here, because the kernel's only repetition is needed to reach a newer version. */
+  private OpenFile openWithRetry(Opener opener, Entry entry) {
+    for (int attemptCount = 1; ; attemptCount++) {
+      try {
+        return source.openFile(opener.path(), entry);
+      } catch (RuntimeException e) {
+        if (!source.isFileChange(e)) {
+          throw e;
+        }
+        if (attemptCount == MAX_OPEN_ATTEMPTS) {
+          refusedOpeners.add(opener);
+          runAfterReopenTimeout(() -> refusedOpeners.remove(opener));
+          throw e;
+        }
+      }
+    }
+  }
+
+  private static void runAfterReopenTimeout(Runnable task) {
+    CompletableFuture.delayedExecutor(
+            REOPEN_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS, Thread::startVirtualThread)
+        .execute(task);
+  }
+
   /** The kernel repeats an open only once, and a file that grows could have changed again. */
   private void keepForReopen(Opener opener, Entry opened, OpenFile file) {
     nodes.addPendingFile(opener, opened, file);
-    CompletableFuture.delayedExecutor(
-            REOPEN_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS, Thread::startVirtualThread)
-        .execute(() -> {
-          if (nodes.cancelPendingFile(file)) {
-            file.close();
-          }
-        });
+    runAfterReopenTimeout(() -> {
+      if (nodes.cancelPendingFile(file)) {
+        file.close();
+      }
+    });
   }
 
   private int readFile(Request request) {

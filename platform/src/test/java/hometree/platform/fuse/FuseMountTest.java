@@ -66,10 +66,10 @@ class FuseMountTest {
 
     @Override
     public OpenFile openFile(String path, Entry entry) {
-      if (path.equals("/changing")) {
+      int openNumber = openCount.incrementAndGet();
+      if (path.equals("/changing") || (path.equals("/settling") && openNumber == 1)) {
         throw new ConcurrentModificationException("the file keeps changing");
       }
-      int openNumber = openCount.incrementAndGet();
       waitUntil("all opens have started", () -> openCount.get() >= concurrentOpenCount);
       // Each open of "/versions-A-B" gets the next version.
       return new ServedFile(
@@ -121,6 +121,12 @@ class FuseMountTest {
   void fileThatKeepsChangingIsStaleAndNotUnavailable() throws IOException {
     assertThat(runScript(new LaggingSource(1, new AtomicInteger()), "LC_ALL=C cat $1/changing"))
         .contains("Stale file handle");
+  }
+
+  @Test
+  void fileThatStopsChangingOpensInTheSameCall() throws IOException {
+    assertThat(runScript(new LaggingSource(1, new AtomicInteger()), "cat $1/settling"))
+        .isEqualTo("newer content");
   }
 
   @Test
