@@ -15,6 +15,9 @@ Each has a test in `IdentityLimitsTest` that is expected to fail.
 
 It stays: without it, such a save leaves the annotations and album links on the old version only, and nothing lists them as missing.
 
+`FILES` seed 61001018 on `d0cda543` probably has this cause too; the matcher was not traced. `renamed10/file5` got a hard link, and 6 ms later was swapped with `file5`.
+The scanner recorded that `file5` moved into `renamed10`, and gave the linked file a new ID at `file5`. That was then saved in place, and shared the other's annotations.
+
 ## A name that is saved often after its content moved
 
 **Found by** the simulator: `FILES` seed 41000193 on `bf24f69`.
