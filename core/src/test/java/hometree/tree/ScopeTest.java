@@ -1,13 +1,17 @@
 package hometree.tree;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import hometree.model.Body;
 import hometree.model.ErrorCode;
+import hometree.model.Fields;
 import hometree.model.Id;
 import hometree.model.RecordKey;
 import hometree.model.RecordType;
+import hometree.tree.column.Digests;
+import hometree.tree.copies.Fingerprint;
 import hometree.tree.identity.Side;
 import hometree.tree.report.DiskUsage;
 import java.util.List;
@@ -16,6 +20,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What an album with a linked directory shows, and what a client that is limited to it reaches. */
@@ -144,6 +149,30 @@ class ScopeTest extends TreeFixture {
     assertThat(listGrantedNames("/Kids")).containsExactly("copy.txt");
   }
 
+  @ParameterizedTest
+  @CsvSource({"blank, 2000, false, 1", "blank, 2000, true, 1", "salary, 0, false, 0"})
+  void inheritedLinkGrantsAFileByItsDigestDespiteItsMtime(
+      String content, long modifiedMillis, boolean hasFingerprint, int expectedCount) {
+    Id form = create(createFileBody(volume, "form.txt", 100));
+    putSha256(form, "blank");
+    editor.createFolder("/Kids", "", List.of());
+    editor.addLinks("/Kids", List.of(form));
+    byte[] name = "copy.txt".getBytes(UTF_8);
+    Id copy =
+        create(
+            new Body(
+                RecordType.FILE, false, volume, name, 100, modifiedMillis, Body.NO_DATE, Id.NONE));
+    if (hasFingerprint) {
+      putFingerprint(copy, Fingerprint.ofWholeFile(computeDigest(content)));
+    } else {
+      putSha256(copy, content);
+    }
+    connectEntries(form, copy);
+    put(RecordKey.ofEntity(form), createFileBody(volume, "form.txt", 100).asDeleted());
+
+    assertThat(listGrantedNames("/Kids")).hasSize(expectedCount);
+  }
+
   @Test
   void inheritedLinkGrantsAFileThatReplacesTheLinkedOneAtItsPath() {
     Id form = createComparedFile(volume, "form.txt", "blank");
@@ -208,6 +237,10 @@ class ScopeTest extends TreeFixture {
     assertThat(openScopedView("/Kids").stat("/Kids").history())
         .extracting(RevisionInfo::value)
         .containsExactly("/Kids");
+  }
+
+  private void putSha256(Id file, String content) {
+    put(new RecordKey(file, Fields.SHA256), Digests.encodeBody(file, computeDigest(content)));
   }
 
   private void rewriteFile(Id file, String name) {

@@ -2,11 +2,13 @@ package hometree.http;
 
 import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
+import hometree.node.Node;
 import hometree.node.SessionGate;
 import hometree.runtime.BytePool.Reservation;
 import hometree.tree.PageRequest;
 import hometree.tree.Tree;
 import hometree.tree.TreeReader;
+import hometree.tree.identity.Component;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -94,10 +96,14 @@ public final class Exchange implements AutoCloseable {
   }
 
   /** Returns the check that a file is still in the client's folders after a change of content. */
-  public ReadAuthorizer createReadAuthorizer(Tree tree) {
+  public ReadAuthorizer createReadAuthorizer(Node node) {
     return (file, contentVersion) -> {
       if (grant.isScoped() && !contentVersion.equals(file.contentVersion())) {
-        openTree(tree).resolveId(file.id());
+        // An inherited grant depends on the version's record, which its bytes can overtake.
+        if (Component.of(node.getReplica().getSnapshot(), file.recordId()).getMemberCount() > 1) {
+          node.getSessionGate().awaitRevision(contentVersion);
+        }
+        openTree(node.getTree()).resolveId(file.id());
       }
     };
   }

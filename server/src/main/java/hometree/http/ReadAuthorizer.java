@@ -8,7 +8,7 @@ import hometree.tree.Entry;
 public interface ReadAuthorizer {
   /**
    * Throws with {@code NOT_FOUND} if the client may not read {@code contentVersion} of {@code
-   * file}.
+   * file}, or with {@code REPLICA_BEHIND} if that depends on a record that has not arrived.
    */
   void authorizeVersion(Entry file, Id contentVersion);
 }

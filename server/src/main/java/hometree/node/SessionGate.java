@@ -64,7 +64,18 @@ public final class SessionGate {
    */
   public void awaitReadable(@Nullable String token, boolean allowStale) {
     VersionVector required = decodeToken(token);
-    if (allowStale || isReadable(required)) {
+    if (!allowStale) {
+      awaitVector(required);
+    }
+  }
+
+  /** As {@link #awaitReadable}, for a token that requires only {@code revision}. */
+  public void awaitRevision(Id revision) {
+    awaitVector(VersionVector.of(List.of(revision)));
+  }
+
+  private void awaitVector(VersionVector required) {
+    if (isReadable(required)) {
       return;
     }
     long deadline = System.nanoTime() + timeout.toNanos();

@@ -90,7 +90,7 @@ public final class WebDavEndpoints implements Endpoints {
       exchange.sendBytes(
           "text/plain; charset=utf-8", "Open this address in a WebDAV client.\n".getBytes(UTF_8));
     } else {
-      new ContentSender(node.getContentService(), exchange.createReadAuthorizer(node.getTree()))
+      new ContentSender(node.getContentService(), exchange.createReadAuthorizer(node))
           .sendFile(exchange, entry, path, null, false);
     }
   }

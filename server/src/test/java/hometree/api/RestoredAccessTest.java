@@ -1,5 +1,6 @@
 package hometree.api;
 
+import static hometree.testing.KnownIssues.expectFailure;
 import static hometree.testing.Waiting.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -58,6 +59,18 @@ class RestoredAccessTest extends PairedClientFixture {
     owner.sendJson("PUT", "/v1/lan", "{'listen':'127.0.0.1:0'}").requireJson();
     restartDevice();
     assertThat(owner.get("/v1/lan").requireJson().path("urls")).isNotEmpty();
+  }
+
+  @Test
+  void changedListenerAddressSurvivesARestore() throws IOException {
+    restoreBackupAfter(() -> {
+      owner.send("DELETE", "/v1/lan", "").requireJson();
+      owner.sendJson("PUT", "/v1/lan", "{'listen':'127.0.0.2:0'}").requireJson();
+      owner.sendJson("PUT", "/v1/lan", "{'listen':'127.0.0.3:0'}").requireJson();
+    });
+
+    String urls = owner.get("/v1/lan").requireJson().path("urls").toString();
+    expectFailure("127.0.0.2", () -> assertThat(urls).contains("127.0.0.3"));
   }
 
   @Test

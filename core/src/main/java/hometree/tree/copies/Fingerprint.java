@@ -58,9 +58,8 @@ public record Fingerprint(long sampleHash, int inodeHash, boolean isOnNetworkMou
     return decodeCurrent(snapshot, fileRow, readProperty(snapshot, fileRow, Fields.FINGERPRINT));
   }
 
-  /** Returns the fingerprint of {@code contentVersion} of {@code file}, deleted or not, or null. */
-  public static @Nullable Fingerprint findOfVersion(
-      ReplicaSnapshot snapshot, Id file, Id contentVersion) {
+  /** Returns the SHA-256 of {@code contentVersion} of {@code file}, deleted or not, or null. */
+  public static byte @Nullable [] findSha256(ReplicaSnapshot snapshot, Id file, Id contentVersion) {
     Function<String, byte[]> readValue =
         field -> {
           Revision value = snapshot.findWinner(new RecordKey(file, field));
@@ -70,7 +69,18 @@ public record Fingerprint(long sampleHash, int inodeHash, boolean isOnNetworkMou
               ? value.body().data()
               : new byte[0];
         };
-    return decodeData(readValue.apply(Fields.FINGERPRINT), () -> readValue.apply(Fields.SHA256));
+    byte[] sha256 = readValue.apply(Fields.SHA256);
+    if (sha256.length == DIGEST_BYTES) {
+      return sha256;
+    }
+    byte[] data = readValue.apply(Fields.FINGERPRINT);
+    Fingerprint fingerprint = decodeData(data, () -> sha256);
+    return fingerprint == null || !fingerprint.hasDigest()
+        ? null
+        : ByteBuffer.allocate(DIGEST_BYTES)
+            .put(data, 0, DIGEST_BYTES - fingerprint.digest.length)
+            .put(fingerprint.digest)
+            .array();
   }
 
   /**

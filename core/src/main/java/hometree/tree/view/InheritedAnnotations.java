@@ -100,12 +100,23 @@ final class InheritedAnnotations {
         && Arrays.equals(expected.getPath(), actual.getPath())) {
       return true;
     }
-    Fingerprint first =
-        Fingerprint.findOfVersion(state.snapshot, origin, expected.getContentVersion());
-    Fingerprint second = Fingerprint.findCurrent(state.snapshot, row);
+    byte[] expectedDigest =
+        Fingerprint.findSha256(state.snapshot, origin, findContentVersion(origin, expected));
+    byte[] actualDigest = Fingerprint.findSha256(state.snapshot, id, actual.getContentVersion());
     return expected.getSize() == actual.getSize()
-        && ((first != null && second != null && first.hasDigest() && second.hasDigest())
-            ? first.isConfirmedBy(second)
+        && ((expectedDigest != null && actualDigest != null)
+            ? Arrays.equals(expectedDigest, actualDigest)
             : expected.getModifiedMillis() == actual.getModifiedMillis());
+  }
+
+  /** A tombstone may omit the content version, which the stored anchor retains. */
+  private Id findContentVersion(Id file, Anchor latest) {
+    Anchor stored =
+        latest.getContentVersion().isNone() ? Anchor.findStored(state.snapshot, file) : null;
+    return stored != null
+            && stored.getSize() == latest.getSize()
+            && stored.getModifiedMillis() == latest.getModifiedMillis()
+        ? stored.getContentVersion()
+        : latest.getContentVersion();
   }
 }

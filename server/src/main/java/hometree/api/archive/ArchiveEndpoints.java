@@ -122,7 +122,7 @@ public final class ArchiveEndpoints implements Endpoints {
         ArchiveWriter.writeArchive(
             plan,
             node.getContentService(),
-            exchange.createReadAuthorizer(node.getTree()),
+            exchange.createReadAuthorizer(node),
             skipsUnavailable,
             body);
       }

@@ -50,9 +50,7 @@ public final class CacheEndpoints implements Endpoints {
     DerivedData thumbnail =
         content.getThumbnail(
             entry.recordId(), path, ThumbnailSize.valueOf(size.toUpperCase(Locale.ROOT)));
-    exchange
-        .createReadAuthorizer(node.getTree())
-        .authorizeVersion(entry, thumbnail.contentVersion());
+    exchange.createReadAuthorizer(node).authorizeVersion(entry, thumbnail.contentVersion());
     // Unlike the content version, the hash also changes when the renderer improves.
     String entityTag =
         "W/\""

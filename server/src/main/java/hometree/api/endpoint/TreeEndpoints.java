@@ -159,7 +159,7 @@ public final class TreeEndpoints implements Endpoints {
     Query query = exchange.getQuery();
     String revision = query.findString("revision");
     Entry entry = resolveEntry(exchange.openTree(node.getTree()), query);
-    new ContentSender(node.getContentService(), exchange.createReadAuthorizer(node.getTree()))
+    new ContentSender(node.getContentService(), exchange.createReadAuthorizer(node))
         .sendFile(
             exchange,
             entry,
