@@ -10,19 +10,13 @@ Found by: the developer of the content fixes.
 # Expected failure: the resumed download has bytes of two versions
 
 import urllib.error
-import urllib.request
 
-from client_support import IS_CONTROL, require
+from client_support import IS_CONTROL, open_content, require
 from household import run_case, start_household
 
 FILE_BYTES = 20_000_000
 PREFIX_BYTES = 1000
-
-
-def open_content(device, headers):
-    url = f"{device.api['url'].rstrip('/')}/v1/content?path=/Devices/nas/media/film.bin"
-    request = urllib.request.Request(url, headers={"Authorization": f"Bearer {device.api['token']}", **headers})
-    return urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request)
+TREE_PATH = "/Devices/nas/media/film.bin"
 
 
 def find_violation():
@@ -31,7 +25,7 @@ def find_violation():
         film_path.parent.mkdir()
         film_path.write_bytes(b"a" * FILE_BYTES)
         nas.add_volume(film_path.parent)
-        with open_content(nas, {}) as response:
+        with open_content(nas, TREE_PATH, {}) as response:
             prefix = response.read(PREFIX_BYTES)
             validator = {"If-Range": response.headers["ETag"]} if IS_CONTROL else {}
             nas.kill_process()
@@ -39,7 +33,7 @@ def find_violation():
         nas.start_process()
         nas.rescan_volumes()
         try:
-            with open_content(nas, {"Range": f"bytes={PREFIX_BYTES}-", **validator}) as response:
+            with open_content(nas, TREE_PATH, {"Range": f"bytes={PREFIX_BYTES}-", **validator}) as response:
                 if response.status == 206 and response.read(PREFIX_BYTES) != prefix:
                     return "the resumed download has bytes of two versions"
         except urllib.error.HTTPError as error:

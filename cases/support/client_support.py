@@ -6,6 +6,7 @@ import os
 import shutil
 import subprocess
 import sys
+import urllib.request
 from pathlib import Path
 
 from household import wait_until
@@ -22,9 +23,11 @@ def require(condition, message):
         sys.exit(2)
 
 
-def start_cli(device, *arguments, **popen_options):
+def start_cli(device, *arguments, command_prefix=(), **popen_options):
     return subprocess.Popen(
-        ["./hometree", *map(str, arguments), "--home", device.home], env=device.environment, **popen_options
+        [*command_prefix, "./hometree", *map(str, arguments), "--home", device.home],
+        env=device.environment,
+        **popen_options,
     )
 
 
@@ -34,10 +37,10 @@ def stop_device(device):
 
 
 @contextlib.contextmanager
-def mount_tree(device, mount_point):
+def mount_tree(device, mount_point, command_prefix=()):
     """Runs `hometree mount` on mount_point, and stops it with SIGTERM on exit."""
     with open(device.log_path.with_suffix(".mount.log"), "ab") as log:
-        process = start_cli(device, "mount", mount_point, stdout=log, stderr=log)
+        process = start_cli(device, "mount", mount_point, command_prefix=command_prefix, stdout=log, stderr=log)
     try:
         require(wait_until(lambda: os.path.ismount(mount_point), 30), f"{mount_point} was not mounted within 30 s")
         yield mount_point
@@ -49,6 +52,12 @@ def mount_tree(device, mount_point):
             process.kill()
             process.wait()
         subprocess.run(["fusermount3", "-uzq", mount_point], check=False, capture_output=True)
+
+
+def open_content(device, path, headers):
+    url = f"{device.api['url'].rstrip('/')}/v1/content?path={path}"
+    request = urllib.request.Request(url, headers={"Authorization": f"Bearer {device.api['token']}", **headers})
+    return urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request)
 
 
 def wait_for_ready_pins(device):
