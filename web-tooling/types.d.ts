@@ -114,6 +114,7 @@ interface Details extends Entry {
   attribute_revisions: Record<string, string>;
   tags: string[];
   links: string[];
+  link_folder_ids?: Record<string, string | undefined>;
   conflicts: FieldRevision[];
   history: FieldRevision[];
   taken_source?: "metadata" | "sidecar" | "name" | "modified";

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param attributes the fields that are set, as text: {@code rating} is a digit and {@code hidden}
  *     is {@code true} or {@code false}
  * @param revisions the winner of every field that was ever written, for {@link Edit#baseRevisions}
- * @param links the paths of the folders that the entry is linked into
+ * @param linkFolderIds the folders that the entry is linked into, by path
  * @param folder the definition, if the entry is a virtual folder
  * @param conflicts the losing revisions of the entry and its attributes, greatest first
  * @param history their current and retained superseded revisions, greatest first
@@ -26,8 +26,14 @@ public record EntryDetails(
     Map<String, String> attributes,
     Map<String, Id> revisions,
     List<String> tags,
-    List<String> links,
+    Map<String, Id> linkFolderIds,
     @Nullable Folder folder,
     List<RevisionInfo> conflicts,
     List<RevisionInfo> history,
-    List<EntryDetails> annotatedCopies) {}
+    List<EntryDetails> annotatedCopies) {
+
+  /** Returns the sorted paths of {@link #linkFolderIds}. */
+  public List<String> links() {
+    return linkFolderIds.keySet().stream().sorted().toList();
+  }
+}

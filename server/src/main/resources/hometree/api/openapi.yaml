@@ -1072,6 +1072,7 @@ components:
             attribute_revisions: { type: object, description: For `base_revisions`, additionalProperties: { $ref: "#/components/schemas/Id" } }
             tags: { type: array, items: { type: string } }
             links: { type: array, description: The folders that it is linked into, items: { type: string } }
+            link_folder_ids: { type: object, description: "The `folder_id` of each path in `links`; absent if there is none", additionalProperties: { $ref: "#/components/schemas/Id" } }
             conflicts: { type: array, description: The losers, items: { $ref: "#/components/schemas/FieldRevision" } }
             history: { type: array, description: Newest first, items: { $ref: "#/components/schemas/FieldRevision" } }
             annotated_copies:

@@ -1,5 +1,6 @@
 package hometree.tree.view;
 
+import hometree.model.Id;
 import hometree.tree.Entry;
 import hometree.tree.EntryDetails;
 import hometree.tree.EntryType;
@@ -13,9 +14,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 
 /** Adds what the copies of a file contribute to its details. */
 final class CopyDetails {
@@ -65,7 +64,7 @@ final class CopyDetails {
         copy.attributes(),
         copy.revisions(),
         copy.tags(),
-        copy.links(),
+        copy.linkFolderIds(),
         copy.folder(),
         List.of(),
         List.of(),
@@ -78,11 +77,11 @@ final class CopyDetails {
     Map<String, String> attributes = new TreeMap<>(own.attributes());
     Map<String, String> tagsByFoldedForm = new TreeMap<>();
     own.tags().forEach(tag -> tagsByFoldedForm.put(Names.foldText(tag), tag));
-    Set<String> links = new TreeSet<>(own.links());
+    Map<String, Id> linkFolderIds = new TreeMap<>(own.linkFolderIds());
     for (EntryDetails copy : merged) {
       copy.attributes().forEach(attributes::putIfAbsent);
       copy.tags().forEach(tag -> tagsByFoldedForm.putIfAbsent(Names.foldText(tag), tag));
-      links.addAll(copy.links());
+      copy.linkFolderIds().forEach(linkFolderIds::putIfAbsent);
     }
     return new EntryDetails(
         own.entry(),
@@ -90,7 +89,7 @@ final class CopyDetails {
         attributes,
         own.revisions(),
         List.copyOf(tagsByFoldedForm.values()),
-        List.copyOf(links),
+        linkFolderIds,
         own.folder(),
         own.conflicts(),
         own.history(),

@@ -28,9 +28,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** Describes the attributes, conflicts and history of the entries of one state. */
@@ -45,7 +43,7 @@ public final class Inspector {
     Map<String, String> attributes = new TreeMap<>();
     Map<String, Id> revisions = new TreeMap<>();
     Map<String, String> tagsByFoldedForm = new TreeMap<>();
-    Set<String> links = new TreeSet<>();
+    Map<String, Id> linkFolderIds = new TreeMap<>();
     List<Revision> conflicts = new ArrayList<>();
     List<Revision> history = new ArrayList<>();
     for (RecordState record : readRecords(location, entry)) {
@@ -66,7 +64,7 @@ public final class Inspector {
         String tag = field.substring(Fields.TAG_PREFIX.length());
         tagsByFoldedForm.merge(Names.foldText(tag), tag, (a, b) -> a.compareTo(b) <= 0 ? a : b);
       } else if (field.startsWith(Fields.LINK_PREFIX) && state.folders.isLive(body.parent())) {
-        links.add(DeletedFolders.getLastPath(state, body.parent()));
+        linkFolderIds.put(DeletedFolders.getLastPath(state, body.parent()), body.parent());
       }
     }
     Folder folder = null;
@@ -80,7 +78,7 @@ public final class Inspector {
         attributes,
         revisions,
         List.copyOf(tagsByFoldedForm.values()),
-        List.copyOf(links),
+        linkFolderIds,
         folder,
         describeRevisions(conflicts),
         describeRevisions(history),

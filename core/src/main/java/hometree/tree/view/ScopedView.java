@@ -24,6 +24,7 @@ import hometree.tree.rule.Rule;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
@@ -189,7 +190,7 @@ final class ScopedView extends AbstractView {
           Map.of(),
           Map.of(),
           List.of(),
-          List.of(),
+          Map.of(),
           null,
           List.of(),
           List.of(),
@@ -202,13 +203,15 @@ final class ScopedView extends AbstractView {
         copies.size() == details.annotatedCopies().size()
             ? details
             : new Inspector(state).createDetails(location, details.entry(), details.path());
+    Map<String, Id> linkFolderIds = new TreeMap<>(visible.linkFolderIds());
+    linkFolderIds.keySet().removeIf(path -> !scope.containsFolder(path));
     return new EntryDetails(
         visible.entry(),
         visible.path(),
         visible.attributes(),
         visible.revisions(),
         visible.tags(),
-        visible.links().stream().filter(scope::containsFolder).toList(),
+        linkFolderIds,
         visible.folder(),
         restrictRevisions(visible.conflicts()),
         restrictRevisions(visible.history()),

@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.openqa.selenium.By;
@@ -65,6 +66,27 @@ class ConcurrentChangesIT extends WebPageFixture {
   }
 
   @Test
+  void unlinksFromTheShownFolder() throws IOException {
+    String volumePath = addNasVolume("unlinked", Map.of("a.txt", "unlinked"));
+    String id = nas.getClient().getFileId(volumePath + "/a.txt");
+    Map<String, Object> link = Map.of("folder", "/Shown", "ids", List.of(id));
+    nas.getClient().putFolder("/Shown", "");
+    nas.getClient().sendRequest("POST", "/v1/folders/link", link).requireSuccess();
+    household.waitUntilConverged();
+    browser.openPath(volumePath);
+    selectEntry("a.txt");
+    delayRequests("folders/unlink");
+    browser.clickElement(DETAILS_BUTTON + "[aria-label='Remove from /Shown']");
+    replaceFolder("/Shown", "/Shown 2");
+    laptop.getClient().sendRequest("POST", "/v1/folders/link", link).requireSuccess();
+    browser.waitForText(".facts", "/Shown 2");
+    browser.getDriver().executeScript("releaseRequests()");
+    browser.waitForAbsence("[aria-label='Remove from /Shown 2']");
+    assertThat(countEntries("/Shown 2")).isZero();
+    assertThat(countEntries("/Shown")).isEqualTo(1);
+  }
+
+  @Test
   void movesTheChosenFolderIntoTheChosenParent() {
     laptop.getClient().putFolder("/Target", "");
     openFolderDialog("/Source", "Move");
@@ -105,16 +127,7 @@ class ConcurrentChangesIT extends WebPageFixture {
     browser.openPath(addNumberedFiles("slow", 5));
     selectEntry("100.txt");
     browser.typeKeys("#entries", Keys.chord(Keys.CONTROL, "a"));
-    browser.evaluateScript(
-        """
-        const send = fetch;
-        const { promise, resolve } = Promise.withResolvers();
-        window.releaseRequests = resolve;
-        return Boolean(window.fetch = async (url, options) => {
-          if (url.includes("stat?id")) await promise;
-          return send(url, options);
-        });
-        """);
+    delayRequests("stat?id");
     browser.clickElement(".selection-bar button", "Tag or rate");
     toggleEntry(0);
     browser.waitForExactTexts("#selected-count", "4 selected");
@@ -308,6 +321,21 @@ class ConcurrentChangesIT extends WebPageFixture {
     browser.clickElement(".preview [aria-label=Details]");
     browser.waitForAbsence(".preview");
     browser.waitForText(".details-content:not([inert]) h2", expectedName);
+  }
+
+  /** Delays the requests whose URL contains {@code urlPart} until {@code releaseRequests()}. */
+  private void delayRequests(String urlPart) {
+    browser.evaluateScript(
+        """
+        const send = fetch;
+        const { promise, resolve } = Promise.withResolvers();
+        window.releaseRequests = resolve;
+        return Boolean(window.fetch = async (url, options) => {
+          if (url.includes("%s")) await promise;
+          return send(url, options);
+        });
+        """
+            .formatted(urlPart));
   }
 
   private void openFolder(String path) {

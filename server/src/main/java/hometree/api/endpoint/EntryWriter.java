@@ -52,6 +52,9 @@ public final class EntryWriter implements Json.ItemWriter<Entry> {
     writeTextMap(json, "attribute_revisions", details.revisions());
     Json.writeStrings(json, "tags", details.tags());
     Json.writeStrings(json, "links", details.links());
+    if (!details.linkFolderIds().isEmpty()) {
+      writeTextMap(json, "link_folder_ids", details.linkFolderIds());
+    }
     Json.writeObjects(json, "conflicts", details.conflicts(), EntryWriter::writeRevision);
     Json.writeObjects(json, "history", details.history(), EntryWriter::writeRevision);
     Json.writeObjects(

@@ -20,17 +20,19 @@ export function createFacts(details) {
   const isFile = details.type === "file";
   const takenSource =
     isPhotoOrVideo(details) && details.taken_source && TAKEN_SOURCE_LABELS[details.taken_source];
+  /** @param {string} folder */
+  function removeLink(folder) {
+    const body = { folder, folder_id: details.link_folder_ids?.[folder], ids: [details.id] };
+    return sendJson("POST", "folders/unlink", {}, body);
+  }
   const createFolderLink = (/** @type {string} */ folder) =>
     createKeyedBox(
       folder,
       "row",
       createPathLink(folder),
-      createIconButton(
-        "close",
-        `Remove from ${folder}`,
-        () => sendJson("POST", "folders/unlink", {}, { folder, ids: [details.id] }),
-        { "data-requires": "edit" },
-      ),
+      createIconButton("close", `Remove from ${folder}`, () => removeLink(folder), {
+        "data-requires": "edit",
+      }),
     );
   /** @type {[label: string, value: Child][]} */
   const facts = [

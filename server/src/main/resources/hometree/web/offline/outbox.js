@@ -172,6 +172,8 @@ export function applyQueuedEdits(original, edits) {
     details.links = details.links
       .filter((link) => link !== folder)
       .concat(action === "link" ? [folder] : []);
+    if (action === "link")
+      details.link_folder_ids = { ...details.link_folder_ids, [folder]: edit.request.folder_id };
     details.pending ||= isPending(edit);
   }
   return details;
