@@ -47,7 +47,7 @@ class ComponentTest extends TreeFixture {
     assertThat(statEntry(original).path()).isEqualTo(MEDIA + "/moved.jpg");
     assertThat(statEntry(moved))
         .usingRecursiveComparison()
-        .comparingOnlyFields("attributes", "tags", "links", "revisions")
+        .comparingOnlyFields("attributes", "tags", "linkFolderIds", "revisions")
         .isEqualTo(expected);
     assertThat(listNames("/Best")).containsExactly("Sunset.jpg");
     assertThat(tree.getView().resolve("/Album/Sunset.jpg").recordId()).isEqualTo(moved);
