@@ -41,6 +41,7 @@ def find_violation():
         nas.process.wait()
         nas.home = shutil.copytree(nas.home, Path(mount_point, "home"))
         nas.start_process()
+        nas.call_api("POST", "sync/accept-stale")
         write_files(root / "disk", {"ticket.txt": "1"})
         nas.add_volume(root / "disk")
         phone = stack.enter_context(start_phone(root, nas))

@@ -100,6 +100,7 @@ def move_state_to_small_disk(device, mount_point):
         stop_device(device)
         device.home = Path(shutil.move(device.home, mount_point / "home"))
         device.start_process()
+        device.call_api("POST", "sync/accept-stale")
         yield
     finally:
         device.kill_process()

@@ -6,12 +6,21 @@ import java.util.concurrent.atomic.AtomicLong;
 public final class RollbackStatus {
   private final AtomicLong reportCount = new AtomicLong();
   private volatile boolean isKnown;
+  private volatile boolean isSuspected;
 
   RollbackStatus() {}
 
   /** Returns whether a ready peer's vector has been searched for lost changes. */
   public boolean isKnown() {
     return isKnown;
+  }
+
+  /**
+   * Returns whether the store is a copy that neither a ready peer has checked nor the operator has
+   * accepted. It may then lack restrictions and receipts.
+   */
+  public boolean isSuspected() {
+    return isSuspected && !isKnown;
   }
 
   /** Returns how often a peer has revealed lost changes. */
@@ -21,6 +30,14 @@ public final class RollbackStatus {
 
   public void markKnown() {
     isKnown = true;
+  }
+
+  public void markSuspected() {
+    isSuspected = true;
+  }
+
+  public void clearSuspicion() {
+    isSuspected = false;
   }
 
   public void addReport() {

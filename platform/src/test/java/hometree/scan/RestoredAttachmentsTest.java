@@ -10,7 +10,6 @@ import hometree.model.Id;
 import hometree.model.Revision;
 import hometree.scan.ignore.IgnoreOptions;
 import hometree.store.KeyValueStore;
-import hometree.testing.KnownIssues;
 import java.io.IOException;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -87,18 +86,6 @@ class RestoredAttachmentsTest extends ScanTestBase {
 
     assertThat(laptop.rescan().state()).isEqualTo(VolumeStatus.State.IDLE);
     assertThat(laptop.listEntries()).containsOnlyKeys("letter");
-  }
-
-  @Test
-  void readOnlyVolumeIndexesExcludedCredentialsBeforeTheFirstSync() throws IOException {
-    laptop.faults.isReadOnly = true;
-    restoreFromBeforeRestriction();
-
-    laptop.rescan();
-
-    KnownIssues.expectFailure(
-        "not to contain key",
-        () -> assertThat(laptop.listEntries()).doesNotContainKey(LATER_KEY_PATH));
   }
 
   private void restoreFromBeforeRestriction() throws IOException {

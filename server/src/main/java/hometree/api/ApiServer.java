@@ -102,7 +102,7 @@ public final class ApiServer implements AutoCloseable {
                 new LoginEndpoints(loginCodes, owner, url),
                 new LanEndpoints(node.getTree(), lan, loginCodes),
                 new ExportEndpoints(node),
-                new DeliveryEndpoints(node.getTree()),
+                new DeliveryEndpoints(node),
                 new ServiceWorkerEndpoints(),
                 new WebDavEndpoints(node),
                 new ResourceEndpoints())

@@ -115,7 +115,7 @@ final class Dispatcher extends Handler.Abstract {
         || RECOVERY_ROUTES.contains(route.method() + " " + route.path())) {
       return grant;
     }
-    sessions.awaitReadable(null, false);
+    sessions.awaitConfirmedState();
     return guard.authorizeRoute(request, route);
   }
 

@@ -103,6 +103,10 @@ final class InvitationService {
               startDeadline(key, Grant.decode(value));
               return true;
             });
+    if (replica.getRollbackStatus().isSuspected()) {
+      // They may have been used since the backup, which no peer can tell.
+      deadlineMillis.replaceAll((_, _) -> Long.MIN_VALUE);
+    }
   }
 
   synchronized String createInvitation(Duration lifetime) {
@@ -224,7 +228,8 @@ final class InvitationService {
     }
     if (isExpired(key, grant)) {
       throw createRefusal(
-          "the invitation expired when the inviting device's clock changed" + REMEDY);
+          "the invitation expired when the inviting device's clock changed or it was restored"
+              + REMEDY);
     }
     return grant;
   }

@@ -38,6 +38,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /** A running device. Thread-safe. Failures are {@link hometree.model.HometreeException}s. */
@@ -54,6 +55,7 @@ public final class Node implements AutoCloseable {
   private final StateDirectory directory;
   private volatile List<String> storeWarnings = List.of();
   private final Replica replica;
+  private final RestoreDetector restoreDetector;
   private final SyncEngine engine;
   private final SessionGate gate;
   private final Transport transport;
@@ -99,6 +101,8 @@ public final class Node implements AutoCloseable {
     replica = Replica.open(store, Futures.awaitResult(key).getDeviceId(), environment);
     registerForClose(replica::closeIndexImage);
     background.execute(ColumnCompression::warmUp);
+    restoreDetector = new RestoreDetector(directory.getPath(), replica.getRollbackStatus());
+    restoreDetector.renewFile();
     engine = new SyncEngine(replica);
     gate = new SessionGate(replica, engine, identity.household(), SessionGate.DEFAULT_TIMEOUT);
     transport =
@@ -114,6 +118,10 @@ public final class Node implements AutoCloseable {
     invitations =
         new InvitationService(
             replica, identity, Futures.awaitResult(key), transport, gate, InstantSource.system());
+    registerForClose(() -> {
+      invitations.closeExpiredInvitations();
+      restoreDetector.close();
+    });
     replica.setChangeGuard(devices::requireActive);
     replica.addListener(devices::applyMembership);
     devices.applyMembership(replica.getSnapshot());
@@ -236,6 +244,9 @@ public final class Node implements AutoCloseable {
     List<DeviceStatus> all = devices.listDevices();
     DeviceStatus local = all.stream().filter(DeviceStatus::local).findAny().orElseThrow();
     List<String> warnings = new ArrayList<>(devices.findWarnings(all));
+    if (replica.getRollbackStatus().isSuspected()) {
+      warnings.add(SessionGate.SUSPECTED_ROLLBACK_MESSAGE);
+    }
     warnings.addAll(storeWarnings);
     warnings.addAll(replica.getJobMonitor().listFailures());
     warnings.addAll(volumes.listWarnings());
@@ -296,6 +307,12 @@ public final class Node implements AutoCloseable {
     return invitations.createInvitation(lifetime);
   }
 
+  /** See {@link SessionGate#acceptStale}. It also accepts a restored state directory. */
+  public void acceptStale(@Nullable String requestToken) {
+    gate.acceptStale(requestToken);
+    saveRestoreOutcome();
+  }
+
   /** Stops or resumes all peer traffic. The setting survives a restart. */
   public void setPaused(boolean paused) {
     pause.setPaused(paused);
@@ -312,6 +329,12 @@ public final class Node implements AutoCloseable {
     return snapshot.getHousehold().retiredVolumes().isEmpty()
         ? snapshot.getFileCount()
         : tree.getView().getFileCount();
+  }
+
+  /** A backup's invitations must be closed durably before the evidence of the restore is gone. */
+  private void saveRestoreOutcome() {
+    invitations.closeExpiredInvitations();
+    restoreDetector.renewFile();
   }
 
   private void updateStoreWarnings() {
@@ -354,10 +377,7 @@ public final class Node implements AutoCloseable {
           devices.saveKnownMembers();
           devices.recordMissingRetirements();
         });
-    repeatJob(
-        "closing expired invitations",
-        Scheduler.POLL_INTERVAL,
-        invitations::closeExpiredInvitations);
+    repeatJob("closing expired invitations", Scheduler.POLL_INTERVAL, this::saveRestoreOutcome);
     runAfterCommits("publishing the time zone", new ZonePublisher(replica)::publishOffsets);
     runAfterCommits("converting folder edits of version 0.1.0", tree::convertLegacyFolderEdits);
   }

@@ -16,6 +16,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +25,11 @@ import org.jspecify.annotations.Nullable;
 public final class SessionGate {
   /** The HTTP header that carries the token. */
   public static final String HEADER = "Hometree-Session";
+
+  static final String SUSPECTED_ROLLBACK_MESSAGE =
+      "this device's state directory was restored or copied, so it refuses paired clients until it"
+          + " has synced with a peer: let it sync, or repeat any later \"hometree lan revoke\" and"
+          + " \"hometree volume edit\" and run \"hometree sync accept-stale\"";
 
   /** Longer than the start-up grace, so that a request right after a start succeeds. */
   static final Duration DEFAULT_TIMEOUT = Duration.ofMillis(1500);
@@ -74,16 +81,29 @@ public final class SessionGate {
     awaitVector(VersionVector.of(List.of(revision)));
   }
 
+  /** As {@link #awaitReadable} without a token, and also waits while a rollback is suspected. */
+  public void awaitConfirmedState() {
+    // A peer that ends the suspicion has already started any recovery, so this wait comes first.
+    awaitCondition(
+        () -> !replica.getRollbackStatus().isSuspected(),
+        () -> new HometreeException(ErrorCode.REPLICA_BEHIND, SUSPECTED_ROLLBACK_MESSAGE));
+    awaitVector(VersionVector.EMPTY);
+  }
+
   private void awaitVector(VersionVector required) {
-    if (isReadable(required)) {
+    awaitCondition(() -> isReadable(required), () -> refuseRequest(required));
+  }
+
+  private void awaitCondition(BooleanSupplier condition, Supplier<HometreeException> refusal) {
+    if (condition.getAsBoolean()) {
       return;
     }
     long deadline = System.nanoTime() + timeout.toNanos();
     waiters.add(Thread.currentThread());
     try {
-      while (!isReadable(required)) {
+      while (!condition.getAsBoolean()) {
         if (System.nanoTime() - deadline >= 0 || Thread.currentThread().isInterrupted()) {
-          throw refuseRequest(required);
+          throw refusal.get();
         }
         LockSupport.parkNanos(POLL_NANOS);
       }
@@ -126,6 +146,7 @@ public final class SessionGate {
     replica.getStore().putDurably(WAIVER_KEY, new ByteWriter().writeVector(waiver).toByteArray());
     waived = waiver;
     engine.acceptStale();
+    replica.getRollbackStatus().clearSuspicion();
   }
 
   private boolean isReadable(VersionVector required) {

@@ -44,6 +44,7 @@ public final class StateDirectory implements AutoCloseable {
           "device.key",
           "identity",
           "index",
+          RestoreDetector.FILE_NAME,
           "lan.json",
           "lan.p12",
           "paused",

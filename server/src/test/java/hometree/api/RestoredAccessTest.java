@@ -3,11 +3,14 @@ package hometree.api;
 import static hometree.testing.KnownIssues.expectFailure;
 import static hometree.testing.Waiting.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import hometree.model.Fields;
 import hometree.model.RecordKey;
 import hometree.node.Node;
+import hometree.scan.ignore.IgnoreOptions;
+import hometree.store.DirectoryTrees;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -16,9 +19,12 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Restrictions of paired clients after a restore or a failed write. */
 class RestoredAccessTest extends PairedClientFixture {
@@ -69,8 +75,112 @@ class RestoredAccessTest extends PairedClientFixture {
       owner.sendJson("PUT", "/v1/lan", "{'listen':'127.0.0.3:0'}").requireJson();
     });
 
-    String urls = owner.get("/v1/lan").requireJson().path("urls").toString();
-    expectFailure("127.0.0.2", () -> assertThat(urls).contains("127.0.0.3"));
+    assertThat(owner.get("/v1/lan").requireJson().path("urls").toString()).contains("127.0.0.3");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restoredDeviceWithoutAPeerRefusesPairedClientsUntilItIsAccepted(boolean isInPlace)
+      throws IOException {
+    TestClient tablet = pairTablet("'read_only':false");
+    TestClient other = pairClient("other", CHILD_FOLDERS);
+    Path backup = createBackup();
+    other.get("/v1/list").requireJson();
+    revokeTablet();
+    device.close();
+    if (!isInPlace) {
+      DirectoryTrees.deleteRecursively(device.home());
+    }
+    restoreInPlace(backup);
+    restartDevice();
+
+    tablet.get("/v1/list").assertProblem(503, "replica_behind");
+    assertThat(tablet.get("/v1/status").getText()).contains("recovering").doesNotContain("peers");
+    owner.get("/v1/list").requireJson();
+    assertThat(owner.get("/v1/status").getText()).contains("sync accept-stale");
+
+    revokeTablet();
+    owner.send("POST", "/v1/sync/accept-stale", "").requireJson();
+    restartDevice();
+    tablet.get("/v1/list").assertProblem(401, "unauthorized");
+    other.get("/v1/list").requireJson();
+    assertThat(owner.get("/v1/status").requireJson().path("errors")).isEmpty();
+  }
+
+  @Test
+  void restoredDeviceAcceptsADeliveryOnlyAfterAPeerHasReturnedItsReceipts() throws IOException {
+    TestClient tablet = pairTablet(CHILD_FOLDERS);
+    String edit =
+        "{'delivery_id':'%s/1','action':'annotate','id':'%s','add_tags':['unpaid']}"
+            .formatted(UUID.randomUUID(), getId(STORY_FILE));
+    try (TestDevice laptop = device.enrolDevice(temporary.resolve("laptop"), "laptop")) {
+      Path backup = createBackup();
+      tablet.sendJson("POST", "/v1/offline/edits", edit).requireJson();
+      var vector = device.node().getReplica().getSnapshot().getVector();
+      waitUntil(
+          "the laptop has synced", () -> laptop.node().getReplica().getSnapshot().covers(vector));
+      laptop.node().setPaused(true);
+      restoreInPlace(backup);
+      owner.sendJson("POST", "/v1/offline/edits", edit).assertProblem(503, "replica_behind");
+
+      laptop.node().setPaused(false);
+      waitUntil("the tablet is served", () -> tablet.get("/v1/list").getStatus() == 200);
+      assertThat(tablet.sendJson("POST", "/v1/offline/edits", edit).getText())
+          .contains("\"duplicate\":true");
+    }
+    restartDevice();
+    tablet.get("/v1/list").requireJson();
+  }
+
+  @Test
+  void restoredDeviceSharesNoExcludedCredentialsAlthoughTheMarkerWasRestoredToo()
+      throws IOException {
+    Path keys = Files.createDirectory(disk.resolve(".ssh"));
+    Files.writeString(keys.resolve("id_rsa"), "key");
+    setCredentialsIncluded(true);
+    Path backup = createBackup();
+    copyFiles(disk.resolve(".hometree"), temporary.resolve("marker"));
+    setCredentialsIncluded(false);
+    device.close();
+    Files.writeString(keys.resolve("id_ed25519"), "later key");
+    copyFiles(temporary.resolve("marker"), disk.resolve(".hometree"));
+    restoreInPlace(backup);
+
+    owner.sendJson("POST", "/v1/volumes/rescan", "{}").requireJson();
+    owner.get("/v1/stat?path=" + VOLUME + "/.ssh/id_ed25519").assertProblem(404, "not_found");
+    assertThat(owner.get("/v1/content?path=" + VOLUME + "/.ssh/id_rsa").getStatus()).isEqualTo(503);
+    assertThat(owner.get("/v1/content?path=" + STORY_FILE).getStatus()).isEqualTo(200);
+
+    device.node().getVolumeManager().acceptVolume("disk");
+    assertThat(owner.get("/v1/content?path=" + VOLUME + "/.ssh/id_ed25519").getText())
+        .isEqualTo("later key");
+  }
+
+  @Test
+  void restoreDoesNotReviveAUsedInvitation() throws IOException {
+    String code = device.node().createInvitation(Node.DEFAULT_INVITATION_LIFETIME);
+    Path backup = createBackup();
+    Node.join(temporary.resolve("laptop"), code, "laptop");
+    restoreInPlace(backup);
+    owner.send("POST", "/v1/sync/accept-stale", "").requireJson();
+    restartDevice();
+
+    assertThatThrownBy(() -> Node.join(temporary.resolve("other"), code, "other"))
+        .hasMessageContaining("restored");
+  }
+
+  @Test
+  void revocationSurvivesTheRollbackOfAFileSystemSnapshot() throws IOException {
+    TestClient tablet = pairTablet(CHILD_FOLDERS);
+    Path backup = createBackup();
+    revokeTablet();
+    device.close();
+    // A rollback keeps each inode, so that this file stays consistent with its own.
+    Files.delete(backup.resolve("inode"));
+    restoreInPlace(backup);
+
+    int status = tablet.get("/v1/list").getStatus();
+    expectFailure("200", () -> assertThat(status).isIn(401, 503));
   }
 
   @Test
@@ -172,18 +282,50 @@ class RestoredAccessTest extends PairedClientFixture {
         () -> device.node().getReplica().getSnapshot().findWinner(key) != null);
   }
 
+  private void setCredentialsIncluded(boolean isIncluded) {
+    device
+        .node()
+        .getVolumeManager()
+        .updateOptions("disk", _ -> new IgnoreOptions(false, isIncluded));
+    owner.sendJson("POST", "/v1/volumes/rescan", "{}").requireJson();
+  }
+
+  private void revokeTablet() {
+    owner.send("DELETE", "/v1/lan/clients?name=tablet", "").requireJson();
+  }
+
+  private Path createBackup() throws IOException {
+    Path backup = temporary.resolve("backup");
+    device.close();
+    copyFiles(device.home(), backup);
+    restartDevice();
+    return backup;
+  }
+
+  /** Overwrites the top-level files, which keep their inodes, and replaces the directories. */
+  private void restoreInPlace(Path backup) throws IOException {
+    device.close();
+    for (String name : List.of("store", "store-mirror", "index")) {
+      DirectoryTrees.deleteRecursively(device.home().resolve(name));
+    }
+    copyFiles(backup, device.home());
+    restartDevice();
+  }
+
+  private static void copyFiles(Path source, Path target) throws IOException {
+    try (Stream<Path> files = Files.walk(source)) {
+      for (Path file : files.filter(Files::isRegularFile).toList()) {
+        Path copy = target.resolve(source.relativize(file));
+        Files.createDirectories(copy.getParent());
+        Files.write(copy, Files.readAllBytes(file));
+      }
+    }
+  }
+
   /** Restores a backup from before {@code restriction}, and waits until it has caught up. */
   private void restoreBackupAfter(Runnable restriction) throws IOException {
     try (TestDevice laptop = device.enrolDevice(temporary.resolve("laptop"), "laptop")) {
-      Path home = device.home();
-      Path backup = temporary.resolve("backup");
-      device.close();
-      try (Stream<Path> files = Files.walk(home)) {
-        for (Path file : files.toList()) {
-          Files.copy(file, backup.resolve(home.relativize(file)));
-        }
-      }
-      restartDevice();
+      Path backup = createBackup();
       restriction.run();
       var vector = device.node().getReplica().getSnapshot().getVector();
       waitUntil(

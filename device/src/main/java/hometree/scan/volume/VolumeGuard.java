@@ -51,6 +51,7 @@ public final class VolumeGuard {
   private final ForeignEntries foreignEntries;
   private final LostScanWait lostScanWait;
   private volatile boolean hasSupersededForeignPosition;
+  private volatile boolean areOptionsAccepted;
   private long seenRollbackCount;
   private int claimCount;
 
@@ -121,6 +122,7 @@ public final class VolumeGuard {
       root = readRoot();
       checkPools(volume, root, false);
       checkMarker(snapshot, volume, root);
+      requireConfirmedOptions(volume);
     } catch (ScanStoppedException e) {
       allowClaims();
       mounts.clearRecognisedDisks();
@@ -165,6 +167,7 @@ public final class VolumeGuard {
     claimVolume(root);
     mounts.markRecognised(attachment.volume(), VolumePath.ROOT, root);
     isAcceptancePending = true;
+    areOptionsAccepted = true;
   }
 
   /**
@@ -220,10 +223,29 @@ public final class VolumeGuard {
     return hasArrived;
   }
 
-  /** Returns whether the marker names a restriction of the options that a restore has undone. */
+  /** Returns whether a restore may have undone a restriction of the options. */
   public boolean hasLostRestriction() throws IOException {
     Marker marker = Marker.readFrom(fileSystem);
-    return marker != null && hasLostRestriction(marker);
+    return hasUnconfirmedOptions() || (marker != null && hasLostRestriction(marker));
+  }
+
+  /** The marker is no evidence if it is read-only, was restored too, or is another host's. */
+  private boolean hasUnconfirmedOptions() {
+    return attachment.options().includesAnyClass()
+        && !areOptionsAccepted
+        && replica.getRollbackStatus().isSuspected();
+  }
+
+  private void requireConfirmedOptions(Volume volume) {
+    if (hasUnconfirmedOptions()) {
+      throw new ScanStoppedException(
+          State.WAITING,
+          ("this device was restored, may have lost a `volume edit` that excluded files, and waits for"
+                  + " a peer; to scan now, repeat any such edit and run `hometree volume accept \"%s\"`")
+              .formatted(volume.name()));
+    }
+    // The peer that ended the suspicion may have started a recovery.
+    requireRecovered();
   }
 
   private boolean hasLostRestriction(Marker marker) {

@@ -98,7 +98,7 @@ public final class DeviceEndpoints implements Endpoints {
   }
 
   private void acceptStale(Exchange exchange) throws IOException {
-    node.getSessionGate().acceptStale(exchange.findHeader(SessionGate.HEADER));
+    node.acceptStale(exchange.findHeader(SessionGate.HEADER));
     exchange.sendSuccess();
   }
 }

@@ -30,16 +30,18 @@ public final class StatusEndpoints implements Endpoints {
   }
 
   private void sendStatus(Exchange exchange) throws IOException {
+    boolean isRollbackSuspected = node.getReplica().getRollbackStatus().isSuspected();
     NodeStatus status = node.getStatus();
+    boolean isRecovering = status.recovering() || (exchange.isSecure() && isRollbackSuspected);
     Grant grant = exchange.getGrant();
     exchange.sendJson(json -> {
-      json.writeStringField("state", status.recovering() ? "recovering" : "ready");
+      json.writeStringField("state", isRecovering ? "recovering" : "ready");
       json.writeStringField("tree_digest", status.treeDigest());
       json.writeStringField("device_name", status.name());
       json.writeBooleanField("read_only", grant.isReadOnly());
       json.writeBooleanField("scoped", grant.isScoped());
       // Recovery may bring the revocation of a paired client.
-      if (!grant.isScoped() && !(exchange.isSecure() && status.recovering())) {
+      if (!grant.isScoped() && !(exchange.isSecure() && isRecovering)) {
         writeHouseholdStatus(json, status);
       }
     });

@@ -50,10 +50,18 @@ final class AccessRecords {
 
   /** Records that the listener of {@code successor} replaces the listener {@code previousId}. */
   void writeSuccessor(String previousId, LanSettings successor) {
-    byte[] value = Json.encodeObject(successor::writeListener);
-    replica.write(transaction ->
-        transaction.putResolved(
-            createKey("successor", previousId), Body.of(RecordType.PROPERTY, Id.NONE, value)));
+    writeListener(createKey("successor", previousId), successor);
+  }
+
+  /** Records the new address and names of a listener that keeps its ID. */
+  void writeAddress(LanSettings settings) {
+    writeListener(createKey("address", settings.listenerId()), settings);
+  }
+
+  private void writeListener(RecordKey key, LanSettings settings) {
+    byte[] value = Json.encodeObject(settings::writeListener);
+    replica.write(
+        transaction -> transaction.putResolved(key, Body.of(RecordType.PROPERTY, Id.NONE, value)));
   }
 
   private LanSettings applyListener(LanSettings settings) {
@@ -66,6 +74,10 @@ final class AccessRecords {
             replica.getSnapshot().findWinner(createKey("successor", latest.listenerId())))
         != null) {
       latest = latest.withSuccessor(Json.parseObject(successor.body().data(), "a LAN listener"));
+    }
+    Revision address = replica.getSnapshot().findWinner(createKey("address", latest.listenerId()));
+    if (address != null) {
+      latest = latest.withSuccessor(Json.parseObject(address.body().data(), "a LAN listener"));
     }
     return isRevoked(latest.listenerId()) ? latest.withoutListener(true) : latest;
   }

@@ -117,7 +117,12 @@ public final class LanAccess implements AutoCloseable {
             Stream.concat(authority.listPermittedNames().stream(), names.stream()).toList());
       }
       saveSettings(settings.withListener(new Address(address.host(), port), names));
+      if (previous.address() != null && !settings.hasSameListener(previous)) {
+        records.writeAddress(settings);
+      }
     } catch (HometreeException e) {
+      // updateListener saves them.
+      settings = previous;
       closeListener();
       tryReopenListener();
       throw e;
@@ -170,6 +175,10 @@ public final class LanAccess implements AutoCloseable {
         saveSettings(settings);
       }
       return existing.withGrant(grant);
+    }
+    if (node.getReplica().getRollbackStatus().isSuspected()) {
+      // The new client would be refused.
+      node.getSessionGate().awaitConfirmedState();
     }
     if (settings.clients().size() >= LanSettings.MAX_CLIENTS) {
       throw new HometreeException(
@@ -230,7 +239,7 @@ public final class LanAccess implements AutoCloseable {
     if (newSettings.equals(settings)) {
       return;
     }
-    boolean isReplaced = !newSettings.listenerId().equals(settings.listenerId());
+    boolean isReplaced = !newSettings.hasSameListener(settings);
     settings = newSettings;
     if (newSettings.address() == null || isReplaced) {
       closeListener();

@@ -80,6 +80,12 @@ record LanSettings(
         address, names, clients, listenerId, followsSuccessor, ids.distinct().toList());
   }
 
+  boolean hasSameListener(LanSettings other) {
+    return listenerId.equals(other.listenerId)
+        && Objects.equals(address, other.address)
+        && names.equals(other.names);
+  }
+
   /** Returns these settings with the listener that {@link #writeListener} wrote to {@code json}. */
   LanSettings withSuccessor(JsonObject json) {
     return new LanSettings(

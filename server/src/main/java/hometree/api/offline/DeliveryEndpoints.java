@@ -10,6 +10,8 @@ import hometree.http.Route;
 import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
 import hometree.model.Id;
+import hometree.node.Node;
+import hometree.node.SessionGate;
 import hometree.tree.Delivery;
 import hometree.tree.DeliveryId;
 import hometree.tree.Edit;
@@ -34,10 +36,12 @@ public final class DeliveryEndpoints implements Endpoints {
       Pattern.compile("(\\p{XDigit}{8}(?:-\\p{XDigit}{4}){3}-\\p{XDigit}{12})/([1-9][0-9]{0,14})");
 
   private final Tree tree;
+  private final SessionGate sessions;
   private final EditLeases leases;
 
-  public DeliveryEndpoints(Tree tree) {
-    this.tree = tree;
+  public DeliveryEndpoints(Node node) {
+    this.tree = node.getTree();
+    this.sessions = node.getSessionGate();
     this.leases = new EditLeases(tree);
   }
 
@@ -60,6 +64,8 @@ public final class DeliveryEndpoints implements Endpoints {
             "remove_tags",
             "folder",
             "folder_id");
+    // A restored store may lack this delivery's receipt.
+    sessions.awaitConfirmedState();
     boolean isNew =
         tree.getEditor()
             .deliverEdit(parseDelivery(body), editor -> applyAction(exchange, body, editor));
