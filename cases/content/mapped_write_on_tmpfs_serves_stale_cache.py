@@ -1,12 +1,10 @@
 """One content version has one content.
 
-On tmpfs, a write to a page that is already mapped for writing changes no timestamp. The owner compares checksums only
-when it reads the bytes, so it confirms a complete cache of the old ones. --control writes with pwrite.
+On tmpfs, a write to a page that is already mapped for writing changes no timestamp. The owner must therefore compare
+the checksums of a complete cache with the bytes. --control writes with pwrite.
 
 Found by: the developer of the content fixes.
 """
-
-# Expected failure: the connected laptop read the replaced bytes
 
 import mmap
 import os

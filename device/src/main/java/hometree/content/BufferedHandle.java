@@ -60,6 +60,11 @@ final class BufferedHandle implements ContentHandle {
   }
 
   @Override
+  public boolean mayHideWrites() {
+    return reader.mayHideWrites();
+  }
+
+  @Override
   public Revision getRevision() {
     return revision;
   }

@@ -17,6 +17,14 @@ public interface ChunkReader extends AutoCloseable {
   /** Returns the POSIX permission bits that the owner last reported. */
   int getPermissions();
 
+  /**
+   * Returns whether the owner's file can change under its content version, so that only a {@link
+   * #read} confirms bytes that were obtained earlier.
+   */
+  default boolean mayHideWrites() {
+    return false;
+  }
+
   @Override
   void close();
 }

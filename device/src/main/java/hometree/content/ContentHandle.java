@@ -20,6 +20,9 @@ public interface ContentHandle extends AutoCloseable {
   /** Returns the POSIX permission bits that the owner last reported, or 0600 if none is known. */
   int getPermissions();
 
+  /** See {@link ChunkReader#mayHideWrites}. */
+  boolean mayHideWrites();
+
   default long getSize() {
     return getRevision().body().size();
   }

@@ -19,6 +19,7 @@ import hometree.scan.LocalFiles;
 import hometree.tree.column.Digests;
 import hometree.tree.copies.Fingerprint;
 import java.security.MessageDigest;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -63,6 +64,21 @@ public final class ContentProvider {
   public ChunkReader openExact(ContentKey key) {
     CacheLease lease = cache.acquireCompleteLease(key);
     return lease != null ? new HeldCopyReader(lease) : openAttached(key).reader();
+  }
+
+  /**
+   * Compares the chunks of {@code key} from {@code position} with the {@code expectedChecksums} of
+   * a cache. If they differ, the file gets a new content version and this fails with {@code
+   * REVISION_CHANGED}.
+   */
+  public void verifyChunks(ContentKey key, long position, int[] expectedChecksums) {
+    try (ChunkReader reader = openAttached(key).reader()) {
+      long end = position + (long) expectedChecksums.length * ChunkRun.CHUNK_BYTES;
+      if (!Arrays.equals(reader.read(position, end).checksums(), expectedChecksums)) {
+        localFiles.rejectVersion(key.file(), key.version());
+        throw createChangeFailure(key);
+      }
+    }
   }
 
   /** Returns the SHA-256 digest of {@code key}, after recording it for the household. */

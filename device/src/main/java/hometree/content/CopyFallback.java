@@ -82,7 +82,8 @@ final class CopyFallback {
 
   /**
    * Opens {@code file}, or a copy under the revision of {@code file}. As for a cached file, a
-   * reachable owner confirms that revision before a copy on this device is read.
+   * reachable owner confirms that revision before a copy on this device is read. If its file may
+   * hide writes, that confirms no copy, and the file itself is read.
    *
    * @param hasher returns the SHA-256 of a file on an attached volume
    */
@@ -99,6 +100,7 @@ final class CopyFallback {
     }
     OpenedFile local =
         ContentKey.of(original.revision()).equals(file.getKey())
+                && !original.reader().mayHideWrites()
             ? tryCopies(localCopies, copyOpener, deadline)
             : null;
     if (local == null) {

@@ -21,6 +21,7 @@ final class LocalReader implements ChunkReader {
   private final ServedChecksums checksums;
   private final ContentKey key;
   private final int permissions;
+  private final boolean mayHideWrites;
 
   // Guarded by this.
   private LocalFiles.@Nullable Reader reader;
@@ -30,7 +31,9 @@ final class LocalReader implements ChunkReader {
     this.localFiles = localFiles;
     this.checksums = checksums;
     this.key = key;
-    this.permissions = ensureOpen().getPermissions();
+    LocalFiles.Reader opened = ensureOpen();
+    this.permissions = opened.getPermissions();
+    this.mayHideWrites = opened.mayHideWrites();
   }
 
   @Override
@@ -53,6 +56,11 @@ final class LocalReader implements ChunkReader {
   @Override
   public int getPermissions() {
     return permissions;
+  }
+
+  @Override
+  public boolean mayHideWrites() {
+    return mayHideWrites;
   }
 
   @Override

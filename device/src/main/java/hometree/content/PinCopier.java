@@ -64,7 +64,7 @@ final class PinCopier {
       if (isCancelled.getAsBoolean()) {
         return false;
       }
-      ChunkRun run = lease.read(position, end);
+      ChunkRun run = reader.mayHideWrites() ? null : lease.read(position, end);
       if (run == null) {
         run = reader.read(position, end);
         // A remote reader has already written the run to the same entry.

@@ -31,6 +31,11 @@ public interface LocalFiles {
     /** Returns the nine POSIX permission bits that the file had when it was opened. */
     int getPermissions();
 
+    /** Returns whether the bytes can change although every check of this reader succeeds. */
+    default boolean mayHideWrites() {
+      return false;
+    }
+
     /**
      * Fills {@code target} from {@code position}, or up to the end of the file, and verifies before
      * and after that the file is unchanged. After a failure the bytes in {@code target} are
@@ -78,7 +83,8 @@ public interface LocalFiles {
 
   /**
    * Opens {@code file} without following any symbolic link. Success proves that the disk holds
-   * {@code contentVersion} now, so opening and closing revalidates a cached copy.
+   * {@code contentVersion} now, so opening and closing revalidates a cached copy, unless {@link
+   * Reader#mayHideWrites}.
    */
   Reader open(Id file, Id contentVersion);
 

@@ -36,6 +36,7 @@ final class MemoryVolume implements LocalFiles {
   volatile int permissions = 0644;
   volatile Path mountDirectory = Path.of(System.getProperty("java.io.tmpdir"));
   volatile boolean attached = true;
+  volatile boolean mayHideWrites;
 
   /** The volume counts as available, but its disk is absent. */
   volatile boolean isMountPointEmpty;
@@ -115,6 +116,11 @@ final class MemoryVolume implements LocalFiles {
       @Override
       public int getPermissions() {
         return permissions;
+      }
+
+      @Override
+      public boolean mayHideWrites() {
+        return mayHideWrites;
       }
 
       @Override

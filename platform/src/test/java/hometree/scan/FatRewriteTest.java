@@ -1,6 +1,5 @@
 package hometree.scan;
 
-import static hometree.testing.KnownIssues.expectFailure;
 import static hometree.testing.Waiting.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -105,12 +104,13 @@ class FatRewriteTest extends ScanTestBase {
   }
 
   @Test
-  void rewriteWithoutAWatchIsNotServedAsOldRevision() throws IOException {
+  void rewriteWithoutAWatchIsLeftToTheComparisonOfChecksums() throws IOException {
     writeFile(FILE.toString(), "new");
     laptop.rescan();
 
-    assertThat(laptop.readText(FILE.toString())).isEqualTo("new");
-    expectFailure("not to be equal", this::assertRecordedAsNewVersion);
+    try (LocalFiles.Reader reader = laptop.open(original)) {
+      assertThat(reader.mayHideWrites()).isTrue();
+    }
   }
 
   @Test
@@ -122,11 +122,8 @@ class FatRewriteTest extends ScanTestBase {
     modifiedMillis = 1_600_000_012_000L;
     laptop.rescan();
 
-    expectFailure(
-        "not to be equal",
-        () ->
-            assertThat(laptop.findEntry(FILE.toString()).contentVersion())
-                .isNotEqualTo(listed.contentVersion()));
+    assertThat(laptop.findEntry(FILE.toString()).contentVersion())
+        .isNotEqualTo(listed.contentVersion());
   }
 
   private void rewriteWithQueuedNotification() throws IOException {

@@ -138,7 +138,9 @@ public final class ContentSender {
     headers.put(POLICY_HEADER, type.equals("application/pdf") ? PDF_POLICY : SANDBOX_POLICY);
     headers.put(HttpHeader.CONTENT_LENGTH, handle.getSize());
     String ifNoneMatch = exchange.findListHeader("If-None-Match");
-    if (ifNoneMatch != null && containsEntityTag(ifNoneMatch.replace("W/", ""), entityTag)) {
+    if (ifNoneMatch != null
+        && !handle.mayHideWrites()
+        && containsEntityTag(ifNoneMatch.replace("W/", ""), entityTag)) {
       exchange.setStatus(HttpStatus.NOT_MODIFIED_304);
       return;
     }

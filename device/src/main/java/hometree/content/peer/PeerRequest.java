@@ -2,11 +2,13 @@ package hometree.content.peer;
 
 import hometree.codec.ByteWriter;
 import hometree.content.Deadline;
+import hometree.content.cache.ChunkRun;
 import hometree.content.cache.ContentKey;
 import hometree.content.peer.Protocol.FrameType;
 import hometree.media.thumbnail.ThumbnailSize;
 import hometree.model.Revision;
 import java.time.Duration;
+import java.util.Arrays;
 
 /**
  * A request that has a result.
@@ -34,6 +36,13 @@ public record PeerRequest(
 
   public static PeerRequest ofVerifyDigest(ContentKey key) {
     return ofHashing(FrameType.VERIFY_DIGEST, key);
+  }
+
+  static PeerRequest ofVerifyChunks(ContentKey key, ChunkRun run) {
+    ByteWriter payload =
+        Protocol.encodeKey(key).writeVarint(run.position()).writeVarint(run.checksums().length);
+    Arrays.stream(run.checksums()).forEach(payload::writeSignedVarint);
+    return of(FrameType.VERIFY_CHUNKS, payload, Protocol.BUSY_TIMEOUT);
   }
 
   private static PeerRequest ofHashing(FrameType type, ContentKey key) {

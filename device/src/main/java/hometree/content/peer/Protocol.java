@@ -52,8 +52,8 @@ public final class Protocol {
   /** Ordinals are part of the protocol. */
   enum FrameType {
     /**
-     * File ID and listed revision ID. The result is the permissions and the owner's current
-     * revision.
+     * File ID and listed revision ID. The result is the permissions, the owner's current revision,
+     * and a byte that is 1 if cached chunks need {@link #VERIFY_CHUNKS}.
      */
     OPEN_NEWEST,
     /** A content key, served from a volume or the cache. The result is the permissions. */
@@ -76,7 +76,12 @@ public final class Protocol {
     /** Error code name and message, in place of a result or data. */
     ERROR,
     /** As {@link #DIGEST}, but the file is read even if its digest is recorded. */
-    VERIFY_DIGEST
+    VERIFY_DIGEST,
+    /**
+     * A content key, an aligned position and a list of chunk checksums, which the owner compares
+     * with its disk. The result is empty.
+     */
+    VERIFY_CHUNKS
   }
 
   private Protocol() {}
@@ -98,7 +103,9 @@ public final class Protocol {
   }
 
   static byte[] encodeOpenedFile(OpenedFile file) {
-    return writeRevision(encodePermissions(file.reader()), file.revision()).toByteArray();
+    return writeRevision(encodePermissions(file.reader()), file.revision())
+        .writeByte(file.reader().mayHideWrites() ? 1 : 0)
+        .toByteArray();
   }
 
   static ByteWriter writeRevision(ByteWriter writer, Revision revision) {

@@ -84,7 +84,9 @@ public final class RemoteFiles {
   /** Opens the revision of {@code file} if all of its bytes are cached, or else returns null. */
   public @Nullable OpenedFile openCached(ListedFile file) {
     CacheLease lease = cache.acquireCompleteLease(file.getKey());
-    return lease == null ? null : createOpenedFile(file, lease.getPermissions(), lease, null);
+    return lease == null
+        ? null
+        : createOpenedFile(file, lease.getPermissions(), false, lease, null);
   }
 
   public SourceSearch startSearch(ListedFile file, ReadDeadline deadline) {
@@ -111,10 +113,10 @@ public final class RemoteFiles {
     try {
       ByteReader result = new ByteReader(response.result());
       int permissions = Protocol.decodePermissions(result);
+      boolean isOwner = connection.getDevice().equals(listed.volume().host());
       Revision revision =
-          connection.getDevice().equals(listed.volume().host())
-              ? Protocol.decodeRevision(listed.getKey().file(), result)
-              : listed.revision();
+          isOwner ? Protocol.decodeRevision(listed.getKey().file(), result) : listed.revision();
+      boolean mayHideWrites = isOwner && result.readByte() != 0;
       unlistedRevisions.addRevision(revision, listed.revision());
       ListedFile current = new ListedFile(revision, listed.volumeId(), listed.volume());
       CacheLease lease = cache.acquireLease(current.getKey());
@@ -122,10 +124,10 @@ public final class RemoteFiles {
         lease.setPermissions(permissions);
         if (lease.isComplete()) {
           pool.releaseConnection(connection);
-          return createOpenedFile(current, permissions, lease, null);
+          return createOpenedFile(current, permissions, mayHideWrites, lease, null);
         }
       }
-      return createOpenedFile(current, permissions, lease, connection);
+      return createOpenedFile(current, permissions, mayHideWrites, lease, connection);
     } catch (RuntimeException e) {
       connection.close();
       throw e;
@@ -135,9 +137,11 @@ public final class RemoteFiles {
   private OpenedFile createOpenedFile(
       ListedFile file,
       int permissions,
+      boolean mayHideWrites,
       @Nullable CacheLease lease,
       @Nullable PeerConnection connection) {
     return new OpenedFile(
-        file.revision(), new RemoteReader(this, pool, file, permissions, lease, connection));
+        file.revision(),
+        new RemoteReader(this, pool, file, permissions, mayHideWrites, lease, connection));
   }
 }

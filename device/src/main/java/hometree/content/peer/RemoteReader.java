@@ -6,6 +6,7 @@ import hometree.content.ReadDeadline;
 import hometree.content.cache.CacheLease;
 import hometree.content.cache.ChunkRun;
 import hometree.content.cache.ContentKey;
+import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
 import java.io.IOException;
 import java.util.Objects;
@@ -24,12 +25,16 @@ final class RemoteReader implements ChunkReader {
   private final @Nullable CacheLease lease;
   private @Nullable PeerConnection connection;
 
+  /** False once the owner is unreachable, because the cache is then served unconfirmed. */
+  private boolean mayHideWrites;
+
   /** Takes ownership of {@code lease} and of {@code connection}, on which the file is open. */
   RemoteReader(
       RemoteFiles remoteFiles,
       ConnectionPool pool,
       ListedFile file,
       int permissions,
+      boolean mayHideWrites,
       @Nullable CacheLease lease,
       @Nullable PeerConnection connection) {
     this.remoteFiles = remoteFiles;
@@ -37,6 +42,7 @@ final class RemoteReader implements ChunkReader {
     this.file = file;
     this.key = file.getKey();
     this.permissions = permissions;
+    this.mayHideWrites = mayHideWrites;
     this.lease = lease;
     this.connection = connection;
   }
@@ -48,6 +54,9 @@ final class RemoteReader implements ChunkReader {
     }
     ChunkRun cached = lease.read(position, end);
     if (cached != null) {
+      if (mayHideWrites) {
+        verifyCachedRun(cached);
+      }
       return cached;
     }
     long nextCached = ChunkRun.alignUp(lease.findCached(position + ChunkRun.CHUNK_BYTES));
@@ -60,10 +69,29 @@ final class RemoteReader implements ChunkReader {
   }
 
   @Override
+  public boolean mayHideWrites() {
+    return mayHideWrites;
+  }
+
+  @Override
   public void close() {
     releaseConnection();
     if (lease != null) {
       lease.close();
+    }
+  }
+
+  private void verifyCachedRun(ChunkRun run) {
+    try {
+      remoteFiles
+          .startSearch(file, ReadDeadline.startNow())
+          .fetchResult(PeerRequest.ofVerifyChunks(key, run));
+    } catch (HometreeException e) {
+      if (e.getCode() != ErrorCode.OWNER_UNREACHABLE) {
+        remoteFiles.recordFailure(file, e);
+        throw e;
+      }
+      mayHideWrites = false;
     }
   }
 

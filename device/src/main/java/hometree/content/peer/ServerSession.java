@@ -15,6 +15,7 @@ import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
 import java.io.IOException;
 import java.net.ProtocolException;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -131,6 +132,7 @@ final class ServerSession {
       }
       case DIGEST -> provider.computeDigest(Protocol.decodeKey(request));
       case VERIFY_DIGEST -> provider.verifyDigest(Protocol.decodeKey(request));
+      case VERIFY_CHUNKS -> verifyChunks(request);
       case THUMBNAIL ->
           provider.getThumbnail(
               Protocol.decodeKey(request),
@@ -138,6 +140,20 @@ final class ServerSession {
       case REPORT_VOLUMES -> provider.reportVolumes().encode();
       default -> throw new ProtocolException("frame type " + type + " is not a request");
     };
+  }
+
+  private byte[] verifyChunks(ByteReader request) {
+    ContentKey key = Protocol.decodeKey(request);
+    long position = Protocol.readPosition(request);
+    int[] checksums = new int[request.readCount(ChunkRun.countChunks(ChunkRun.MAX_BYTES))];
+    Arrays.setAll(checksums, _ -> (int) request.readSignedVarint());
+    if (position % ChunkRun.CHUNK_BYTES != 0
+        || ChunkRun.countChunks(position) + checksums.length > ChunkRun.countChunks(key.size())) {
+      throw new MalformedDataException(
+          checksums.length + " chunks at position " + position + " are not chunks of " + key);
+    }
+    provider.verifyChunks(key, position, checksums);
+    return new byte[0];
   }
 
   private ChunkRun readRun(ByteReader request) {

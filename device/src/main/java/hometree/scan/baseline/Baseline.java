@@ -21,7 +21,7 @@ public record Baseline(long identity, long changeStamp, int revisionHash, int fl
   public static final int WRITTEN = 8;
 
   /** The entry has no ctime, and the volume's notifications have not stopped since it was seen. */
-  static final int WATCHED = 16;
+  public static final int WATCHED = 16;
 
   /** The opposite of {@link FileStatus#hasUniqueIdentity}. */
   public static final int AMBIGUOUS_IDENTITY = 32;

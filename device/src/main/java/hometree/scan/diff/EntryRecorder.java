@@ -224,8 +224,16 @@ public final class EntryRecorder {
       return true;
     }
     if (body.modifiedMillis() != status.modifiedMillis()) {
+      // A remount or a copy rounds an mtime. A file that was watched throughout has had neither.
+      boolean hasChangedWhileWatched =
+          baseline != null
+              && baseline.hasFlag(Baseline.WATCHED)
+              && baseline.isBoundTo(winner.id())
+              && baseline.changeStamp() != status.changeStamp()
+              && isAt(winner, entry);
       boolean isRounded =
-          (entry.directory().isCopy() || !status.hasChangeTime())
+          !hasChangedWhileWatched
+              && (entry.directory().isCopy() || !status.hasChangeTime())
               && isRoundedFrom(body.modifiedMillis(), status.modifiedMillis());
       return !isRounded;
     }

@@ -32,6 +32,11 @@ public interface VolumeFileSystem {
       return PRIVATE_PERMISSIONS;
     }
 
+    /** Returns whether a write, such as one through a mapping, can leave the ctime unchanged. */
+    default boolean mayHideWrites() {
+      return false;
+    }
+
     /** Reads at {@code position} and returns the byte count, or -1 at the end of the file. */
     int read(ByteBuffer target, long position) throws IOException;
 

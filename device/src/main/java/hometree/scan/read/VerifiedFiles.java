@@ -323,6 +323,11 @@ public final class VerifiedFiles implements LocalFiles {
     }
 
     @Override
+    public boolean mayHideWrites() {
+      return !status.hasChangeTime() || file.mayHideWrites();
+    }
+
+    @Override
     public long getSize() {
       return status.size();
     }

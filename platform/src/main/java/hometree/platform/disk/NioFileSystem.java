@@ -125,6 +125,11 @@ public class NioFileSystem extends UnixFileSystem {
       }
 
       @Override
+      public boolean mayHideWrites() {
+        return true;
+      }
+
+      @Override
       public int read(ByteBuffer target, long position) throws IOException {
         return channel.read(target, position);
       }

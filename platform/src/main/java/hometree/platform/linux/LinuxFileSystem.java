@@ -84,6 +84,10 @@ public final class LinuxFileSystem extends UnixFileSystem {
   private static final Set<Long> LOCAL_MAGICS =
       Set.of(0xef53L, 0x58465342L, 0x9123683eL, 0xf2f52010L, 0x2fc12fc1L, 0x01021994L);
 
+  /** tmpfs, ramfs, hugetlbfs and overlayfs, where a sync may leave a mapped page writable. */
+  private static final Set<Long> NO_WRITE_BACK_MAGICS =
+      Set.of(0x01021994L, 0x858458f6L, 0x958458f6L, 0x794c7630L);
+
   /** Smaller files can live inside their inode, without any block. */
   private static final long MIN_PLACEHOLDER_BYTES = 4096;
 
@@ -193,17 +197,19 @@ public final class LinuxFileSystem extends UnixFileSystem {
   public OpenFile openFile(VolumePath path) throws IOException {
     int descriptor =
         requireSuccess(awaitLeaseRelease(() -> openPath(path, O_NONBLOCK | O_NOCTTY)), path);
-    OpenFile file = new LinuxOpenFile(this, descriptor, path);
     try {
+      long magic = readMagic(descriptor, path);
+      OpenFile file =
+          new LinuxOpenFile(this, descriptor, path, NO_WRITE_BACK_MAGICS.contains(magic));
       awaitRunningWrite(descriptor, file);
       // A power loss can zero unsynced bytes and keep the ctime, and a write through a shared
       // mapping updates the ctime only if its page is clean. A failure is ignored, because
       // read-only file systems have no fdatasync and the cached pages are still readable.
       Syscall.FDATASYNC.invoke(descriptor, 0, 0, 0, 0);
-      watchInode(descriptor, path);
+      watchInode(descriptor, path, LOCAL_MAGICS.contains(magic));
       return file;
     } catch (IOException e) {
-      file.close();
+      closeDescriptor(descriptor);
       throw e;
     }
   }
@@ -251,10 +257,9 @@ public final class LinuxFileSystem extends UnixFileSystem {
     file.read(ByteBuffer.allocate(1), offset);
   }
 
-  private static void watchInode(int descriptor, VolumePath path) throws IOException {
+  private static void watchInode(int descriptor, VolumePath path, boolean isLocal)
+      throws IOException {
     try (NativeBuffer buffer = NativeBuffer.allocate(STATX_BYTES + 1)) {
-      requireSuccess(Syscall.FSTATFS.invoke(descriptor, buffer.address(), 0, 0, 0), path);
-      boolean isLocal = LOCAL_MAGICS.contains(buffer.bytes().getLong(0));
       InodeWatches.PROCESS.watchFile(
           descriptor,
           readInodeKey(statDescriptor(descriptor, buffer, path)),
@@ -403,14 +408,19 @@ public final class LinuxFileSystem extends UnixFileSystem {
 
   private static long readMagic(long parent, FileName name, VolumePath path) throws IOException {
     long entry = name.isValid() ? openAt(parent, name.bytes(), O_PATH | O_NOFOLLOW, 0) : -1;
-    try (NativeBuffer statfs = NativeBuffer.allocate(STATX_BYTES)) {
-      requireSuccess(
-          Syscall.FSTATFS.invoke(entry < 0 ? parent : entry, statfs.address(), 0, 0, 0), path);
-      return statfs.bytes().getLong(0);
+    try {
+      return readMagic(entry < 0 ? parent : entry, path);
     } finally {
       if (entry >= 0) {
         closeDescriptor(entry);
       }
+    }
+  }
+
+  private static long readMagic(long descriptor, VolumePath path) throws IOException {
+    try (NativeBuffer statfs = NativeBuffer.allocate(STATX_BYTES)) {
+      requireSuccess(Syscall.FSTATFS.invoke(descriptor, statfs.address(), 0, 0, 0), path);
+      return statfs.bytes().getLong(0);
     }
   }
 
@@ -460,7 +470,11 @@ public final class LinuxFileSystem extends UnixFileSystem {
         file =
             awaitLeaseRelease(() -> openAt(descriptor, name.bytes(), flags, RESOLVE_NO_SYMLINKS));
       }
-      return new LinuxOpenFile(LinuxFileSystem.this, requireSuccess(file, filePath), filePath);
+      return new LinuxOpenFile(
+          LinuxFileSystem.this,
+          requireSuccess(file, filePath),
+          filePath,
+          /* mayHideWrites= */ true);
     }
 
     @Override

@@ -26,12 +26,15 @@ final class LinuxOpenFile implements VolumeFileSystem.OpenFile {
   private final ReentrantLock lock = new ReentrantLock();
   private final int descriptor;
   private final VolumePath path;
+  private final boolean mayHideWrites;
   private boolean isClosed;
 
-  LinuxOpenFile(LinuxFileSystem fileSystem, int descriptor, VolumePath path) {
+  LinuxOpenFile(
+      LinuxFileSystem fileSystem, int descriptor, VolumePath path, boolean mayHideWrites) {
     this.fileSystem = fileSystem;
     this.descriptor = descriptor;
     this.path = path;
+    this.mayHideWrites = mayHideWrites;
   }
 
   @Override
@@ -56,6 +59,11 @@ final class LinuxOpenFile implements VolumeFileSystem.OpenFile {
     } finally {
       lock.unlock();
     }
+  }
+
+  @Override
+  public boolean mayHideWrites() {
+    return mayHideWrites;
   }
 
   @Override

@@ -156,6 +156,12 @@ final class WindowsFile implements VolumeFileSystem.OpenFile {
     return names;
   }
 
+  /** NTFS may update the times only when the writer closes the file. */
+  @Override
+  public boolean mayHideWrites() {
+    return true;
+  }
+
   @Override
   public synchronized int read(ByteBuffer target, long position) throws IOException {
     if (!target.hasRemaining()) {
