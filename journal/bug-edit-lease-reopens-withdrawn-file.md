@@ -6,8 +6,8 @@
 
 **Cause.** `EditLeases` was keyed by the grant, which clients can share, and ignored what happened to the file afterwards.
 
-**Fix.** A lease belongs to one client, and holds only while the file's revision, path and annotations are as that client's last edit left them. A directory gets none, because its revision does not cover its subtree.
+**Fix.** A lease belongs to one client, and holds only while the file's revision, path and annotations are as that client's last edit left them. It also covers the rules of the client's folders, because a narrowed rule could otherwise be satisfied by a further edit, and the subtree of a directory.
 
-**Cost.** A further edit of a directory is refused, as in 0.2.0. A change of a folder's rule does not end a lease.
+**Cost.** Each edit of a leased directory reads its subtree.
 
-**Test.** `OfflineApiTest.clientWithEqualFoldersCannotEditAFileThatAnotherMovedOut` and `limitedClientCannotRegainAFileThatChangedOutsideItsFolders`.
+**Test.** `OfflineApiTest.clientWithEqualFoldersCannotEditAFileThatAnotherMovedOut`, `changeOfARuleEndsTheLease`, `limitedClientMovesADirectoryBetweenAlbumsUnlessItsSubtreeChanged` and `limitedClientCannotRegainAFileThatChangedOutsideItsFolders`.

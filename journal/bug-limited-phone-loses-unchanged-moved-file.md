@@ -7,5 +7,5 @@
   Its tests wrote fingerprints and bare tombstones, unlike the scanner.
 - **Fix.** `Fingerprint.findSha256` reads either property, and the stored anchor supplies the content version.
 - **Failed attempt.** The first half alone passed a test with a bare tombstone, and changed nothing on real processes.
-- **Cost.** None. Until a new version is hashed, size and mtime still decide: a touched file is absent, and a copy that was rewritten with its old size and mtime is readable.
+- **Cost.** None. Until a new version is hashed, size and mtime still decide: a touched file is absent. So is [a copy that was rewritten with its old size and mtime](bug-limited-phone-reads-unhashed-rewrite.md).
 - **Test.** `ScopeTest.inheritedLinkGrantsAFileByItsDigestDespiteItsMtime`.

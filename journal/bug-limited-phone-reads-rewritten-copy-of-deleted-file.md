@@ -7,5 +7,4 @@
   `ReadAuthorizer` checks the scope again when a download, archive or thumbnail opens a newer version than the listed one.
 - **Rejected.** Granting only the annotated ID would empty a phone's albums whenever files move to a new disk.
 - **Cost.** A file that moves to another volume and then changes leaves a limited phone until it is linked again: its records equal those of the private copy.
-  A phone that links or tags the copy itself, while that is identical and listed for it, keeps it like any file that it has linked.
 - **Tests.** `ScopeTest.inheritedLinkGrantsAFileOnlyWhileItHasTheLinkedContent`, and `cases/access/limited_phone_reads_rewritten_copy_of_deleted_file.py`, which also reads before the scan.

@@ -2,12 +2,11 @@
 
 Trigger: a private copy inherits the link of a deleted blank form. The phone links it into another of its albums, and
 the copy is filled in later.
-Cause: InheritedAnnotations trusts every link that was made on the file itself, also that of a limited phone.
+Cause: InheritedAnnotations trusted every link that was made on the file itself, also that of a limited phone.
 --control omits the phone's link.
 Found by: the author of the restrictions on inherited links.
 """
 
-# Expected failure: the phone reads the rewritten private copy
 import shutil
 
 from disk_support import IS_CONTROL, run_case, start_household, write_file

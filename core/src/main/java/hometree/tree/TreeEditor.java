@@ -2,6 +2,7 @@ package hometree.tree;
 
 import hometree.model.Id;
 import hometree.tree.clutter.ClutterPattern;
+import hometree.tree.identity.ContentBinding;
 import hometree.tree.identity.Detachment;
 import hometree.tree.identity.Side;
 import java.util.List;
@@ -35,6 +36,9 @@ public interface TreeEditor {
    * {@code NOT_FOUND}.
    */
   <T> T editWithFolderPaths(BiFunction<TreeEditor, Function<Id, String>, T> edit);
+
+  /** Returns an editor whose annotations of the files of {@code bindings} are bound to them. */
+  TreeEditor withBindings(List<ContentBinding> bindings);
 
   /**
    * Creates the folder at {@code path} and any missing ancestors, or replaces its definition.

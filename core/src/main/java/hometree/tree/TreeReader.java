@@ -3,7 +3,9 @@ package hometree.tree;
 import hometree.index.ReplicaSnapshot;
 import hometree.model.Id;
 import hometree.tree.export.TreeWalker;
+import hometree.tree.identity.ContentBinding;
 import java.util.Iterator;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,6 +57,18 @@ public interface TreeReader {
 
   /** Throws unless this reader's client may annotate or link the entry {@code id}. */
   void authorizeEdit(Id id);
+
+  /**
+   * Returns the current content of those of the entries {@code ids} that share their annotations
+   * and that this reader's client would lose if that content changed.
+   */
+  List<ContentBinding> listBindings(List<Id> ids);
+
+  /**
+   * Returns a text that changes with the rules of this reader's folders and, if {@code id} is a
+   * directory, with every change or hiding of an entry below it. It is not for the client.
+   */
+  String describeGrantInputs(Id id);
 
   /**
    * Throws unless this reader's client may change the links of the folder at {@code folderPath}.

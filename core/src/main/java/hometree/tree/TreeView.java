@@ -4,13 +4,25 @@ import hometree.model.Id;
 import hometree.tree.clutter.Clutter;
 import hometree.tree.column.RowColumns;
 import hometree.tree.copies.CopyGroups;
+import hometree.tree.identity.ContentBinding;
 import hometree.tree.rule.DirectoryResolver;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The whole tree of one snapshot. Immutable and thread-safe. */
 public interface TreeView extends TreeReader {
   @Override
   default void authorizeEdit(Id id) {}
+
+  @Override
+  default List<ContentBinding> listBindings(List<Id> ids) {
+    return List.of();
+  }
+
+  @Override
+  default String describeGrantInputs(Id id) {
+    return "";
+  }
 
   @Override
   default void authorizeLinks(String folderPath) {}

@@ -150,6 +150,85 @@ class ScopeTest extends TreeFixture {
   }
 
   @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void linkOfALimitedClientGrantsNoMoreThanTheLinkThroughWhichItSawTheFile(boolean isInherited) {
+    Id form = createComparedFile(volume, "form.txt", "blank");
+    Id copy = createComparedFile(volume, "copy.txt", "blank");
+    editor.createFolder("/Kids/School", "", List.of());
+    editor.addLinks("/Kids", List.of(isInherited ? form : copy));
+    connectEntries(form, copy);
+    deleteEntry(form);
+
+    TreeEditor client = editor.withBindings(openScopedView("/Kids").listBindings(List.of(copy)));
+    client.addLinks("/Kids/School", List.of(copy));
+    client.removeLinks("/Kids", List.of(copy));
+    assertThat(listGrantedNames("/Kids/School")).containsExactly("copy.txt");
+
+    rewriteFile(copy, "copy.txt");
+    assertThat(listGrantedNames("/Kids/School")).hasSize(isInherited ? 0 : 1);
+
+    editor.addLinks("/Kids/School", List.of(copy));
+    assertThat(listGrantedNames("/Kids/School")).containsExactly("copy.txt");
+  }
+
+  @Test
+  void rewriteThatKeepsSizeAndMtimeEndsAnInheritedGrantBeforeItIsHashed() {
+    Id form = create(createFileBody(volume, "form.txt", 100));
+    Id copy = create(createFileBody(volume, "copy.txt", 100));
+    putSha256(form, "blank");
+    editor.createFolder("/Kids", "", List.of());
+    editor.addLinks("/Kids", List.of(form));
+    connectEntries(form, copy);
+    put(RecordKey.ofEntity(form), createFileBody(volume, "form.txt", 100).asDeleted());
+    assertThat(listGrantedNames("/Kids")).containsExactly("copy.txt");
+
+    put(RecordKey.ofEntity(copy), createFileBody(volume, "copy.txt", 100));
+    assertThat(listGrantedNames("/Kids")).isEmpty();
+
+    Id version = tree.getView().resolveId(copy.toString()).contentVersion();
+    put(new RecordKey(copy, Fields.SHA256), Digests.encodeBody(version, computeDigest("blank")));
+    assertThat(listGrantedNames("/Kids")).containsExactly("copy.txt");
+  }
+
+  @Test
+  void unhidingAFileDoesNotGrantADifferentOneThatSharesItsFlag() {
+    Id form = createComparedFile(resolveId("/Holiday"), "form.txt", "blank");
+    connectEntries(form, passport);
+    setField(form, "hidden", "false");
+
+    assertThat(listNames("/Album/Holiday/day")).contains("passport.jpg");
+    assertThat(openScopedView("/Album").find("/Album/Holiday/form.txt")).isNotNull();
+    assertThat(openScopedView("/Album").find("/Album/Holiday/day/passport.jpg")).isNull();
+
+    setField(passport, "hidden", "");
+    assertThat(openScopedView("/Album").find("/Album/Holiday/day/passport.jpg")).isNotNull();
+  }
+
+  @Test
+  void unhidingADirectoryDoesNotGrantTheFilesOfAnotherThatSharesItsFlag() {
+    editor.createFolder("/Texts", "ext:txt", List.of());
+    connectEntries(resolveId("/Holiday/day"), resolveId("/Holiday/Private"));
+    setField(resolveId("/Holiday/day"), "hidden", "");
+
+    assertThat(listNames("/Texts")).containsExactly("diary.txt");
+    TreeReader view = openScopedView("/Album", "/Texts");
+    assertThat(view.resolveId(beach.toString()).name()).isEqualTo("beach.jpg");
+    assertRefused(ErrorCode.NOT_FOUND, "no entry", () -> view.resolveId(diary.toString()));
+  }
+
+  @Test
+  void historyOfAFileOmitsItsEarlierNames() {
+    Id file = create(createFileBody(volume, "divorce.txt", 100));
+    put(RecordKey.ofEntity(file), createFileBody(resolveId("/Holiday"), "plan.txt", 100));
+
+    assertThat(openScopedView("/Album").statById(file.toString()).history())
+        .singleElement()
+        .extracting(RevisionInfo::value)
+        .asString()
+        .startsWith("plan.txt");
+  }
+
+  @ParameterizedTest
   @CsvSource({"blank, 2000, false, 1", "blank, 2000, true, 1", "salary, 0, false, 0"})
   void inheritedLinkGrantsAFileByItsDigestDespiteItsMtime(
       String content, long modifiedMillis, boolean hasFingerprint, int expectedCount) {

@@ -889,7 +889,7 @@ paths:
                 action: { enum: [annotate, link, unlink, create_folder] }
                 base_revisions: { type: array, items: { type: string }, description: "The values of `attribute_revisions` that the client had seen" }
                 base_deliveries: { type: array, items: { type: string }, description: "The `delivery_id`s of earlier edits of `id` whose values the client had shown. If absent, all earlier ones of its queue" }
-                seen_entry: { type: object, description: "`path`, `size` and `modified` from `/v1/stat`. With it, an edit of an entry that has gone follows the entry or is listed as missing, except for a client that is limited to folders" }
+                seen_entry: { type: object, description: "`path`, `size` and `modified` from `/v1/stat`. With it, an edit of an entry that has gone follows the entry or is listed as missing. For a client that is limited to folders, it applies to the only file in them with that name, size and mtime" }
                 id: { type: string }
                 set: { type: object, description: "As in `/v1/edits`" }
                 add_tags: { type: array, items: { type: string } }

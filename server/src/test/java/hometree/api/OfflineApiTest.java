@@ -228,7 +228,69 @@ class OfflineApiTest extends PairedClientFixture {
   void limitedClientContinuesItsEditsAfterARestart() {
     TestClient tablet = moveStoryOutOfScope();
     restartDevice();
-    KnownIssues.expectFailure("no entry has the ID", () -> deliverEdit(tablet, 2, NOTE_EDIT));
+    deliverEdit(tablet, 2, NOTE_EDIT);
+    assertNote("open");
+  }
+
+  @Test
+  void changeOfARuleEndsTheLease() {
+    TestClient tablet = moveStoryOutOfScope();
+    owner.sendJson("PUT", "/v1/folders?path=/Unpaid", "{'rule':'tag:approved'}").requireJson();
+    sendDelivery(tablet, 2, getId(STORY_FILE), "'action':'annotate','add_tags':['approved']")
+        .assertProblem(404, "not_found");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void limitedClientMovesADirectoryBetweenAlbumsUnlessItsSubtreeChanged(boolean changesSubtree)
+      throws IOException {
+    String directory = VOLUME + "/family/kids";
+    owner.sendJson("PUT", "/v1/folders?path=/Kids/School", "{}").requireJson();
+    linkFile(owner, "/Kids", directory).requireJson();
+    TestClient tablet = pairTablet("'folders':['/Kids']");
+    sendDelivery(tablet, 1, getId(directory), "'action':'unlink','folder':'/Kids'").requireJson();
+    if (changesSubtree) {
+      Files.writeString(disk.resolve("family/kids/art/secret.txt"), "secret");
+      owner.sendJson("POST", "/v1/volumes/rescan", "{}").requireJson();
+    }
+
+    TestClient.Reply reply =
+        sendDelivery(tablet, 2, getId(directory), "'action':'link','folder':'/Kids/School'");
+
+    assertThat(reply.getStatus()).isEqualTo(changesSubtree ? 404 : 200);
+    assertThat(tablet.get("/v1/stat?id=" + getId(STORY_FILE)).getStatus())
+        .isEqualTo(reply.getStatus());
+  }
+
+  @Test
+  void grantOfALinkedDirectoryCoversOnlyWhatItsAlbumLists() {
+    owner.sendJson("PUT", "/v1/folders?path=/Album", "{}").requireJson();
+    linkFile(owner, "/Album", VOLUME + "/family").requireJson();
+    String hiddenId = getId(VOLUME + "/family/kids/art");
+    owner
+        .sendJson(
+            "POST",
+            "/v1/edits",
+            "{'edits':[{'id':'%s','set':{'hidden':'true'}}]}".formatted(hiddenId))
+        .requireJson();
+    TestClient tablet = pairTablet("'folders':['/Album/family/kids']");
+    restartDevice();
+
+    assertThat(tablet.get("/v1/list?path=" + VOLUME + "/family/kids").getText())
+        .contains("story.txt")
+        .doesNotContain("art");
+    tablet
+        .get("/v1/content?id=" + getId(VOLUME + "/family/kids/art/cat.jpg"))
+        .assertProblem(404, "not_found");
+    assertThat(owner.get("/v1/lan").getText()).contains(VOLUME + "/family/kids");
+
+    owner
+        .sendJson(
+            "POST",
+            "/v1/folders/unlink",
+            "{'folder':'/Album','ids':['%s']}".formatted(getId(VOLUME + "/family")))
+        .requireJson();
+    tablet.get("/v1/content?id=" + getId(STORY_FILE)).assertProblem(404, "not_found");
   }
 
   @Test
@@ -238,6 +300,22 @@ class OfflineApiTest extends PairedClientFixture {
     owner.send("DELETE", "/v1/folders?path=/Shared/Songs", "").requireJson();
     KnownIssues.expectFailure(
         "no entry has the ID", () -> deliverEdit(tablet, 1, "'action':'link'," + folder));
+  }
+
+  @Test
+  void limitedClientCannotUndoTheDeletionThatWithdrewAnAlbum() {
+    String link =
+        "'action':'link','folder':'/Shared/Songs','folder_id':'" + getId("/Shared/Songs") + "'";
+    String song = "/v1/content?id=" + getId(VOLUME + "/music/song.mp3");
+    TestClient tablet = pairTablet("'folders':['" + VOLUME + "/family/kids','/Shared']");
+    owner.send("DELETE", "/v1/folders?path=/Shared/Songs", "").requireJson();
+
+    sendDelivery(tablet, 1, getId(STORY_FILE), link).assertProblem(404, "not_found");
+    tablet.get(song).assertProblem(404, "not_found");
+
+    // Accepting the same request has this effect, whenever the client sends it.
+    deliverEdit(owner, 1, link);
+    assertThat(tablet.get(song).getStatus()).isEqualTo(200);
   }
 
   @ParameterizedTest
@@ -258,8 +336,15 @@ class OfflineApiTest extends PairedClientFixture {
     if (condition.equals("renamed volume")) {
       device.addVolume(Files.move(disk, disk.resolveSibling("renamed")), "renamed");
     }
-    KnownIssues.expectFailure(
-        "no entry has the ID", () -> sendDelivery(client, 1, id, edit).requireJson());
+    if (condition.equals("queued by 0.2.0")) {
+      KnownIssues.expectFailure(
+          "no entry has the ID", () -> sendDelivery(client, 1, id, edit).requireJson());
+      return;
+    }
+    sendDelivery(client, 1, id, edit).requireJson();
+    owner.sendJson("POST", "/v1/volumes/rescan", "{}").requireJson();
+    assertThat(getDetails("/Devices/nas/archive/song.mp3").at("/attributes/note").asText())
+        .isEqualTo("open");
   }
 
   @Test

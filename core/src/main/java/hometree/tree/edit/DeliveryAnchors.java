@@ -3,6 +3,7 @@ package hometree.tree.edit;
 import static hometree.index.RecordTable.NONE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import hometree.codec.BodyCodec;
 import hometree.model.Body;
 import hometree.model.Id;
 import hometree.model.RecordKey;
@@ -12,6 +13,8 @@ import hometree.tree.identity.Anchor;
 import hometree.tree.listing.TreeState;
 import hometree.tree.name.DeviceNamespace;
 import hometree.tree.view.Identities;
+import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,20 +42,47 @@ final class DeliveryAnchors {
   /** The tombstone of a file without annotations has no name, so only the client knows it. */
   private static @Nullable Anchor convertEntry(TreeState state, Delivery.SeenEntry seen) {
     for (DeviceNamespace.VolumeNode volume : state.namespace.volumes().values()) {
-      String prefix = volume.getPath() + "/";
-      if (seen.path().startsWith(prefix)) {
-        return new Anchor(
-            new Body(
-                RecordType.PROPERTY,
-                false,
-                volume.id(),
-                seen.path().substring(prefix.length()).getBytes(UTF_8),
-                seen.size(),
-                seen.modifiedMillis(),
-                Body.NO_DATE,
-                Id.NONE));
+      if (seen.path().startsWith(volume.getPath() + "/")) {
+        return createAnchor(volume.id(), volume.getPath(), seen);
+      }
+    }
+    for (DeviceNamespace.VolumeNode volume : state.namespace.volumes().values()) {
+      for (String formerPath : listFormerPaths(state, volume)) {
+        if (seen.path().startsWith(formerPath + "/")) {
+          return createAnchor(volume.id(), formerPath, seen);
+        }
       }
     }
     return null;
+  }
+
+  private static List<String> listFormerPaths(TreeState state, DeviceNamespace.VolumeNode volume) {
+    return Stream.ofNullable(state.snapshot.findState(RecordKey.ofEntity(volume.id())))
+        .flatMap(record -> record.history().stream())
+        .filter(revision -> !revision.body().deleted())
+        .map(revision -> BodyCodec.decodeVolume(revision.body()))
+        .map(former ->
+            new DeviceNamespace.VolumeNode(
+                    volume.id(),
+                    former.name(),
+                    former,
+                    former.portable()
+                        ? former.name()
+                        : state.household.getDeviceName(former.host()))
+                .getPath())
+        .toList();
+  }
+
+  private static Anchor createAnchor(Id volume, String volumePath, Delivery.SeenEntry seen) {
+    return new Anchor(
+        new Body(
+            RecordType.PROPERTY,
+            false,
+            volume,
+            seen.path().substring(volumePath.length() + 1).getBytes(UTF_8),
+            seen.size(),
+            seen.modifiedMillis(),
+            Body.NO_DATE,
+            Id.NONE));
   }
 }

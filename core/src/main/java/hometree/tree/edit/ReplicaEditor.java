@@ -7,6 +7,7 @@ import hometree.model.Folder;
 import hometree.model.HometreeException;
 import hometree.model.Id;
 import hometree.model.RecordKey;
+import hometree.model.Revision;
 import hometree.replica.Replica;
 import hometree.replica.Transaction;
 import hometree.tree.Delivery;
@@ -16,6 +17,7 @@ import hometree.tree.TreeEditor;
 import hometree.tree.clutter.ClutterPattern;
 import hometree.tree.clutter.ClutterSettings;
 import hometree.tree.identity.Component;
+import hometree.tree.identity.ContentBinding;
 import hometree.tree.identity.Detachment;
 import hometree.tree.identity.Side;
 import hometree.tree.listing.TreeState;
@@ -37,16 +39,23 @@ public final class ReplicaEditor implements TreeEditor {
   private final Supplier<TreeState> getState;
 
   /** Makes each change of folders see the previous one, which a shared group commit would hide. */
-  private final ReentrantLock folderLock = new ReentrantLock();
+  private final ReentrantLock folderLock;
 
   private final @Nullable DeliveryReceipt receipt;
+  private final List<ContentBinding> bindings;
 
   public ReplicaEditor(Replica replica, Supplier<TreeState> getState) {
-    this(replica, getState, null);
+    this(replica, getState, new ReentrantLock(), null, List.of());
   }
 
   private ReplicaEditor(
-      Replica replica, Supplier<TreeState> getState, @Nullable DeliveryReceipt receipt) {
+      Replica replica,
+      Supplier<TreeState> getState,
+      ReentrantLock folderLock,
+      @Nullable DeliveryReceipt receipt,
+      List<ContentBinding> bindings) {
+    this.folderLock = folderLock;
+    this.bindings = bindings;
     this.receipt = receipt;
     this.replica = replica;
     this.getState = getState;
@@ -71,7 +80,7 @@ public final class ReplicaEditor implements TreeEditor {
       if (storedReceipt.isApplied()) {
         return false;
       }
-      edit.accept(new ReplicaEditor(replica, getState, storedReceipt));
+      edit.accept(new ReplicaEditor(replica, getState, folderLock, storedReceipt, bindings));
       return true;
     } finally {
       folderLock.unlock();
@@ -84,10 +93,16 @@ public final class ReplicaEditor implements TreeEditor {
     try {
       TreeState state = getState.get();
       return edit.apply(
-          new ReplicaEditor(replica, () -> state, receipt), id -> getFolderPath(state, id));
+          new ReplicaEditor(replica, () -> state, folderLock, receipt, bindings),
+          id -> getFolderPath(state, id));
     } finally {
       folderLock.unlock();
     }
+  }
+
+  @Override
+  public TreeEditor withBindings(List<ContentBinding> newBindings) {
+    return new ReplicaEditor(replica, getState, folderLock, receipt, newBindings);
   }
 
   private static String getFolderPath(TreeState state, Id id) {
@@ -233,7 +248,9 @@ public final class ReplicaEditor implements TreeEditor {
         transaction -> {
           Id firstId = transaction.getNextId();
           T result = transaction.runKeepingLosers(function);
-          FolderSurvival.writeMarkers(state, transaction, transaction.listRevisionsFrom(firstId));
+          List<Revision> revisions = transaction.listRevisionsFrom(firstId);
+          ContentBinding.writeBindings(transaction, revisions, bindings);
+          FolderSurvival.writeMarkers(state, transaction, revisions);
           return result;
         };
     return replica.write(transaction ->

@@ -99,7 +99,12 @@ public final class AnnotationWriter {
   /** As {@link #supersedeLeaves}, with the field, body and origin of {@code leaf}. */
   public void keepLeaf(Revision leaf, Collection<Id> parents) {
     Id origin = EditOrigins.findOrigin(transaction.getSnapshot(), component, leaf);
-    writeRevision(leaf.key().field(), leaf.body(), parents, origin);
+    String field = leaf.key().field();
+    writeRevision(field, leaf.body(), parents, origin);
+    ContentBinding binding = ContentBinding.findBinding(transaction.getSnapshot(), leaf);
+    if (binding != null) {
+      binding.writeTo(transaction, readLeaves(field).getFirst());
+    }
   }
 
   private void writeRevision(String field, Body body, Collection<Id> parents, Id origin) {

@@ -1,13 +1,17 @@
 package hometree.tree.view;
 
 import hometree.index.RecordTable;
+import hometree.model.Body;
 import hometree.model.Fields;
 import hometree.model.Id;
+import hometree.model.RecordState;
 import hometree.model.RecordType;
 import hometree.model.Revision;
+import hometree.tree.RowAccess;
 import hometree.tree.copies.Fingerprint;
 import hometree.tree.identity.Anchor;
 import hometree.tree.identity.Component;
+import hometree.tree.identity.ContentBinding;
 import hometree.tree.identity.EditOrigins;
 import hometree.tree.listing.ContainerResolver;
 import hometree.tree.listing.TreeState;
@@ -15,8 +19,10 @@ import hometree.tree.rule.Rule;
 import hometree.tree.rule.RuleEvaluator;
 import hometree.tree.rule.UntrustedFields;
 import hometree.tree.structure.FolderTree;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -26,17 +32,57 @@ import org.roaringbitmap.RoaringBitmap;
  * content. It grants no other directory, because a copy may hold further files.
  */
 final class InheritedAnnotations {
+  private static final Body HIDDEN_VALUE = Body.ofText("true");
+
   private final TreeState state;
   private final ContainerResolver resolver;
+  private final boolean grantsEqualContent;
   private final RoaringBitmap connectedRows = new RoaringBitmap();
 
-  InheritedAnnotations(TreeState state) {
+  /** The entries that only an edit of another entry has unhidden. */
+  private final RoaringBitmap unhiddenRows = new RoaringBitmap();
+
+  /** {@link #unhiddenRows} and their descendants. */
+  private final RoaringBitmap unhiddenSubtreeRows = new RoaringBitmap();
+
+  InheritedAnnotations(TreeState state, boolean grantsEqualContent) {
     this.state = state;
+    this.grantsEqualContent = grantsEqualContent;
     resolver = new ContainerResolver(state);
     state.annotations.getCandidates(Fields.EDGE_PREFIX).stream()
         .map(state.snapshot::findRow)
         .filter(row -> row != RecordTable.NONE)
         .forEach(connectedRows::add);
+    state.annotations.getCandidates(Fields.HIDDEN).stream()
+        .map(state.snapshot::findRow)
+        .filter(row -> connectedRows.contains(row) && state.isShown(row) && isUnhiddenByOther(row))
+        .forEach(unhiddenRows::add);
+    IntArrayList pendingRows = IntArrayList.wrap(unhiddenRows.toArray());
+    RowAccess access = new RowAccess(state);
+    while (!pendingRows.isEmpty()) {
+      int row = pendingRows.popInt();
+      if (unhiddenSubtreeRows.checkedAdd(row)) {
+        access.forEachChildRow(row, pendingRows::add);
+      }
+    }
+  }
+
+  /** Returns whether a scope must treat {@code row} as hidden, although its component is not. */
+  boolean staysHidden(int row) {
+    return unhiddenRows.contains(row);
+  }
+
+  boolean isConnectedFile(int row) {
+    return connectedRows.contains(row) && state.table.getType(row) != RecordType.DIRECTORY;
+  }
+
+  ContentBinding createBinding(int fileRow) {
+    Revision file = state.table.readWinner(fileRow);
+    Id id = file.key().subject();
+    return new ContentBinding(
+        id,
+        file.contentVersion(),
+        Fingerprint.findSha256(state.snapshot, id, file.contentVersion()));
   }
 
   /** Returns the members {@code rows} of {@code folder} that a grant of that folder covers. */
@@ -45,7 +91,23 @@ final class InheritedAnnotations {
         RoaringBitmap.and(rows, connectedRows).stream()
             .filter(row -> !isGranted(folder, row))
             .toArray();
-    return RoaringBitmap.andNot(rows, RoaringBitmap.bitmapOf(refusedRows));
+    return RoaringBitmap.andNot(
+        rows, RoaringBitmap.or(RoaringBitmap.bitmapOf(refusedRows), unhiddenSubtreeRows));
+  }
+
+  /**
+   * No directory is equivalent to the one that it was moved from, so it counts its own flag only.
+   */
+  private boolean isUnhiddenByOther(int row) {
+    int record = state.table.getRecord(row);
+    Component component = Component.ofRecord(state.snapshot, record);
+    RecordState flag = component.readAnnotations().get(Fields.HIDDEN);
+    return flag != null
+        && !flag.winner().body().equals(HIDDEN_VALUE)
+        && !isTrusted(component, flag, row)
+        && Stream.concat(flag.leaves().stream(), flag.history().stream())
+            .filter(revision -> revision.body().equals(HIDDEN_VALUE))
+            .anyMatch(revision -> isConnectedFile(row) || grantsRow(component, revision, row));
   }
 
   private boolean isGranted(FolderTree.Node folder, int row) {
@@ -69,10 +131,7 @@ final class InheritedAnnotations {
         .readAnnotations()
         .forEach((field, annotation) -> {
           Revision winner = annotation.winner();
-          if (annotation.leaves().stream()
-              .filter(leaf -> leaf.body().equals(winner.body()))
-              .map(leaf -> EditOrigins.findOrigin(state.snapshot, component, leaf))
-              .anyMatch(origin -> isEquivalent(origin, row))) {
+          if (isTrusted(component, annotation, row)) {
             return;
           }
           untrusted.fields().add(field);
@@ -83,6 +142,33 @@ final class InheritedAnnotations {
           }
         });
     return untrusted;
+  }
+
+  private boolean isTrusted(Component component, RecordState annotation, int row) {
+    return annotation.leaves().stream()
+        .filter(leaf -> leaf.body().equals(annotation.winner().body()))
+        .anyMatch(leaf -> grantsRow(component, leaf, row));
+  }
+
+  private boolean grantsRow(Component component, Revision edit, int row) {
+    ContentBinding binding = ContentBinding.findBinding(state.snapshot, edit);
+    return binding == null
+        ? isEquivalent(EditOrigins.findOrigin(state.snapshot, component, edit), row)
+        : grantsEqualContent && hasBoundContent(binding, row);
+  }
+
+  private boolean hasBoundContent(ContentBinding binding, int row) {
+    if (!isConnectedFile(row)) {
+      return false;
+    }
+    ContentBinding actual = createBinding(row);
+    if (binding.sha256() != null && actual.sha256() != null) {
+      return Arrays.equals(binding.sha256(), actual.sha256());
+    }
+    Anchor bound = Anchor.findLatest(state.snapshot, binding.file());
+    return bound != null
+        && findContentVersion(binding.file(), bound).equals(binding.contentVersion())
+        && (actual.file().equals(binding.file()) || hasEqualContent(binding.file(), bound, row));
   }
 
   /** Returns whether {@code row} is {@code origin}, or a file with its latest path or content. */
@@ -100,13 +186,29 @@ final class InheritedAnnotations {
         && Arrays.equals(expected.getPath(), actual.getPath())) {
       return true;
     }
+    return grantsEqualContent && hasEqualContent(origin, expected, row);
+  }
+
+  /** Without both digests, size and mtime decide, unless a write to {@code row} has kept them. */
+  private boolean hasEqualContent(Id origin, Anchor expected, int row) {
     byte[] expectedDigest =
         Fingerprint.findSha256(state.snapshot, origin, findContentVersion(origin, expected));
-    byte[] actualDigest = Fingerprint.findSha256(state.snapshot, id, actual.getContentVersion());
-    return expected.getSize() == actual.getSize()
-        && ((expectedDigest != null && actualDigest != null)
-            ? Arrays.equals(expectedDigest, actualDigest)
-            : expected.getModifiedMillis() == actual.getModifiedMillis());
+    byte[] actualDigest = createBinding(row).sha256();
+    RecordState actual = state.table.readState(row);
+    if (expectedDigest != null && actualDigest != null) {
+      return expected.getSize() == actual.winner().body().size()
+          && Arrays.equals(expectedDigest, actualDigest);
+    }
+    Predicate<Revision> hasEqualMetadata =
+        revision ->
+            revision.body().size() == expected.getSize()
+                && revision.body().modifiedMillis() == expected.getModifiedMillis();
+    return hasEqualMetadata.test(actual.winner())
+        && actual.history().stream()
+            .filter(revision -> !revision.body().deleted())
+            .filter(hasEqualMetadata)
+            .allMatch(
+                revision -> revision.contentVersion().equals(actual.winner().contentVersion()));
   }
 
   /** A tombstone may omit the content version, which the stored anchor retains. */

@@ -2,7 +2,9 @@ package hometree.tree.view;
 
 import hometree.index.RecordTable;
 import hometree.model.Id;
+import hometree.tree.GrantedFolder;
 import hometree.tree.RowAccess;
+import hometree.tree.identity.ContentBinding;
 import hometree.tree.listing.CanonicalPaths;
 import hometree.tree.listing.Contents;
 import hometree.tree.listing.Listing;
@@ -16,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -27,8 +30,10 @@ final class Scope {
   /** The disk entries. */
   final RoaringBitmap rows = new RoaringBitmap();
 
+  private final List<String> folderIds;
   private final InheritedAnnotations inherited;
   private final List<String> canonicalPaths = new ArrayList<>();
+  private final List<String> rules = new ArrayList<>();
 
   /** The visited rows, by whether their hidden descendants were omitted. */
   private final Map<Boolean, RoaringBitmap> visitedRows =
@@ -37,15 +42,29 @@ final class Scope {
   /** The records of the directories above this scope's folders. */
   private final RoaringBitmap ancestorRecords = new RoaringBitmap();
 
+  /** The rows that no change of their content removes; null until an edit needs them. */
+  private @Nullable RoaringBitmap unconditionalRows;
+
   /**
    * An ID that names no entry adds nothing. Nor does that of a deleted directory: the entry that
    * has its annotations may be a private copy.
    */
   Scope(TreeState state, List<String> folderIds) {
+    this(state, folderIds, /* grantsEqualContent= */ true);
+  }
+
+  private Scope(TreeState state, List<String> folderIds, boolean grantsEqualContent) {
     this.state = state;
-    inherited = new InheritedAnnotations(state);
-    for (String id : folderIds) {
+    this.folderIds = folderIds;
+    inherited = new InheritedAnnotations(state, grantsEqualContent);
+    for (String text : folderIds) {
+      GrantedFolder granted = GrantedFolder.parseText(text);
+      String id = granted.id();
       Location location = Identities.findLocation(state, id);
+      if (granted.viaFolderId() != null) {
+        Scope folder = new Scope(state, List.of(granted.viaFolderId()), grantsEqualContent);
+        location = location instanceof Location.OfRow entry ? folder.findAsListed(entry) : null;
+      }
       boolean isRedirected =
           location instanceof Location.OfRow entry
               && state.table.getRecord(entry.row()) != state.table.findRecord(Id.parse(id));
@@ -57,9 +76,36 @@ final class Scope {
     visitedRows.values().forEach(visited -> rows.or(visited));
   }
 
+  /** Returns {@code directory} with the hidden entries that this scope has of it, or null. */
+  private @Nullable Location findAsListed(Location.OfRow directory) {
+    boolean omitsHidden = !Objects.requireNonNull(visitedRows.get(false)).contains(directory.row());
+    return rows.contains(directory.row())
+        ? new Location.OfRow(directory.name(), directory.row(), false, omitsHidden)
+        : null;
+  }
+
+  /** Returns the distinct rules of the virtual folders in this scope, sorted. */
+  List<String> listRules() {
+    return rules.stream().filter(rule -> !rule.isEmpty()).distinct().sorted().toList();
+  }
+
   /** As {@link #showsLocation}, for the disk entry {@code row}. */
   boolean showsRow(int row) {
     return rows.contains(row) || ancestorRecords.contains(state.table.getRecord(row));
+  }
+
+  /** See {@link hometree.tree.TreeReader#listBindings}; {@code row} may be NONE. */
+  @Nullable ContentBinding findBinding(int row) {
+    return inherited.isConnectedFile(row) && !getUnconditionalRows().contains(row)
+        ? inherited.createBinding(row)
+        : null;
+  }
+
+  private synchronized RoaringBitmap getUnconditionalRows() {
+    if (unconditionalRows == null) {
+      unconditionalRows = new Scope(state, folderIds, /* grantsEqualContent= */ false).rows;
+    }
+    return unconditionalRows;
   }
 
   boolean containsLocation(Location location) {
@@ -106,6 +152,11 @@ final class Scope {
       }
       return;
     }
+    switch (location) {
+      case Location.OfFolder folder -> rules.add(folder.node().getDefinition().folder().rule());
+      case Location.OfGroup group -> rules.add(group.folder().getDefinition().folder().rule());
+      default -> {}
+    }
     Contents contents = new Navigator(state, false).findContents(location);
     if (contents != null) {
       contents.subfolders().forEach(this::addSubtree);
@@ -136,7 +187,9 @@ final class Scope {
     RowAccess access = new RowAccess(state);
     while (!pendingRows.isEmpty()) {
       int row = pendingRows.popInt();
-      if (!omittedRecords.contains(state.table.getRecord(row)) && visited.checkedAdd(row)) {
+      if (!omittedRecords.contains(state.table.getRecord(row))
+          && !(top.omitsHidden() && inherited.staysHidden(row))
+          && visited.checkedAdd(row)) {
         access.forEachChildRow(row, pendingRows::add);
       }
     }

@@ -11,6 +11,7 @@ import hometree.tree.RuleSummary;
 import hometree.tree.TreeView;
 import hometree.tree.export.TreeWalker;
 import hometree.tree.identity.Component;
+import hometree.tree.identity.ContentBinding;
 import hometree.tree.listing.CanonicalPaths;
 import hometree.tree.listing.Contents;
 import hometree.tree.listing.Listing;
@@ -21,9 +22,11 @@ import hometree.tree.listing.TreeState;
 import hometree.tree.name.TreePaths;
 import hometree.tree.page.CursorStore;
 import hometree.tree.rule.Rule;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +37,8 @@ import org.roaringbitmap.RoaringBitmap;
  * children that lead to them. Any other entry fails exactly as one that does not exist.
  */
 final class ScopedView extends AbstractView {
+  private static final Set<String> DISK_ENTRY_FIELDS = Set.of("file", "directory", "symlink");
+
   private final Scope scope;
   private final TreeView view;
 
@@ -117,6 +122,28 @@ final class ScopedView extends AbstractView {
             member == component.findPrimaryRow(state::isShown)
                 || IntStream.of(state.getCopyGroups().getMembers(row))
                     .noneMatch(copy -> copy == member));
+  }
+
+  @Override
+  public List<ContentBinding> listBindings(List<Id> ids) {
+    return ids.stream()
+        .map(id -> scope.findBinding(Identities.findDiskEntry(state, id)))
+        .filter(Objects::nonNull)
+        .toList();
+  }
+
+  @Override
+  public String describeGrantInputs(Id id) {
+    RoaringBitmap hiddenRecords = state.annotations.getHiddenRecords();
+    // A sum, because the order of rows can differ after a restart.
+    long subtreeHash = 0;
+    for (int row : new Scope(state, List.of(id.toString())).rows) {
+      Id revision = state.table.getRevisionId(row);
+      int hiddenBit = hiddenRecords.contains(state.table.getRecord(row)) ? 1 : 0;
+      subtreeHash +=
+          HashCommon.murmurHash3(revision.stream() + revision.sequence() * 2 + hiddenBit);
+    }
+    return subtreeHash + " " + scope.listRules();
   }
 
   @Override
@@ -213,8 +240,8 @@ final class ScopedView extends AbstractView {
         visible.tags(),
         linkFolderIds,
         visible.folder(),
-        restrictRevisions(visible.conflicts()),
-        restrictRevisions(visible.history()),
+        restrictRevisions(visible.conflicts(), visible.entry()),
+        restrictRevisions(visible.history(), visible.entry()),
         copies);
   }
 
@@ -223,9 +250,15 @@ final class ScopedView extends AbstractView {
     return location != null && scope.containsLocation(location);
   }
 
-  /** The value of a link is the path of its folder, and that of a folder starts with its path. */
-  private List<RevisionInfo> restrictRevisions(List<RevisionInfo> revisions) {
+  /**
+   * The value of a link is the path of its folder, and that of a folder starts with its path. That
+   * of a disk entry has a name which it may have had outside the scope.
+   */
+  private List<RevisionInfo> restrictRevisions(List<RevisionInfo> revisions, Entry entry) {
     return revisions.stream()
+        .filter(revision ->
+            !DISK_ENTRY_FIELDS.contains(revision.field())
+                || revision.revision().equals(entry.revision()))
         .filter(revision ->
             !(revision.field().startsWith(Fields.LINK_PREFIX) || revision.field().equals("folder"))
                 || (revision.value() != null && scope.containsFolder(revision.value())))

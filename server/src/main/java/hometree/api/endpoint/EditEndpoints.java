@@ -36,7 +36,10 @@ public final class EditEndpoints implements Endpoints {
             .toList();
     TreeReader view = exchange.openTree(node.getTree());
     edits.forEach(edit -> view.authorizeEdit(edit.id()));
-    node.getTree().getEditor().applyEdits(edits);
+    node.getTree()
+        .getEditor()
+        .withBindings(view.listBindings(edits.stream().map(Edit::id).toList()))
+        .applyEdits(edits);
     exchange.sendJson(json -> json.writeNumberField("edit_count", edits.size()));
   }
 

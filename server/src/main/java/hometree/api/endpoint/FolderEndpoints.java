@@ -163,7 +163,7 @@ public final class FolderEndpoints implements Endpoints {
         editor,
         (writer, path) -> {
           ids.forEach(view::authorizeEdit);
-          operation.editLinks(writer, path, ids);
+          operation.editLinks(writer.withBindings(view.listBindings(ids)), path, ids);
         });
     exchange.sendSuccess();
   }

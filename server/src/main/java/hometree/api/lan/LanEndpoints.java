@@ -17,6 +17,7 @@ import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
 import hometree.transport.Address;
 import hometree.tree.Entry;
+import hometree.tree.GrantedFolder;
 import hometree.tree.Tree;
 import hometree.tree.TreeView;
 import java.io.IOException;
@@ -152,7 +153,7 @@ public final class LanEndpoints implements Endpoints {
         throw new HometreeException(
             ErrorCode.NOT_A_DIRECTORY, path + " is not a folder: link it into one, and give that");
       }
-      ids.add(entry.id());
+      ids.add(GrantedFolder.ofPath(view, path).encodeText());
     }
     return ids.contains(view.resolve("/").id()) ? List.of() : ids.stream().distinct().toList();
   }
@@ -170,9 +171,14 @@ public final class LanEndpoints implements Endpoints {
     json.writeBooleanField("read_only", grant.isReadOnly());
   }
 
-  /** Returns no path if the folder has been deleted. */
-  private Stream<String> findPath(String folderId) {
+  /** Returns no path if the folder has been deleted, or has left the one that named it. */
+  private Stream<String> findPath(String grantedFolder) {
+    GrantedFolder granted = GrantedFolder.parseText(grantedFolder);
+    String folderId = granted.id();
     try {
+      if (granted.viaFolderId() != null) {
+        tree.getScopedView(List.of(grantedFolder)).resolveId(folderId);
+      }
       Entry entry = tree.getView().resolveId(folderId);
       boolean isOtherDirectory = !entry.volume().isNone() && !entry.id().equals(folderId);
       return isOtherDirectory ? Stream.empty() : Stream.ofNullable(entry.path());

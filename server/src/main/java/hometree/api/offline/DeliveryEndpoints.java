@@ -42,7 +42,7 @@ public final class DeliveryEndpoints implements Endpoints {
   public DeliveryEndpoints(Node node) {
     this.tree = node.getTree();
     this.sessions = node.getSessionGate();
-    this.leases = new EditLeases(tree);
+    this.leases = new EditLeases(tree, node.getStore());
   }
 
   @Override
@@ -68,26 +68,30 @@ public final class DeliveryEndpoints implements Endpoints {
     sessions.awaitConfirmedState();
     boolean isNew =
         tree.getEditor()
-            .deliverEdit(parseDelivery(body), editor -> applyAction(exchange, body, editor));
+            .deliverEdit(
+                parseDelivery(body, exchange.getGrant()),
+                editor -> applyAction(exchange, body, editor));
     exchange.sendJson(json -> json.writeBooleanField("duplicate", !isNew));
   }
 
-  private void applyAction(Exchange exchange, JsonObject body, TreeEditor editor) {
+  private void applyAction(Exchange exchange, JsonObject body, TreeEditor deliveryEditor) {
     TreeReader view = exchange.openTree(tree);
     Grant grant = exchange.getGrant();
     String action = body.requireString("action");
+    Id id = action.equals("create_folder") ? Id.NONE : resolveSubject(view, grant, body);
+    TreeEditor editor = deliveryEditor.withBindings(view.listBindings(List.of(id)));
     switch (action) {
       case "annotate" ->
           editor.applyEdits(
               List.of(
                   new Edit(
-                      authorizeEntry(view, exchange, body),
+                      authorizeEntry(view, exchange, id),
                       body.getScalars("set"),
                       body.getStrings("add_tags", EditEndpoints.MAX_TAGS_PER_EDIT),
                       body.getStrings("remove_tags", EditEndpoints.MAX_TAGS_PER_EDIT),
                       Map.of())));
       case "link" -> {
-        Id entry = authorizeEntry(view, exchange, body);
+        Id entry = authorizeEntry(view, exchange, id);
         String folderId = body.findString("folder_id");
         if (folderId != null
             && !grant.isScoped()
@@ -104,7 +108,7 @@ public final class DeliveryEndpoints implements Endpoints {
               body,
               editor,
               (writer, path) ->
-                  writer.removeLinks(path, List.of(authorizeEntry(view, exchange, body))));
+                  writer.removeLinks(path, List.of(authorizeEntry(view, exchange, id))));
       case "create_folder" -> {
         String path = body.requireString("folder");
         if (grant.isScoped()) {
@@ -122,7 +126,6 @@ public final class DeliveryEndpoints implements Endpoints {
               "\"action\" is \"" + action + "\": expected annotate, link, unlink or create_folder");
     }
     if (grant.isScoped()) {
-      Id id = Id.parse(body.requireString("id"));
       if (showsEntry(tree.getScopedView(grant.folderIds()), id)) {
         leases.endLease(exchange, id);
       } else if (showsEntry(view, id)) {
@@ -145,15 +148,22 @@ public final class DeliveryEndpoints implements Endpoints {
     }
   }
 
-  private Id authorizeEntry(TreeReader view, Exchange exchange, JsonObject body) {
+  private Id resolveSubject(TreeReader view, Grant grant, JsonObject body) {
     Id id = Id.parse(body.requireString("id"));
+    Delivery.SeenEntry seen = parseSeenEntry(body.getScalars("seen_entry"));
+    return grant.isScoped() && seen != null && tree.getView().findById(id) == null
+        ? Objects.requireNonNullElse(MovedFiles.findSuccessor(view, id, seen), id)
+        : id;
+  }
+
+  private Id authorizeEntry(TreeReader view, Exchange exchange, Id id) {
     if (!leases.hasLease(exchange, id)) {
       view.authorizeEdit(id);
     }
     return id;
   }
 
-  private static Delivery parseDelivery(JsonObject body) {
+  private static Delivery parseDelivery(JsonObject body, Grant grant) {
     String subject = body.findString("id");
     return new Delivery(
         parseDeliveryId("delivery_id", body.requireString("delivery_id")),
@@ -166,7 +176,7 @@ public final class DeliveryEndpoints implements Endpoints {
                 .map(text -> parseDeliveryId("base_deliveries", text))
                 .collect(Collectors.toSet())
             : null,
-        parseSeenEntry(body.getScalars("seen_entry")));
+        grant.isScoped() ? null : parseSeenEntry(body.getScalars("seen_entry")));
   }
 
   private static DeliveryId parseDeliveryId(String memberName, String text) {
