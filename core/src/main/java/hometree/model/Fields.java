@@ -19,7 +19,8 @@ public final class Fields {
 
   /**
    * Followed by the ID of another disk entry, which is also {@link Body#parent}: one half of an
-   * edge. A deletion rejects the edge.
+   * edge. A deletion rejects the edge. The value is nonempty if a scanner may withdraw the edge,
+   * which it does by a deletion with a nonempty value.
    */
   public static final String EDGE_PREFIX = "edge:";
 
@@ -37,6 +38,12 @@ public final class Fields {
 
   /** On an annotated entry: the 8-byte identity of its inode, as its owner last saw it. */
   public static final String INODE = "inode";
+
+  /**
+   * On an annotated file, written with its deletion: it still existed at {@link
+   * Body#modifiedMillis}, by its owner's clock.
+   */
+  public static final String LAST_SEEN = "last_seen";
 
   /** On an annotated directory: the encoded paths and sizes of a few files below it. */
   public static final String SAMPLE = "sample";

@@ -22,6 +22,7 @@ public final class ScanReport {
   private final Map<IgnoreReason, Long> ignoredCounts = new EnumMap<>(IgnoreReason.class);
   private long scannedCount;
   private long lastScanMillis;
+  private long lastSeenMillis;
   private boolean hasUnwatchedDirectories;
 
   public synchronized void startFullScan() {
@@ -35,6 +36,18 @@ public final class ScanReport {
 
   public synchronized void finishFullScan(long nowMillis) {
     lastScanMillis = nowMillis;
+  }
+
+  /** Notes that every change before {@code millis} is recorded, unless a path was unreadable. */
+  public synchronized void updateLastSeen(long millis) {
+    if (problems.isEmpty()) {
+      lastSeenMillis = millis;
+    }
+  }
+
+  /** Returns a time before which no entry that has a live record was deleted, or 0. */
+  public synchronized long getLastSeenMillis() {
+    return lastSeenMillis;
   }
 
   public synchronized void addScanned(int entryCount) {

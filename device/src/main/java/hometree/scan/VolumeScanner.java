@@ -398,6 +398,7 @@ final class VolumeScanner implements ScannedVolume, ScannerLoop.Handler, AutoClo
     } else if (schedule.takeDueRetry()) {
       context.report().listProblemPaths().forEach(dirtyPaths::onEntryChanged);
     }
+    scheduler.updateLastSeen();
   }
 
   private void resume() {

@@ -1,6 +1,5 @@
 package hometree.scan;
 
-import static hometree.testing.KnownIssues.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hometree.model.Body;
@@ -176,9 +175,36 @@ class ContraryEvidenceTest extends IdentityTestBase {
     addTag(laptop, "a/photo", "duplicate");
     runAndScan("true", "rm a/photo", "mkdir b/new; cp -p a/trip/photo b/new", "rm a/trip/photo");
 
-    expectFailure(
-        "b/new/photo",
-        () -> assertThat(listTaggedPaths(laptop, "kept")).containsExactly("b/new/photo"));
+    assertThat(listTaggedPaths(laptop, "kept")).containsExactly("b/new/photo");
+  }
+
+  @Test
+  void removalOnMissingDuplicateLeavesTheValueOfAMovedDirectory() throws Exception {
+    runAndScan("mkdir a/old; cp -a a/trip a/old");
+    addTag(laptop, "a/trip", "kept");
+    setRecordAge(Duration.ZERO);
+    addTag(laptop, "a/old/trip", "kept");
+    putValue("a/old/trip", "tag:kept", AnnotationWriter.REMOVAL);
+    addTag(laptop, "a/old/trip", "duplicate");
+    runAndScan("true", "rm -r a/old", "cp -a a/trip b", "rm -r a/trip");
+
+    assertThat(listTaggedPaths(laptop, "kept")).containsExactly("b/trip");
+  }
+
+  @Test
+  void duplicateWithARemovalFollowsItsOwnMoveThatIsScannedLate() throws Exception {
+    runAndScan("cp -p a/trip/photo a");
+    addTag(laptop, "a/trip/photo", "kept");
+    setRecordAge(Duration.ZERO);
+    addTag(laptop, "a/photo", "kept");
+    putValue("a/photo", "tag:kept", AnnotationWriter.REMOVAL);
+    addTag(laptop, "a/photo", "duplicate");
+    runAndScan("mkdir c; cp -p a/photo c", "rm a/photo");
+    addVolumes(laptop, "c");
+    scanAndHash(laptop);
+
+    assertThat(listTaggedPaths(laptop, "duplicate")).containsExactly("c/photo");
+    assertThat(listTaggedPaths(laptop, "kept")).containsExactly("a/trip/photo");
   }
 
   @Test
@@ -218,7 +244,21 @@ class ContraryEvidenceTest extends IdentityTestBase {
     setRecordAge(Duration.ZERO);
     runAndScan("rm a/trip/photo", "cp -p b/trip/photo a", "rm b/trip/photo");
 
-    expectFailure("a/photo", () -> assertThat(listTaggedPaths(laptop, "kept")).isEmpty());
+    assertThat(listTaggedPaths(laptop, "kept")).isEmpty();
+  }
+
+  @Test
+  void fileThatIsRestoredFromADetachedBackupKeepsItsTagWhenTheBackupIsDeletedLater()
+      throws Exception {
+    addTag(laptop, "a/trip/photo", "kept");
+    runAndScan("cp -a a/trip b", "mv a/trip/photo outside", "mv outside a/trip/photo");
+    detachEntry("b/trip/photo");
+    setRecordAge(Duration.ZERO);
+    runAndScan("rm a/trip/photo", "cp -p b/trip/photo a");
+    setRecordAge(Duration.ofHours(-1));
+    runAndScan("rm b/trip/photo");
+
+    assertThat(listTaggedPaths(laptop, "kept")).containsExactly("a/photo");
   }
 
   private void detachEntry(String path) {

@@ -1,9 +1,9 @@
 package hometree.scan;
 
+import java.time.Duration;
 import static hometree.testing.KnownIssues.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -25,64 +25,66 @@ class IdentityLimitsTest extends IdentityTestBase {
         () -> assertThat(listTaggedPaths(laptop, "rotated")).containsExactly("a/rotated.1"));
   }
 
+  /** Both orders of the same three steps end before the next scan, and leave the same disk. */
   @Test
-  void tagFollowsContentWhoseNameIsSavedOftenBeforeTheTargetIsHashed() throws Exception {
-    runScript("mkdir a; echo beach > a/photo");
-    addVolumes(laptop, "a");
-    addTag(laptop, "a/photo", "kept");
-    scanAndHash(laptop);
-    runScript("cp a/photo a/moved");
-    for (int save = 0; save < 6; save++) {
-      runScript("echo unrelated %d > new; mv new a/photo".formatted(save));
-      laptop.rescan();
-    }
-    scanAndHash(laptop);
+  void moveAndNewFileAreToldFromACopyAndASave() throws Exception {
+    runScript("mkdir a b; echo first > a/saved; echo second > a/moved");
+    addVolumes(laptop, "a", "b");
+    addTag(laptop, "a/saved", "saved");
+    addTag(laptop, "a/moved", "moved");
+    runAndScan(
+        "true",
+        """
+        cp -p a/saved b; echo new version > new; mv new a/saved
+        cp -p a/moved b; rm a/moved; echo unrelated > a/moved
+        """);
 
-    expectFailure("a/moved", () -> assertThat(listTaggedPaths(laptop, "kept")).contains("a/moved"));
-  }
-
-  @Test
-  void tagThatTheOwnerNeverSawFollowsRenameDuringReinstallation() throws Exception {
-    runScript("mkdir a; echo beach > a/photo; echo dunes and sea > a/other");
-    addVolumes(laptop, "a");
-    TestDevice reinstalled = createSyncedDevice("reinstalled");
-    laptop.close();
-    addTag(reinstalled, "a/photo", "kept");
-    runScript("mv a/photo a/renamed");
-    addVolumes(reinstalled, "a");
-    scanAndHash(reinstalled);
-
+    assertThat(listTaggedPaths(laptop, "saved")).contains("a/saved");
+    assertThat(listTaggedPaths(laptop, "moved")).contains("b/moved");
     expectFailure(
-        "a/renamed",
-        () -> assertThat(listTaggedPaths(reinstalled, "kept")).containsExactly("a/renamed"));
+        "not expected",
+        () -> assertThat(listTaggedPaths(laptop, "moved")).containsExactly("b/moved"));
   }
 
+  /** A rename is a link and an unlink, and leaves no other trace. */
   @Test
-  void copyThatIsRewrittenOnTheLastDayOfTheOriginalGetsNothing() throws Exception {
+  void newHardLinkIsToldFromARename() throws Exception {
+    runScript("mkdir a; echo first > a/linked; echo second > a/renamed");
+    addVolumes(laptop, "a");
+    addTag(laptop, "a/linked", "linked");
+    addTag(laptop, "a/renamed", "renamed");
+    runAndScan(
+        "true",
+        """
+        cd a; ln linked link; echo new version > new; mv new linked
+        mv renamed target; echo unrelated > renamed
+        """);
+
+    assertThat(listTaggedPaths(laptop, "renamed")).containsExactly("a/target");
+    expectFailure(
+        "a/linked", () -> assertThat(listTaggedPaths(laptop, "linked")).contains("a/linked"));
+  }
+
+  /** An hour between the two records is either the age of the copy or the skew of the clocks. */
+  @Test
+  void renamedMoveFromADeviceWhoseClockIsAheadIsToldFromAnOldCopy() throws Exception {
+    setRecordAge(Duration.ofHours(3));
+    runScript("mkdir a b; echo first > a/copied; echo second > a/moved");
+    addVolumes(laptop, "a");
+    addTag(laptop, "a/copied", "copied");
+    addTag(laptop, "a/moved", "moved");
+    scanAndHash(laptop);
+    TestDevice nas = createSyncedDevice("nas");
     setRecordAge(Duration.ofHours(2));
-    runScript("mkdir a; echo beach > a/photo; touch -d 2019-07-01 a/photo");
-    addVolumes(laptop, "a", "b");
-    addTag(laptop, "a/photo", "kept");
-    runAndScan("cp -p a/photo b");
-    setRecordAge(Duration.ZERO);
-    runAndScan("echo rewritten > b/photo", "rm a/photo");
+    runScript("cp a/copied b/copy; cp a/moved b/target; rm a/moved");
+    addVolumes(nas, "b");
+    setRecordAge(Duration.ofHours(1));
+    runAndScan("rm a/copied");
+    nas.receiveFrom(laptop);
+    scanAndHash(nas);
 
-    expectFailure("b/photo", () -> assertThat(listTaggedPaths(laptop, "kept")).isEmpty());
-  }
-
-  @Test
-  void restoringARemovedVolumeSeparatesItsFilesFromTheirCopies() throws Exception {
-    runScript("mkdir a b; echo beach > a/photo; cp -p a/photo b");
-    addVolumes(laptop, "a", "b");
-    addTag(laptop, "b/photo", "backup");
-    scanAndHash(laptop);
-    laptop.volumes.removeVolume("b");
-    scanAndHash(laptop);
-    laptop.volumes.restoreVolume("b");
-    scanAndHash(laptop);
-
-    assertThat(listTaggedPaths(laptop, "backup")).contains("b/photo");
+    assertThat(listTaggedPaths(nas, "copied")).isEmpty();
     expectFailure(
-        "a/photo", () -> assertThat(listTaggedPaths(laptop, "backup")).containsExactly("b/photo"));
+        "b/target", () -> assertThat(listTaggedPaths(nas, "moved")).containsExactly("b/target"));
   }
 }

@@ -76,6 +76,16 @@ class KeptOriginalTest extends IdentityTestBase {
     assertThat(listTaggedPaths(laptop, "kept")).containsExactly("a/trip/2019/f.jpg");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"../link", "../other/link", "link", "d/link"})
+  void swapWithAFileThatHasANewHardLinkSharesNothing(String linkPath) throws Exception {
+    tagPhoto();
+    runSteps("mkdir d; echo other > d/f.jpg");
+    runSteps("ln d/f.jpg %s; mv d/f.jpg x; mv f.jpg d THEN mv x f.jpg".formatted(linkPath));
+
+    assertThat(listTaggedPaths(laptop, "kept")).containsExactly("a/trip/d/f.jpg");
+  }
+
   @Test
   void laterAnnotationOfTheOriginalStaysThere() throws Exception {
     runSteps("mv f.jpg f.jpg1; echo new > f.jpg");

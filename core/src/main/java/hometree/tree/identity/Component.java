@@ -30,6 +30,7 @@ import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.roaringbitmap.RoaringBitmap;
 
 /** The IDs that edges connect in one snapshot, and their shared annotations. Immutable. */
@@ -46,6 +47,7 @@ public final class Component {
   private final IntArrayList edgeRows = new IntArrayList();
 
   private final List<Revision> rejectedEdges = new ArrayList<>();
+  private final List<Revision> withdrawnEdges = new ArrayList<>();
 
   private Component(ReplicaSnapshot snapshot, int firstRecord) {
     this.snapshot = snapshot;
@@ -199,6 +201,11 @@ public final class Component {
     }
   }
 
+  /** Returns whether the last edit of an annotation record of any member is a removal. */
+  public boolean hasRemoval() {
+    return annotationRows.intStream().anyMatch(table::isDeleted);
+  }
+
   public boolean hasRejectedEdge() {
     return !rejectedEdges.isEmpty();
   }
@@ -206,6 +213,47 @@ public final class Component {
   /** Returns the members' halves of the rejected edges; {@link Body#parent} is the other entry. */
   public List<Revision> listRejectedEdges() {
     return List.copyOf(rejectedEdges);
+  }
+
+  /** As {@link #listRejectedEdges}, for the edges that a scanner has withdrawn. */
+  public List<Revision> listWithdrawnEdges() {
+    return List.copyOf(withdrawnEdges);
+  }
+
+  /** Returns the targets' halves of the provisional edges; {@link Body#parent} is the source. */
+  public List<Revision> listProvisionalEdges() {
+    return edgeRows
+        .intStream()
+        .filter(row -> Edges.isProvisional(table.readLeaves(row)))
+        .mapToObj(table::readWinner)
+        .toList();
+  }
+
+  /**
+   * Returns whether a person's edit has relied on the edge between {@code member} and {@code
+   * neighbor}: it is stored on the other side, or has superseded the only value of that side.
+   */
+  public boolean hasEditAcrossEdge(Id member, Id neighbor) {
+    Set<Id> side = new HashSet<>();
+    listPartsWithout(member).stream().filter(part -> part.contains(neighbor)).forEach(side::addAll);
+    Set<Map.Entry<String, Boolean>> markedFields = new HashSet<>();
+    Set<Map.Entry<String, Boolean>> heldFields = new HashSet<>();
+    for (int row : annotationRows) {
+      for (Revision leaf : table.readLeaves(row)) {
+        (leaf.body().isMarker() ? markedFields : heldFields)
+            .add(Map.entry(leaf.key().field(), side.contains(leaf.key().subject())));
+      }
+    }
+    return !heldFields.containsAll(markedFields)
+        || streamOrigins()
+            .filter(origin -> containsMember(origin.body().parent()))
+            .anyMatch(origin ->
+                side.contains(origin.key().subject()) != side.contains(origin.body().parent()));
+  }
+
+  /** Returns whether a member stores an edit that a person made on a member of {@code other}. */
+  public boolean storesEditOf(Component other) {
+    return streamOrigins().anyMatch(origin -> other.containsMember(origin.body().parent()));
   }
 
   /** Returns whether a person has rejected an edge between this component and {@code other}. */
@@ -245,6 +293,13 @@ public final class Component {
     return edgeRows.intStream().mapToObj(table::getRevisionId).toList();
   }
 
+  private Stream<Revision> streamOrigins() {
+    return annotationRows
+        .intStream()
+        .mapToObj(row -> table.readWinner(row).key())
+        .flatMap(annotation -> EditOrigins.streamOrigins(snapshot, annotation));
+  }
+
   private boolean isOnRetiredDevice(int memberRow) {
     Household household = snapshot.getHousehold();
     Anchor anchor =
@@ -278,6 +333,8 @@ public final class Component {
     int reverseRow = snapshot.findRow(Edges.createKey(neighbor, key.subject()));
     if (isRejected(row) || (reverseRow != NONE && isRejected(reverseRow))) {
       rejectedEdges.add(half);
+    } else if (reverseRow != NONE && !(hasValue(row) && hasValue(reverseRow))) {
+      withdrawnEdges.add(half);
     } else if (reverseRow != NONE) {
       edgeRows.add(row);
       int record = table.findRecord(neighbor);
@@ -289,9 +346,12 @@ public final class Component {
 
   /** A rejection prevails over a concurrent edge, whichever is the record's winner. */
   private boolean isRejected(int edgeRow) {
-    return table.isDeleted(edgeRow)
-        || (table.hasLosers(edgeRow)
-            && table.readLeaves(edgeRow).stream().anyMatch(leaf -> leaf.body().deleted()));
+    return (table.isDeleted(edgeRow) || table.hasLosers(edgeRow))
+        && Edges.hasRejection(table.readLeaves(edgeRow));
+  }
+
+  private boolean hasValue(int edgeRow) {
+    return !table.isDeleted(edgeRow) || Edges.hasValue(table.readLeaves(edgeRow));
   }
 
   private int selectWinner(int row, int otherRow) {

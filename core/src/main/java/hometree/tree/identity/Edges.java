@@ -16,11 +16,15 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Writes edges. An edge has two halves, one property on each endpoint, so that either endpoint
- * finds the other without an index. It holds while both exist and neither has a deletion as a leaf.
+ * finds the other without an index. It holds while both have a value and neither has a rejection as
+ * a leaf. A scanner may withdraw a provisional edge, which unlike a rejection forbids no later one.
  */
 public final class Edges {
   /** The value of an alias whose annotations were not copied; that of version 0.1.0 is empty. */
   private static final byte[] DUPLICATE_ALIAS_DATA = {1};
+
+  /** The value of the target's half of a provisional edge, and of both halves of a withdrawal. */
+  private static final byte[] PROVISIONAL_DATA = {1};
 
   private Edges() {}
 
@@ -46,21 +50,39 @@ public final class Edges {
 
   /** Writes an edge for a scanner, if {@link #canConnect}, and returns whether it did. */
   public static boolean connectEntries(Transaction transaction, Id first, Id second) {
+    return connectEntries(transaction, first, second, createBody(first));
+  }
+
+  /** As {@link #connectEntries}, for a match that later evidence can refute. */
+  public static boolean connectProvisionally(Transaction transaction, Id source, Id target) {
+    return connectEntries(transaction, source, target, createProvisionalBody(source));
+  }
+
+  private static boolean connectEntries(
+      Transaction transaction, Id first, Id second, Body secondHalf) {
     // A single half remains if the batch with the other one was lost.
     List<RecordState> halves =
         Stream.of(createKey(first, second), createKey(second, first))
             .map(transaction::findState)
             .filter(Objects::nonNull)
             .toList();
-    if (halves.size() == 2
-        || halves.stream()
-            .flatMap(half -> half.leaves().stream())
-            .anyMatch(leaf -> leaf.body().deleted())
+    if (halves.stream().filter(half -> hasValue(half.leaves())).count() == 2
+        || halves.stream().anyMatch(half -> hasRejection(half.leaves()))
         || !canConnect(transaction.getSnapshot(), first, second)) {
       return false;
     }
-    writeEdge(transaction, first, second);
+    transaction.putResolved(createKey(first, second), createBody(second));
+    transaction.putResolved(createKey(second, first), secondHalf);
     return true;
+  }
+
+  /** Removes the edge from {@code source} to {@code target} if it is still provisional. */
+  public static void withdrawEdge(Transaction transaction, Id source, Id target) {
+    RecordState half = transaction.findState(createKey(target, source));
+    if (half != null && isProvisional(half.leaves())) {
+      transaction.putResolved(createKey(source, target), createProvisionalBody(target).asDeleted());
+      transaction.putResolved(createKey(target, source), createProvisionalBody(source).asDeleted());
+    }
   }
 
   /**
@@ -95,6 +117,21 @@ public final class Edges {
     return alias == null || alias.body().deleted() ? null : alias.body().parent();
   }
 
+  /** Returns whether a person has rejected the half that has {@code leaves}. */
+  static boolean hasRejection(List<Revision> leaves) {
+    return leaves.stream().anyMatch(leaf -> leaf.body().deleted() && !hasProvisionalData(leaf));
+  }
+
+  /** An edge prevails over a concurrent withdrawal. */
+  static boolean hasValue(List<Revision> leaves) {
+    return leaves.stream().anyMatch(leaf -> !leaf.body().deleted());
+  }
+
+  /** Returns whether {@code leaves} are those of the target's half of a provisional edge. */
+  static boolean isProvisional(List<Revision> leaves) {
+    return hasValue(leaves) && leaves.stream().allMatch(Edges::hasProvisionalData);
+  }
+
   static RecordKey createKey(Id from, Id to) {
     return new RecordKey(from, Fields.EDGE_PREFIX + to);
   }
@@ -102,6 +139,14 @@ public final class Edges {
   private static boolean isLegacyAlias(ReplicaSnapshot snapshot, Id id) {
     Revision alias = snapshot.findWinner(new RecordKey(id, Fields.ALIAS));
     return alias != null && !alias.body().deleted() && alias.body().data().length == 0;
+  }
+
+  private static boolean hasProvisionalData(Revision leaf) {
+    return leaf.body().data().length > 0;
+  }
+
+  private static Body createProvisionalBody(Id neighbor) {
+    return Body.of(RecordType.PROPERTY, neighbor, PROVISIONAL_DATA);
   }
 
   private static Body createBody(Id neighbor) {

@@ -5,7 +5,6 @@ import hometree.model.Body;
 import hometree.model.Fields;
 import hometree.model.Id;
 import hometree.model.RecordKey;
-import hometree.model.RecordState;
 import hometree.model.RecordType;
 import hometree.model.Revision;
 import hometree.replica.Transaction;
@@ -17,15 +16,19 @@ public final class EditOrigins {
 
   /** Returns the origin of {@code revision}, or its subject if {@code component} has no other. */
   public static Id findOrigin(ReplicaSnapshot snapshot, Component component, Revision revision) {
-    RecordState origins = snapshot.findState(createKey(revision.key()));
-    return Stream.ofNullable(origins)
-        .flatMap(state -> Stream.concat(state.leaves().stream(), state.history().stream()))
+    return streamOrigins(snapshot, revision.key())
         .map(Revision::body)
         .filter(body -> body.contentVersion().equals(revision.id()))
         .map(Body::parent)
         .filter(component::containsMember)
         .findFirst()
         .orElse(revision.key().subject());
+  }
+
+  /** Returns the retained origins of the edits that the record {@code annotation} stores. */
+  static Stream<Revision> streamOrigins(ReplicaSnapshot snapshot, RecordKey annotation) {
+    return Stream.ofNullable(snapshot.findState(createKey(annotation)))
+        .flatMap(state -> Stream.concat(state.leaves().stream(), state.history().stream()));
   }
 
   /** Records that {@code revision} of the annotation {@code key} is an edit of {@code origin}. */

@@ -2,7 +2,10 @@ package hometree.scan.diff;
 
 import hometree.index.RecordTable;
 import hometree.index.ReplicaSnapshot;
+import hometree.model.Body;
+import hometree.model.Fields;
 import hometree.model.Id;
+import hometree.model.RecordKey;
 import hometree.model.RecordType;
 import hometree.model.Revision;
 import hometree.scan.baseline.Baseline;
@@ -81,6 +84,7 @@ final class MissingEntries {
         retainedRecords.add(table.getParentRecord(row));
       } else if (snapshot.isLive(row) && !context.batch().isPending(Records.getId(table, row))) {
         context.recheckHardLinks(Records.getId(table, row));
+        writeLastSeen(context, snapshot, row);
         context
             .batch()
             .deleteRecord(Records.getId(table, row), Records.createDeletion(snapshot, row));
@@ -88,6 +92,34 @@ final class MissingEntries {
       }
     }
     return !retainedRecords.isEmpty();
+  }
+
+  /** Dates the deletion of an annotated file, which a scanner may record long after it happened. */
+  private static void writeLastSeen(ScanContext context, ReplicaSnapshot snapshot, int row) {
+    RecordTable table = snapshot.getTable();
+    Id id = Records.getId(table, row);
+    long lastSeenMillis = context.report().getLastSeenMillis();
+    if (table.getType(row) != RecordType.FILE
+        || lastSeenMillis == 0
+        || lastSeenMillis > context.environment().getWallClockMillis()
+        || !Records.isComponentMember(snapshot, id)) {
+      return;
+    }
+    // The record of another host may have arrived after lastSeenMillis.
+    Baseline baseline = context.baselines().find(id);
+    if (baseline != null && baseline.isBoundTo(table.getRevisionId(row))) {
+      Body body =
+          new Body(
+              RecordType.PROPERTY,
+              false,
+              Id.NONE,
+              new byte[0],
+              0,
+              lastSeenMillis,
+              Body.NO_DATE,
+              Id.NONE);
+      context.batch().putResolved(new RecordKey(id, Fields.LAST_SEEN), body);
+    }
   }
 
   /** Settles up to one batch of the missing records of {@code findings}. */

@@ -37,6 +37,7 @@ public final class PassScheduler implements Pass.PendingChanges {
   private CompletableFuture<Boolean> requestedCompletion = new CompletableFuture<>();
   private boolean mayHaveForks = true;
   private long passCount;
+  private long fullPassStartMillis;
 
   public PassScheduler(
       ScanContext context,
@@ -116,6 +117,19 @@ public final class PassScheduler implements Pass.PendingChanges {
     return isBusy;
   }
 
+  /** Notes that the records are current if notifications report every change and none is due. */
+  public void updateLastSeen() {
+    if (isIdle()
+        && context.report().isFullyWatched()
+        && !context.guard().getMounts().hasIndirectStorage()) {
+      long nowMillis = context.environment().getWallClockMillis();
+      context.watcher().flushNotifications();
+      if (isIdle()) {
+        context.report().updateLastSeen(nowMillis);
+      }
+    }
+  }
+
   /** Abandons every pass and request, and what they have not committed. */
   public void abandonPasses() {
     passes.forEach(Pass::abandonFindings);
@@ -157,6 +171,7 @@ public final class PassScheduler implements Pass.PendingChanges {
     Directory root = Objects.requireNonNull(context.openDirectory(context.volume()));
     mayHaveForks |= context.guard().pollForeignScans();
     context.report().startFullScan();
+    fullPassStartMillis = context.environment().getWallClockMillis();
     rules.reloadFiles();
     Baseline rootBaseline = context.baselines().find(context.volume());
     if (rootBaseline == null || (mayHaveForks && context.isPortable())) {
@@ -206,6 +221,9 @@ public final class PassScheduler implements Pass.PendingChanges {
     }
     if (passes.size() == 1 && requestedKind == null && unmatchedMoves.isEmpty()) {
       AbsentDriveRepair.recordCompleteScan(context);
+      if (pass.isFull) {
+        context.report().updateLastSeen(fullPassStartMillis);
+      }
     }
   }
 

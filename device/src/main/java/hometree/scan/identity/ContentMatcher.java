@@ -3,15 +3,18 @@ package hometree.scan.identity;
 import static hometree.index.RecordTable.NONE;
 
 import hometree.index.RecordTable;
+import hometree.index.ReplicaSnapshot;
 import hometree.model.Body;
 import hometree.model.Fields;
 import hometree.model.Id;
 import hometree.model.RecordKey;
 import hometree.model.RecordType;
 import hometree.model.Revision;
+import hometree.model.Volume;
 import hometree.scan.disk.FileName;
 import hometree.scan.disk.VolumePath;
 import hometree.scan.identity.Matches.Evidence;
+import hometree.scan.volume.ScanPosition;
 import hometree.tree.identity.Component;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -71,7 +74,7 @@ final class ContentMatcher {
     for (Evidence evidence : EnumSet.range(Evidence.CONTENT_NAME_AND_DIRECTORY, Evidence.CONTENT)) {
       List<Source> sources =
           listMatchingSources(candidate, digest, evidence).stream()
-              .filter(source -> !MatchVetoes.yieldsToDetachedCopy(context, source, candidate))
+              .filter(source -> !matches.hasLikelierOrigin(source, candidate))
               .toList();
       for (Source source : sources) {
         if (strongest.isEmpty()
@@ -202,10 +205,31 @@ final class ContentMatcher {
     Revision digest = context.snapshot().findWinner(new RecordKey(source.id(), Fields.SHA256));
     long lastReadMillis =
         digest == null ? Long.MIN_VALUE : Math.min(digest.timestamp(), source.deletionMillis());
-    return context.snapshot().isLive(source.row())
-        ? lastReadMillis
-        : Math.max(
-            lastReadMillis, source.deletionMillis() - DirectoryMatcher.MAX_SCAN_DELAY_MILLIS);
+    return Math.max(lastReadMillis, Math.min(findLastSeenMillis(source), source.deletionMillis()));
+  }
+
+  /** Returns a time at which {@code source} still existed, or {@code Long.MIN_VALUE}. */
+  private long findLastSeenMillis(Source source) {
+    ReplicaSnapshot snapshot = context.snapshot();
+    if (snapshot.isLive(source.row())) {
+      Volume volume = snapshot.getHousehold().volumes().get(source.volume());
+      Revision lastScan =
+          volume == null
+              ? null
+              : snapshot.findWinner(ScanPosition.createKey(source.volume(), volume.host()));
+      return lastScan == null
+          ? Long.MIN_VALUE
+          : lastScan.timestamp() - DirectoryMatcher.MAX_SCAN_DELAY_MILLIS;
+    }
+    long scanDelayStartMillis = source.deletionMillis() - DirectoryMatcher.MAX_SCAN_DELAY_MILLIS;
+    Revision lastSeen = snapshot.findWinner(new RecordKey(source.id(), Fields.LAST_SEEN));
+    long skewMillis =
+        context.roles().hostedVolumes().contains(source.volume())
+            ? 0
+            : EntryHistory.MOVE_WINDOW_MILLIS;
+    return lastSeen == null
+        ? scanDelayStartMillis
+        : Math.max(scanDelayStartMillis, lastSeen.body().modifiedMillis() - skewMillis);
   }
 
   private static <K> void addSource(Map<K, List<Source>> sourcesByKey, K key, Source source) {

@@ -30,21 +30,19 @@ final class DirectoryMatcher {
   private final MatchContext context;
   private final ReplicaSnapshot snapshot;
   private final ChangeTracker tracker;
-  private final DeletionArrivals arrivals;
   private final ChildIndex children;
 
-  DirectoryMatcher(MatchContext context, ChangeTracker tracker, DeletionArrivals arrivals) {
+  DirectoryMatcher(MatchContext context, ChangeTracker tracker) {
     this.context = context;
     this.snapshot = context.snapshot();
     this.tracker = tracker;
-    this.arrivals = arrivals;
     this.children = new ChildIndex(snapshot);
   }
 
   void matchDirectory(Source source, Matches matches) {
     RecordState samples = snapshot.findState(new RecordKey(source.id(), Fields.SAMPLE));
     if (samples != null) {
-      long arrivalMillis = arrivals.recordArrival(context, source);
+      long arrivalMillis = context.arrivals().recordArrival(context, source);
       samples.leaves().forEach(sample -> matchSample(source, sample, arrivalMillis, matches));
     } else {
       matchName(source, matches);
@@ -234,7 +232,9 @@ final class DirectoryMatcher {
   /** Returns whether the child {@code name} of {@code directory} has a live previous parent. */
   private boolean isMovedFromLiveDirectory(Candidate directory, FileName name) {
     int row = children.findDescendant(directory.row(), List.of(name));
-    return EntryHistory.readFrom(snapshot.getTable(), row).listLiveRevisions().stream()
+    return EntryHistory.readFrom(snapshot.getTable(), row).revisions().stream()
+        // An entry that has come back from another volume may revive its ID.
+        .takeWhile(revision -> !revision.body().deleted())
         .map(revision -> revision.body().parent())
         .filter(parent -> !parent.equals(directory.getId()))
         .limit(1)

@@ -84,8 +84,7 @@ public final class IdentityMatcher {
     try {
       RoaringBitmap members =
           current.takeAffectedMembers(context, isFullRoundRequested.getAndSet(false));
-      new MatchRound(context, current, pathSources, arrivals, this::addEdit)
-          .examineComponents(members);
+      new MatchRound(context, current, pathSources, this::addEdit).examineComponents(members);
       commitEdits();
       MatchContext connected = createContext();
       if (current.appliesTo(connected)) {
@@ -182,7 +181,7 @@ public final class IdentityMatcher {
   private MatchContext createContext() {
     ReplicaSnapshot snapshot = replica.getSnapshot();
     VolumeRoles roles = VolumeRoles.readFrom(snapshot, replica.getDeviceId(), disks.getVolumes());
-    return new MatchContext(snapshot, roles, disks, wallClockMillis.getAsLong());
+    return new MatchContext(snapshot, roles, disks, arrivals, wallClockMillis.getAsLong());
   }
 
   private void addEdit(Consumer<Transaction> edit) {

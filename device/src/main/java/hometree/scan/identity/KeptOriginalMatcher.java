@@ -93,6 +93,7 @@ final class KeptOriginalMatcher {
         && !Component.of(snapshot, id).containsMember(successor.getId())
         && isAnnotatedBefore(id, rename)
         && !isSwapped(successor, history)
+        && !hasSwappedLink(successor, history)
         && isWrittenAtRename(successor, history, rename)) {
       Body body = history.listLiveRevisions().getFirst().body();
       Source original =
@@ -174,6 +175,16 @@ final class KeptOriginalMatcher {
     return successor.history().listLiveRevisions().stream()
         .map(Revision::body)
         .anyMatch(original::isAtCurrentPosition);
+  }
+
+  /** The ID of a swapped file may have passed to a new hard link of it. */
+  private boolean hasSwappedLink(Candidate successor, EntryHistory original) {
+    return context.disks().listEntries(context.disks().findIdentity(successor.getId())).stream()
+        .filter(link -> !link.equals(successor.getId()))
+        .map(link ->
+            context.findCandidate(snapshot.findRow(RecordKey.ofEntity(link)), RecordType.FILE))
+        .filter(Objects::nonNull)
+        .anyMatch(link -> isSwapped(link, original));
   }
 
   /** One scan may record a rename and a creation that were days apart, which the ctime reveals. */

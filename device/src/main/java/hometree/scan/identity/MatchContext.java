@@ -9,7 +9,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The inputs of one round of matching. */
 record MatchContext(
-    ReplicaSnapshot snapshot, VolumeRoles roles, AttachedDisks disks, long nowMillis) {
+    ReplicaSnapshot snapshot,
+    VolumeRoles roles,
+    AttachedDisks disks,
+    DeletionArrivals arrivals,
+    long nowMillis) {
   /** Returns the SHA-256 of one content version in hexadecimal, or null if none is recorded. */
   @Nullable String findDigest(Id file, Id contentVersion) {
     byte[] digest = Digests.findDigest(snapshot, file, contentVersion);

@@ -43,7 +43,6 @@ final class MatchRound {
       MatchContext context,
       ChangeTracker tracker,
       RoaringBitmap pathSources,
-      DeletionArrivals arrivals,
       Consumer<Consumer<Transaction>> edits) {
     this.pathSources = pathSources;
     this.context = context;
@@ -53,7 +52,7 @@ final class MatchRound {
     this.matches = new Matches(context, tracker);
     this.replacedContentMatcher = new ReplacedContentMatcher(context, tracker, matches);
     this.keptOriginalMatcher = new KeptOriginalMatcher(context, tracker);
-    this.directoryMatcher = new DirectoryMatcher(context, tracker, arrivals);
+    this.directoryMatcher = new DirectoryMatcher(context, tracker);
   }
 
   void examineComponents(RoaringBitmap members) {
@@ -76,6 +75,7 @@ final class MatchRound {
               .forEach(this::examineSource);
         }
         matches.drainEdges(edits);
+        new ProvisionalEdges(context, edits).reviewEdges(component);
         // Also without annotations: a device that has not seen their removal writes no sample.
         component.streamMemberRows().sorted().forEach(this::updateSample);
       }
@@ -112,6 +112,11 @@ final class MatchRound {
       return;
     }
     tracker.addSource(snapshot, source);
+    Component component = Component.ofRecord(snapshot, record);
+    if (component.hasRejectedEdge() || component.hasRemoval()) {
+      // The vetoes need the time of the arrival when a candidate appears.
+      context.arrivals().recordArrival(context, source);
+    }
     matchInode(source);
     if (source.type() == RecordType.DIRECTORY) {
       directoryMatcher.matchDirectory(source, matches);
@@ -142,7 +147,9 @@ final class MatchRound {
       }
     }
     ContentMatcher matcher = new ContentMatcher(context, size, sources, matches);
-    for (int record : tracker.findCandidateRecords(snapshot, size)) {
+    RoaringBitmap records = tracker.findCandidateRecords(snapshot, size);
+    RenameMatcher.matchSources(context, sources, records, matches);
+    for (int record : records) {
       Candidate candidate = context.findCandidate(snapshot.findRow(record), RecordType.FILE);
       if (candidate != null) {
         matcher.matchCandidate(candidate);

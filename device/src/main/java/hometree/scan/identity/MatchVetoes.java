@@ -2,14 +2,18 @@ package hometree.scan.identity;
 
 import static hometree.index.RecordTable.NONE;
 
+import hometree.index.ReplicaSnapshot;
 import hometree.model.Body;
 import hometree.model.Fields;
 import hometree.model.Id;
+import hometree.model.RecordKey;
 import hometree.model.RecordType;
 import hometree.model.Revision;
+import hometree.scan.disk.FileStatus;
 import hometree.scan.identity.Matches.Evidence;
 import hometree.tree.identity.Anchor;
 import hometree.tree.identity.Component;
+import java.util.Objects;
 
 /** Rules out the matches between entries that a person's edits have told apart. */
 final class MatchVetoes {
@@ -31,10 +35,30 @@ final class MatchVetoes {
         && removesValueOf(context, component, candidate)) {
       return true;
     }
-    return evidence != Evidence.INODE
-        && evidence != Evidence.PATH
-        && (isHiddenBeside(context, component, source, candidate)
-            || yieldsToDetachedCopy(context, source, candidate));
+    return isByLikeness(evidence) && isHiddenBeside(context, component, source, candidate);
+  }
+
+  /** Returns whether a copy of the source has {@code evidence} too. */
+  static boolean isByLikeness(Evidence evidence) {
+    return evidence != Evidence.INODE && evidence != Evidence.PATH;
+  }
+
+  /**
+   * Returns whether a copy that was detached from {@code source} left when {@code candidate} came.
+   */
+  static boolean isMoveOfDetachedCopy(MatchContext context, Source source, Candidate candidate) {
+    ReplicaSnapshot snapshot = context.snapshot();
+    return Component.of(snapshot, source.id()).listRejectedEdges().stream()
+        .filter(rejection -> isOutlivedByDetachedCopy(context, source, candidate, rejection))
+        .map(rejection -> snapshot.findWinner(RecordKey.ofEntity(rejection.body().parent())))
+        .filter(Objects::nonNull)
+        .anyMatch(copy ->
+            copy.body().deleted()
+                && candidate
+                    .history()
+                    .hasAppearedBetween(
+                        copy.timestamp() - EntryHistory.MOVE_WINDOW_MILLIS,
+                        copy.timestamp() + EntryHistory.MOVE_WINDOW_MILLIS));
   }
 
   /**
@@ -49,7 +73,11 @@ final class MatchVetoes {
   /** Returns whether a removal in {@code component} would win against a value of the candidate. */
   private static boolean removesValueOf(
       MatchContext context, Component component, Candidate candidate) {
-    Component other = Component.of(context.snapshot(), candidate.getId());
+    return removesValueOf(context, component, Component.of(context.snapshot(), candidate.getId()));
+  }
+
+  /** Returns whether a removal in {@code component} would win against a value in {@code other}. */
+  static boolean removesValueOf(MatchContext context, Component component, Component other) {
     return component.readAnnotations().values().stream()
         .filter(annotation -> annotation.winner().body().deleted())
         .anyMatch(removal -> {
@@ -96,8 +124,22 @@ final class MatchVetoes {
         && (deletionMillis == null || deletionMillis > source.deletionMillis())
         && (source.deletionMillis() <= rejection.timestamp()
             // While the copy exists, only source is known to have left its path.
-            || (deletionMillis != null
-                && candidate.history().getCreationMillis()
-                    > source.deletionMillis() + EntryHistory.MOVE_WINDOW_MILLIS));
+            || (deletionMillis != null && isWrittenAfterDeletion(context, source, candidate)));
+  }
+
+  /** A move writes its target before it deletes its source, however late the target is scanned. */
+  static boolean isWrittenAfterDeletion(MatchContext context, Source source, Candidate candidate) {
+    long latestDeletionMillis =
+        Math.min(
+            context.arrivals().recordArrival(context, source),
+            source.deletionMillis() + EntryHistory.MOVE_WINDOW_MILLIS);
+    long creationMillis = candidate.history().getCreationMillis();
+    if (creationMillis <= latestDeletionMillis) {
+      return false;
+    }
+    FileStatus status = context.disks().readStatus(candidate.getId());
+    return status != null && status.hasChangeTime()
+        ? status.changedMillis() > latestDeletionMillis
+        : creationMillis > source.deletionMillis() + EntryHistory.MOVE_WINDOW_MILLIS;
   }
 }

@@ -33,6 +33,7 @@ final class Matches {
     CONTENT,
     /** The files of a directory, under another name and long after its deletion. */
     LATER_CONTENT,
+    SIZE_AND_MTIME,
     PATH,
     NAME
   }
@@ -47,10 +48,21 @@ final class Matches {
   private final MatchContext context;
   private final Map<Id, List<Match>> matchesBySource = new TreeMap<>();
   private final MembersBySize membersBySize;
+  private final DuplicateMembers duplicates;
 
   Matches(MatchContext context, ChangeTracker tracker) {
     this.context = context;
     this.membersBySize = new MembersBySize(context.snapshot(), tracker);
+    this.duplicates = new DuplicateMembers(context, tracker);
+  }
+
+  /**
+   * Returns whether {@code candidate} likelier stems from an entry that differs from {@code
+   * source}.
+   */
+  boolean hasLikelierOrigin(Source source, Candidate candidate) {
+    return MatchVetoes.yieldsToDetachedCopy(context, source, candidate)
+        || duplicates.hasLikelierOrigin(source, candidate);
   }
 
   void addMatch(Source source, Candidate candidate, Evidence evidence) {
@@ -76,7 +88,10 @@ final class Matches {
             && isAdmissible(component, match)
             && Edges.canConnect(snapshot, source, candidate)
             && connectedPairs.add(List.of(component.listMembers().getFirst(), candidate))) {
-          edits.accept(transaction -> Edges.connectEntries(transaction, source, candidate));
+          edits.accept(
+              ProvisionalEdges.isRefutable(context, component, match.source(), match.evidence())
+                  ? transaction -> Edges.connectProvisionally(transaction, source, candidate)
+                  : transaction -> Edges.connectEntries(transaction, source, candidate));
         }
       }
     });
@@ -99,6 +114,8 @@ final class Matches {
                     row -> context.roles().findDeletionMillis(context.snapshot(), row) != null))
         && !MatchVetoes.isVetoed(
             context, component, match.source(), match.candidate(), match.evidence())
+        && !(MatchVetoes.isByLikeness(match.evidence())
+            && hasLikelierOrigin(match.source(), match.candidate()))
         && (component.isAnnotated() || !mayRemoveValueOfDuplicate(component, match.source()));
   }
 

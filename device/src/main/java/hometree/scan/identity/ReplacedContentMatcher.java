@@ -59,19 +59,62 @@ final class ReplacedContentMatcher {
       if (history.isAppearance(index - 1)
           && !replaced.deleted()
           && !BackupNames.isBackupOf(replaced.data(), save.body().data())) {
-        Source source = describeContent(row, save, revisions.subList(index, revisions.size()));
+        Source source =
+            describeContent(
+                row,
+                save.timestamp(),
+                replaced,
+                new EntryHistory(revisions.subList(index, revisions.size())));
         if (source != null && !isSaveProvenByInode(source)) {
-          matchContent(source, save.body());
+          matchContent(source, save.body().modifiedMillis(), Long.MAX_VALUE);
+        }
+      }
+    }
+    if (!history.isCreationRetained()) {
+      matchUnretainedContent(row, revisions.getLast());
+    }
+  }
+
+  /**
+   * Matches each content before {@code oldest} that the anchor's history retains. Several saves can
+   * pass before the first round of matching, or before the target of a move is hashed.
+   */
+  private void matchUnretainedContent(int row, Revision oldest) {
+    RecordState anchors = snapshot.findState(new RecordKey(oldest.key().subject(), Fields.ANCHOR));
+    if (anchors == null || oldest.body().isCompactTombstone()) {
+      return;
+    }
+    List<Revision> revisions =
+        Stream.concat(Stream.of(anchors.winner()), anchors.history().stream()).toList();
+    for (int index = 0; index < revisions.size(); index++) {
+      Revision anchor = revisions.get(index);
+      // The owner writes an anchor in the first round after a save.
+      Revision save =
+          index == 0 || revisions.get(index - 1).timestamp() > oldest.timestamp()
+              ? oldest
+              : revisions.get(index - 1);
+      Body replaced = anchor.body();
+      if (anchor.timestamp() < oldest.timestamp()
+          && (replaced.size() != save.body().size()
+              || replaced.modifiedMillis() != save.body().modifiedMillis())) {
+        Source source =
+            describeContent(row, save.timestamp(), replaced, new EntryHistory(List.of(oldest)));
+        if (source != null
+            && !BackupNames.isBackupName(new Anchor(replaced).getName())
+            && !isSaveProvenByInode(source)) {
+          matchContent(source, save.body().modifiedMillis(), save.timestamp() + MOVE_WINDOW_MILLIS);
         }
       }
     }
   }
 
-  /** Returns the content before {@code save}, or null if it is unhashed or on another device. */
-  private @Nullable Source describeContent(int row, Revision save, List<Revision> earlier) {
-    Id id = save.key().subject();
-    Body body = earlier.getFirst().body();
-    Revision digest = findPropertyBefore(save, Fields.SHA256);
+  /**
+   * Returns the content before {@code savedMillis}, or null if it is unhashed or on another device.
+   */
+  private @Nullable Source describeContent(
+      int row, long savedMillis, Body body, EntryHistory earlier) {
+    Id id = snapshot.getTable().getRecordId(snapshot.getTable().getRecord(row));
+    Revision digest = findPropertyBefore(new RecordKey(id, Fields.SHA256), savedMillis);
     Anchor anchor = digest == null ? null : Anchor.findLatest(snapshot, id);
     VolumePath path = anchor == null ? null : Source.parsePath(anchor.getPath());
     if (digest == null
@@ -83,7 +126,7 @@ final class ReplacedContentMatcher {
       return null;
     }
     // A save before the first annotation has no recorded inode, and counts as one in place.
-    Revision inode = findPropertyBefore(save, Fields.INODE);
+    Revision inode = findPropertyBefore(new RecordKey(id, Fields.INODE), savedMillis);
     return new Source(
         id,
         row,
@@ -95,18 +138,17 @@ final class ReplacedContentMatcher {
         inode == null ? context.disks().findIdentity(id) : InodeRecords.decodeIdentity(inode),
         HexFormat.of().formatHex(digest.body().data()),
         true,
-        new EntryHistory(earlier),
-        Math.min(save.timestamp(), context.nowMillis()));
+        earlier,
+        Math.min(savedMillis, context.nowMillis()));
   }
 
   /** Searches the losing leaves too, which hold what the scans before a restore had recorded. */
-  private @Nullable Revision findPropertyBefore(Revision save, String field) {
-    RecordState state = snapshot.findState(new RecordKey(save.key().subject(), field));
+  private @Nullable Revision findPropertyBefore(RecordKey key, long savedMillis) {
+    RecordState state = snapshot.findState(key);
     return state == null
         ? null
         : Stream.concat(state.leaves().stream(), state.history().stream())
-            .filter(
-                revision -> !revision.body().deleted() && revision.timestamp() < save.timestamp())
+            .filter(revision -> !revision.body().deleted() && revision.timestamp() < savedMillis)
             .max(Comparator.naturalOrder())
             .orElse(null);
   }
@@ -121,13 +163,16 @@ final class ReplacedContentMatcher {
         .anyMatch(other -> Arrays.equals(other, name) || BackupNames.isBackupOf(other, name));
   }
 
-  private void matchContent(Source source, Body saved) {
+  /**
+   * {@code writtenMillis} is the mtime of the save; no match appears after {@code latestMillis}.
+   */
+  private void matchContent(Source source, long writtenMillis, long latestMillis) {
     tracker.addSourceSize(snapshot, source);
     // A crawl records its saves last. A file that was recorded before the new content was written
     // has coexisted with the previous content, and is a copy.
     long savedMillis = source.deletionMillis();
     long startMillis =
-        Math.clamp(saved.modifiedMillis(), savedMillis - MOVE_WINDOW_MILLIS, savedMillis)
+        Math.clamp(writtenMillis, savedMillis - MOVE_WINDOW_MILLIS, savedMillis)
             - SAVE_WINDOW_MILLIS;
     RoaringBitmap rows = new RoaringBitmap();
     getFilesByVolume(source.size())
@@ -151,7 +196,8 @@ final class ReplacedContentMatcher {
               .contains(candidate.getId())
           && candidate
               .history()
-              .hasAppearedBetween(startMillis, computeEndMillis(source, candidate))) {
+              .hasAppearedBetween(
+                  startMillis, Math.min(latestMillis, computeEndMillis(source, candidate)))) {
         compareDigests(source, candidate);
       }
     }

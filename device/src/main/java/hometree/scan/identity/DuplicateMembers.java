@@ -1,0 +1,82 @@
+package hometree.scan.identity;
+
+import hometree.index.ReplicaSnapshot;
+import hometree.model.Id;
+import hometree.scan.disk.FileName;
+import hometree.tree.identity.Anchor;
+import hometree.tree.identity.Component;
+import hometree.tree.identity.DirectorySample;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Finds, in one snapshot, the members that have the digest or a sampled file of an entry. */
+final class DuplicateMembers {
+  /** The digest of a file, or the names, size and mtime of a file in a directory's sample. */
+  private record Content(
+      @Nullable String digest, List<FileName> names, long size, long modifiedMillis) {}
+
+  private final MatchContext context;
+  private final ReplicaSnapshot snapshot;
+  private final ChangeTracker tracker;
+
+  /** Null until the first lookup, which few rounds make. */
+  private @Nullable Map<Content, List<Integer>> recordsByContent;
+
+  DuplicateMembers(MatchContext context, ChangeTracker tracker) {
+    this.context = context;
+    this.snapshot = context.snapshot();
+    this.tracker = tracker;
+  }
+
+  /**
+   * Returns whether {@code candidate} likelier stems from a duplicate that outlived {@code source},
+   * and that has a value which a removal on {@code source} would override.
+   */
+  boolean hasLikelierOrigin(Source source, Candidate candidate) {
+    Component component = Component.of(snapshot, source.id());
+    return component.hasRemoval()
+        && MatchVetoes.isWrittenAfterDeletion(context, source, candidate)
+        && streamContents(source.id())
+            .flatMap(content -> getRecordsByContent().getOrDefault(content, List.of()).stream())
+            .filter(record -> hasOutlived(record, source))
+            .map(record -> Component.ofRecord(snapshot, record))
+            .anyMatch(duplicate -> MatchVetoes.removesValueOf(context, component, duplicate));
+  }
+
+  private boolean hasOutlived(int record, Source source) {
+    Long deletionMillis = context.roles().findDeletionMillis(snapshot, snapshot.findRow(record));
+    return deletionMillis == null || deletionMillis > source.deletionMillis();
+  }
+
+  private Map<Content, List<Integer>> getRecordsByContent() {
+    if (recordsByContent == null) {
+      Map<Content, List<Integer>> records = new HashMap<>();
+      tracker
+          .streamMemberRecords()
+          .forEach(record ->
+              streamContents(snapshot.getTable().getRecordId(record))
+                  .forEach(content ->
+                      records.computeIfAbsent(content, _ -> new ArrayList<>(1)).add(record)));
+      recordsByContent = records;
+    }
+    return recordsByContent;
+  }
+
+  private Stream<Content> streamContents(Id entry) {
+    Anchor anchor = Anchor.findStored(snapshot, entry);
+    String digest = anchor == null ? null : context.findDigest(entry, anchor.getContentVersion());
+    return digest != null
+        ? Stream.of(new Content(digest, List.of(), 0, 0))
+        : DirectorySample.readStored(snapshot, entry).files().stream()
+            .map(file ->
+                new Content(
+                    null,
+                    file.names().stream().map(FileName::new).toList(),
+                    file.size(),
+                    file.modifiedMillis()));
+  }
+}

@@ -1,0 +1,98 @@
+package hometree.scan.identity;
+
+import hometree.index.ReplicaSnapshot;
+import hometree.model.Body;
+import hometree.model.Fields;
+import hometree.model.Id;
+import hometree.model.RecordKey;
+import hometree.model.Revision;
+import hometree.replica.Transaction;
+import hometree.scan.disk.FileStatus;
+import hometree.tree.identity.Component;
+import hometree.tree.identity.Edges;
+import java.util.function.Consumer;
+
+/**
+ * Withdraws the edges that later evidence refutes: the source is back with its volume, or the
+ * target is the moved copy that a person had detached from the source. An edge stays if an edit
+ * relies on it, so no record of an annotation changes.
+ */
+record ProvisionalEdges(MatchContext context, Consumer<Consumer<Transaction>> edits) {
+  /** Returns whether a match of {@code source}, a member of {@code component}, can be refuted. */
+  static boolean isRefutable(
+      MatchContext context, Component component, Source source, Matches.Evidence evidence) {
+    return MatchVetoes.isByLikeness(evidence)
+        && (context.roles().retirementMillis().containsKey(source.volume())
+            || component.hasRejectedEdge());
+  }
+
+  void reviewEdges(Component component) {
+    ReplicaSnapshot snapshot = context.snapshot();
+    withdrawRefutedEdges(component);
+    for (Revision rejection : component.listRejectedEdges()) {
+      withdrawRefutedEdges(Component.of(snapshot, rejection.body().parent()));
+    }
+    for (Revision withdrawal : component.listWithdrawnEdges()) {
+      Id member = withdrawal.key().subject();
+      Id other = withdrawal.body().parent();
+      // The edit was concurrent with the withdrawal.
+      if (component.storesEditOf(Component.of(snapshot, other))
+          && (isHosted(member) || isHosted(other))
+          && Edges.canConnect(snapshot, member, other)) {
+        edits.accept(transaction -> Edges.connectEntries(transaction, member, other));
+      }
+    }
+  }
+
+  private void withdrawRefutedEdges(Component component) {
+    for (Revision half : component.listProvisionalEdges()) {
+      Id source = half.body().parent();
+      Id target = half.key().subject();
+      if ((isBackWithVolume(source) || isMovedCopy(source, target))
+          && !component.hasEditAcrossEdge(source, target)) {
+        edits.accept(transaction -> {
+          if (!Component.of(transaction.getSnapshot(), source).hasEditAcrossEdge(source, target)) {
+            Edges.withdrawEdge(transaction, source, target);
+          }
+        });
+      }
+    }
+  }
+
+  /** Reads the disk, because the entry may have left it while its volume was removed. */
+  private boolean isBackWithVolume(Id source) {
+    ReplicaSnapshot snapshot = context.snapshot();
+    int row = snapshot.findRow(RecordKey.ofEntity(source));
+    Candidate entry =
+        context.roles().isCandidate(snapshot, row) ? Candidate.readFrom(snapshot, row) : null;
+    if (entry == null
+        || snapshot.findWinner(new RecordKey(entry.volume(), Fields.RETIRED)) == null
+        || entry.history().revisions().stream().anyMatch(revision -> revision.body().deleted())) {
+      return false;
+    }
+    Body body = entry.getWinner().body();
+    FileStatus status = context.disks().readStatus(source);
+    return status != null
+        && body.type() == status.type()
+        && (status.isDirectory()
+            || (body.size() == status.size() && body.modifiedMillis() == status.modifiedMillis()));
+  }
+
+  private boolean isMovedCopy(Id sourceId, Id target) {
+    ReplicaSnapshot snapshot = context.snapshot();
+    Source source = Source.findSource(context, snapshot.getTable().findRecord(sourceId));
+    Candidate candidate =
+        source == null
+            ? null
+            : context.findCandidate(snapshot.findRow(RecordKey.ofEntity(target)), source.type());
+    return source != null
+        && candidate != null
+        && MatchVetoes.isMoveOfDetachedCopy(context, source, candidate);
+  }
+
+  private boolean isHosted(Id entry) {
+    ReplicaSnapshot snapshot = context.snapshot();
+    Id volume = VolumeRoles.findVolume(snapshot, snapshot.getTable().findRecord(entry));
+    return context.roles().hostedVolumes().contains(volume);
+  }
+}

@@ -1,0 +1,123 @@
+package hometree.scan;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import hometree.model.Body;
+import hometree.model.Fields;
+import hometree.model.Id;
+import hometree.tree.identity.AnnotationWriter;
+import hometree.tree.identity.Component;
+import java.time.Duration;
+import java.util.Objects;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The annotations of a removed volume pass to its files' copies, until it is restored. */
+class RestoredVolumeTest extends IdentityTestBase {
+  @BeforeEach
+  void attachVolumes() throws Exception {
+    runScript("mkdir -p a/trip b; echo beach > a/trip/photo; cp -a a/trip b");
+    addVolumes(laptop, "a", "b");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"trip/photo", "trip"})
+  void restoringARemovedVolumeSeparatesItsFilesFromTheirCopies(String path) {
+    addTag(laptop, "a/" + path, "original");
+    addTag(laptop, "b/" + path, "backup");
+    for (int removalCount = 0; removalCount < 2; removalCount++) {
+      removeBackupVolume();
+      assertThat(listTaggedPaths(laptop, "backup")).containsExactly("a/" + path);
+      addTag(laptop, "a/" + path, "meanwhile");
+      restoreBackupVolume();
+
+      assertThat(listTaggedPaths(laptop, "backup")).containsExactly("b/" + path);
+      assertThat(listTaggedPaths(laptop, "original")).containsExactly("a/" + path);
+      assertThat(listTaggedPaths(laptop, "meanwhile")).containsExactly("a/" + path);
+    }
+  }
+
+  @Test
+  void copyKeepsANoteThatWasEditedOnIt() {
+    putNote(laptop, getId(laptop, "b/trip/photo"), "first");
+    removeBackupVolume();
+    putNote(laptop, getId(laptop, "a/trip/photo"), "second");
+    restoreBackupVolume();
+
+    assertThat(readNote("a/trip/photo")).isEqualTo("second");
+    assertThat(readNote("b/trip/photo")).isEqualTo("second");
+  }
+
+  @Test
+  void copyGetsANoteThatWasEditedOnItBeforeTheRestorationArrived() {
+    putNote(laptop, getId(laptop, "b/trip/photo"), "first");
+    removeBackupVolume();
+    TestDevice nas = createSyncedDevice("nas");
+    restoreBackupVolume();
+    putNote(nas, getId(laptop, "a/trip/photo"), "second");
+    laptop.receiveFrom(nas);
+    scanAndHash(laptop);
+
+    assertThat(readNote("a/trip/photo")).isEqualTo("second");
+  }
+
+  @Test
+  void bothFilesKeepTheResolutionOfTheirConflict() {
+    Id backup = getId(laptop, "b/trip/photo");
+    putNote(laptop, backup, "first");
+    putNote(laptop, getId(laptop, "a/trip/photo"), "second");
+    removeBackupVolume();
+    laptop.replica.write(transaction -> {
+      AnnotationWriter writer = new AnnotationWriter(transaction, getId(laptop, "a/trip/photo"));
+      writer.supersedeLeaves(
+          Fields.NOTE,
+          Body.ofText("resolved"),
+          writer.readLeaves(Fields.NOTE).stream().map(leaf -> leaf.id()).toList());
+      return backup;
+    });
+    restoreBackupVolume();
+
+    assertThat(readNote("a/trip/photo")).isEqualTo("resolved");
+    assertThat(readNote("b/trip/photo")).isEqualTo("resolved");
+  }
+
+  @Test
+  void fileThatLeftTheRemovedVolumeKeepsItsTag() throws Exception {
+    runAndScan("echo hotel room > b/second");
+    addTag(laptop, "b/second", "kept");
+    removeBackupVolume();
+    runAndScan("cp b/second a/renamed; rm b/second");
+    setRecordAge(Duration.ofHours(-1));
+    restoreBackupVolume();
+
+    assertThat(listTaggedPaths(laptop, "kept")).containsExactly("a/renamed");
+  }
+
+  private void removeBackupVolume() {
+    scanAndHash(laptop);
+    laptop.volumes.removeVolume("b");
+    scanAndHash(laptop);
+  }
+
+  private void restoreBackupVolume() {
+    laptop.volumes.restoreVolume("b");
+    scanAndHash(laptop);
+  }
+
+  private static void putNote(TestDevice device, Id entry, String text) {
+    device.replica.write(transaction -> {
+      new AnnotationWriter(transaction, entry).putValue(Fields.NOTE, Body.ofText(text));
+      return entry;
+    });
+  }
+
+  private String readNote(String path) {
+    Component component = Component.of(laptop.replica.getSnapshot(), getId(laptop, path));
+    return Objects.requireNonNull(component.readAnnotations().get(Fields.NOTE), path)
+        .winner()
+        .body()
+        .decodeText();
+  }
+}

@@ -1,0 +1,178 @@
+package hometree.scan;
+
+import static java.util.Objects.requireNonNull;
+import hometree.scan.disk.VolumePath;
+import hometree.testing.Waiting;
+import hometree.model.RecordKey;
+import hometree.model.Fields;
+import hometree.model.Id;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Moves and copies of which the retained revisions of the entries tell too little. */
+class SparseEvidenceTest extends IdentityTestBase {
+  @BeforeEach
+  void createFiles() throws Exception {
+    runScript(
+        "mkdir a; echo beach > a/photo; echo dunes and sea > a/other; touch -d '2019-07-01 12:00:00.25' a/*");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"cp a/photo a/moved", "cp a/photo a/moved; echo x > new; mv new a/photo"})
+  void tagFollowsContentWhoseNameIsSavedOftenBeforeTheTargetIsHashed(String script)
+      throws Exception {
+    addVolumes(laptop, "a");
+    addTag(laptop, "a/photo", "kept");
+    scanAndHash(laptop);
+    runScript(script);
+    savePhotoRepeatedly();
+
+    assertThat(listTaggedPaths(laptop, "kept")).contains("a/moved");
+  }
+
+  @Test
+  void copyFromLongBeforeFrequentSavesGetsNothing() throws Exception {
+    setRecordAge(Duration.ofHours(1));
+    addVolumes(laptop, "a");
+    addTag(laptop, "a/photo", "kept");
+    runAndScan("true", "cp a/photo a/copy");
+    setRecordAge(Duration.ZERO);
+    savePhotoRepeatedly();
+
+    assertThat(listTaggedPaths(laptop, "kept")).containsExactly("a/photo");
+  }
+
+  @Test
+  void backupThatIsAddedLongAfterFrequentSavesGetsNothing() throws Exception {
+    addVolumes(laptop, "a");
+    addTag(laptop, "a/photo", "kept");
+    runAndScan("mkdir b; cp -p a/photo b");
+    savePhotoRepeatedly();
+    setRecordAge(Duration.ofHours(-1));
+    addVolumes(laptop, "b");
+    scanAndHash(laptop);
+
+    assertThat(listTaggedPaths(laptop, "kept")).containsExactly("a/photo");
+  }
+
+  @Test
+  void tagThatTheOwnerNeverSawFollowsRenameDuringReinstallation() throws Exception {
+    TestDevice reinstalled = reinstallOwner("mv a/photo a/renamed");
+
+    assertThat(listTaggedPaths(reinstalled, "kept")).containsExactly("a/renamed");
+  }
+
+  @Test
+  void tagThatTheOwnerNeverSawSkipsFilesThatWereCreatedTogether() throws Exception {
+    runScript("echo hotel > a/twin; touch -r a/photo a/twin");
+    TestDevice reinstalled = reinstallOwner("rm a/photo; mv a/twin a/renamed");
+
+    assertThat(listTaggedPaths(reinstalled, "kept")).isEmpty();
+  }
+
+  @Test
+  void notificationsDateADeletionWithoutARescan() throws Exception {
+    laptop.faults.reportsWatched = true;
+    addVolumes(laptop, "a");
+    addTag(laptop, "a/photo", "kept");
+    scanAndHash(laptop);
+    Id photo = getId(laptop, "a/photo");
+    long rescanMillis = System.currentTimeMillis();
+    for (int probeCount = 0; probeCount < 2; probeCount++) {
+      laptop.faults.queuedNotifications.add(_ -> {});
+      Waiting.waitUntil("a probe flushes", laptop.faults.queuedNotifications::isEmpty);
+    }
+    runScript("rm a/photo");
+    requireNonNull(laptop.faults.listener).onEntryChanged(VolumePath.parse("photo"));
+    Waiting.waitUntil("the deletion is recorded", () -> laptop.findEntry("photo") == null);
+
+    assertThat(laptop.replica.getSnapshot().findWinner(new RecordKey(photo, Fields.LAST_SEEN)))
+        .matches(lastSeen -> lastSeen.body().modifiedMillis() >= rescanMillis);
+  }
+
+  @Test
+  void copyThatIsRewrittenOnTheLastDayOfTheOriginalGetsNothing() throws Exception {
+    copyTaggedPhoto(Duration.ofHours(2));
+    runAndScan("echo rewritten > b/photo", "rm a/photo");
+
+    assertThat(listTaggedPaths(laptop, "kept")).isEmpty();
+  }
+
+  @Test
+  void copyThatWasRewrittenDaysBeforeTheLastScanOfARemovedVolumeGetsNothing() throws Exception {
+    copyTaggedPhoto(Duration.ofDays(9));
+    setRecordAge(Duration.ofDays(5));
+    runAndScan("echo rewritten > b/photo");
+    setRecordAge(Duration.ZERO);
+    runAndScan("echo later > a/new");
+    laptop.volumes.removeVolume("a");
+    scanAndHash(laptop);
+
+    assertThat(listTaggedPaths(laptop, "kept")).isEmpty();
+  }
+
+  @Test
+  void tagFollowsMoveAndEditWhoseSourceIsScannedLate() throws Exception {
+    setRecordAge(Duration.ofHours(2));
+    addVolumes(laptop, "a");
+    addTag(laptop, "a/photo", "kept");
+    scanAndHash(laptop);
+    setRecordAge(Duration.ZERO);
+    TestDevice nas = createSyncedDevice("nas");
+    runScript("mkdir b; cp -p a/photo b; rm a/photo");
+    addVolumes(nas, "b");
+    runScript("echo rewritten > b/photo");
+    scanAndHash(nas);
+    setRecordAge(Duration.ofHours(-3));
+    scanAndHash(laptop);
+    nas.receiveFrom(laptop);
+    scanAndHash(nas);
+
+    assertThat(listTaggedPaths(nas, "kept")).containsExactly("b/photo");
+  }
+
+  @Test
+  void renamedDirectoryMatchesAlthoughItsFileRevivesAnIdFromAnotherDirectory() throws Exception {
+    addVolumes(laptop, "a");
+    addTag(laptop, "a/photo", "photo");
+    runAndScan("mkdir -p b/trip; mv a/photo outside; cp -p outside b/trip/photo");
+    addVolumes(laptop, "b");
+    addTag(laptop, "b/trip", "kept");
+    runAndScan("true", "mkdir a/renamed; mv outside a/renamed/photo", "rm -r b/trip");
+
+    assertThat(listTaggedPaths(laptop, "kept")).containsExactly("a/renamed");
+  }
+
+  private void savePhotoRepeatedly() throws Exception {
+    for (int save = 0; save < 6; save++) {
+      runScript("echo unrelated %d > new; mv new a/photo".formatted(save));
+      laptop.rescan();
+    }
+    scanAndHash(laptop);
+  }
+
+  private void copyTaggedPhoto(Duration age) throws Exception {
+    setRecordAge(age);
+    addVolumes(laptop, "a", "b");
+    addTag(laptop, "a/photo", "kept");
+    runAndScan("cp -p a/photo b");
+    setRecordAge(Duration.ZERO);
+  }
+
+  /** Tags the photo while its owner is gone, and adds the volume again after {@code script}. */
+  private TestDevice reinstallOwner(String script) throws Exception {
+    addVolumes(laptop, "a");
+    TestDevice reinstalled = createSyncedDevice("reinstalled");
+    laptop.close();
+    addTag(reinstalled, "a/photo", "kept");
+    runScript(script);
+    addVolumes(reinstalled, "a");
+    scanAndHash(reinstalled);
+    return reinstalled;
+  }
+}
