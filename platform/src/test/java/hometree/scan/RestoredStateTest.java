@@ -1,5 +1,8 @@
 package hometree.scan;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import hometree.testing.KnownIssues;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hometree.scan.VolumeStatus.State;
@@ -38,6 +41,75 @@ class RestoredStateTest extends IdentityTestBase {
     assertThat(listTaggedPaths(laptop, "beach")).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void pathReusedAfterLostDeletionLosesTheTagAtTheFirstSync(boolean isReuseInLostScan) throws Exception {
+    runAndScan("rm a/trip/photo");
+    setRecordAge(Duration.ofDays(1));
+    runScript(isReuseInLostScan ? "echo earlier > a/trip/photo" : "true");
+    scanAndRestore();
+    runScript("echo unrelated > a/trip/photo");
+    scanWithoutPeer();
+
+    syncAndRepair();
+    runAndScan("mv a/trip/photo a/renamed");
+
+    assertThat(laptop.readText("renamed")).isEqualTo("unrelated\n");
+    assertThat(listPaths(laptop)).containsOnlyKeys("a/trip", "a/renamed");
+    assertThat(listTaggedPaths(laptop, "beach")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"mv trash a/trip/photo; echo edited >> a/trip/photo", "cp trash a/trip/photo"})
+  void fileThatReturnsAfterALostDeletionKeepsItsTag(String script) throws Exception {
+    runScript("mv a/trip/photo trash");
+    scanAndRestore();
+    runScript(script);
+    scanWithoutPeer();
+
+    syncAndRepair();
+
+    assertThat(listTaggedPaths(laptop, "beach")).containsExactly("a/trip/photo");
+  }
+
+  @Test
+  void tagOfTheLaterFileAtAReusedPathStaysThere() throws Exception {
+    runScript("rm a/trip/photo");
+    scanAndRestore();
+    runScript("echo unrelated > a/trip/photo");
+    scanWithoutPeer();
+    addTag(laptop, "a/trip/photo", "later");
+
+    syncAndRepair();
+
+    assertThat(listTaggedPaths(laptop, "later")).containsExactly("a/trip/photo");
+  }
+
+  /** The state directory and the disk are those of a device that has lost only saves. */
+  @Test
+  void reusedPathIsToldFromASaveBeforeTheFirstSync() throws Exception {
+    runScript("rm a/trip/photo");
+    scanAndRestore();
+    runScript("echo unrelated > a/trip/photo");
+    scanWithoutPeer();
+
+    KnownIssues.expectFailure(
+        "a/trip/photo", () -> assertThat(listTaggedPaths(laptop, "beach")).isEmpty());
+  }
+
+  @Test
+  void saveAfterLostScansKeepsItsTag() throws Exception {
+    runScript("echo saved > new; mv new a/trip/photo");
+    scanAndRestore();
+    runScript("echo unrelated > new; mv new a/trip/photo");
+    scanWithoutPeer();
+    assertThat(listTaggedPaths(laptop, "beach")).containsExactly("a/trip/photo");
+
+    syncAndRepair();
+
+    assertThat(listTaggedPaths(laptop, "beach")).containsExactly("a/trip/photo");
+  }
+
   @Test
   void lostScanIsRepairedAlthoughItsPositionWasSupersededAtOnce() throws Exception {
     runScript("echo dunes > a/trip/second");
@@ -61,6 +133,17 @@ class RestoredStateTest extends IdentityTestBase {
     scanAndRestore();
 
     assertThat(laptop.rescan().state()).isEqualTo(State.IDLE);
+  }
+
+  private void scanWithoutPeer() {
+    laptop.volumes.acceptVolume("a");
+    scanAndHash(laptop);
+  }
+
+  private void syncAndRepair() {
+    laptop.receiveFrom(nas);
+    laptop.volumes.acceptVolume("a");
+    scanAndHash(laptop);
   }
 
   private void scanAndRestore() {

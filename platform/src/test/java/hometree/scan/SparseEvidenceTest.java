@@ -1,13 +1,13 @@
 package hometree.scan;
 
 import static java.util.Objects.requireNonNull;
-import hometree.scan.disk.VolumePath;
-import hometree.testing.Waiting;
-import hometree.model.RecordKey;
-import hometree.model.Fields;
-import hometree.model.Id;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hometree.model.Fields;
+import hometree.model.Id;
+import hometree.model.RecordKey;
+import hometree.scan.disk.VolumePath;
+import hometree.testing.Waiting;
 import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;

@@ -31,6 +31,10 @@ final class ForkRepair {
       return entries;
     }
     context.batch().commit();
+    for (KnownEntries.Duplicate duplicate : entries.getDuplicates()) {
+      ReusedPathRepair.repairRecord(context, duplicate.kept());
+      ReusedPathRepair.repairRecord(context, duplicate.dropped());
+    }
     mergeDuplicates(context, new KnownEntries(context.getSnapshot(), directory).getDuplicates());
     return new KnownEntries(context.getSnapshot(), directory);
   }
@@ -97,7 +101,8 @@ final class ForkRepair {
         row = snapshot.nextConflictedRow(row + 1)) {
       if (table.getType(row).isDiskEntry()
           && table.readLeaves(row).stream()
-              .anyMatch(leaf -> context.findPath(leaf.body().parent()) != null)) {
+              .anyMatch(leaf -> context.findPath(leaf.body().parent()) != null)
+          && !ReusedPathRepair.repairRecord(context, Records.getId(table, row))) {
         Revision winner = table.readWinner(row);
         putCopy(context, winner, winner.body().parent());
       }

@@ -1,5 +1,8 @@
 package hometree.scan.identity;
 
+import java.util.Comparator;
+import hometree.model.RecordKey;
+import hometree.index.ReplicaSnapshot;
 import hometree.index.RecordTable;
 import hometree.model.Body;
 import hometree.model.Id;
@@ -48,6 +51,17 @@ public record EntryHistory(List<Revision> revisions) {
       }
     }
     return null;
+  }
+
+  /** Searches the losing leaves too, which hold what the scans before a restore had recorded. */
+  public static @Nullable Revision findPropertyBefore(ReplicaSnapshot snapshot, RecordKey key, long endMillis) {
+    RecordState state = snapshot.findState(key);
+    return state == null
+        ? null
+        : Stream.concat(state.leaves().stream(), state.history().stream())
+            .filter(revision -> !revision.body().deleted() && revision.timestamp() < endMillis)
+            .max(Comparator.naturalOrder())
+            .orElse(null);
   }
 
   /** Returns the time of the first revision, or {@code Long.MIN_VALUE} if it is not retained. */

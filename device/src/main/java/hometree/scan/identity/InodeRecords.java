@@ -41,7 +41,7 @@ public final class InodeRecords {
         Body.of(RecordType.PROPERTY, Id.NONE, new ByteWriter().writeLong(identity).toByteArray()));
   }
 
-  static long decodeIdentity(@Nullable Revision winner) {
+  public static long decodeIdentity(@Nullable Revision winner) {
     return winner == null || winner.body().data().length != Long.BYTES
         ? AttachedDisks.UNKNOWN_IDENTITY
         : new ByteReader(winner.body().data()).readLong();

@@ -11,23 +11,32 @@ import java.util.function.Consumer;
  * Stores that another entry held a path between a source and a candidate. That entry's history
  * shows it only until it is deleted.
  */
-record PathRefusals(KeyValueStore store, Consumer<Consumer<Transaction>> edits) {
+public record PathRefusals(KeyValueStore store, Consumer<Consumer<Transaction>> edits) {
+  /** Stores that the path was vacant long before {@code deletion} was recorded. */
+  public static void refuseAllCandidates(Transaction transaction, Id deletion) {
+    transaction.putLocal(new Mutation(createKey(deletion, Id.NONE), new byte[] {1}));
+  }
+
   boolean hasRefusal(Source source, Candidate candidate) {
-    return store.get(createKey(source, candidate)) != null;
+    return store.get(createKey(source, candidate.getId())) != null
+        || store.get(createKey(source, Id.NONE)) != null;
   }
 
   void addRefusal(Source source, Candidate candidate) {
-    Mutation mutation = new Mutation(createKey(source, candidate), new byte[] {1});
+    Mutation mutation = new Mutation(createKey(source, candidate.getId()), new byte[] {1});
     edits.accept(transaction -> transaction.putLocal(mutation));
   }
 
-  private static byte[] createKey(Source source, Candidate candidate) {
-    Id deletion = source.history().revisions().getFirst().id();
+  private static byte[] createKey(Source source, Id candidate) {
+    return createKey(source.history().revisions().getFirst().id(), candidate);
+  }
+
+  private static byte[] createKey(Id deletion, Id candidate) {
     return KeySpace.SCAN
         .startKey()
         .writeByte('x')
         .writeId(deletion)
-        .writeId(candidate.getId())
+        .writeId(candidate)
         .toByteArray();
   }
 }

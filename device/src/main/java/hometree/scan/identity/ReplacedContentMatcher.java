@@ -58,6 +58,7 @@ final class ReplacedContentMatcher {
       Body replaced = revisions.get(index).body();
       if (history.isAppearance(index - 1)
           && !replaced.deleted()
+          && !isCorrection(revisions, index - 1)
           && !BackupNames.isBackupOf(replaced.data(), save.body().data())) {
         Source source =
             describeContent(
@@ -73,6 +74,14 @@ final class ReplacedContentMatcher {
     if (!history.isCreationRetained()) {
       matchUnretainedContent(row, revisions.getLast());
     }
+  }
+
+  /** A scanner that took another file for a save restores the earlier version, and deletes it. */
+  private static boolean isCorrection(List<Revision> revisions, int index) {
+    Revision revision = revisions.get(index);
+    return index > 0
+        && revisions.get(index - 1).body().deleted()
+        && !revision.contentVersion().equals(revision.id());
   }
 
   /**
@@ -114,7 +123,7 @@ final class ReplacedContentMatcher {
   private @Nullable Source describeContent(
       int row, long savedMillis, Body body, EntryHistory earlier) {
     Id id = snapshot.getTable().getRecordId(snapshot.getTable().getRecord(row));
-    Revision digest = findPropertyBefore(new RecordKey(id, Fields.SHA256), savedMillis);
+    Revision digest = EntryHistory.findPropertyBefore(snapshot, new RecordKey(id, Fields.SHA256), savedMillis);
     Anchor anchor = digest == null ? null : Anchor.findLatest(snapshot, id);
     VolumePath path = anchor == null ? null : Source.parsePath(anchor.getPath());
     if (digest == null
@@ -126,7 +135,7 @@ final class ReplacedContentMatcher {
       return null;
     }
     // A save before the first annotation has no recorded inode, and counts as one in place.
-    Revision inode = findPropertyBefore(new RecordKey(id, Fields.INODE), savedMillis);
+    Revision inode = EntryHistory.findPropertyBefore(snapshot, new RecordKey(id, Fields.INODE), savedMillis);
     return new Source(
         id,
         row,
@@ -140,17 +149,6 @@ final class ReplacedContentMatcher {
         true,
         earlier,
         Math.min(savedMillis, context.nowMillis()));
-  }
-
-  /** Searches the losing leaves too, which hold what the scans before a restore had recorded. */
-  private @Nullable Revision findPropertyBefore(RecordKey key, long savedMillis) {
-    RecordState state = snapshot.findState(key);
-    return state == null
-        ? null
-        : Stream.concat(state.leaves().stream(), state.history().stream())
-            .filter(revision -> !revision.body().deleted() && revision.timestamp() < savedMillis)
-            .max(Comparator.naturalOrder())
-            .orElse(null);
   }
 
   /** Returns whether the previous inode was overwritten in place, or is an editor's backup. */
