@@ -9,6 +9,6 @@
 **Fix.** A revision with other content counts only if it was still current after the source was last hashed, and a day before its deletion was recorded.
 
 **Cost.** A file is listed as missing if it moves to another device and is edited there over a day before its old owner records the deletion.
-A copy that is rewritten after the original's hashing, on the original's last day, still looks like a move and an edit.
+A [later fix](bug-copy-rewritten-on-last-day-gets-annotations.md) covers a rewrite after that hashing.
 
 **Test.** `ContraryEvidenceTest.copyThatWasRewrittenBesideTheOriginalGetsNothing`.

@@ -8,6 +8,6 @@
 
 **Fix.** A hidden directory does not match one that existed when it was hidden, or a day before its deletion: a person had left that one visible.
 
-**Cost.** A directory that is copied, then hidden, then deleted is listed as missing. Other annotations still pass to the copy, and stay shared after `volume restore`.
+**Cost.** A directory that is copied, then hidden, then deleted is listed as missing. Other annotations still pass to the copy [until `volume restore`](bug-restored-volume-shares-annotations-with-copies.md).
 
 **Test.** `ContraryEvidenceTest.hiddenFlagPassesOnlyToALaterCopy`.

@@ -10,6 +10,8 @@
 
 **Cost.** Its history then stays behind. A round with such a match reads the anchor of every member once.
 
-**Open.** A duplicate that has another value, and so is listed as missing, still joins the target, and the link remains as a conflict. The same veto was not extended to it: it would keep the values of a duplicate that really moved from following it.
+**A duplicate that is listed as missing** has another value, and joined the target too. The same veto would keep its values from following its own move.
+A move writes its target before it deletes the source, so `DuplicateMembers` vetoes only a target that was written later, by its ctime, while a member with the digest or a sampled file has the removed value.
+If such a duplicate is restored from a backup under another path, it stays missing. If it is deleted after the other file's copy was written, the disk is that of its own move, and it matches.
 
-**Tests.** `ContraryEvidenceTest.removalOnDeletedDuplicateLeavesTheValueOfAMovedEntry`, and `removalOnMissingDuplicateLeavesTheValueOfAMovedFile`, which is expected to fail.
+**Tests.** `ContraryEvidenceTest`: `removalOnDeletedDuplicateLeavesTheValueOfAMovedEntry`, `removalOnMissingDuplicateLeavesTheValueOfAMovedFile`, the same for a directory, and `duplicateWithARemovalFollowsItsOwnMoveThatIsScannedLate`.

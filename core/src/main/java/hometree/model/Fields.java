@@ -73,6 +73,12 @@ public final class Fields {
   public static final String DELETED_EDITS = "deleted_edits";
 
   /**
+   * On a folder that was a placeholder until its deletion {@link Body#contentVersion}: the {@link
+   * #DELETED_EDITS} to which undoing that deletion returns.
+   */
+  public static final String PLACEHOLDER_EDITS = "placeholder_edits";
+
+  /**
    * On a virtual folder: written after each new link, rule or grouping. A deletion that has not
    * seen it does not take effect. The value is empty.
    */

@@ -1,5 +1,7 @@
 package hometree.tree;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hometree.codec.BodyCodec;
@@ -107,6 +109,19 @@ class FolderDeletionTest extends TreeFixture {
     assertThat(listNames("/Trip/Day 1")).containsExactly("late.jpg", "linked.jpg");
     editor.deleteFolder("/Trip");
     assertThat(listNames("/")).containsExactly("Devices");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"/Trip", "/Trip/Day 1"})
+  void undoingTheDeletionOfAPlaceholderRestoresNoOlderContent(String path) {
+    create(BodyCodec.encodeFolder(day, new Folder("New", "", List.of())));
+
+    editor.restoreFolder(editor.deleteFolder(path));
+
+    assertThat(listNames("/Trip")).containsExactly("Day 1");
+    assertThat(listNames("/Trip/Day 1")).containsExactly("New");
+    editor.restoreFolder(album);
+    assertThat(listNames("/Trip")).containsExactly("Day 1", "linked.jpg", "ticket.pdf");
   }
 
   @Test

@@ -1,15 +1,15 @@
 package hometree.scan;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import hometree.testing.KnownIssues;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hometree.scan.VolumeStatus.State;
 import hometree.store.KeyValueStore;
+import hometree.testing.KnownIssues;
 import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A device whose state directory lacks scans that a peer and the volume's marker have. */
 class RestoredStateTest extends IdentityTestBase {
@@ -43,7 +43,8 @@ class RestoredStateTest extends IdentityTestBase {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void pathReusedAfterLostDeletionLosesTheTagAtTheFirstSync(boolean isReuseInLostScan) throws Exception {
+  void pathReusedAfterLostDeletionLosesTheTagAtTheFirstSync(boolean isReuseInLostScan)
+      throws Exception {
     runAndScan("rm a/trip/photo");
     setRecordAge(Duration.ofDays(1));
     runScript(isReuseInLostScan ? "echo earlier > a/trip/photo" : "true");
@@ -60,7 +61,8 @@ class RestoredStateTest extends IdentityTestBase {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"mv trash a/trip/photo; echo edited >> a/trip/photo", "cp trash a/trip/photo"})
+  @ValueSource(
+      strings = {"mv trash a/trip/photo; echo edited >> a/trip/photo", "cp trash a/trip/photo"})
   void fileThatReturnsAfterALostDeletionKeepsItsTag(String script) throws Exception {
     runScript("mv a/trip/photo trash");
     scanAndRestore();

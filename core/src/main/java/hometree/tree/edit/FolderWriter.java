@@ -1,5 +1,6 @@
 package hometree.tree.edit;
 
+import java.util.stream.Stream;
 import hometree.codec.BodyCodec;
 import hometree.index.RecordTable;
 import hometree.model.Body;
@@ -131,7 +132,10 @@ final class FolderWriter {
     VersionVector edits = computeDeletionVector(folder);
     for (FolderRecord record : folder.records) {
       writeDeletedEdits(record.id(), edits);
-      transaction.put(RecordKey.ofEntity(record.id()), readBody(record.id()).asDeleted());
+      Id deletion = transaction.put(RecordKey.ofEntity(record.id()), readBody(record.id()).asDeleted());
+      if (record.deleted()) {
+        writePlaceholderEdits(record.id(), deletion);
+      }
     }
     return folder.getDefinition().id();
   }
@@ -189,10 +193,31 @@ final class FolderWriter {
     }
     for (Id root : roots) {
       Body body = readBody(root);
-      writeLocation(root, body.parent(), FolderRecord.decodeInitialDefinition(body).name(), false);
+      VersionVector placeholderEdits = findPlaceholderEdits(root);
+      writeLocation(root, body.parent(), FolderRecord.decodeInitialDefinition(body).name(), placeholderEdits != null);
       // A concurrent deletion must not inherit what the undone one had seen.
-      writeDeletedEdits(root, VersionVector.EMPTY);
+      writeDeletedEdits(root, Objects.requireNonNullElse(placeholderEdits, VersionVector.EMPTY));
     }
+  }
+
+  /** Lets {@code deletion} be undone without undoing the one that made {@code id} a placeholder. */
+  private void writePlaceholderEdits(Id id, Id deletion) {
+    byte[] edits = BodyCodec.encodeVector(state.openStoredFolders().computeDeletedEdits(id)).data();
+    transaction.putResolved(
+        new RecordKey(id, Fields.PLACEHOLDER_EDITS),
+        new Body(RecordType.PROPERTY, false, Id.NONE, edits, 0, 0, Body.NO_DATE, deletion));
+  }
+
+  /** Returns null unless the folder {@code id} was a placeholder until its last deletion. */
+  private @Nullable VersionVector findPlaceholderEdits(Id id) {
+    Id deletion = Objects.requireNonNull(state.snapshot.findWinner(RecordKey.ofEntity(id))).id();
+    return Stream.ofNullable(state.snapshot.findState(new RecordKey(id, Fields.PLACEHOLDER_EDITS)))
+        .flatMap(property -> property.leaves().stream())
+        .map(Revision::body)
+        .filter(body -> body.contentVersion().equals(deletion))
+        .map(BodyCodec::decodeVector)
+        .findFirst()
+        .orElse(null);
   }
 
   void addLinks(String path, List<Id> entries) {

@@ -1,8 +1,5 @@
 package hometree.scan.diff;
 
-import hometree.tree.column.Digests;
-import java.util.Arrays;
-import java.util.Objects;
 import hometree.index.ReplicaSnapshot;
 import hometree.model.Body;
 import hometree.model.Fields;
@@ -16,14 +13,15 @@ import hometree.scan.disk.VolumePath;
 import hometree.scan.identity.EntryHistory;
 import hometree.scan.identity.InodeRecords;
 import hometree.scan.identity.PathRefusals;
+import hometree.tree.column.Digests;
 import hometree.tree.identity.Component;
-import java.util.Comparator;
-import java.util.stream.Stream;
+import java.util.Arrays;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Deletes an annotated file whose deletion this device lacked when it took a much later file at that
- * path for a save. The later file gets a new ID.
+ * Deletes an annotated file whose deletion this device lacked when it took a much later file at
+ * that path for a save. The later file gets a new ID.
  */
 final class ReusedPathRepair {
   private ReusedPathRepair() {}
@@ -46,21 +44,32 @@ final class ReusedPathRepair {
         || isAnnotatedSince(snapshot, deletion)) {
       return false;
     }
-    context.batch().putBaseline(id, new Baseline(InodeRecords.decodeIdentity(inode), 0, 0, Baseline.UNVERIFIED));
+    context
+        .batch()
+        .putBaseline(
+            id, new Baseline(InodeRecords.decodeIdentity(inode), 0, 0, Baseline.UNVERIFIED));
     context.batch().commit();
     Body deleted = deletion.body();
     Body restored =
         new Body(
-            deleted.type(), false, deleted.parent(), deleted.data(), deleted.size(),
-            deleted.modifiedMillis(), deleted.takenSeconds(), deletion.contentVersion());
-    context.replica().write(transaction -> {
-      transaction.putResolved(inode.key(), inode.body());
-      // The last revision before the deletion must describe the deleted file.
-      transaction.putResolved(deletion.key(), restored);
-      Id repeatedDeletion = transaction.put(deletion.key(), restored.asDeleted());
-      PathRefusals.refuseAllCandidates(transaction, repeatedDeletion);
-      return repeatedDeletion;
-    });
+            deleted.type(),
+            false,
+            deleted.parent(),
+            deleted.data(),
+            deleted.size(),
+            deleted.modifiedMillis(),
+            deleted.takenSeconds(),
+            deletion.contentVersion());
+    context
+        .replica()
+        .write(transaction -> {
+          transaction.putResolved(inode.key(), inode.body());
+          // The last revision before the deletion must describe the deleted file.
+          transaction.putResolved(deletion.key(), restored);
+          Id repeatedDeletion = transaction.put(deletion.key(), restored.asDeleted());
+          PathRefusals.refuseAllCandidates(transaction, repeatedDeletion);
+          return repeatedDeletion;
+        });
     context.dirtyPaths().onEntryChanged(path);
     return true;
   }
@@ -73,13 +82,16 @@ final class ReusedPathRepair {
         : state.leaves().stream()
             .filter(leaf -> leaf.body().deleted() && !leaf.body().isCompactTombstone())
             .filter(leaf -> leaf.body().modifiedMillis() != winner.modifiedMillis())
-            .filter(leaf -> leaf.timestamp() < winner.modifiedMillis() - EntryHistory.MOVE_WINDOW_MILLIS)
+            .filter(leaf ->
+                leaf.timestamp() < winner.modifiedMillis() - EntryHistory.MOVE_WINDOW_MILLIS)
             .findFirst()
             .orElse(null);
   }
 
-  private static @Nullable Revision findPropertyBefore(ReplicaSnapshot snapshot, Revision deletion, String field) {
-    return EntryHistory.findPropertyBefore(snapshot, new RecordKey(deletion.key().subject(), field), deletion.timestamp());
+  private static @Nullable Revision findPropertyBefore(
+      ReplicaSnapshot snapshot, Revision deletion, String field) {
+    return EntryHistory.findPropertyBefore(
+        snapshot, new RecordKey(deletion.key().subject(), field), deletion.timestamp());
   }
 
   /** A branch switch brings a file back with another inode and mtime. */

@@ -1,16 +1,16 @@
 package hometree.scan.identity;
 
-import java.util.Comparator;
-import hometree.model.RecordKey;
-import hometree.index.ReplicaSnapshot;
 import hometree.index.RecordTable;
+import hometree.index.ReplicaSnapshot;
 import hometree.model.Body;
 import hometree.model.Id;
+import hometree.model.RecordKey;
 import hometree.model.RecordState;
 import hometree.model.Revision;
 import hometree.scan.disk.FileName;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -54,7 +54,8 @@ public record EntryHistory(List<Revision> revisions) {
   }
 
   /** Searches the losing leaves too, which hold what the scans before a restore had recorded. */
-  public static @Nullable Revision findPropertyBefore(ReplicaSnapshot snapshot, RecordKey key, long endMillis) {
+  public static @Nullable Revision findPropertyBefore(
+      ReplicaSnapshot snapshot, RecordKey key, long endMillis) {
     RecordState state = snapshot.findState(key);
     return state == null
         ? null

@@ -138,7 +138,7 @@ final class MatchVetoes {
       return false;
     }
     FileStatus status = context.disks().readStatus(candidate.getId());
-    return status != null && status.hasChangeTime()
+    return (status != null && status.hasChangeTime())
         ? status.changedMillis() > latestDeletionMillis
         : creationMillis > source.deletionMillis() + EntryHistory.MOVE_WINDOW_MILLIS;
   }

@@ -14,7 +14,6 @@ import hometree.model.Revision;
 import hometree.scan.disk.VolumePath;
 import hometree.tree.identity.Anchor;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
@@ -123,7 +122,8 @@ final class ReplacedContentMatcher {
   private @Nullable Source describeContent(
       int row, long savedMillis, Body body, EntryHistory earlier) {
     Id id = snapshot.getTable().getRecordId(snapshot.getTable().getRecord(row));
-    Revision digest = EntryHistory.findPropertyBefore(snapshot, new RecordKey(id, Fields.SHA256), savedMillis);
+    Revision digest =
+        EntryHistory.findPropertyBefore(snapshot, new RecordKey(id, Fields.SHA256), savedMillis);
     Anchor anchor = digest == null ? null : Anchor.findLatest(snapshot, id);
     VolumePath path = anchor == null ? null : Source.parsePath(anchor.getPath());
     if (digest == null
@@ -135,7 +135,8 @@ final class ReplacedContentMatcher {
       return null;
     }
     // A save before the first annotation has no recorded inode, and counts as one in place.
-    Revision inode = EntryHistory.findPropertyBefore(snapshot, new RecordKey(id, Fields.INODE), savedMillis);
+    Revision inode =
+        EntryHistory.findPropertyBefore(snapshot, new RecordKey(id, Fields.INODE), savedMillis);
     return new Source(
         id,
         row,
