@@ -1,7 +1,5 @@
 package hometree.tree;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hometree.codec.BodyCodec;
@@ -17,6 +15,8 @@ import java.util.Objects;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FolderDeletionTest extends TreeFixture {
   private final Id linked = createFile(volume, "linked.jpg");

@@ -1,6 +1,5 @@
 package hometree.tree.edit;
 
-import java.util.stream.Stream;
 import hometree.codec.BodyCodec;
 import hometree.index.RecordTable;
 import hometree.model.Body;
@@ -34,6 +33,7 @@ import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Writes changes of virtual folders and their links into one transaction. */
@@ -132,7 +132,8 @@ final class FolderWriter {
     VersionVector edits = computeDeletionVector(folder);
     for (FolderRecord record : folder.records) {
       writeDeletedEdits(record.id(), edits);
-      Id deletion = transaction.put(RecordKey.ofEntity(record.id()), readBody(record.id()).asDeleted());
+      Id deletion =
+          transaction.put(RecordKey.ofEntity(record.id()), readBody(record.id()).asDeleted());
       if (record.deleted()) {
         writePlaceholderEdits(record.id(), deletion);
       }
@@ -194,7 +195,11 @@ final class FolderWriter {
     for (Id root : roots) {
       Body body = readBody(root);
       VersionVector placeholderEdits = findPlaceholderEdits(root);
-      writeLocation(root, body.parent(), FolderRecord.decodeInitialDefinition(body).name(), placeholderEdits != null);
+      writeLocation(
+          root,
+          body.parent(),
+          FolderRecord.decodeInitialDefinition(body).name(),
+          placeholderEdits != null);
       // A concurrent deletion must not inherit what the undone one had seen.
       writeDeletedEdits(root, Objects.requireNonNullElse(placeholderEdits, VersionVector.EMPTY));
     }
