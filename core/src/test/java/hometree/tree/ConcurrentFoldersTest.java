@@ -191,6 +191,23 @@ class ConcurrentFoldersTest {
   }
 
   @Test
+  void concurrentDetachmentsToOppositeSidesKeepATagThatBothSidesHeld() {
+    for (Id file : List.of(first, late)) {
+      desktop.editor.applyEdits(
+          List.of(new Edit(file, Map.of(), List.of("holiday"), List.of(), Map.of())));
+    }
+    deleteFile(first);
+    desktop.editor.attachMissing(first, late);
+    syncDevices();
+
+    desktop.editor.detachEntry(late, Map.of(), Side.ENTRY);
+    laptop.editor.detachEntry(late, Map.of(), Side.OTHERS);
+    syncDevices();
+
+    assertThat(desktop.tree.getView().statById(late.toString()).tags()).containsExactly("holiday");
+  }
+
+  @Test
   void oneResolutionRenamesAllMergedRecords() throws InterruptedException {
     desktop.editor.moveFolder("/Album", "/Italy");
     Thread.sleep(5); // Gives the laptop's name the greater timestamp.

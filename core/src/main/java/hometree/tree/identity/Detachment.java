@@ -89,6 +89,8 @@ public final class Detachment {
     SortedMap<Revision, Side> sides = assignSides(choices, defaultSide);
     List<Revision> droppedLeaves = new ArrayList<>();
     for (RecordState annotation : annotations.values()) {
+      Map<List<Id>, List<Body>> keptByPart = new LinkedHashMap<>();
+      List<Revision> dropped = new ArrayList<>();
       for (List<Id> part : parts) {
         List<Body> keptBodies = listKeptBodies(annotation, sides, part);
         if (keptBodies.isEmpty() && defaultSide == null) {
@@ -98,8 +100,12 @@ public final class Detachment {
                   .map(Revision::body)
                   .toList();
         }
-        droppedLeaves.addAll(copyValues(transaction, annotation, keptBodies, part));
+        keptByPart.put(part, keptBodies);
+        dropped.addAll(listDroppedLeaves(annotation, keptBodies, part));
       }
+      keptByPart.forEach(
+          (part, keptBodies) -> copyValues(transaction, annotation, keptBodies, part, dropped));
+      droppedLeaves.addAll(dropped);
     }
     new AnnotationWriter(transaction, entry).writeAnchor();
     if (successor != null) {
@@ -201,16 +207,26 @@ public final class Detachment {
   }
 
   /**
-   * Writes to {@code part} those of {@code keptBodies} that it does not hold, and returns the
-   * leaves of the field that it holds but does not keep.
+   * Writes to {@code part} those of {@code keptBodies} that it does not hold. It also writes those
+   * that another part drops: a concurrent detachment may drop the leaf that this part holds.
    */
-  private static List<Revision> copyValues(
-      Transaction transaction, RecordState annotation, List<Body> keptBodies, List<Id> part) {
+  private static void copyValues(
+      Transaction transaction,
+      RecordState annotation,
+      List<Body> keptBodies,
+      List<Id> part,
+      List<Revision> droppedLeaves) {
     String field = annotation.key().field();
-    List<Revision> heldLeaves =
-        annotation.leaves().stream().filter(leaf -> part.contains(leaf.key().subject())).toList();
     List<Body> heldBodies =
-        heldLeaves.stream().map(Revision::body).filter(keptBodies::contains).distinct().toList();
+        annotation.leaves().stream()
+            .filter(leaf -> part.contains(leaf.key().subject()))
+            .map(Revision::body)
+            .filter(keptBodies::contains)
+            .filter(body ->
+                body.deleted()
+                    || droppedLeaves.stream().noneMatch(leaf -> leaf.body().equals(body)))
+            .distinct()
+            .toList();
     if (!heldBodies.reversed().equals(keptBodies)) {
       AnnotationWriter writer =
           new AnnotationWriter(
@@ -221,7 +237,13 @@ public final class Detachment {
           .filter(body -> !heldBodies.contains(body) || body.equals(keptBodies.getLast()))
           .forEach(body -> writer.supersedeLeaves(field, body, List.of()));
     }
-    return heldLeaves.stream()
+  }
+
+  /** Returns the leaves that {@code part} holds but does not keep. */
+  private static List<Revision> listDroppedLeaves(
+      RecordState annotation, List<Body> keptBodies, List<Id> part) {
+    return annotation.leaves().stream()
+        .filter(leaf -> part.contains(leaf.key().subject()))
         .filter(leaf ->
             !keptBodies.contains(leaf.body()) && !(keptBodies.isEmpty() && leaf.body().deleted()))
         .toList();
