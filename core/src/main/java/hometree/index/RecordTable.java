@@ -146,6 +146,20 @@ public final class RecordTable {
   }
 
   /**
+   * Returns a {@link DamagedIndexException} if a page is damaged, and otherwise {@code failure}. A
+   * damaged offset or row number can cause any exception before a hash is compared.
+   */
+  public RuntimeException diagnoseFailure(RuntimeException failure) {
+    try {
+      verifyPages(() -> {});
+      return failure;
+    } catch (DamagedIndexException e) {
+      e.addSuppressed(failure);
+      return e;
+    }
+  }
+
+  /**
    * Reads every page of every column, and compares it with the checksum of what was appended.
    *
    * @param checkCancelled runs between pages, and may throw to abandon the work

@@ -48,7 +48,6 @@ public final class BackgroundJobs {
     }
   }
 
-  /** A damaged offset or row number can cause any exception before a hash is compared. */
   private static Runnable runAndDiagnose(RecordTable table, Supplier<Runnable> job) {
     try {
       return job.get();
@@ -57,10 +56,7 @@ public final class BackgroundJobs {
           e instanceof CancellationException
               || (e instanceof HometreeException failure
                   && failure.getCode() == ErrorCode.STORAGE_FAILURE);
-      if (!isExpected) {
-        table.verifyPages(() -> {});
-      }
-      throw e;
+      throw isExpected ? e : table.diagnoseFailure(e);
     }
   }
 }

@@ -141,6 +141,19 @@ class IndexDamageTest {
   }
 
   @Test
+  void anUnexpectedExceptionIsReportedAsDamageOnlyIfAPageIsDamaged() {
+    RuntimeException failure = new IndexOutOfBoundsException();
+    writeNote();
+    RecordTable table = device.replica.getSnapshot().getTable();
+    assertThat(table.diagnoseFailure(failure)).isSameAs(failure);
+
+    device.allocator.damageText("holiday");
+
+    assertThat(table.diagnoseFailure(failure)).isInstanceOf(DamagedIndexException.class);
+    assertRepairedAfter(200);
+  }
+
+  @Test
   void oneReadFindsDamageThatAnIdleDeviceDoesNotLookFor() {
     Tree tree = new Tree(device.replica);
     writeAndDamageNote();

@@ -187,7 +187,8 @@ public final class ApiServer implements AutoCloseable {
             guard,
             node.getSessionGate(),
             metrics,
-            node.getStateDirectory().getPath());
+            node.getStateDirectory().getPath(),
+            node.getReplica());
     target.start(dispatcher, dispatcher::handleError);
   }
 

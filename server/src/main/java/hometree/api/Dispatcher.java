@@ -11,6 +11,7 @@ import hometree.http.RouteTable;
 import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
 import hometree.node.SessionGate;
+import hometree.replica.Replica;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Set;
@@ -44,13 +45,16 @@ final class Dispatcher extends Handler.Abstract {
   private final SessionGate sessions;
   private final RequestMetrics metrics;
   private final Path spoolDirectory;
+  private final Replica replica;
 
   Dispatcher(
       RouteTable routes,
       RequestGuard guard,
       SessionGate sessions,
       RequestMetrics metrics,
-      Path spoolDirectory) {
+      Path spoolDirectory,
+      Replica replica) {
+    this.replica = replica;
     this.spoolDirectory = spoolDirectory;
     this.routes = routes;
     this.guard = guard;
@@ -149,7 +153,7 @@ final class Dispatcher extends Handler.Abstract {
         completion::failed);
   }
 
-  private static HometreeException toClientFailure(RuntimeException failure, String routePath) {
+  private HometreeException toClientFailure(RuntimeException failure, String routePath) {
     if (failure instanceof HometreeException expected) {
       return expected;
     }
@@ -158,6 +162,9 @@ final class Dispatcher extends Handler.Abstract {
           ErrorCode.INVALID_REQUEST, "the request is malformed: " + malformed.getReason());
     }
     LOG.error("a request to {} failed", routePath, failure);
-    return Responses.createInternalError();
+    return replica.getSnapshot().getTable().diagnoseFailure(failure)
+            instanceof HometreeException damage
+        ? damage
+        : Responses.createInternalError();
   }
 }
