@@ -117,6 +117,13 @@ IDENTITY_FAULTS = {
         "scan/read/VerifiedFiles.java", "status.isUnchangedIn(file.readStatus())", "true", SIMULATE_FILES),
     "trust-damaged-pages": Fault(
         "index/Page.java", "computeChecksum(appendedLength) == (int) appendedChecksum.getValue()", "true"),
+    "compact-without-verifying": create_test_fault(
+        "replica/Replica.java", "compaction.verifySource(checkCancelled);", "", "IndexDamageTest"),
+    "read-without-scrubbing": Fault(
+        "tree/Tree.java", "replica.recordRead(); return index.getView();", "return index.getView();", SIMULATE_FILES),
+    "exit-on-damaged-index": Fault(
+        "replica/Compactor.java", "isDamaged()) { rebuildIndex();", "isDamaged()) { throw new IllegalStateException();",
+        SIMULATE_FILES),
 }
 
 REFUSAL_FAULTS = {
@@ -194,6 +201,8 @@ DISK_FAULTS = {
     "stay-read-only-after-full-disk": create_test_fault(
         "platform/rocksdb/RocksKeyValueStore.java", "(database == null || hasSpaceToOpen())", "false",
         "RocksFullDiskTest"),
+    "skip-fsync": create_test_fault(
+        "platform/rocksdb/RocksKeyValueStore.java", "setSync(true)", "setSync(false)", "RocksKeyValueStoreTest"),
     "keep-byte-order-mark": create_test_fault(
         "scan/ignore/IgnoreFile.java", r'text.replace("\uFEFF", "")', "text", "IgnoreRulesTest"),
 }

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -48,14 +49,15 @@ final class AnnotationActions {
     }
     List<LogicalEntry> candidates = context.model().listEntries(listed::containsKey);
     if (!state.missingEntries().isEmpty() && random.nextInt(6) == 0) {
-      context.selectItem(state.missingEntries(), missing -> settleMissing(device, missing, listed));
+      context.selectItem(
+          state.missingEntries(), missing -> settleMissing(device, state, missing, listed));
     } else if (!candidates.isEmpty()) {
       LogicalEntry target = candidates.get(random.nextInt(1 + random.nextInt(candidates.size())));
       ListedEntry entry = Objects.requireNonNull(listed.get(target));
       if (detachesEntries && random.nextInt(6) == 0) {
-        detachEntry(device, target, entry);
+        detachEntry(device, state, target, entry);
       } else {
-        context.selectItem(fields, field -> editField(device, target, entry, field));
+        context.selectItem(fields, field -> editField(device, state, target, entry, field));
         if (!listed
             .keySet()
             .containsAll(
@@ -70,15 +72,18 @@ final class AnnotationActions {
     }
   }
 
-  private void editField(int device, LogicalEntry target, ListedEntry entry, String field) {
+  private void editField(
+      int device, DeviceState state, LogicalEntry target, ListedEntry entry, String field) {
     DeviceClient client = context.household().getClient(device);
     List<Leaf> leaves = entry.getLeaves(field);
+    Predicate<String> mayBeOnTarget = createRevisionFilter(device, state, entry);
     Set<Evidence> listingEvidence = oracle.pastListings.recordEdit(target, entry);
     if (leaves.size() > 1 && random.nextInt(3) == 0) {
       Leaf kept = leaves.get(random.nextInt(leaves.size()));
       context.logAction(
           "resolve a conflict", "%s=%s of %s on device %d".formatted(field, kept, entry, device));
-      AnnotationWrite write = log.addAttempt(device, target, field, kept.value(), leaves);
+      AnnotationWrite write =
+          log.addAttempt(device, target, field, kept.value(), leaves, mayBeOnTarget);
       write.listingEvidence.retainAll(listingEvidence);
       if (client.resolveConflict(
           kept, leaves.stream().filter(leaf -> !leaf.equals(kept)).toList())) {
@@ -91,7 +96,13 @@ final class AnnotationActions {
     context.logAction(
         "annotate", "%s=%s of %s on device %d".formatted(field, value, entry, device));
     AnnotationWrite write =
-        log.addAttempt(device, target, field, value, winner == null ? List.of() : List.of(winner));
+        log.addAttempt(
+            device,
+            target,
+            field,
+            value,
+            winner == null ? List.of() : List.of(winner),
+            mayBeOnTarget);
     write.listingEvidence.retainAll(listingEvidence);
     if (client.writeField(entry.id(), field, value, winner)) {
       recordAcknowledgement(write, entry);
@@ -99,7 +110,7 @@ final class AnnotationActions {
   }
 
   /** A detachment may copy each value to the other side, as an edit that has seen nothing. */
-  private void detachEntry(int device, LogicalEntry target, ListedEntry entry) {
+  private void detachEntry(int device, DeviceState state, LogicalEntry target, ListedEntry entry) {
     String side = List.of("entry", "others", "both").get(random.nextInt(3));
     context.logAction(
         "detach", "%s on device %d, keeping the values on %s".formatted(entry, device, side));
@@ -107,10 +118,25 @@ final class AnnotationActions {
     entry
         .fields()
         .forEach((field, leaves) ->
-            leaves.forEach(leaf -> log.addAttempt(device, target, field, leaf.value(), List.of())));
+            leaves.forEach(leaf ->
+                log.addAttempt(
+                    device,
+                    target,
+                    field,
+                    leaf.value(),
+                    List.of(),
+                    createRevisionFilter(device, state, entry))));
     if (context.household().getClient(device).detachEntry(entry.id(), side)) {
       context.counters().increment("detached entries");
     }
+  }
+
+  /** Accepts the revisions that {@code entry} shows, or that {@code device} holds and hides. */
+  private Predicate<String> createRevisionFilter(int device, DeviceState state, ListedEntry entry) {
+    return revision ->
+        entry.hasRevision(revision)
+            || (context.household().getClient(device).mayHoldRevision(revision)
+                && state.listAllEntries().stream().noneMatch(other -> other.hasRevision(revision)));
   }
 
   /** Notes are unique. The other values recur, so an entry also gets those that it once had. */
@@ -133,13 +159,18 @@ final class AnnotationActions {
           .filter(leaf -> Objects.equals(leaf.value(), write.value))
           .filter(leaf ->
               log.getWrites().stream().noneMatch(other -> leaf.revision().equals(other.revision)))
-          .forEach(leaf -> write.revision = leaf.revision());
+          .forEach(leaf -> {
+            write.revision = leaf.revision();
+            write.isRevisionCertain =
+                context.household().getClient(write.device).isSynchronous()
+                    && !before.hasRevision(leaf.revision());
+          });
     }
   }
 
   /** Attaches {@code missing} to the entry that it was written for, or else dismisses it. */
   private void settleMissing(
-      int device, ListedEntry missing, Map<LogicalEntry, ListedEntry> listed) {
+      int device, DeviceState state, ListedEntry missing, Map<LogicalEntry, ListedEntry> listed) {
     LogicalEntry target =
         missing.fields().entrySet().stream()
             .map(field -> log.findSource(field.getKey(), field.getValue().getFirst()))
@@ -161,8 +192,15 @@ final class AnnotationActions {
     List<AnnotationWrite> removals = new ArrayList<>();
     missing
         .fields()
-        .forEach(
-            (field, leaves) -> removals.add(log.addAttempt(device, target, field, null, leaves)));
+        .forEach((field, leaves) ->
+            removals.add(
+                log.addAttempt(
+                    device,
+                    target,
+                    field,
+                    null,
+                    leaves,
+                    createRevisionFilter(device, state, missing))));
     if (!client.isSynchronous()) {
       // The request is unconditional, so it also removes the values that arrive before it.
       log.getWrites().stream()

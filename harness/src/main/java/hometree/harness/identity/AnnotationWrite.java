@@ -6,7 +6,9 @@ import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** One edit of one field, and what the oracle knows of its fate. */
@@ -33,7 +35,16 @@ final class AnnotationWrite {
   /** What outlasted the finished rounds between the edited listing and the edit. */
   final Set<Evidence> listingEvidence = EnumSet.allOf(Evidence.class);
 
+  /** The writes of the same value that this one replaces without a conflict, if it took effect. */
+  final List<AnnotationWrite> equalWrites = new ArrayList<>();
+
   @Nullable String revision;
+
+  /** Whether no other write can have {@link #revision}. */
+  boolean isRevisionCertain;
+
+  /** Whether its device may have salvaged it, and so written it again with another revision. */
+  boolean mayBeSalvaged;
 
   /** Whether a later edit, acknowledged or not, had seen this value. */
   boolean mayBeSuperseded;
@@ -47,6 +58,28 @@ final class AnnotationWrite {
     this.field = field;
     this.value = value;
     carriers.add(target);
+  }
+
+  /** Returns whether {@code leaf} is certain to be this write. */
+  boolean isSourceOf(DeviceState.Leaf leaf) {
+    return isRevisionCertain && leaf.revision().equals(revision);
+  }
+
+  boolean isSourceOn(DeviceState.ListedEntry entry) {
+    return entry.getLeaves(field).stream().anyMatch(this::isSourceOf);
+  }
+
+  /** Returns false only if every revision of this write is known, and fails {@code filter}. */
+  boolean mayHaveRevision(Predicate<String> filter) {
+    return !isRevisionCertain || mayBeSalvaged || filter.test(Objects.requireNonNull(revision));
+  }
+
+  /** Notes that an edit has seen this write, and with it those that it replaced. */
+  void markSeenByEdit() {
+    mayBeSuperseded = true;
+    equalWrites.stream()
+        .filter(equal -> !equal.mayBeSuperseded)
+        .forEach(AnnotationWrite::markSeenByEdit);
   }
 
   /** Returns whether {@code observer} must show the value somewhere. */

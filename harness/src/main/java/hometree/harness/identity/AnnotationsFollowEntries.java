@@ -18,12 +18,10 @@ record AnnotationsFollowEntries(FileModel model, AnnotationLog log) implements I
           .forEach((field, leaves) -> {
             for (Leaf leaf : leaves) {
               require(
-                  leaf.value() == null
-                      || !log.listSources(model.findEntry(listed.metadata()), field, leaf.value())
-                          .isEmpty(),
+                  leaf.value() == null || !log.listSources(listed, field, leaf).isEmpty(),
                   () ->
                       "device %d shows on the unrelated %s one of %s"
-                          .formatted(device, listed, log.listSources(null, field, leaf.value())));
+                          .formatted(device, listed, log.listWrites(field, leaf.value())));
             }
           });
     }

@@ -10,12 +10,10 @@ import java.util.Set;
 final class AnnotationsNeverRevert implements IdentityInvariant {
   private record Ranking(AnnotationWrite winner, AnnotationWrite loser) {}
 
-  private final FileModel model;
   private final AnnotationLog log;
   private final Set<Ranking> rankings = new HashSet<>();
 
-  AnnotationsNeverRevert(FileModel model, AnnotationLog log) {
-    this.model = model;
+  AnnotationsNeverRevert(AnnotationLog log) {
     this.log = log;
   }
 
@@ -32,8 +30,9 @@ final class AnnotationsNeverRevert implements IdentityInvariant {
           .fields()
           .forEach((field, leaves) -> {
             for (Leaf leaf : leaves) {
+              List<AnnotationWrite> related = log.listSources(entry, field, leaf);
               List<AnnotationWrite> sources =
-                  log.listSources(model.findEntry(entry.metadata()), field, leaf.value());
+                  related.isEmpty() ? log.listWrites(field, leaf.value()) : related;
               require(
                   leaf.value() == null || sources.isEmpty() || !superseded.containsAll(sources),
                   () -> "device " + device + " shows the superseded " + sources + " on " + entry);

@@ -13,8 +13,16 @@ record AnnotationsSurvive(AnnotationLog log) implements IdentityInvariant {
     for (AnnotationWrite write : log.getWrites()) {
       require(
           !write.isRequiredOn(device)
-              || entries.stream().anyMatch(entry -> entry.hasValue(write.field, write.value)),
-          () -> "device " + device + " shows " + write + " on no live or missing entry");
+              || entries.stream().anyMatch(entry -> log.isShownOn(write, entry)),
+          () ->
+              "device "
+                  + device
+                  + " shows "
+                  + write
+                  + " on no live or missing entry of its family: "
+                  + entries.stream()
+                      .filter(entry -> entry.hasValue(write.field, write.value))
+                      .toList());
     }
   }
 }

@@ -33,4 +33,9 @@ public interface DeviceClient {
 
   /** Returns whether a write applies to the state that {@link #readState} has just returned. */
   boolean isSynchronous();
+
+  /** Returns false only if the state that the next write applies to lacks {@code revision}. */
+  default boolean mayHoldRevision(String revision) {
+    return true;
+  }
 }

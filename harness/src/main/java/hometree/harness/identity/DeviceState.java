@@ -32,6 +32,12 @@ public record DeviceState(List<ListedEntry> liveEntries, List<ListedEntry> missi
       return fields.getOrDefault(field, List.of());
     }
 
+    boolean hasRevision(String revision) {
+      return fields.values().stream()
+          .flatMap(List::stream)
+          .anyMatch(leaf -> leaf.revision().equals(revision));
+    }
+
     boolean hasValue(String field, @Nullable String value) {
       return getLeaves(field).stream().anyMatch(leaf -> Objects.equals(leaf.value(), value));
     }

@@ -28,6 +28,7 @@ final class FileModel {
 
   private final List<LogicalEntry> entries = new ArrayList<>();
   private final Map<Metadata, Set<LogicalEntry>> entriesByMetadata = new HashMap<>();
+  private final Map<String, Set<LogicalEntry>> entriesByName = new HashMap<>();
   private int round;
 
   LogicalEntry addRoot(String volume, int device) {
@@ -42,6 +43,7 @@ final class FileModel {
     LogicalEntry entry = new LogicalEntry(name, storage);
     entry.setLocation(parent, name);
     entry.lastChangeRound = round;
+    recordName(entry, name);
     entries.add(entry);
     resetEvidence(entry);
     markContentsChanged(parent);
@@ -76,6 +78,21 @@ final class FileModel {
   @Nullable LogicalEntry findEntry(Metadata metadata) {
     Set<LogicalEntry> matches = entriesByMetadata.getOrDefault(metadata, Set.of());
     return matches.size() == 1 ? matches.iterator().next() : null;
+  }
+
+  /** Notes that a scanner may list {@code entry}, or a future inode of it, as {@code name}. */
+  void recordName(LogicalEntry entry, String name) {
+    entriesByName.computeIfAbsent(name, _ -> new HashSet<>()).add(entry);
+  }
+
+  /**
+   * Returns the entries that a listing with {@code metadata} can stand for. One from the middle of
+   * an action, and a missing entry, is identified by its name.
+   */
+  Set<LogicalEntry> listCandidates(Metadata metadata) {
+    // Removes the directories, and the suffix of a name clash.
+    String name = metadata.path().replaceAll("^.*/|~[0-9a-z]{4,}", "");
+    return entriesByMetadata.getOrDefault(metadata, entriesByName.getOrDefault(name, Set.of()));
   }
 
   /** Notes an action on {@code entry} that preserves only {@code preserved}. */

@@ -114,6 +114,7 @@ final class FileOperations {
         preserved.add(METADATA);
       }
       noteMove(entry, parent, preserved, EnumSet.of(INODE, DIGEST, METADATA, DIRECTORY_ENTRY));
+      model.recordName(entry, name);
       disks.renameEntry(entry.getPath(), parent.getPath() + "/" + name);
       entry.setLocation(parent, name);
     });
@@ -141,6 +142,7 @@ final class FileOperations {
 
   /** Copies {@code entry} to {@code target}. The result makes the copies the logical entries. */
   Runnable duplicateInodes(LogicalEntry entry, String target, boolean keepsMtimes) {
+    model.recordName(entry, target.substring(target.lastIndexOf('/') + 1));
     if (entry.isDirectory()) {
       addStep(() -> disks.createDirectory(target));
       List<Runnable> adoptions =

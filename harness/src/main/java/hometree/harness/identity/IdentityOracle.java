@@ -40,7 +40,7 @@ final class IdentityOracle {
             .<IdentityInvariant>map(promise ->
                 switch (promise) {
                   case A1 -> new AnnotationsSurvive(log);
-                  case A2 -> new AnnotationsNeverRevert(model, log);
+                  case A2 -> new AnnotationsNeverRevert(log);
                   case A3 -> followInvariant;
                   case A4 -> new CopiesAreSeparateAndEqual(model, household, counters);
                 })
@@ -65,6 +65,7 @@ final class IdentityOracle {
     countAnnotatedEntries();
     counters.add("missing entries", state.missingEntries().size());
     log.updateCarriers(state);
+    log.clearFailedSupersessions(state);
     pastListings.finishRound(state);
     model.finishRound();
     household.logAction(
@@ -75,8 +76,8 @@ final class IdentityOracle {
   }
 
   private DeviceState awaitValidState() {
+    household.awaitConvergence();
     for (int attempt = 1; ; attempt++) {
-      household.awaitConvergence();
       List<@Nullable DeviceState> states = new ArrayList<>();
       for (int device = 0; device < household.getDeviceCount(); device++) {
         states.add(observeDevice(device));
@@ -87,6 +88,9 @@ final class IdentityOracle {
         if (attempt == MAX_CONVERGENCE_ATTEMPTS) {
           throw e;
         }
+        counters.increment("waits for late changes");
+        household.logAction("wait for late changes: " + e.getMessage());
+        household.awaitLateChanges();
       }
     }
   }

@@ -117,7 +117,9 @@ final class SaveActions {
 
   /** Writes new bytes beside {@code file}, and returns the step that renames them over it. */
   private Runnable writeTemporaryFile(LogicalEntry file) {
-    String temporaryPath = file.getParent().getPath() + "/" + operations.generateName("temporary");
+    String temporaryName = operations.generateName("temporary");
+    model.recordName(file, temporaryName);
+    String temporaryPath = file.getParent().getPath() + "/" + temporaryName;
     Storage storage = new Storage(operations.generateBytes(), 0);
     operations.addStep(
         () -> storage.modifiedMillis = disks.writeFile(temporaryPath, storage.bytes));

@@ -41,6 +41,11 @@ public interface TestedHousehold {
   /** Ends all faults, and returns once the devices are idle and hold the same changes. */
   void awaitConvergence();
 
+  /** Waits for further changes, within the deadline of the last {@link #awaitConvergence}. */
+  default void awaitLateChanges() {
+    awaitConvergence();
+  }
+
   /** Adds {@code message} to the trace of the run. */
   void logAction(String message);
 }

@@ -6,6 +6,8 @@ import hometree.harness.Counters;
 import hometree.harness.InvariantViolation;
 import hometree.index.DamagedIndexException;
 import hometree.index.RecordTable;
+import hometree.model.ErrorCode;
+import hometree.model.HometreeException;
 import hometree.replica.Replica;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +34,7 @@ final class DamagedIndexIsRepaired {
 
   /** Runs the healed {@code world} until no process has a damaged index. */
   static void awaitRepairs(World world) {
-    listSuspects(world).forEach(process -> process.replica.recordRead());
+    listSuspects(world).forEach(DamagedIndexIsRepaired::listTree);
     for (int second = 0; second < DEADLINE_SECONDS && !listSuspects(world).isEmpty(); second++) {
       world.network.connectPeers();
       world.events.runFor(SECOND);
@@ -65,6 +67,33 @@ final class DamagedIndexIsRepaired {
       verifyTable();
     }
     return isSuspect;
+  }
+
+  /**
+   * Returns whether the index is damaged, and the API would say so in answer to {@code failure}.
+   */
+  boolean explainsFailure(RuntimeException failure) {
+    return isSuspect()
+        && (failure instanceof HometreeException
+                ? failure
+                : replica.getSnapshot().getTable().diagnoseFailure(failure))
+            instanceof HometreeException refusal
+        && refusal.getCode() == ErrorCode.DAMAGED_DATA;
+  }
+
+  /** Sends a client's first request after the damage, which must not fail as an internal error. */
+  private static void listTree(SimulatedProcess process) {
+    try {
+      process.runBlockingTask(() -> new TreeWalk(process.tree.getView()));
+    } catch (RuntimeException e) {
+      // An omitted directory is a wrong listing: see journal/bug-damaged-index-omits-matches.md.
+      boolean isOmission =
+          e instanceof HometreeException refusal && refusal.getCode() == ErrorCode.NOT_FOUND;
+      if (!isOmission && !process.indexDamage.explainsFailure(e)) {
+        throw new AssertionError(
+            "listing the damaged index of " + process.machine + " failed: " + e, e);
+      }
+    }
   }
 
   private static List<SimulatedProcess> listSuspects(World world) {

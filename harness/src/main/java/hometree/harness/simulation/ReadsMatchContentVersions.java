@@ -64,7 +64,7 @@ record ReadsMatchContentVersions(
           try {
             process.runBlockingTask(step);
           } catch (RuntimeException e) {
-            if (!(e instanceof HometreeException) && !process.indexDamage.isSuspect()) {
+            if (!(e instanceof HometreeException)) {
               throw e;
             }
             world.counters.increment("refused reads");

@@ -19,9 +19,8 @@ final class ReplicasConverge {
 
   private ReplicasConverge() {}
 
-  /** Runs the healed world until it has converged, and returns how many seconds that took. */
-  static long await(World world) {
-    long healedAt = world.events.getNowMicros();
+  /** Runs the world until it has converged, and returns the seconds since {@code healedAt}. */
+  static long await(World world, long healedAt) {
     DamagedIndexIsRepaired.awaitRepairs(world);
     int stableSeconds = 0;
     long elapsed = 0;
@@ -46,6 +45,13 @@ final class ReplicasConverge {
             "ReplicasConverge",
             "after 60 s: " + processes.stream().map(ReplicasConverge::describe).toList());
       }
+    }
+    if (world.lastChangeMicros - healedAt > DEADLINE_MICROS) {
+      throw new InvariantViolation(
+          "ReplicasConverge",
+          "a replica changed "
+              + (world.lastChangeMicros - healedAt) / SECOND
+              + " s after the last fault");
     }
     requireEqualTrees(world.getRunningProcesses());
     return elapsed / SECOND + 1;

@@ -18,6 +18,10 @@ record SavedChangesSurvive(ReferenceModel model) implements Invariant {
           snapshot.covers(change),
           () -> process.machine + " lost the acknowledged change " + change);
     }
+    if (process.indexDamage.isSuspect()) {
+      // Reading the records would report the damage for the replica.
+      return;
+    }
     for (RecordKey key : model.getRecordKeys()) {
       RecordState computed = model.computeState(key, snapshot::covers);
       RecordState expected = computed.leaves().isEmpty() ? null : computed;

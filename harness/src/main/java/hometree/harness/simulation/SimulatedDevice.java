@@ -82,7 +82,7 @@ final class SimulatedDevice implements DeviceClient {
       process.runBlockingTask(request);
       return process.isAlive();
     } catch (RuntimeException e) {
-      if (process.indexDamage.isSuspect()
+      if (process.indexDamage.explainsFailure(e)
           || (e instanceof HometreeException refusal
               && EXPECTED_CODES.contains(refusal.getCode()))) {
         return false;
@@ -169,6 +169,11 @@ final class SimulatedDevice implements DeviceClient {
   @Override
   public boolean isSynchronous() {
     return true;
+  }
+
+  @Override
+  public boolean mayHoldRevision(String revision) {
+    return process.replica.getSnapshot().covers(Id.parse(revision));
   }
 
   private void scheduleComparison() {

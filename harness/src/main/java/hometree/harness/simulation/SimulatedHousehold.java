@@ -15,6 +15,7 @@ import hometree.model.Body;
 import hometree.model.Fields;
 import hometree.model.RecordKey;
 import hometree.scan.VolumeStatus;
+import hometree.scan.disk.VolumePath;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -47,6 +48,7 @@ final class SimulatedHousehold implements TestedHousehold {
   private final Map<Integer, SimulatedDevice> devices = new HashMap<>();
   private final Set<String> attachedVolumes = new TreeSet<>();
   private final RollbackBudget rollbacks = new RollbackBudget();
+  private long healedAtMicros;
 
   private SimulatedHousehold(World world) {
     this.world = world;
@@ -71,7 +73,7 @@ final class SimulatedHousehold implements TestedHousehold {
     }
     Invariant survival = new SavedChangesSurvive(world.model);
     world.addInvariant((process, snapshot) -> {
-      if (world.random.nextInt(STATES_PER_RECORD_CHECK) == 0) {
+      if (process.indexDamage.isSuspect() || world.random.nextInt(STATES_PER_RECORD_CHECK) == 0) {
         survival.check(process, snapshot);
         world.orderInvariant.check(process, snapshot);
       }
@@ -223,6 +225,7 @@ final class SimulatedHousehold implements TestedHousehold {
   @Override
   public void awaitConvergence() {
     faults.healAll();
+    healedAtMicros = world.events.getNowMicros();
     for (String volume : attachedVolumes) {
       SimulatedFileSystem fileSystem = disks.getFileSystem(volume);
       if (!fileSystem.isWatchable) {
@@ -232,9 +235,14 @@ final class SimulatedHousehold implements TestedHousehold {
         });
       }
     }
-    ReplicasConverge.await(world);
+    awaitLateChanges();
     acceptEmptiedDirectories();
     rollbacks.reset();
+  }
+
+  @Override
+  public void awaitLateChanges() {
+    ReplicasConverge.await(world, healedAtMicros);
   }
 
   @Override
@@ -252,10 +260,21 @@ final class SimulatedHousehold implements TestedHousehold {
       for (VolumeStatus status : device.volumes.listVolumes()) {
         if (rollbacks.isRolledBack(index) && !status.problems().isEmpty()) {
           logAction("accept " + status.name() + ": " + status.problems());
+          status.problems().forEach(problem -> requireEmptyDirectory(status.name(), problem));
+          world.counters.increment("accepted volumes");
           device.tryRequest(() -> device.volumes.acceptVolume(status.name()));
-          ReplicasConverge.await(world);
+          awaitLateChanges();
         }
       }
+    }
+  }
+
+  private void requireEmptyDirectory(String volume, VolumeStatus.Problem problem) {
+    SimulatedInode inode = disks.getFileSystem(volume).findInode(VolumePath.parse(problem.path()));
+    if (inode == null || !inode.isDirectory || !inode.children.isEmpty()) {
+      throw new InvariantViolation(
+          "TreeMatchesDisks",
+          volume + " needs `volume accept` for " + problem + ", which is no empty directory");
     }
   }
 

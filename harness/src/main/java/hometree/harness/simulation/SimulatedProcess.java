@@ -4,6 +4,7 @@ import static hometree.harness.simulation.EventQueue.MILLISECOND;
 
 import hometree.harness.InvariantViolation;
 import hometree.index.RecordTable;
+import hometree.model.VersionVector;
 import hometree.replica.Environment;
 import hometree.replica.Replica;
 import hometree.runtime.Scheduler;
@@ -30,6 +31,7 @@ final class SimulatedProcess {
   final Tree tree;
   final DamagedIndexIsRepaired indexDamage;
   @Nullable RecordTable publishedTable;
+  @Nullable VersionVector publishedVector;
 
   private final World world;
   private final Queue<Runnable> applyTasks = new ArrayDeque<>();
@@ -204,11 +206,7 @@ final class SimulatedProcess {
     } catch (Error e) {
       applyThreadError = e;
     } catch (RuntimeException e) {
-      // A process exits when its apply thread fails, which only a damaged index excuses.
-      applyThreadError =
-          indexDamage.isSuspect()
-              ? new SimulatedDisk.PowerLoss()
-              : new AssertionError("the apply thread of " + machine + " failed", e);
+      applyThreadError = new AssertionError("the apply thread of " + machine + " failed: " + e, e);
     }
     rethrowApplyThreadError();
   }

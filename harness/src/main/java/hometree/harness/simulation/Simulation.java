@@ -63,7 +63,7 @@ public final class Simulation {
       world.events.runFor(STEP_MICROS - faultDelay);
     }
     faults.healAll();
-    long seconds = ReplicasConverge.await(world);
+    long seconds = ReplicasConverge.await(world, world.events.getNowMicros());
     drive.requireImportsDone();
     world.counters.increment(
         seconds <= 5

@@ -20,6 +20,9 @@ import java.util.Set;
 record TreeIsComplete(ReferenceModel model) implements Invariant {
   @Override
   public void check(SimulatedProcess process, ReplicaSnapshot snapshot) {
+    if (process.indexDamage.isSuspect()) {
+      return;
+    }
     List<Id> expected = new ArrayList<>();
     for (RecordKey key : model.getRecordKeys()) {
       if (key.isEntity() && snapshot.covers(key.subject())) {

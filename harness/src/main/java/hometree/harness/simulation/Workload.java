@@ -8,8 +8,10 @@ import hometree.index.ReplicaSnapshot;
 import hometree.index.SalvagedEdits;
 import hometree.model.Body;
 import hometree.model.Change;
+import hometree.model.ErrorCode;
 import hometree.model.Fields;
 import hometree.model.Folder;
+import hometree.model.HometreeException;
 import hometree.model.Id;
 import hometree.model.RecordKey;
 import hometree.model.RecordState;
@@ -39,6 +41,7 @@ final class Workload {
   private static final List<String> RULES =
       List.of("", "kind:photo", "tag:x OR rating:>=3", "path:trip");
   private static final int MAX_OWN_LOSERS = 8;
+  private static final String CLIENT_FAILURE = "the client's function fails after writing";
 
   private final World world;
   private final RandomGenerator random;
@@ -60,11 +63,34 @@ final class Workload {
                 writes.add(makeChange(process, transaction));
               }
               if (fails) {
-                throw new IllegalStateException("the client's function fails after writing");
+                throw new IllegalStateException(CLIENT_FAILURE);
               }
               return transaction.getSnapshot();
             })
-            .thenAccept(seen -> acknowledge(process.machine, seen, writes));
+            .whenComplete((seen, failure) -> {
+              if (failure == null) {
+                acknowledge(process.machine, seen, writes);
+              } else if (!CLIENT_FAILURE.equals(failure.getMessage())) {
+                checkFailure(process, failure);
+              }
+            });
+  }
+
+  /** Only a full disk or a damaged index may refuse a write. */
+  private void checkFailure(SimulatedProcess process, Throwable failure) {
+    boolean isExplained =
+        (failure instanceof HometreeException refusal
+                && refusal.getCode() == ErrorCode.STORAGE_FAILURE)
+            || (failure instanceof RuntimeException exception
+                && process.indexDamage.explainsFailure(exception));
+    if (!isExplained) {
+      world.events.schedule(
+          0,
+          () -> {
+            throw new AssertionError(
+                "a write on " + process.machine + " failed: " + failure, failure);
+          });
+    }
   }
 
   private void acknowledge(Machine machine, ReplicaSnapshot seen, List<Write> writes) {

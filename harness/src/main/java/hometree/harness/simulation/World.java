@@ -31,6 +31,10 @@ final class World {
   final SimulatedNetwork network;
 
   final ChangesAppearInOrder orderInvariant = new ChangesAppearInOrder(model);
+
+  /** When a replica last published a change. */
+  long lastChangeMicros;
+
   private final List<Invariant> invariants = new ArrayList<>();
   private final List<Consumer<SimulatedProcess>> startListeners = new ArrayList<>();
   private long skippedMicros;
@@ -145,10 +149,12 @@ final class World {
   }
 
   private void check(SimulatedProcess process, ReplicaSnapshot snapshot) {
-    if (process.indexDamage.isSuspect()) {
-      return;
+    if (!Objects.equals(snapshot.getFullVector(), process.publishedVector)) {
+      process.publishedVector = snapshot.getFullVector();
+      lastChangeMicros = events.getNowMicros();
     }
-    counters.increment("checked states");
+    counters.increment(
+        process.indexDamage.isSuspect() ? "checked states of a damaged index" : "checked states");
     try {
       countTransfers(process, snapshot);
       invariants.forEach(invariant -> invariant.check(process, snapshot));
