@@ -45,6 +45,12 @@ public interface TreeView extends TreeReader {
   /** Returns the entry that {@code id} or its alias names, with its path, or null. */
   @Nullable Entry findById(Id id);
 
+  /**
+   * Returns whether the virtual folder {@code id} is shown as a placeholder because of a deletion
+   * that is not among {@code seenRevisions}.
+   */
+  boolean hasUnseenDeletion(Id id, List<Id> seenRevisions);
+
   /** Returns a page of the records that have open conflicts, ordered by ID and field. */
   Page<Conflict> listConflicts(int limit, @Nullable String cursor);
 

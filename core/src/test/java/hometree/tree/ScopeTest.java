@@ -10,6 +10,7 @@ import hometree.model.Fields;
 import hometree.model.Id;
 import hometree.model.RecordKey;
 import hometree.model.RecordType;
+import hometree.testing.KnownIssues;
 import hometree.tree.column.Digests;
 import hometree.tree.copies.Fingerprint;
 import hometree.tree.identity.Side;
@@ -214,6 +215,15 @@ class ScopeTest extends TreeFixture {
     TreeReader view = openScopedView("/Album", "/Texts");
     assertThat(view.resolveId(beach.toString()).name()).isEqualTo("beach.jpg");
     assertRefused(ErrorCode.NOT_FOUND, "no entry", () -> view.resolveId(diary.toString()));
+  }
+
+  @Test
+  void pathOfALinkedFileOmitsDirectoriesOutsideTheScope() {
+    editor.addLinks("/Album", List.of(createPath("Divorce/cat.jpg")));
+
+    String path = openScopedView("/Album").stat("/Album/cat.jpg").path();
+
+    KnownIssues.expectFailure("Divorce", () -> assertThat(path).doesNotContain("Divorce"));
   }
 
   @Test

@@ -371,6 +371,29 @@ class OfflineApiTest extends PairedClientFixture {
         .containsExactly("song.mp3", "story.txt");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void linkIntoAPlaceholderKeepsItsRuleOnlyIfTheClientHadNotSeenTheDeletion(
+      boolean hasSeenDeletion) {
+    String songs = "'action':'link','folder_id':'" + getId("/Shared/Songs") + "'";
+    JsonNode seen = getDetails("/Shared");
+    owner.send("DELETE", "/v1/folders?path=/Shared", "").requireJson();
+    deliverEdit(owner, 1, songs);
+    if (hasSeenDeletion) {
+      seen = getDetails("/Shared");
+    }
+
+    deliverEdit(
+        owner,
+        2,
+        "'action':'link','folder_id':%s,'folder_revisions':[%s]"
+            .formatted(seen.path("id"), seen.at("/attribute_revisions/location")));
+
+    assertThat(getDetails("/Shared").path("rule").asText())
+        .isEqualTo(hasSeenDeletion ? "" : "name:secret*");
+    assertThat(getDetails(STORY_FILE).path("links").toString()).contains("\"/Shared\"");
+  }
+
   private void assertNote(String expected, String... expectedLosers) {
     JsonNode details = getDetails(STORY_FILE);
     assertThat(details.at("/attributes/note").asText()).isEqualTo(expected);

@@ -1,6 +1,7 @@
 package hometree.tree.view;
 
 import hometree.model.Id;
+import hometree.model.RecordKey;
 import hometree.tree.ComponentDetails;
 import hometree.tree.Conflict;
 import hometree.tree.DeletedFolder;
@@ -32,6 +33,7 @@ import hometree.tree.rule.Dependency;
 import hometree.tree.rule.DirectoryResolver;
 import hometree.tree.rule.Rule;
 import hometree.tree.rule.RuleDiagnostics;
+import hometree.tree.structure.FolderTree;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -108,6 +110,17 @@ public final class SnapshotView extends AbstractView implements TreeView {
   public @Nullable Entry findById(Id id) {
     Location location = Identities.findLocation(state, id);
     return location == null ? null : createCanonicalEntry(location);
+  }
+
+  @Override
+  public boolean hasUnseenDeletion(Id id, List<Id> seenRevisions) {
+    FolderTree.Node folder = state.folders.findNode(id);
+    return folder != null
+        && folder.getDefinition().deleted()
+        && Stream.iterate(folder, node -> node.parent != null, node -> node.parent)
+            .map(node -> state.snapshot.findWinner(RecordKey.ofEntity(node.getDefinition().id())))
+            .anyMatch(winner ->
+                winner != null && winner.body().deleted() && !seenRevisions.contains(winner.id()));
   }
 
   @Override

@@ -18,6 +18,7 @@ import hometree.tree.Edit;
 import hometree.tree.Tree;
 import hometree.tree.TreeEditor;
 import hometree.tree.TreeReader;
+import hometree.tree.TreeView;
 import java.io.IOException;
 import java.time.DateTimeException;
 import java.time.Instant;
@@ -63,7 +64,8 @@ public final class DeliveryEndpoints implements Endpoints {
             "add_tags",
             "remove_tags",
             "folder",
-            "folder_id");
+            "folder_id",
+            "folder_revisions");
     // A restored store may lack this delivery's receipt.
     sessions.awaitConfirmedState();
     boolean isNew =
@@ -93,9 +95,7 @@ public final class DeliveryEndpoints implements Endpoints {
       case "link" -> {
         Id entry = authorizeEntry(view, exchange, id);
         String folderId = body.findString("folder_id");
-        if (folderId != null
-            && !grant.isScoped()
-            && tree.getView().findById(Id.parse(folderId)) == null) {
+        if (folderId != null && !grant.isScoped() && isDeletedMeanwhile(Id.parse(folderId), body)) {
           editor.addLinkToDeletedFolder(Id.parse(folderId), entry);
         } else {
           FolderEndpoints.writeLinks(
@@ -134,6 +134,18 @@ public final class DeliveryEndpoints implements Endpoints {
         leases.updateLease(exchange, id);
       }
     }
+  }
+
+  /** A link into a placeholder that the client has seen as one restores nothing. */
+  private boolean isDeletedMeanwhile(Id folder, JsonObject body) {
+    TreeView view = tree.getView();
+    return view.findById(folder) == null
+        || (body.hasMember("folder_revisions")
+            && view.hasUnseenDeletion(
+                folder,
+                body.getStrings("folder_revisions", TreeEditor.MAX_EDITS).stream()
+                    .map(Id::parse)
+                    .toList()));
   }
 
   private static boolean showsEntry(TreeReader view, Id id) {

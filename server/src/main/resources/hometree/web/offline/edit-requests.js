@@ -1,5 +1,6 @@
 // Converts the page's writes into queued edits, one per entry, so that each fails by itself.
 /** @import { LocalView } from "./local-view.js" */
+import { ignoreErrorCode } from "../core/api.js";
 import { getParentPath, normalizePath } from "../core/paths.js";
 import { isDeliveryId } from "./outbox.js";
 
@@ -64,6 +65,20 @@ function describeEntry({ path, size, modified }) {
 }
 
 /**
+ * Returns the revisions that tell the device which deletions on `path` the stored tree has.
+ * @param {LocalView} view
+ * @param {string} path
+ * @returns {Promise<string[]>}
+ */
+async function listFolderRevisions(view, path) {
+  if (path === "/") return [];
+  const details = await view.loadDetails({ path }).catch(ignoreErrorCode("not_found"));
+  const revision = details?.attribute_revisions.location;
+  const ancestorRevisions = await listFolderRevisions(view, getParentPath(path));
+  return revision ? [...ancestorRevisions, revision] : ancestorRevisions;
+}
+
+/**
  * @param {LocalView} view
  * @param {"link" | "unlink"} action
  * @param {{folder: string, folder_id?: string, ids: string[]}} links
@@ -73,7 +88,11 @@ async function convertLinks(view, action, { folder, folder_id: chosenId, ids }) 
   const { id: folderId, path } = chosenId
     ? { id: chosenId, path: normalizePath(folder) }
     : await view.loadDetails({ path: folder });
-  const target = { folder: path, folder_id: folderId === path ? undefined : folderId };
+  const target = {
+    folder: path,
+    folder_id: folderId === path ? undefined : folderId,
+    folder_revisions: await listFolderRevisions(view, path),
+  };
   return Promise.all(
     ids.map(async (id) => {
       const details = { ...(await view.loadDetails({ id })), pending: false };

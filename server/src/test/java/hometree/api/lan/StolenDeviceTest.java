@@ -35,11 +35,14 @@ class StolenDeviceTest {
       DeviceId nasId = nas.node().getReplica().getDeviceId();
       nas.node().setPaused(true);
       nas.node().retireDevice("stolen");
+      var ownerVector = nas.node().getReplica().getSnapshot().getVector();
 
       stolen.node().retireDevice("nas");
       var vector = stolen.node().getReplica().getSnapshot().getVector();
       waitUntil("the desktop has synced", () -> replica.getSnapshot().covers(vector));
 
+      // The desktop has received exactly what the owner's retirement of a stolen NAS would send.
+      assertThat(replica.getSnapshot().covers(ownerVector)).isFalse();
       expectFailure(
           "not to contain",
           () ->
@@ -57,7 +60,10 @@ class StolenDeviceTest {
             .getPublicKey();
     AuthorityStore stolenStore = new AuthorityStore(stolen.node().getReplica());
     waitUntil("the authority is replicated", () -> stolenStore.findAuthority() != null);
+    stolen.node().setPaused(true);
     nas.node().retireDevice("stolen");
+    // No request can remove the installed certificate from a phone, so this does not help.
+    new AuthorityStore(nas.node().getReplica()).replaceAuthority(List.of());
 
     X509Certificate certificate =
         new ServerKeyManager(
