@@ -2,12 +2,10 @@
 
 Promise: a repair loses only the changes that are damaged.
 Cause: the batch that recorded the note's file follows the damaged one in its stream, so it cannot be applied. The
-scanner records the file again under a new ID, and the Salvager defers the note until the old ID arrives from a peer.
+scanner records the file again under a new ID, and the Salvager deferred the note until the old ID arrived from a peer.
 --control damages only one copy.
 Found by: the developer of the mirrored store, by reading the code.
 """
-
-# Expected failure: the intact note is None
 
 import os
 

@@ -10,6 +10,7 @@ import hometree.model.Fields;
 import hometree.model.HometreeException;
 import hometree.model.Id;
 import hometree.model.RecordKey;
+import hometree.model.RecordState;
 import hometree.model.RecordType;
 import hometree.model.Revision;
 import hometree.model.VersionVector;
@@ -32,7 +33,9 @@ import org.slf4j.LoggerFactory;
 /**
  * One pass over this device's orphaned batches, which writes each edit that has no copy yet as a
  * new change. An edit of a record that the replica lacks is <i>deferred</i> to a later pass. Disk
- * entries are left to the scanner, which observes them again.
+ * entries are left to the scanner, which observes them again under new IDs. The annotations of an
+ * entry that this device had recorded go to a deleted <i>substitute</i>, which the scanner then
+ * matches like any missing file.
  */
 public final class Salvager {
   private static final Logger LOG = LoggerFactory.getLogger(Salvager.class);
@@ -48,6 +51,11 @@ public final class Salvager {
   /** By stream: the lowest missing sequence number that a deferred edit refers to. */
   private final Map<Long, Long> awaitedSequences = new HashMap<>();
 
+  private final Set<Id> sampledDirectories = new HashSet<>();
+
+  /** By each of this device's streams that has orphaned batches: the time of its first change. */
+  private final Map<Long, Long> streamStartMillis = new HashMap<>();
+
   private List<Batch> remainingBatches;
   private boolean hasVolumesOrMarkers;
   private long copiedCount;
@@ -57,7 +65,6 @@ public final class Salvager {
   Salvager(Replica replica, OrphanStore orphans, List<Batch> batches) {
     this.replica = replica;
     this.orphans = orphans;
-    Map<Long, Long> streamStartMillis = new HashMap<>();
     for (Batch batch : batches) {
       batch.forEachChange(change -> {
         Revision revision = change.revision();
@@ -66,6 +73,9 @@ public final class Salvager {
             revision.body().type() == RecordType.VOLUME || revision.body().isMarker();
         if (!revision.body().isMarker() && orphans.findCopy(revision.id()) == null) {
           fieldsWithValues.add(revision.key().field());
+        }
+        if (revision.key().field().equals(Fields.SAMPLE)) {
+          sampledDirectories.add(revision.key().subject());
         }
       });
     }
@@ -160,8 +170,11 @@ public final class Salvager {
           || transaction.getSnapshot().covers(revision.id())) {
         return;
       }
+      createSubstituteIfNeeded(revision);
       Map<Id, Id> copiedFolders = findCopiedFolders(revision);
-      Body body = translateBody(revision, findReplacements(revision, copiedFolders));
+      Body body =
+          omitMissingVersion(
+              revision.key(), translateBody(revision, findReplacements(revision, copiedFolders)));
       RecordKey key =
           revision.id().equals(revision.key().subject())
               ? RecordKey.ofEntity(transaction.getNextId())
@@ -191,6 +204,38 @@ public final class Salvager {
       if (Fields.isAnnotation(key.field()) && !body.deleted()) {
         annotatedEntries.add(key.subject());
       }
+    }
+
+    /** Another device's entry gets none, because its owner still has the record. */
+    private void createSubstituteIfNeeded(Revision revision) {
+      Id subject = revision.key().subject();
+      if (appliesToSubstitute(revision.key())
+          && streamStartMillis.containsKey(subject.stream())
+          && isMissing(translate(subject))) {
+        RecordType type =
+            sampledDirectories.contains(subject) ? RecordType.DIRECTORY : RecordType.FILE;
+        newIds.put(translate(subject), transaction.create(Body.ofTombstone(type)));
+      }
+    }
+
+    /** An anchor is valid without its content version. */
+    private Body omitMissingVersion(RecordKey key, Body body) {
+      return key.field().equals(Fields.ANCHOR) && isMissing(body.contentVersion())
+          ? new Body(
+              body.type(),
+              body.deleted(),
+              body.parent(),
+              body.data(),
+              body.size(),
+              body.modifiedMillis(),
+              body.takenSeconds(),
+              Id.NONE)
+          : body;
+    }
+
+    private boolean isSubstitute(Id copy) {
+      RecordState state = transaction.findState(RecordKey.ofEntity(copy));
+      return state != null && state.winner().body().type().isDiskEntry();
     }
 
     void writeProvenance() {
@@ -229,6 +274,7 @@ public final class Salvager {
               revision.key().subject(), revision.body().parent(), parseLinkTarget(revision.key()))
           .distinct()
           .filter(id -> !translate(id).equals(id))
+          .filter(id -> appliesToSubstitute(revision.key()) || !isSubstitute(translate(id)))
           .collect(Collectors.toMap(id -> id, this::translate));
     }
 
@@ -253,6 +299,11 @@ public final class Salvager {
           && id.stream() != transaction.getNextId().stream()
           && !transaction.getSnapshot().covers(id);
     }
+  }
+
+  private static boolean appliesToSubstitute(RecordKey key) {
+    return Fields.isAnnotation(key.field())
+        || Set.of(Fields.ANCHOR, Fields.SAMPLE, Fields.INODE).contains(key.field());
   }
 
   private static Id parseLinkTarget(RecordKey key) {

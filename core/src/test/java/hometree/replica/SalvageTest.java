@@ -19,7 +19,9 @@ import hometree.sync.TestNetwork;
 import hometree.sync.TestNetwork.Device;
 import hometree.testing.KnownIssues;
 import hometree.tree.Entry;
+import hometree.tree.MissingEntry;
 import hometree.tree.PageRequest;
+import hometree.tree.RevisionInfo;
 import hometree.tree.SortKey;
 import hometree.tree.Tree;
 import hometree.tree.identity.Component;
@@ -105,6 +107,21 @@ class SalvageTest {
     reconnectAbsentPeer();
     KnownIssues.expectFailure(
         "Expected size: 3 but was: 4", () -> assertThat(listNames("/")).hasSize(3));
+  }
+
+  @Test
+  void noteOfAFileThatWasRecordedAfterTheDamageIsListedAsMissing() {
+    network.runFor(1000);
+    author.isRunning = false;
+    Id file = network.createFiles(author, 1).getFirst();
+    putBody(author, new RecordKey(file, Fields.NOTE), Body.ofText("first"));
+    putBody(author, new RecordKey(file, Fields.NOTE), Body.ofText("second"));
+    salvageEdits();
+
+    assertThat(new Tree(peer.replica).getView().listMissing(null, 10, null).entries())
+        .flatMap(MissingEntry::values)
+        .map(RevisionInfo::value)
+        .containsExactly("second");
   }
 
   @Test
