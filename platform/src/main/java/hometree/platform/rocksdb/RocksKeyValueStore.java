@@ -6,6 +6,7 @@ import hometree.store.KeyValueStore;
 import hometree.store.KeyValueStore.Mutation;
 import hometree.store.ReadErrors;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,6 +17,7 @@ import java.util.Map;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.CompactRangeOptions;
@@ -96,9 +98,7 @@ public final class RocksKeyValueStore implements KeyValueStore {
       return store;
     } catch (IOException e) {
       store.close();
-      throw ReadErrors.indicatesDamage(e)
-          ? store.createDamage(e.toString(), e)
-          : store.createStorageFailure(e);
+      throw store.translateFailure(e);
     } catch (RuntimeException e) {
       store.close();
       throw e;
@@ -233,6 +233,24 @@ public final class RocksKeyValueStore implements KeyValueStore {
   @Override
   public void verifyChecksums() {
     run(rocks -> {
+      if (writable) {
+        // A flush or compaction must not delete the files while they are read.
+        rocks.disableFileDeletions();
+        try {
+          readIntactPrefix();
+        } catch (IOException e) {
+          throw translateFailure(e);
+        } finally {
+          rocks.enableFileDeletions();
+        }
+      }
+      return true;
+    });
+    verifyTables();
+  }
+
+  private void verifyTables() {
+    run(rocks -> {
       rocks.verifyChecksum();
       return true;
     });
@@ -328,7 +346,7 @@ public final class RocksKeyValueStore implements KeyValueStore {
         openDatabase();
       }
     } catch (IOException e) {
-      throw createStorageFailure(e);
+      throw translateFailure(e);
     } finally {
       lifecycleLock.writeLock().unlock();
     }
@@ -336,6 +354,7 @@ public final class RocksKeyValueStore implements KeyValueStore {
 
   private void openDatabase() throws IOException {
     if (!options.createIfMissing()) {
+      requireReadableFiles();
       truncateUnsyncedTail();
     }
     try {
@@ -353,7 +372,22 @@ public final class RocksKeyValueStore implements KeyValueStore {
         throw translateFailure(readFailure);
       }
     }
-    verifyChecksums();
+    verifyTables();
+  }
+
+  /** RocksDB reports a damaged file without entries, such as IDENTITY or LOG, like a full disk. */
+  private void requireReadableFiles() throws IOException {
+    try (Stream<Path> files = Files.list(directory)) {
+      for (Path file : files.toList()) {
+        try (InputStream input = Files.newInputStream(file)) {
+          var _ = input.read();
+        } catch (IOException e) {
+          if (ReadErrors.indicatesDamage(e)) {
+            throw e;
+          }
+        }
+      }
+    }
   }
 
   /**
@@ -361,6 +395,17 @@ public final class RocksKeyValueStore implements KeyValueStore {
    * unsynced pages. If a synced write is missing, throws and leaves the files for a salvage.
    */
   private void truncateUnsyncedTail() throws IOException {
+    for (Map.Entry<Path, Integer> entry : readIntactPrefix().byteCounts().entrySet()) {
+      try (RandomAccessFile log = new RandomAccessFile(entry.getKey().toFile(), "rw")) {
+        log.setLength(entry.getValue());
+      }
+    }
+  }
+
+  /** Throws unless the manifest and the write-ahead log on the disk hold every synced write. */
+  private RocksLogReader.IntactPrefix readIntactPrefix() throws IOException {
+    // Read first, because an open database keeps writing.
+    long expectedSequence = syncedSequence.readSequence();
     RocksLogReader.IntactPrefix prefix;
     try (Options tableOptions = new Options(options);
         RocksDB tables = openTables(tableOptions, directory)) {
@@ -368,7 +413,6 @@ public final class RocksKeyValueStore implements KeyValueStore {
     } catch (RocksDBException e) {
       throw translateFailure(e);
     }
-    long expectedSequence = syncedSequence.readSequence();
     if (prefix.lastSequence() < expectedSequence) {
       throw createDamage(
           "it ends at sequence number %d, but %d was synced"
@@ -378,11 +422,7 @@ public final class RocksKeyValueStore implements KeyValueStore {
     if (expectedSequence == 0 && prefix.hasLaterRecords()) {
       throw createDamage("its log has a gap after sequence number " + prefix.lastSequence(), null);
     }
-    for (Map.Entry<Path, Integer> entry : prefix.byteCounts().entrySet()) {
-      try (RandomAccessFile log = new RandomAccessFile(entry.getKey().toFile(), "rw")) {
-        log.setLength(entry.getValue());
-      }
-    }
+    return prefix;
   }
 
   /** Opens the table files in {@code directory} read-only, without the write-ahead log. */
@@ -416,6 +456,10 @@ public final class RocksKeyValueStore implements KeyValueStore {
 
   private static Status.Code getCode(RocksDBException e) {
     return e.getStatus() == null ? Status.Code.Undefined : e.getStatus().getCode();
+  }
+
+  private HometreeException translateFailure(IOException e) {
+    return ReadErrors.indicatesDamage(e) ? createDamage(e.toString(), e) : createStorageFailure(e);
   }
 
   private HometreeException translateFailure(RocksDBException e) {

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -117,6 +119,59 @@ class StoreDamageSweepTest {
       assertThat(replacementCount).hasValue(1);
     }
     assertCopiesIntact(home, "damage while open");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {".log", "CURRENT"})
+  void verificationRepairsTheLogsOfAnOpenStore(String suffix) throws IOException {
+    Path home = writeImage();
+    try (KeyValueStore store = openStore(home)) {
+      writeEntries(store);
+      List<String> entries = readEntries(store);
+      for (String name : COPY_NAMES) {
+        try (Stream<Path> files = Files.list(home.resolve(name))) {
+          for (Path file : files.filter(path -> path.toString().endsWith(suffix)).toList()) {
+            Files.write(file, new byte[16], StandardOpenOption.WRITE);
+          }
+        }
+      }
+
+      store.verifyChecksums();
+
+      assertThat(replacementCount).hasValue(2);
+      assertThat(readEntries(store)).isEqualTo(entries);
+    }
+  }
+
+  @Test
+  void verificationFindsNoDamageDuringFlushes() throws IOException {
+    try (KeyValueStore store = openStore(writeImage())) {
+      CompletableFuture<Void> writes =
+          CompletableFuture.runAsync(() ->
+              IntStream.range(0, 100)
+                  .forEach(
+                      index -> store.putDurably(new byte[] {(byte) index}, new byte[400_000])));
+      while (!writes.isDone()) {
+        store.verifyChecksums();
+      }
+      writes.join();
+      assertThat(replacementCount).hasValue(0);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"IDENTITY", "LOG"})
+  void unreadableAuxiliaryFileReplacesItsCopy(String name) throws IOException {
+    Path home = writeImage();
+    Path file = home.resolve("store-mirror").resolve(name);
+    Files.delete(file);
+    // Reading offset 0 fails with EIO.
+    Files.createSymbolicLink(file, Path.of("/proc/self/mem"));
+
+    try (KeyValueStore store = openStore(home)) {
+      writeEntries(store);
+      assertThat(replacementCount).hasValue(1);
+    }
   }
 
   private void assertRepaired(Path file, byte @Nullable [] content, String damage)
