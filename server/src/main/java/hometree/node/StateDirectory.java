@@ -10,6 +10,7 @@ import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
 import hometree.platform.Platform;
 import hometree.store.DirectorySync;
+import hometree.store.DirectoryTrees;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.channels.Channels;
@@ -94,12 +95,27 @@ public final class StateDirectory implements AutoCloseable {
       }
       StateDirectory directory = lock(home);
       if (isPrevious) {
+        directory.deleteStaleMirror();
         directory.overwriteFormat(FORMAT + "\n");
         directory.createInitialReserve();
       }
       return directory;
     } catch (IOException e) {
       throw createFailure(home, e);
+    }
+  }
+
+  /**
+   * Earlier programs write only the primary store, so a mirror beside their format has survived the
+   * restore of their backup, and would pass for the newer copy. Unlocks on a failure.
+   */
+  private void deleteStaleMirror() throws IOException {
+    try {
+      DirectoryTrees.deleteRecursively(getMirrorPath());
+      DirectorySync.syncDirectory(path);
+    } catch (IOException e) {
+      close();
+      throw e;
     }
   }
 

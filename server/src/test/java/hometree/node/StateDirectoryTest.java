@@ -3,6 +3,7 @@ package hometree.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hometree.testing.Namespaces;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -32,6 +33,21 @@ class StateDirectoryTest {
 
     StateDirectory.open(home).close();
     assertThat(formatFile).hasContent(expectedFormat);
+  }
+
+  @Test
+  void onlyAnUpgradeDeletesTheMirror(@TempDir Path directory) throws IOException {
+    Path mirror;
+    try (StateDirectory state = StateDirectory.create(directory)) {
+      state.markInitialized();
+      mirror = Files.createDirectories(state.getMirrorPath());
+    }
+    StateDirectory.open(directory).close();
+    assertThat(mirror).exists();
+
+    Files.writeString(directory.resolve("format"), "hometree state 3\n");
+    StateDirectory.open(directory).close();
+    assertThat(mirror).doesNotExist();
   }
 
   void main(String[] arguments) {
