@@ -10,20 +10,36 @@ import org.openqa.selenium.Keys;
 /** A phone whose browser deletes the page's storage. */
 class PhoneEvictionIT extends PairedPhoneFixture {
   @Test
-  void pendingEditSurvivesAnEviction() {
+  void pendingEditSurvivesTheEvictionOfTheDatabase() {
+    queueNoteAndClearStorage("indexeddb");
+
+    browser.waitUntil("the note is delivered", () -> readNote().equals("window"));
+  }
+
+  @Test
+  void pendingEditSurvivesTheEvictionOfAllStorage() {
+    queueNoteAndClearStorage("indexeddb,local_storage");
+
+    Object outbox = runScript("return JSON.stringify(await database.readValues('outbox'))");
+    String note = readNote();
+    expectFailure("window", () -> assertThat(outbox + note).contains("window"));
+  }
+
+  private void queueNoteAndClearStorage(String storageTypes) {
     reloadOffline();
     selectEntry(TICKET);
     browser.typeKeys("#note", "window", Keys.TAB);
     browser.waitForText("#banner", "1 edit is pending");
 
     Object origin = browser.evaluateScript("return location.origin");
+    browser.evaluateScript("return location.href = 'about:blank'");
     browser.sendDevToolsCommand(
-        "Storage.clearDataForOrigin", Map.of("origin", origin, "storageTypes", "indexeddb"));
+        "Storage.clearDataForOrigin", Map.of("origin", origin, "storageTypes", storageTypes));
     browser.blockUrls();
     phone.pairAndSync(browser);
+  }
 
-    Object outbox = runScript("return JSON.stringify(await database.readValues('outbox'))");
-    String note = client.statId(client.getFileId(TICKET)).at("/attributes/note").asText();
-    expectFailure("window", () -> assertThat(outbox + note).contains("window"));
+  private String readNote() {
+    return client.statId(client.getFileId(TICKET)).at("/attributes/note").asText();
   }
 }

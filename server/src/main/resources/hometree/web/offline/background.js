@@ -4,6 +4,7 @@ import { liveState, subscribe } from "../core/live.js";
 import { coalesceCalls, sleep } from "../core/tasks.js";
 import { readValues } from "./database.js";
 import { deliverEdits, isPending, readEdits } from "./outbox.js";
+import { runWithBackup } from "./outbox-backup.js";
 import { syncPins } from "./phone-pins.js";
 import { pinState } from "./pin-store.js";
 import { registerServiceWorker, updateServiceWorker } from "./registration.js";
@@ -38,6 +39,7 @@ export function startOfflineSupport() {
   );
   // After a failure, the installed release stays until the next connection.
   subscribe("connection", () => liveState.errorCode || updateServiceWorker().catch(() => null));
+  scheduleTask("backup", runWithBackup);
   scheduleTask("state", refreshState);
   scheduleTask("edits", async () => liveState.errorCode || deliverEdits());
   subscribe("records", () => changeCount++);

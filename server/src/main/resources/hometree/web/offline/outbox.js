@@ -2,6 +2,7 @@
 // refuses it, until the user discards it.
 import { ApiError, sendToDevice } from "../core/api.js";
 import { deleteValues, isStorageFull, readValues, runTransaction, writeValue } from "./database.js";
+import { runWithBackup } from "./outbox-backup.js";
 
 const DELIVERY_TIMEOUT_MILLIS = 30_000;
 /** The device retains this many receipts per entry and queue, and needs that of an edit's base. */
@@ -66,8 +67,10 @@ function createDeliveryId(entryId) {
 
 /** @param {NewEdit[]} edits */
 export function appendEdits(edits) {
-  return runTransaction("outbox", "readwrite", (store) =>
-    edits.map((edit) => store.add({ ...edit, deliveryId: createDeliveryId(edit.request.id) })),
+  return runWithBackup(() =>
+    runTransaction("outbox", "readwrite", (store) =>
+      edits.map((edit) => store.add({ ...edit, deliveryId: createDeliveryId(edit.request.id) })),
+    ),
   );
 }
 
@@ -112,7 +115,7 @@ async function storeOutcome(edit) {
 
 /** @param {number[]} sequences */
 export async function deleteEdits(sequences) {
-  await deleteValues("outbox", sequences);
+  await runWithBackup(() => deleteValues("outbox", sequences));
   sequences.forEach((sequence) => unstoredEdits.delete(sequence));
 }
 
