@@ -52,7 +52,12 @@ interface Run {
 }
 
 /** What a listing has of an entry's details. If `oversized`, they are only in `details_chunks`. */
-type Summary = Partial<Details> & { oversized?: boolean; hidden?: boolean };
+type Summary = Partial<Details> & {
+  oversized?: boolean;
+  hidden?: boolean;
+  display_name?: string;
+  folded_display_name?: string;
+};
 
 interface ChunkColumns {
   runs: Run[];
@@ -88,6 +93,12 @@ interface StoredEntry extends Entry {
   /** In `listedEntries`, the `syncMillis` of the manifest that was current for the listing. */
   syncMillis?: number;
   details?: Summary;
+}
+
+/** A chunk's matches that are not hidden themselves, and the paths of all its hidden entries. */
+interface SearchResult {
+  entries: StoredEntry[];
+  hiddenPaths: string[];
 }
 
 /** Yields the matching entries of a chunk, or some entries or all sort values of one of its runs. */

@@ -154,6 +154,13 @@ public final class TreeWalker {
     return state.annotations.getHiddenRecords().contains(state.table.findRecord(id));
   }
 
+  /** Returns the name under which searches list the disk entry {@code id}, or null for its own. */
+  public @Nullable String findDisplayName(Id id) {
+    int row = findDiskRow(id);
+    int nameRow = row == NONE ? NONE : state.displayNames.getNameRow(state.snapshot, row);
+    return nameRow == row ? null : Names.decodeName(state.table.readData(nameRow));
+  }
+
   /** Visits at least the IDs that have {@link #findAnnotations}. */
   public void forEachAnnotatedId(Consumer<Id> action) {
     annotatedRows.forEach((int row) -> action.accept(getEntryId(row)));

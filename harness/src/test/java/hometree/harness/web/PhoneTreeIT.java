@@ -82,6 +82,26 @@ class PhoneTreeIT extends PairedPhoneFixture {
   }
 
   @Test
+  void offlineSearchOmitsHiddenEntriesAndUsesDisplayNames() throws IOException {
+    for (String name : List.of("old ticket.txt", "private/gift ticket.txt", "scan.txt")) {
+      writeFile(name, name);
+    }
+    client.rescanVolumes();
+    client.applyEdits(
+        List.of(
+            Edit.setField(client.getFileId(VOLUME + "/old ticket.txt"), "hidden", "true"),
+            Edit.setField(client.getFileId(VOLUME + "/private"), "hidden", "true"),
+            Edit.setField(
+                client.getFileId(VOLUME + "/scan.txt"), "display_name", "Bus ticket.txt")));
+    phone.pairAndSync(browser);
+    reloadOffline();
+
+    browser.openPage("files?rule=ticket");
+
+    browser.waitForExactTexts(".entry-name", "Bus ticket.txt", "ticket.txt");
+  }
+
+  @Test
   void pageChecksForANewReleaseWhenItReconnects() {
     reloadOffline();
     runScript(

@@ -9,6 +9,7 @@ import hometree.model.Fields;
 import hometree.model.Id;
 import hometree.tree.Entry;
 import hometree.tree.EntryDetails;
+import hometree.tree.column.SearchFolding;
 import hometree.tree.export.TreeWalker;
 import java.io.IOException;
 import java.util.List;
@@ -57,6 +58,11 @@ final class DetailsEncoder {
     return encodeText(json -> {
       if (walker.isHidden(entry.recordId())) {
         json.writeBooleanField("hidden", true);
+      }
+      String displayName = walker.findDisplayName(entry.recordId());
+      if (displayName != null) {
+        json.writeStringField("display_name", displayName);
+        json.writeStringField("folded_display_name", SearchFolding.foldText(displayName));
       }
       if (oversizedIds.contains(entry.recordId())) {
         json.writeBooleanField("oversized", true);

@@ -52,6 +52,12 @@ export class EntryChunk {
   }
 
   /** @param {number} index */
+  getFoldedDisplayName(index) {
+    const { part, row } = this.#locateEntry(index);
+    return part.details[row]?.folded_display_name ?? "";
+  }
+
+  /** @param {number} index */
   getEntryId(index) {
     const { part, row } = this.#locateEntry(index);
     return part.details[row]?.id ?? getId(part.ids, row);

@@ -1,5 +1,6 @@
 // Searches the stored names for words. Rules are evaluated only by devices.
 import { ApiError } from "../core/api.js";
+import { getParentPath } from "../core/paths.js";
 import { scanChunks } from "./chunk-scan.js";
 import { readChunk } from "./chunks.js";
 
@@ -29,21 +30,43 @@ export async function searchNames(manifest, text, signal) {
     .join("");
   const words = [...folded.matchAll(/"([^"]*)"|[^\s"]+/g)].map(([word, phrase]) => phrase ?? word);
   let matchCount = 0;
+  const hiddenPaths = /** @type {Set<string>} */ (new Set());
+  const isVisible = (/** @type {StoredEntry} */ entry) => !hasAncestorIn(hiddenPaths, entry);
   const matches = /** @type {StoredEntry[][]} */ ([]);
   const tasks = manifest.entry_chunks
     .filter(({ canonical }) => canonical || manifest.isScoped)
     .map(({ hashes }) => ({ hashes, words, includesFolders: manifest.isScoped }));
-  await scanChunks(tasks, (/** @type {StoredEntry[]} */ result, index) => {
+  await scanChunks(tasks, (/** @type {SearchResult} */ result, index) => {
     signal?.throwIfAborted();
-    matches[index] = result;
-    matchCount += result.length;
+    result.hiddenPaths.forEach((path) => hiddenPaths.add(path));
+    matches[index] = result.entries.filter(isVisible);
+    matchCount += matches[index].length;
     return matchCount <= MAX_MATCHES;
   });
-  const entries = [...new Map(matches.flat().map((entry) => [entry.id, entry])).values()];
+  // The chunk of a hidden directory can be scanned after that of its content.
+  const entries = [
+    ...new Map(
+      matches
+        .flat()
+        .filter(isVisible)
+        .map((entry) => [entry.id, entry]),
+    ).values(),
+  ];
   recentSearch = {
     key,
     entries: entries.slice(0, MAX_MATCHES),
     isTruncated: matchCount > MAX_MATCHES,
   };
   return recentSearch;
+}
+
+/**
+ * @param {Set<string>} paths
+ * @param {StoredEntry} entry
+ */
+function hasAncestorIn(paths, { parentPath }) {
+  for (let path = parentPath; path !== "/"; path = getParentPath(path)) {
+    if (paths.has(path)) return true;
+  }
+  return false;
 }

@@ -59,19 +59,30 @@ function parseSortColumns(bytes) {
  * @param {boolean} includesFolders a limited client may have a file only in a virtual folder
  */
 function searchChunk(parts, words, includesFolders) {
-  const entries = /** @type {StoredEntry[]} */ ([]);
+  const result = /** @type {SearchResult} */ ({ entries: [], hiddenPaths: [] });
   // JSON may escape any character but these.
   const plainWords = words.filter((word) => /^[ -[\]-~]*$/.test(word));
-  if (!parts.some((bytes) => plainWords.every((word) => findTextEnd(bytes, word) >= 0)))
-    return entries;
+  const containsAll = (/** @type {string[]} */ texts) =>
+    parts.some((bytes) => texts.every((text) => findTextEnd(bytes, text) >= 0));
+  if (!containsAll(plainWords) && !containsAll(['"hidden":true'])) return result;
   const chunk = new EntryChunk(parts.map(parseAllColumns));
   for (const { path, canonical, start, end } of chunk.runs) {
     for (let index = start; index < end && (canonical || includesFolders); index++) {
+      if (chunk.isHidden(index)) {
+        result.hiddenPaths.push(joinPath(path, chunk.getName(index)));
+        continue;
+      }
       const foldedName = chunk.getFoldedName(index);
-      if (!words.every((word) => foldedName.includes(word))) continue;
+      const foldedDisplayName = chunk.getFoldedDisplayName(index);
+      if (!words.every((word) => foldedName.includes(word) || foldedDisplayName.includes(word)))
+        continue;
       const entry = chunk.decodeEntry(index, path);
-      entries.push({ ...entry, path: canonical ? joinPath(path, entry.name) : undefined });
+      result.entries.push({
+        ...entry,
+        name: entry.details?.display_name ?? entry.name,
+        path: canonical ? joinPath(path, entry.name) : undefined,
+      });
     }
   }
-  return entries;
+  return result;
 }
