@@ -65,12 +65,26 @@ final class AttributeWriter {
     return edits.stream().map(edit -> normalizeEdit(resolveEntry, edit)).toList();
   }
 
-  /** Writes one result of {@link #normalizeEdits}. */
-  void writeEdit(Edit edit) {
+  /**
+   * Writes the result of {@link #normalizeEdits}. All bases refer to the state before the request,
+   * in which several of the edited entries may share their annotations.
+   */
+  void writeEdits(List<Edit> edits) {
+    edits.stream()
+        .filter(edit -> !edit.baseRevisions().isEmpty())
+        .forEach(this::checkBaseRevisions);
+    edits.forEach(this::writeEdit);
+  }
+
+  private void checkBaseRevisions(Edit edit) {
     AnnotationWriter writer = new AnnotationWriter(transaction, state.snapshot, edit.id());
     edit.baseRevisions()
         .forEach(
             (field, base) -> checkBaseRevision(edit.id(), field, writer.readLeaves(field), base));
+  }
+
+  private void writeEdit(Edit edit) {
+    AnnotationWriter writer = new AnnotationWriter(transaction, state.snapshot, edit.id());
     edit.set()
         .forEach((field, value) -> {
           if (value.isEmpty()) {

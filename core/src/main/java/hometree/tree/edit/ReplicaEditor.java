@@ -65,9 +65,7 @@ public final class ReplicaEditor implements TreeEditor {
   public void applyEdits(List<Edit> edits) {
     TreeState state = getState.get();
     List<Edit> normalized = AttributeWriter.normalizeEdits(id -> resolveEntry(state, id), edits);
-    write(
-        state,
-        transaction -> normalized.forEach(new AttributeWriter(state, transaction)::writeEdit));
+    write(state, transaction -> new AttributeWriter(state, transaction).writeEdits(normalized));
   }
 
   @Override

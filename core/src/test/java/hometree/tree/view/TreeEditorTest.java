@@ -122,6 +122,16 @@ class TreeEditorTest extends TreeFixture {
   }
 
   @Test
+  void editsOfOneRequestDoNotConflictWithEachOther() {
+    editor.applyEdits(List.of(createTagEdit(photo, List.of("red"), List.of())));
+    Edit removal = new Edit(photo, Map.of(), List.of(), List.of("red"), statPhoto().revisions());
+
+    editor.applyEdits(List.of(removal, removal));
+
+    assertThat(statPhoto().tags()).isEmpty();
+  }
+
+  @Test
   void foldersApplyDisplayNameAndHiddenButDevicesMirrorsTheDisk() {
     Id other = createFile(volume, "IMG_2.jpg");
     editor.putFolder("/Photos", "kind:photo", List.of());
