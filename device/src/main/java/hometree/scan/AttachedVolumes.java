@@ -468,8 +468,13 @@ final class AttachedVolumes implements VolumeManager {
             .filter(root ->
                 active.stream().noneMatch(other -> !other.equals(scanner) && isNested(root, other)))
             .findFirst()
-            .ifPresent(
-                root -> replaceAttachment(new Attachment(old.volume(), root, old.options())));
+            .map(root -> new Attachment(old.volume(), root, old.options()))
+            .ifPresent(moved -> {
+              replaceAttachment(moved);
+              if (!isRecovering.getAsBoolean()) {
+                records.submitRootIfNew(moved);
+              }
+            });
       }
     }
   }

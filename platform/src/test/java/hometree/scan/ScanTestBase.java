@@ -52,7 +52,7 @@ public abstract class ScanTestBase {
     return devices.getLast();
   }
 
-  TestDevice createSyncedDevice(String name) {
+  public TestDevice createSyncedDevice(String name) {
     TestDevice device = createDevice(name);
     device.syncWith(laptop);
     return device;

@@ -11,6 +11,7 @@ import hometree.scan.record.Directory;
 import hometree.scan.record.PathResolver;
 import hometree.scan.record.Records;
 import hometree.scan.volume.Attachment;
+import hometree.scan.volume.AttachmentRecords;
 import hometree.scan.watch.DirtyPaths;
 import java.util.ArrayList;
 import java.util.List;
@@ -52,6 +53,7 @@ public final class PassScheduler implements Pass.PendingChanges {
         new IgnoreRules(
             context.fileSystem(),
             attachment.root(),
+            () -> new AttachmentRecords(context.replica()).listRoots(attachment.volume()),
             attachment.options(),
             stateDirectory,
             context.report(),

@@ -23,6 +23,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,6 +42,7 @@ public final class IgnoreRules {
   /** The folded names of the root's absolute path. */
   final List<String> rootNames = new ArrayList<>();
 
+  private final Supplier<List<List<String>>> listKnownRoots;
   private final VolumeFileSystem fileSystem;
   private final ScanReport report;
   private final IntSupplier ignoreFileVersion;
@@ -49,15 +51,20 @@ public final class IgnoreRules {
   private volatile List<String> rootPatterns = List.of();
   private volatile boolean isRootInHometreeMount;
 
-  /** {@code ignoreFileVersion} changes with each notification about an ignore file. */
+  /**
+   * {@code listKnownRoots} returns the names of each root that the volume has had. {@code
+   * ignoreFileVersion} changes with each notification about an ignore file.
+   */
   public IgnoreRules(
       VolumeFileSystem fileSystem,
       Path root,
+      Supplier<List<List<String>>> listKnownRoots,
       IgnoreOptions options,
       @Nullable VolumePath stateDirectory,
       ScanReport report,
       IntSupplier ignoreFileVersion) {
     this.fileSystem = fileSystem;
+    this.listKnownRoots = listKnownRoots;
     this.options = options;
     this.stateDirectory = stateDirectory;
     this.report = report;
@@ -142,7 +149,13 @@ public final class IgnoreRules {
   public boolean isFileExcludedByDefault(Path root, VolumePath file) throws IOException {
     IgnoreOptions defaultOptions = new IgnoreOptions(false, false);
     return new IgnoreRules(
-            fileSystem, root, defaultOptions, stateDirectory, new ScanReport(), ignoreFileVersion)
+            fileSystem,
+            root,
+            listKnownRoots,
+            defaultOptions,
+            stateDirectory,
+            new ScanReport(),
+            ignoreFileVersion)
         .isFileExcluded(file);
   }
 
@@ -151,6 +164,19 @@ public final class IgnoreRules {
     return isRootInHometreeMount
         || isMarkerDirectory(name)
         || (isDirectory && directory.resolve(name).equals(stateDirectory));
+  }
+
+  /** Returns the folded absolute paths that {@code directory} has had at other mount points. */
+  List<List<String>> listKnownPaths(VolumePath directory) {
+    return listKnownRoots.get().stream()
+        .map(root -> root.stream().map(Names::foldText).toList())
+        .filter(root -> !root.equals(rootNames))
+        .map(root ->
+            Stream.concat(
+                    root.stream(),
+                    directory.getNames().stream().map(name -> Names.foldText(name.toString())))
+                .toList())
+        .toList();
   }
 
   int getVersion() {

@@ -48,7 +48,13 @@ public final class IgnoreScope {
     List<String> directoryNames = names;
     file =
         rules.loadIgnoreFile(
-            traits, () -> new LineCorrector(directoryNames, traits.isHome(), traits::hasEntryAt));
+            traits,
+            () ->
+                new LineCorrector(
+                    directoryNames,
+                    rules.listKnownPaths(traits.path()),
+                    traits.isHome(),
+                    traits::hasEntryAt));
   }
 
   List<String> listOwnPatterns() {

@@ -17,11 +17,15 @@ import java.util.regex.Pattern;
  * Derives the patterns that a line of an ignore file may have been meant as.
  *
  * @param directoryNames the folded absolute path of the file's directory
+ * @param knownPaths the same for each other mount point that its volume has had
  * @param isHome whether that is a home directory or a copy of one
  * @param hasEntry whether it has an entry at a given relative path
  */
 public record LineCorrector(
-    List<String> directoryNames, boolean isHome, Predicate<String> hasEntry) {
+    List<String> directoryNames,
+    List<List<String>> knownPaths,
+    boolean isHome,
+    Predicate<String> hasEntry) {
   private static final int MAX_CORRECTIONS = 64;
   private static final String HOME_VARIABLE = "~[a-z0-9]*|\\$HOME|\\$\\{HOME}|%USERPROFILE%";
   private static final Pattern OUTSIDE_PREFIX =
@@ -79,6 +83,7 @@ public record LineCorrector(
             LineCorrector::expandBraces,
             this::splitItems,
             text -> List.of(WINDOWS_SEPARATOR.matcher(text).replaceAll("/")),
+            text -> knownPaths.stream().map(path -> removeDirectory(text, path)).toList(),
             this::listRelativePaths,
             text -> List.of(text.replaceAll("(?<!\\\\)[\\[\\]]", "\\\\$0")));
     for (Function<String, List<String>> step : steps) {
@@ -96,6 +101,10 @@ public record LineCorrector(
 
   /** Anchors an absolute path that is inside the file's directory; returns other lines as is. */
   String removeDirectory(String line) {
+    return removeDirectory(line, directoryNames);
+  }
+
+  private static String removeDirectory(String line, List<String> directoryNames) {
     String sign = line.startsWith("!") ? "!" : "";
     List<String> names = List.of(line.substring(sign.length()).split("/", -1));
     int end = directoryNames.size() + 1;

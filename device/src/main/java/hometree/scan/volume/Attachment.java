@@ -11,6 +11,7 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Where this device finds a volume, and its local settings. */
 public record Attachment(Id volume, Path root, IgnoreOptions options) {
@@ -31,6 +32,15 @@ public record Attachment(Id volume, Path root, IgnoreOptions options) {
         reader.readId(),
         Path.of(URI.create(reader.readString())),
         decodeOptions(reader.readByte()));
+  }
+
+  /** Returns the names of the root in {@code value}, which another system may have written. */
+  static List<String> decodeRootNames(byte[] value) {
+    ByteReader reader = new ByteReader(value);
+    reader.readId();
+    return Stream.of(URI.create(reader.readString()).getPath().split("/"))
+        .filter(name -> !name.isEmpty())
+        .toList();
   }
 
   public Mutation encodeInsertion() {

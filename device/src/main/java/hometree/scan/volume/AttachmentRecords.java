@@ -13,6 +13,9 @@ import hometree.replica.Transaction;
 import hometree.scan.disk.VolumeFileSystem;
 import hometree.scan.ignore.IgnoreOptions;
 import java.io.IOException;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,6 +67,31 @@ public final class AttachmentRecords {
                   ? transaction.put(key, encodeBody(attachment))
                   : Id.NONE);
     }
+  }
+
+  /** Starts recording the root of a drive that has moved, unless some record has that root. */
+  public void submitRootIfNew(Attachment attachment) {
+    Attachment restricted = restrictAttachment(attachment);
+    if (restricted != null
+        && !listRoots(attachment.volume())
+            .contains(Attachment.decodeRootNames(attachment.encodeValue()))) {
+      var _ =
+          replica.submit(transaction ->
+              transaction.putResolved(createKey(attachment.volume()), encodeBody(restricted)));
+    }
+  }
+
+  /** Returns the names of each root at which any device has attached {@code volume}. */
+  public List<List<String>> listRoots(Id volume) {
+    ReplicaSnapshot snapshot = replica.getSnapshot();
+    return snapshot.getHousehold().members().keySet().stream()
+        .map(device -> snapshot.findState(new RecordKey(volume, Fields.ATTACHMENT_PREFIX + device)))
+        .filter(Objects::nonNull)
+        .flatMap(state -> Stream.concat(state.leaves().stream(), state.history().stream()))
+        .filter(revision -> !revision.body().deleted())
+        .map(revision -> Attachment.decodeRootNames(revision.body().data()))
+        .distinct()
+        .toList();
   }
 
   /** Returns the recorded attachment of {@code volume}, or null. */

@@ -1,12 +1,12 @@
 package hometree.scan.ignore;
 
-import static hometree.testing.KnownIssues.expectFailure;
 import static hometree.testing.Waiting.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hometree.model.ErrorCode;
 import hometree.scan.FaultyFileSystem;
 import hometree.scan.ScanTestBase;
+import hometree.scan.TestDevice;
 import hometree.scan.VolumeStatus;
 import hometree.scan.disk.VolumePath;
 import java.io.IOException;
@@ -21,6 +21,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -378,12 +379,22 @@ class IgnoreRulesTest extends ScanTestBase {
     assertThat(laptop.listEntries()).containsKey("Photos/2019/beach");
   }
 
-  @Test
-  void absolutePathFromAnUnconventionalMountPointStillApplies() throws IOException {
-    writeFile(".hometreeignore", "/data/Private");
-    attachFiles("Private/diary");
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void absolutePathFromAnUnconventionalMountPointStillApplies(
+      boolean changesHost, @TempDir Path otherRoot) throws IOException {
+    writeFile(".hometreeignore", disk + "/Private\n/build/docs");
+    writeFile("docs/.hometreeignore", disk + "/docs/Tax");
+    attachFiles("Private/diary", "docs/Tax/return", "docs/manual");
+    TestDevice host = changesHost ? createSyncedDevice("nas") : laptop;
+    // No heuristic relates the two mount points: they share neither a prefix nor a last name.
+    Path moved = Files.move(disk, Files.createDirectory(otherRoot.resolve("x")).resolve("usb"));
 
-    expectFailure(
-        "not to contain key", () -> assertThat(laptop.listEntries()).doesNotContainKey("Private"));
+    host.volumes.addVolume(moved, "disk", false, true);
+
+    assertThat(host.rescan().warnings()).hasSize(2);
+    assertThat(host.listEntries())
+        .containsKey("docs/manual")
+        .doesNotContainKeys("Private", "docs/Tax");
   }
 }
