@@ -256,7 +256,7 @@ class ContraryEvidenceTest extends IdentityTestBase {
     setRecordAge(Duration.ZERO);
     runAndScan("rm a/trip/photo", "cp -p b/trip/photo a");
     setRecordAge(Duration.ofHours(-1));
-    runAndScan("rm b/trip/photo");
+    runAndScan("echo edited >> a/photo", "rm b/trip/photo");
 
     assertThat(listTaggedPaths(laptop, "kept")).containsExactly("a/photo");
   }

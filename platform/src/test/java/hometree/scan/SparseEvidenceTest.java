@@ -1,5 +1,6 @@
 package hometree.scan;
 
+import hometree.platform.disk.TestFileSystems;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -45,6 +46,29 @@ class SparseEvidenceTest extends IdentityTestBase {
     savePhotoRepeatedly();
 
     assertThat(listTaggedPaths(laptop, "kept")).containsExactly("a/photo");
+  }
+
+  @Test
+  void copyFromBeforeASaveInPlaceGetsNothingWhenTheInodeIsReplacedLater() throws Exception {
+    setRecordAge(Duration.ofHours(1));
+    addVolumes(laptop, "a");
+    addTag(laptop, "a/photo", "kept");
+    runAndScan("true", "cp a/photo a/copy; echo edited >> a/photo");
+    setRecordAge(Duration.ZERO);
+    savePhotoRepeatedly();
+
+    assertThat(listTaggedPaths(laptop, "kept")).containsExactly("a/photo");
+  }
+
+  @Test
+  void fileThatWasCreatedTogetherButScannedLaterGetsNothingWithoutBirthTimes() throws Exception {
+    laptop.fileSystems = TestFileSystems::openWithoutBirthTimes;
+    addVolumes(laptop, "a");
+    runAndScan("echo hotel > a/twin; touch -r a/photo a/twin");
+    addTag(laptop, "a/photo", "kept");
+    runAndScan("rm a/photo");
+
+    assertThat(listTaggedPaths(laptop, "kept")).isEmpty();
   }
 
   @Test

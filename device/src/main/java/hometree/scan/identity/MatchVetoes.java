@@ -48,17 +48,15 @@ final class MatchVetoes {
    */
   static boolean isMoveOfDetachedCopy(MatchContext context, Source source, Candidate candidate) {
     ReplicaSnapshot snapshot = context.snapshot();
+    long creationMillis = candidate.history().getCreationMillis();
     return Component.of(snapshot, source.id()).listRejectedEdges().stream()
         .filter(rejection -> isOutlivedByDetachedCopy(context, source, candidate, rejection))
         .map(rejection -> snapshot.findWinner(RecordKey.ofEntity(rejection.body().parent())))
         .filter(Objects::nonNull)
         .anyMatch(copy ->
             copy.body().deleted()
-                && candidate
-                    .history()
-                    .hasAppearedBetween(
-                        copy.timestamp() - EntryHistory.MOVE_WINDOW_MILLIS,
-                        copy.timestamp() + EntryHistory.MOVE_WINDOW_MILLIS));
+                && creationMillis >= copy.timestamp() - EntryHistory.MOVE_WINDOW_MILLIS
+ && creationMillis <= copy.timestamp() + EntryHistory.MOVE_WINDOW_MILLIS);
   }
 
   /**

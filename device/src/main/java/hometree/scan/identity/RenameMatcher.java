@@ -62,9 +62,10 @@ final class RenameMatcher {
         && context.roles().hostedVolumes().contains(source.volume());
   }
 
-  /** One crawl records the new name first, and the deletion when it ends. */
+  /** The run of the scanner that recorded {@code source} would have followed its inode. */
   private static boolean isCreatedAtDeletion(Source source, Candidate candidate) {
     return candidate.volume().equals(source.volume())
+        && candidate.getId().stream() != source.id().stream()
         && !source.hasCoexistedWith(candidate)
         && candidate.history().getCreationMillis() <= source.deletionMillis() + SAVE_WINDOW_MILLIS;
   }

@@ -108,6 +108,7 @@ final class ReplacedContentMatcher {
         Source source =
             describeContent(row, save.timestamp(), replaced, new EntryHistory(List.of(oldest)));
         if (source != null
+            && (save.equals(oldest) || !hasKeptInode(source, save))
             && !BackupNames.isBackupName(new Anchor(replaced).getName())
             && !isSaveProvenByInode(source)) {
           matchContent(source, save.body().modifiedMillis(), save.timestamp() + MOVE_WINDOW_MILLIS);
@@ -150,6 +151,14 @@ final class ReplacedContentMatcher {
         true,
         earlier,
         Math.min(savedMillis, context.nowMillis()));
+  }
+
+  /** The owner records a new inode with {@code anchor}, so without one the save was in place. */
+  private boolean hasKeptInode(Source source, Revision anchor) {
+    Revision inode =
+        EntryHistory.findPropertyBefore(
+            snapshot, new RecordKey(source.id(), Fields.INODE), anchor.timestamp() + SAVE_WINDOW_MILLIS);
+    return inode != null && inode.timestamp() < anchor.timestamp();
   }
 
   /** Returns whether the previous inode was overwritten in place, or is an editor's backup. */
