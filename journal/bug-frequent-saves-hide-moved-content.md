@@ -7,7 +7,7 @@
 
 **Cause.** `ReplacedContentMatcher` needed the revision before the save, and a disk entry retains four.
 
-**Fix.** For older saves it reads the anchor's history. The next anchor, or else the oldest retained revision, dates the save. Such content matches only within the window of a move.
+**Fix.** For older saves it reads the anchor's history. The next anchor, or else the oldest retained revision, dates the save. Such content matches only within the window of a move, and not if the inode outlasted the save.
 
 **Cost.** A round examines up to 32 earlier contents of a changed member instead of four.
 

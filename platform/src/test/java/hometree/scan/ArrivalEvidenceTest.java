@@ -2,6 +2,8 @@ package hometree.scan;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hometree.model.Id;
+import hometree.tree.identity.AnnotationWriter;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -93,6 +95,47 @@ class ArrivalEvidenceTest extends IdentityTestBase {
 
     assertThat(laptop.listTags(getId(laptop, "a/trip/photo")))
         .isEqualTo(isWatched ? List.of() : List.of("file"));
+  }
+
+  @Test
+  void removalDoesNotBlockAMoveFromADeviceWhoseClockIsBehind() throws Exception {
+    Id trip = getId(laptop, "a/trip");
+    setRecordAge(Duration.ofHours(3));
+    addTag(laptop, "b/trip", "removed");
+    setRecordAge(Duration.ofHours(2));
+    laptop.addTag(trip, "removed");
+    laptop.replica.write(transaction -> {
+      new AnnotationWriter(transaction, trip).removeValue("tag:removed");
+      return trip;
+    });
+    runAndScan("cp -a a/trip media; rm -r a/trip");
+    setRecordAge(Duration.ZERO);
+    scanAndHash(nas);
+    syncAndScanNas(Duration.ZERO);
+
+    assertThat(listTaggedPaths(nas, "directory")).contains("media/trip");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void directoriesWithEqualFilesThatMoveTogetherKeepTheirOwnTags(boolean isVolumeRemoved)
+      throws Exception {
+    setRecordAge(Duration.ofDays(29));
+    runAndScan("cp -a a/trip a/holiday");
+    addTag(laptop, "a/holiday", "holiday");
+    setRecordAge(Duration.ZERO);
+    runAndScan(
+        "cp -a a/trip a/holiday media" + (isVolumeRemoved ? "" : "; rm -r a/trip a/holiday"));
+    if (isVolumeRemoved) {
+      laptop.volumes.removeVolume("a");
+    }
+    scanAndHash(nas);
+    syncAndScanNas(Duration.ZERO);
+
+    assertThat(listTaggedPaths(nas, "holiday")).containsExactly("media/holiday");
+    assertThat(listTaggedPaths(nas, "directory"))
+        .contains("media/trip")
+        .doesNotContain("media/holiday");
   }
 
   private void syncAndScanNas(Duration clockOffset) {

@@ -192,6 +192,23 @@ class ContraryEvidenceTest extends IdentityTestBase {
   }
 
   @Test
+  void fileWithARemovalMatchesItsRestoredCopyThatHasTheValue() throws Exception {
+    setRecordAge(Duration.ZERO);
+    addTag(laptop, "a/trip/photo", "kept");
+    addTag(laptop, "a/trip/photo", "removed");
+    putValue("a/trip/photo", "tag:removed", AnnotationWriter.REMOVAL);
+    runAndScan("true", "mv a/trip/photo outside");
+    runScript("cp -p outside b/photo");
+    laptop.volumes.setDigestRequester(_ -> {});
+    laptop.volumes.rescanAll();
+    setRecordAge(Duration.ofMinutes(1));
+    addTag(laptop, "b/photo", "removed");
+    scanAndHash(laptop);
+
+    assertThat(listTaggedPaths(laptop, "kept")).containsExactly("b/photo");
+  }
+
+  @Test
   void duplicateWithARemovalFollowsItsOwnMoveThatIsScannedLate() throws Exception {
     runAndScan("cp -p a/trip/photo a");
     addTag(laptop, "a/trip/photo", "kept");

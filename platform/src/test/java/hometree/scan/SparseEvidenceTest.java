@@ -1,12 +1,12 @@
 package hometree.scan;
 
-import hometree.platform.disk.TestFileSystems;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hometree.model.Fields;
 import hometree.model.Id;
 import hometree.model.RecordKey;
+import hometree.platform.disk.TestFileSystems;
 import hometree.scan.disk.VolumePath;
 import hometree.testing.Waiting;
 import java.time.Duration;

@@ -105,7 +105,8 @@ final class DirectoryMatcher {
                 ? context.findCandidate(row, RecordType.DIRECTORY)
                 : null;
         if (candidate != null
-            && isCopyOf(source, files, candidate, latestArrivalMillis, deletionArrivalMillis)) {
+            && isCopyOf(source, files, candidate, latestArrivalMillis, deletionArrivalMillis)
+            && !hasSourceOfOwnName(source, candidate)) {
           // People move files out of a directory long after the directory itself was moved.
           boolean isLaterSelection =
               !candidate.getName().equals(source.path().getName())
@@ -118,6 +119,27 @@ final class DirectoryMatcher {
         }
       }
     }
+  }
+
+  /** Directories with equal files that move together stay apart, each with its own name. */
+  private boolean hasSourceOfOwnName(Source source, Candidate candidate) {
+    return !candidate.getName().equals(source.path().getName())
+        && tracker.findSourceRecords(SourceIndex.computeKey(candidate.getName())).stream()
+            .mapToObj(record -> Source.findSource(context, record))
+            .filter(Objects::nonNull)
+            .filter(other ->
+                other.type() == RecordType.DIRECTORY
+                    && other.path().getName().equals(candidate.getName()))
+            .filter(other ->
+                other.volume().equals(source.volume()) && !other.hasCoexistedWith(candidate))
+            .filter(other -> !source.mayHaveMovedTo(other) && !other.mayHaveMovedTo(source))
+            .anyMatch(other ->
+                isCopyOf(
+                    other,
+                    DirectorySample.readStored(snapshot, other.id()).files(),
+                    candidate,
+                    Long.MAX_VALUE,
+                    other.deletionMillis()));
   }
 
   /** Returns the ancestor from which {@code fileRow} has the names of {@code file}, or NONE. */

@@ -39,10 +39,13 @@ final class DuplicateMembers {
   boolean hasLikelierOrigin(Source source, Candidate candidate) {
     Component component = Component.of(snapshot, source.id());
     return component.hasRemoval()
-        && MatchVetoes.isWrittenAfterDeletion(context, source, candidate)
+        && MatchVetoes.isWrittenAfterDeletion(
+            context, source, candidate, DirectoryMatcher.MAX_SCAN_DELAY_MILLIS)
         && streamContents(source.id())
             .flatMap(content -> getRecordsByContent().getOrDefault(content, List.of()).stream())
-            .filter(record -> hasOutlived(record, source))
+            .filter(record ->
+                record != snapshot.getTable().getRecord(candidate.row())
+                    && hasOutlived(record, source))
             .map(record -> Component.ofRecord(snapshot, record))
             .anyMatch(duplicate -> MatchVetoes.removesValueOf(context, component, duplicate));
   }

@@ -56,6 +56,7 @@ final class MatchRound {
   }
 
   void examineComponents(RoaringBitmap members) {
+    members.forEach((int record) -> indexDirectory(record));
     RoaringBitmap visitedRecords = new RoaringBitmap();
     for (int record : members) {
       if (!visitedRecords.contains(record)) {
@@ -82,6 +83,20 @@ final class MatchRound {
     }
     for (long size : affectedSizes.toLongArray()) {
       matchFilesOfSize(size);
+    }
+  }
+
+  /** The match of a directory depends on the other sources of its round. */
+  private void indexDirectory(int record) {
+    int row = snapshot.findRow(record);
+    Source source =
+        (row != RecordTable.NONE && snapshot.getTable().getType(row) == RecordType.DIRECTORY)
+            ? Source.findSource(context, record)
+            : null;
+    if (source != null
+        && Edges.findAliasTarget(snapshot, source.id()) == null
+        && Component.ofRecord(snapshot, record).isAnnotated()) {
+      tracker.addSource(snapshot, source);
     }
   }
 

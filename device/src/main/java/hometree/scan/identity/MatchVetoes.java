@@ -56,7 +56,7 @@ final class MatchVetoes {
         .anyMatch(copy ->
             copy.body().deleted()
                 && creationMillis >= copy.timestamp() - EntryHistory.MOVE_WINDOW_MILLIS
- && creationMillis <= copy.timestamp() + EntryHistory.MOVE_WINDOW_MILLIS);
+                && creationMillis <= copy.timestamp() + EntryHistory.MOVE_WINDOW_MILLIS);
   }
 
   /**
@@ -122,15 +122,21 @@ final class MatchVetoes {
         && (deletionMillis == null || deletionMillis > source.deletionMillis())
         && (source.deletionMillis() <= rejection.timestamp()
             // While the copy exists, only source is known to have left its path.
-            || (deletionMillis != null && isWrittenAfterDeletion(context, source, candidate)));
+            || (deletionMillis != null
+                && isWrittenAfterDeletion(
+                    context, source, candidate, EntryHistory.MOVE_WINDOW_MILLIS)));
   }
 
-  /** A move writes its target before it deletes its source, however late the target is scanned. */
-  static boolean isWrittenAfterDeletion(MatchContext context, Source source, Candidate candidate) {
+  /**
+   * A move writes its target before it deletes its source, however late the target is scanned. If
+   * the deletion arrived late, its timestamp is trusted up to {@code maxSkewMillis}.
+   */
+  static boolean isWrittenAfterDeletion(
+      MatchContext context, Source source, Candidate candidate, long maxSkewMillis) {
     long latestDeletionMillis =
         Math.min(
             context.arrivals().recordArrival(context, source),
-            source.deletionMillis() + EntryHistory.MOVE_WINDOW_MILLIS);
+            source.deletionMillis() + maxSkewMillis);
     long creationMillis = candidate.history().getCreationMillis();
     if (creationMillis <= latestDeletionMillis) {
       return false;
@@ -138,6 +144,6 @@ final class MatchVetoes {
     FileStatus status = context.disks().readStatus(candidate.getId());
     return (status != null && status.hasChangeTime())
         ? status.changedMillis() > latestDeletionMillis
-        : creationMillis > source.deletionMillis() + EntryHistory.MOVE_WINDOW_MILLIS;
+        : creationMillis > latestDeletionMillis + EntryHistory.MOVE_WINDOW_MILLIS;
   }
 }

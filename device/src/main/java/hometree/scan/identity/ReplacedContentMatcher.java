@@ -157,7 +157,9 @@ final class ReplacedContentMatcher {
   private boolean hasKeptInode(Source source, Revision anchor) {
     Revision inode =
         EntryHistory.findPropertyBefore(
-            snapshot, new RecordKey(source.id(), Fields.INODE), anchor.timestamp() + SAVE_WINDOW_MILLIS);
+            snapshot,
+            new RecordKey(source.id(), Fields.INODE),
+            anchor.timestamp() + SAVE_WINDOW_MILLIS);
     return inode != null && inode.timestamp() < anchor.timestamp();
   }
 
