@@ -9,7 +9,9 @@ import hometree.model.RecordKey;
 import hometree.platform.disk.TestFileSystems;
 import hometree.scan.disk.VolumePath;
 import hometree.testing.Waiting;
+import java.io.IOException;
 import java.time.Duration;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -69,6 +71,54 @@ class SparseEvidenceTest extends IdentityTestBase {
     runAndScan("rm a/photo");
 
     assertThat(listTaggedPaths(laptop, "kept")).isEmpty();
+  }
+
+  @Test
+  void outdatedHardLinkDoesNotTakeTheIdOfASavedFileWithoutBirthTimes() throws Exception {
+    laptop.fileSystems = TestFileSystems::openWithoutBirthTimes;
+    runScript("mkdir a/links; ln a/photo a/links");
+    addVolumes(laptop, "a");
+    Map<String, Id> expected = listPaths(laptop);
+    FaultyFileSystem.Hook failure =
+        path -> {
+          if (path.toString().equals("links") || path.toString().equals("links/photo")) {
+            throw new IOException("injected read error");
+          }
+        };
+    laptop.faults.beforeListing = failure;
+    laptop.faults.beforeReadingStatus = failure;
+    runScript("echo edited >> a/photo");
+    laptop.rescan();
+    laptop.close();
+    laptop.faults.beforeListing = _ -> {};
+    laptop.faults.beforeReadingStatus = _ -> {};
+    runScript("echo saved > new; mv new a/photo");
+    laptop.start();
+    laptop.rescan();
+
+    assertThat(listPaths(laptop)).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3})
+  void swapIsFollowedByAReinstalledOwnerWhoseClockIsBehind(int skewHours) throws Exception {
+    laptop.fileSystems = TestFileSystems::openWithoutBirthTimes;
+    runScript(
+        "mkdir -p a/x/y; mv a/photo a/x/y; echo hotel > a/x/second; touch -d 2020-01-01 a/x/second");
+    setRecordAge(Duration.ofHours(4));
+    addVolumes(laptop, "a");
+    setRecordAge(Duration.ofHours(1));
+    addTag(laptop, "a/x/y/photo", "kept");
+    scanAndHash(laptop);
+    TestDevice reinstalled = createSyncedDevice("reinstalled");
+    reinstalled.fileSystems = TestFileSystems::openWithoutBirthTimes;
+    laptop.close();
+    runScript("cd a/x; mv y/photo t; mv second y/photo; mv t second");
+    setRecordAge(Duration.ofHours(skewHours));
+    addVolumes(reinstalled, "a");
+    scanAndHash(reinstalled);
+
+    assertThat(listTaggedPaths(reinstalled, "kept")).contains("a/x/second");
   }
 
   @Test

@@ -260,7 +260,9 @@ final class ReplacementResolver {
                   || isCopyWithAmbiguousInode(replacement)
               ? null
               : moves.findSource(replacement.entry());
-      if (source != null && !isRecordedByOtherHost(replacement, source)) {
+      if (source != null
+          && !isRecordedByOtherHost(replacement, source)
+          && !isOutdatedLink(replacement, source)) {
         winners.put(replacement, source);
         movedIds.add(source.key().subject());
         displacedIds.add(replacement.known());
@@ -289,6 +291,31 @@ final class ReplacementResolver {
     Revision known = Records.findLiveWinner(context.getSnapshot(), replacement.known());
     DiskEntry entry = replacement.entry();
     return known != null && moves.resemblesRecord(known, entry.getPath(), entry.status());
+  }
+
+  /**
+   * Without birth times, a write changes the identity. A hard link whose record has missed a write
+   * through {@code source} then looks like its new name, once a save has replaced {@code source}.
+   */
+  private boolean isOutdatedLink(Replacement replacement, Revision source) {
+    FileStatus status = replacement.entry().status();
+    if (status.hasUniqueIdentity() || status.isDirectory() || source.body().deleted()) {
+      return false;
+    }
+    ReplicaSnapshot snapshot = context.getSnapshot();
+    Revision known = Records.findLiveWinner(snapshot, replacement.known());
+    VolumePath sourcePath = context.findPath(source.key().subject());
+    return known != null
+        && sourcePath != null
+        && !MoveDetector.hasSizeAndTime(known.body(), status)
+        && EntryHistory.readFrom(snapshot.getTable(), snapshot.findRow(source.key()))
+            .revisions()
+            .stream()
+            .map(Revision::body)
+            .anyMatch(body ->
+                body.size() == known.body().size()
+                    && body.modifiedMillis() == known.body().modifiedMillis())
+        && context.tryReadStatus(sourcePath) != null;
   }
 
   /** A file that was copied with its directory may have the inode number of a deleted duplicate. */

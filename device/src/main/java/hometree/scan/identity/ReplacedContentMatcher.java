@@ -63,7 +63,7 @@ final class ReplacedContentMatcher {
             describeContent(
                 row,
                 save.timestamp(),
-                replaced,
+                revisions.get(index),
                 new EntryHistory(revisions.subList(index, revisions.size())));
         if (source != null && !isSaveProvenByInode(source)) {
           matchContent(source, save.body().modifiedMillis(), Long.MAX_VALUE);
@@ -106,7 +106,7 @@ final class ReplacedContentMatcher {
           && (replaced.size() != save.body().size()
               || replaced.modifiedMillis() != save.body().modifiedMillis())) {
         Source source =
-            describeContent(row, save.timestamp(), replaced, new EntryHistory(List.of(oldest)));
+            describeContent(row, save.timestamp(), anchor, new EntryHistory(List.of(oldest)));
         if (source != null
             && (save.equals(oldest) || !hasKeptInode(source, save))
             && !BackupNames.isBackupName(new Anchor(replaced).getName())
@@ -121,10 +121,11 @@ final class ReplacedContentMatcher {
    * Returns the content before {@code savedMillis}, or null if it is unhashed or on another device.
    */
   private @Nullable Source describeContent(
-      int row, long savedMillis, Body body, EntryHistory earlier) {
+      int row, long savedMillis, Revision replaced, EntryHistory earlier) {
+    Body body = replaced.body();
     Id id = snapshot.getTable().getRecordId(snapshot.getTable().getRecord(row));
     Revision digest =
-        EntryHistory.findPropertyBefore(snapshot, new RecordKey(id, Fields.SHA256), savedMillis);
+        findDigest(new RecordKey(id, Fields.SHA256), replaced.contentVersion(), savedMillis);
     Anchor anchor = digest == null ? null : Anchor.findLatest(snapshot, id);
     VolumePath path = anchor == null ? null : Source.parsePath(anchor.getPath());
     if (digest == null
@@ -151,6 +152,19 @@ final class ReplacedContentMatcher {
         true,
         earlier,
         Math.min(savedMillis, context.nowMillis()));
+  }
+
+  /**
+   * Returns the digest of {@code contentVersion}, which another host's clock may have stamped. An
+   * unhashed version may be a rewrite of the same bytes, so the last earlier digest counts then.
+   */
+  private @Nullable Revision findDigest(RecordKey key, Id contentVersion, long savedMillis) {
+    return Stream.ofNullable(snapshot.findState(key))
+        .flatMap(state -> Stream.concat(state.leaves().stream(), state.history().stream()))
+        .filter(digest ->
+            !digest.body().deleted() && digest.body().contentVersion().equals(contentVersion))
+        .findFirst()
+        .orElseGet(() -> EntryHistory.findPropertyBefore(snapshot, key, savedMillis));
   }
 
   /** The owner records a new inode with {@code anchor}, so without one the save was in place. */
