@@ -72,6 +72,18 @@ final class BundleImport implements PeerLink {
 
   @Override
   public void send(byte[] frame) {
+    String storageError = replica.getStorageError();
+    if (storageError != null) {
+      // The engine would retry for as long as the disk is full.
+      replica
+          .environment
+          .applyExecutor()
+          .execute(() ->
+              result.completeExceptionally(
+                  new HometreeException(
+                      ErrorCode.STORAGE_FAILURE, "cannot import the bundle: " + storageError)));
+      return;
+    }
     Message message = MessageCodec.decode(frame);
     Message reply = createReply(message);
     if (reply != null && session != null && !result.isDone()) {

@@ -1,21 +1,23 @@
 package hometree.sync;
 
+import hometree.codec.MalformedDataException;
 import hometree.model.Id;
 import hometree.model.StreamHeader;
 import hometree.replica.Replica;
 import hometree.replica.StreamDirectory;
+import hometree.store.log.Batch;
 import java.util.HashMap;
 import java.util.Map;
 
 /**
  * Interprets changes that a peer holds, that this device wrote, and that this replica lacks. The
  * first such news of a stream means that the disk was rolled back. A stream that keeps growing
- * afterwards has a running clone as its writer.
+ * afterwards, with changes that are younger than this process, has a running clone as its writer.
  */
 final class ForkDetector {
   private record Observation(long sequence, long firstSeenAtMillis) {}
 
-  /** Lost changes may arrive in parts through a relay, but within moments of each other. */
+  /** Lost changes that arrive in parts through a relay do so within moments of each other. */
   private static final long CLONE_EVIDENCE_MILLIS = 3000;
 
   private static final long CLONE_REPORT_MILLIS = 600_000;
@@ -23,11 +25,14 @@ final class ForkDetector {
   private final Replica replica;
   private final StreamDirectory directory;
   private final Map<Long, Observation> observations = new HashMap<>();
+  private final long startWallClockMillis;
   private long cloneReportEndMillis = Long.MIN_VALUE;
+  private boolean hasConcurrentWriter;
 
   ForkDetector(Replica replica, StreamDirectory directory) {
     this.replica = replica;
     this.directory = directory;
+    startWallClockMillis = replica.environment.wallClockMillis().getAsLong();
   }
 
   /** Notes that a peer holds {@code entry}, and returns whether that is news of a rollback. */
@@ -51,7 +56,25 @@ final class ForkDetector {
     return previous == null;
   }
 
+  /** Peers that return one by one also make a lost stream grow, but only with old changes. */
+  void observeBatch(Batch batch) {
+    if (!hasConcurrentWriter
+        && observations.containsKey(batch.getFirst().stream())
+        && hasGrowingStream()) {
+      try {
+        batch.forEachChange(
+            change -> hasConcurrentWriter |= change.revision().timestamp() > startWallClockMillis);
+      } catch (MalformedDataException _) {
+        // The commit of the batch reports this.
+      }
+    }
+  }
+
   boolean isCloneSuspected() {
+    return hasConcurrentWriter && hasGrowingStream();
+  }
+
+  private boolean hasGrowingStream() {
     return replica.environment.getMonotonicMillis() < cloneReportEndMillis;
   }
 }

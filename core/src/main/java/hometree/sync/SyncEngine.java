@@ -308,7 +308,10 @@ public final class SyncEngine {
       case Status peerStatus -> handleStatus(peer, peerStatus);
       case Have have -> addPeerEntries(peer, have.entries().getEntries());
       case Headers headers -> handleHeaders(peer, headers.headers());
-      case BatchResponse response -> downloader.handleResponse(peer, response, receivedAtNanos);
+      case BatchResponse response -> {
+        response.batches().forEach(forkDetector::observeBatch);
+        downloader.handleResponse(peer, response, receivedAtNanos);
+      }
       case Holders holders ->
           announcer
               .handleHolders(holders)
@@ -316,7 +319,10 @@ public final class SyncEngine {
       case Confirmed confirmed ->
           confirmations.absorbRelayed(
               List.of(new Bundle.Confirmation(confirmed.device(), confirmed.vector())));
-      case Push push -> handlePush(peer, push.batch());
+      case Push push -> {
+        handlePush(peer, push.batch());
+        forkDetector.observeBatch(push.batch());
+      }
       case ManifestResponse response -> transfer.handleManifest(peer, response.manifest());
       case ChunkResponse response -> {
         load.recordBacklog();

@@ -233,6 +233,30 @@ class SyncEngineTest {
   }
 
   @Test
+  void restoredDeviceWhoseChangesReturnFromTwoPeersIsNoClone() {
+    List<Device> mesh = network.startMesh(3);
+    Device original = mesh.getFirst();
+    KeyValueStore backup = TestNetwork.copyStore(original.replica.getStore());
+    List<KeyValueStore> peerStores = new ArrayList<>();
+    for (Device peer : mesh.subList(1, 3)) {
+      network.setNote(original, "note", "for peer " + peerStores.size());
+      network.runFor(1000);
+      peerStores.add(TestNetwork.copyStore(peer.replica.getStore()));
+    }
+    mesh.forEach(device -> device.isRunning = false);
+
+    Device restored = network.start(1, backup);
+    for (int index = 0; index < 2; index++) {
+      network.connect(restored, network.start(index + 2, peerStores.get(index)));
+      network.runFor(5000);
+    }
+
+    assertThat(restored.replica.getSnapshot().getDigest())
+        .isEqualTo(original.replica.getSnapshot().getDigest());
+    assertThat(restored.engine.getStatus().isCloneSuspected()).isFalse();
+  }
+
+  @Test
   void wrongClockIsReportedAndDoesNotOutrankALaterEdit() {
     long yearMillis = 365 * 86_400_000L;
     Device correct = network.start(1);

@@ -1,0 +1,59 @@
+// Stores the queued edits, and a second copy of the undelivered ones. Chromium evicts or discards
+// IndexedDB without localStorage.
+import { isStorageFull, readValues, runTransaction } from "./database.js";
+
+const STORAGE_KEY = "outbox";
+/** Leaves most of localStorage's 5 million characters to the pairing's token. */
+const MAX_BACKUP_CHARACTERS = 2_000_000;
+
+/** @type {Promise<QueuedEdit[]> | null} */
+let cachedEdits = null;
+const changeChannel = new BroadcastChannel("outbox");
+changeChannel.onmessage = () => (cachedEdits = null);
+
+/** Callers must not modify the result. */
+export function readOutbox() {
+  return (cachedEdits ??= readValues("outbox").catch((error) => {
+    cachedEdits = null;
+    throw error;
+  }));
+}
+
+/**
+ * Restores the edits that the outbox has lost, commits `action`, and backs up the result.
+ * @param {(store: IDBObjectStore) => unknown} action
+ */
+export function writeOutbox(action) {
+  return navigator.locks.request("outbox-store", async () => {
+    const lostEdits = await listLostEdits();
+    await runTransaction("outbox", "readwrite", (store) => {
+      lostEdits.forEach((edit) => store.add(edit));
+      action(store);
+    });
+    cachedEdits = null;
+    changeChannel.postMessage(null);
+    await writeBackup().catch((error) => {
+      if (!isStorageFull(error)) throw error;
+    });
+  });
+}
+
+export function restoreOutbox() {
+  return writeOutbox(() => null);
+}
+
+async function listLostEdits() {
+  const storedIds = new Set((await readValues("outbox")).map((edit) => edit.deliveryId));
+  /** @type {Omit<QueuedEdit, "sequence">[]} */
+  const backup = JSON.parse(localStorage[STORAGE_KEY] ?? "[]");
+  return backup.filter((edit) => !storedIds.has(edit.deliveryId));
+}
+
+async function writeBackup() {
+  let characterCount = 0;
+  const values = (await readOutbox())
+    .filter((edit) => edit.deliveryId && edit.deliveredMillis === undefined)
+    .map((edit) => JSON.stringify({ ...edit, sequence: undefined }))
+    .filter((value) => (characterCount += value.length) <= MAX_BACKUP_CHARACTERS);
+  localStorage[STORAGE_KEY] = `[${values.join()}]`;
+}
