@@ -34,7 +34,8 @@ public final class StateDirectory implements AutoCloseable {
   /** Holds disk space for {@link #writeFileUsingReserve}. */
   private static final String RESERVE_FILE = "reserve";
 
-  private static final int RESERVE_BYTES = 64 << 10;
+  /** XFS refuses even a rename unless several hundred KiB are free. */
+  private static final int RESERVE_BYTES = 1 << 20;
 
   /** The entries that a device replaces or moves. */
   private static final List<String> RESERVED_NAMES =
