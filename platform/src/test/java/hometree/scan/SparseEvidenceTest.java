@@ -122,6 +122,19 @@ class SparseEvidenceTest extends IdentityTestBase {
   }
 
   @Test
+  void swapAfterTheClockWasSetBackPassesNothingFromAnEarlierId() throws Exception {
+    runScript("mkdir a/trip; mv a/photo a/trip");
+    addVolumes(laptop, "a");
+    addTag(laptop, "a/trip/photo", "kept");
+    runAndScan("echo hotel room > a/second");
+    setRecordAge(Duration.ofDays(365));
+    runAndScan("cp -a a/trip a/copy", "rm -r a/trip", "mv a/copy a/trip");
+    runAndScan("cd a; mv trip/photo t; mv second trip/photo; mv t second");
+
+    assertThat(listTaggedPaths(laptop, "kept")).containsExactly("a/second");
+  }
+
+  @Test
   void backupThatIsAddedLongAfterFrequentSavesGetsNothing() throws Exception {
     addVolumes(laptop, "a");
     addTag(laptop, "a/photo", "kept");

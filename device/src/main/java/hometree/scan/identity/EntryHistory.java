@@ -1,5 +1,6 @@
 package hometree.scan.identity;
 
+import java.util.function.Predicate;
 import hometree.index.RecordTable;
 import hometree.index.ReplicaSnapshot;
 import hometree.model.Body;
@@ -116,8 +117,23 @@ public record EntryHistory(List<Revision> revisions) {
 
   /** Returns the live revisions that were not superseded before {@code startMillis}. */
   Stream<Revision> streamLiveRevisionsSince(long startMillis) {
+    return streamLiveRevisionsSupersededBy(next -> next.timestamp() >= startMillis);
+  }
+
+  /** Returns the live revisions that were not superseded before {@code start}. */
+  Stream<Revision> streamLiveRevisionsAfter(Revision start) {
+    return streamLiveRevisionsSupersededBy(next -> next.timestamp() >= start.timestamp() || isLaterInStream(next, start));
+  }
+
+  /** Unlike the timestamps, this order holds when the clock is set back. */
+  static boolean isLaterInStream(Revision revision, Revision other) {
+    return revision.id().stream() == other.id().stream() && revision.id().sequence() > other.id().sequence();
+  }
+
+  /** Returns the winner, and the older revisions while {@code successorTest} accepts the next one. */
+  private Stream<Revision> streamLiveRevisionsSupersededBy(Predicate<Revision> successorTest) {
     return IntStream.range(0, revisions.size())
-        .takeWhile(index -> index == 0 || revisions.get(index - 1).timestamp() >= startMillis)
+        .takeWhile(index -> index == 0 || successorTest.test(revisions.get(index - 1)))
         .mapToObj(revisions::get)
         .filter(revision -> !revision.body().deleted());
   }

@@ -128,16 +128,17 @@ final class PathMatcher {
   /** Returns whether another member took the path first, and has since been renamed. */
   private boolean hadSuccessorAtPath(Source source, Candidate replacement) {
     RecordTable table = snapshot.getTable();
+    Revision deletion = source.history().revisions().getFirst();
     return Component.of(snapshot, source.id())
         .streamMemberRows()
         .filter(row -> !BackupNames.isBackupOf(table.readData(row), replacement.getName().bytes()))
         .filter(row ->
             snapshot.isLive(row)
-                || (table.readWinner(row).timestamp() > source.getWinnerMillis()
+                || ((table.readWinner(row).timestamp() > deletion.timestamp() || EntryHistory.isLaterInStream(table.readWinner(row), deletion))
                     && !table.readWinner(row).body().isCompactTombstone()
                     && !replacement.history().isAtCurrentPosition(table.readWinner(row).body())))
         .mapToObj(row -> EntryHistory.readFrom(table, row))
-        .flatMap(history -> history.streamLiveRevisionsSince(source.getWinnerMillis()))
+        .flatMap(history -> history.streamLiveRevisionsAfter(deletion))
         .anyMatch(revision -> replacement.history().isAtCurrentPosition(revision.body()));
   }
 
