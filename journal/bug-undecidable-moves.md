@@ -33,3 +33,22 @@ It stays: without it, such a save leaves the annotations and album links on the 
 
 **Cause.** A file under another name matches only if it appeared within 10 minutes before the deletion. If the target's device learns of the deletion later than that, an hour of skew gives the same
 records as a copy that is an hour old: `renamedMoveFromADeviceWhoseClockIsAheadIsToldFromAnOldCopy`. The annotations are listed as missing.
+
+## A new directory with the name of one without files
+
+**Found by** the simulator.
+
+**Cause.** A move to another volume is a `mkdir` and an `rmdir`: `newDirectoryIsToldFromAMovedOneWithoutFiles`.
+
+## Not connecting them
+
+Each match was switched off on a build shortly before `36c09d4f`, for 2,000 `FILES` seeds from 70,020,000. Each failure is an annotation that does not follow.
+
+| Switched off | Failing seeds |
+|---|---|
+| None | 0 |
+| A file that has a saved file's previous content (`ReplacedContentMatcher`) | 1 |
+| Copies and hard links that existed beside the deleted entry | 3 |
+| A directory by its name, and a file by its size and mtime on another volume | 0 |
+
+The matches stay. The last two [were built for](saves-or-moves.md#other-causes) four seeds of longer runs, and 5 unit tests fail without them.

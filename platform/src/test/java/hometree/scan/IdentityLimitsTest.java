@@ -65,6 +65,19 @@ class IdentityLimitsTest extends IdentityTestBase {
         "a/linked", () -> assertThat(listTaggedPaths(laptop, "linked")).contains("a/linked"));
   }
 
+  /** A directory without files has only its name, and a move to another volume creates it anew. */
+  @Test
+  void newDirectoryIsToldFromAMovedOneWithoutFiles() throws Exception {
+    runScript("mkdir -p a/moved a/deleted b");
+    addVolumes(laptop, "a", "b");
+    addTag(laptop, "a/moved", "moved");
+    addTag(laptop, "a/deleted", "deleted");
+    runAndScan("true", "cp -r a/moved b; rmdir a/moved; rmdir a/deleted; mkdir b/deleted");
+
+    assertThat(listTaggedPaths(laptop, "moved")).containsExactly("b/moved");
+    expectFailure("b/deleted", () -> assertThat(listTaggedPaths(laptop, "deleted")).isEmpty());
+  }
+
   /** An hour between the two records is either the age of the copy or the skew of the clocks. */
   @Test
   void renamedMoveFromADeviceWhoseClockIsAheadIsToldFromAnOldCopy() throws Exception {

@@ -1,6 +1,5 @@
 package hometree.scan.identity;
 
-import java.util.function.Predicate;
 import hometree.index.RecordTable;
 import hometree.index.ReplicaSnapshot;
 import hometree.model.Body;
@@ -13,6 +12,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -122,15 +122,19 @@ public record EntryHistory(List<Revision> revisions) {
 
   /** Returns the live revisions that were not superseded before {@code start}. */
   Stream<Revision> streamLiveRevisionsAfter(Revision start) {
-    return streamLiveRevisionsSupersededBy(next -> next.timestamp() >= start.timestamp() || isLaterInStream(next, start));
+    return streamLiveRevisionsSupersededBy(
+        next -> next.timestamp() >= start.timestamp() || isLaterInStream(next, start));
   }
 
   /** Unlike the timestamps, this order holds when the clock is set back. */
   static boolean isLaterInStream(Revision revision, Revision other) {
-    return revision.id().stream() == other.id().stream() && revision.id().sequence() > other.id().sequence();
+    return revision.id().stream() == other.id().stream()
+        && revision.id().sequence() > other.id().sequence();
   }
 
-  /** Returns the winner, and the older revisions while {@code successorTest} accepts the next one. */
+  /**
+   * Returns the winner, and the older revisions while {@code successorTest} accepts the next one.
+   */
   private Stream<Revision> streamLiveRevisionsSupersededBy(Predicate<Revision> successorTest) {
     return IntStream.range(0, revisions.size())
         .takeWhile(index -> index == 0 || successorTest.test(revisions.get(index - 1)))

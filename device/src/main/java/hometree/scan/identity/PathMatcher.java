@@ -7,12 +7,14 @@ import static hometree.scan.identity.EntryHistory.SAVE_WINDOW_MILLIS;
 import hometree.index.RecordTable;
 import hometree.index.ReplicaSnapshot;
 import hometree.model.Fields;
+import hometree.model.Id;
 import hometree.model.RecordKey;
 import hometree.model.RecordState;
 import hometree.model.RecordType;
 import hometree.model.Revision;
 import hometree.scan.disk.FileName;
 import hometree.scan.disk.VolumePath;
+import hometree.scan.record.Records;
 import hometree.tree.identity.Anchor;
 import hometree.tree.identity.Component;
 import hometree.tree.identity.DirectorySample;
@@ -72,6 +74,12 @@ final class PathMatcher {
     if (replacement == null) {
       replacement = findReplacementAt(source, source.path().getNames(), source.getWinnerMillis());
     }
+    if (replacement == null) {
+      List<FileName> names = listObservedNames(source);
+      if (!names.isEmpty() && !names.equals(source.path().getNames())) {
+        replacement = findReplacementAt(source, names, source.getWinnerMillis());
+      }
+    }
     if (replacement == null
         || hadSuccessorAtPath(source, replacement)
         || refusals.hasRefusal(source, replacement)
@@ -91,6 +99,26 @@ final class PathMatcher {
             || !hasReappeared(source)
         ? replacement
         : null;
+  }
+
+  /**
+   * Returns the path by the last live revision of {@code source} and of each ancestor, or no names.
+   * A restored device deletes a directory under the name that it had at the backup.
+   */
+  private List<FileName> listObservedNames(Source source) {
+    List<FileName> names = new ArrayList<>();
+    Id entry = source.id();
+    while (!entry.equals(source.volume())) {
+      int row = snapshot.findRow(RecordKey.ofEntity(entry));
+      Revision last =
+          row == NONE ? null : EntryHistory.findLastObservation(snapshot.getTable(), row);
+      if (last == null || !last.body().type().isDiskEntry() || names.size() == Records.MAX_DEPTH) {
+        return List.of();
+      }
+      names.add(new FileName(last.body().data()));
+      entry = last.body().parent();
+    }
+    return names.reversed();
   }
 
   /** Annotations that were first written under {@code backupName} are not for the former name. */
@@ -134,7 +162,8 @@ final class PathMatcher {
         .filter(row -> !BackupNames.isBackupOf(table.readData(row), replacement.getName().bytes()))
         .filter(row ->
             snapshot.isLive(row)
-                || ((table.readWinner(row).timestamp() > deletion.timestamp() || EntryHistory.isLaterInStream(table.readWinner(row), deletion))
+                || ((table.readWinner(row).timestamp() > deletion.timestamp()
+                        || EntryHistory.isLaterInStream(table.readWinner(row), deletion))
                     && !table.readWinner(row).body().isCompactTombstone()
                     && !replacement.history().isAtCurrentPosition(table.readWinner(row).body())))
         .mapToObj(row -> EntryHistory.readFrom(table, row))

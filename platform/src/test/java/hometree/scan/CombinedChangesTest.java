@@ -1,0 +1,117 @@
+package hometree.scan;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import hometree.model.Id;
+import hometree.platform.disk.TestFileSystems;
+import hometree.store.KeyValueStore;
+import hometree.testing.Waiting;
+import java.time.Duration;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Several changes of one entry that a single scan finds together. */
+class CombinedChangesTest extends IdentityTestBase {
+  @BeforeEach
+  void createFiles() throws Exception {
+    runScript(
+        """
+        mkdir -p a/trip a/other a/empty; echo beach > a/trip/photo; echo hotel room > a/trip/second
+        touch -d 2019-07-01 a/trip/photo; touch -d 2019-07-02 a/trip/second
+        """);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "cp -a trip t; rm -r trip; mv t trip; echo dunes > other/new;"
+        + " mv trip/photo t; mv other/new trip/photo; mv t other/new, a/other/new",
+    "cd trip; mv photo rotated; echo new > photo; cp rotated t; rm rotated; mv t rotated, a/trip/rotated",
+    "cd trip; mv photo t; mv second photo; cp t second; rm t, a/trip/second"
+  })
+  void tagFollowsContentThatLostItsInodeInASwapOrRotation(String script, String expectedPath)
+      throws Exception {
+    attachTaggedPhoto();
+    runAndScan("cd a; " + script);
+
+    assertThat(listTaggedPaths(laptop, "kept")).contains(expectedPath);
+  }
+
+  @Test
+  void tagFollowsRotationBeforeAReinstallation() throws Exception {
+    attachTaggedPhoto();
+    TestDevice reinstalled = createSyncedDevice("reinstalled");
+    laptop.close();
+    runScript("cd a/trip; mv photo rotated; echo new > photo");
+    addVolumes(reinstalled, "a");
+    scanAndHash(reinstalled);
+
+    assertThat(listTaggedPaths(reinstalled, "kept")).containsExactly("a/trip/rotated");
+  }
+
+  @Test
+  void tagFollowsSaveInARenamedDirectoryWithoutBirthTimes() throws Exception {
+    laptop.fileSystems = TestFileSystems::openWithoutBirthTimes;
+    attachTaggedPhoto();
+    runAndScan("cd a; mv trip renamed; echo saved > t; mv t renamed/photo");
+
+    assertThat(listTaggedPaths(laptop, "kept")).containsExactly("a/renamed/photo");
+  }
+
+  @Test
+  void restoredDeviceFollowsSaveInARenamedAndReplacedDirectory() throws Exception {
+    attachTaggedPhoto();
+    TestDevice nas = createSyncedDevice("nas");
+    KeyValueStore backup = laptop.copyStore();
+    runAndScan("mv a/trip a/renamed");
+    laptop.close();
+    nas.receiveFrom(laptop);
+    runScript("cd a; cp -a renamed t; rm -r renamed; mv t renamed; echo saved > renamed/photo");
+    laptop.startFrom(backup);
+    laptop.volumes.acceptVolume("a");
+    scanAndHash(laptop);
+    laptop.receiveFrom(nas);
+    laptop.volumes.acceptVolume("a");
+    scanAndHash(laptop);
+
+    assertThat(listTaggedPaths(laptop, "kept")).containsExactly("a/renamed/photo");
+  }
+
+  @Test
+  void replacedEmptyDirectoryKeepsItsTagBesideACopyOnADeviceWhoseClockIsAhead() throws Exception {
+    addVolumes(laptop, "a");
+    addTag(laptop, "a/empty", "kept");
+    TestDevice nas = createSyncedDevice("nas");
+    runScript("mkdir b; cp -a a/empty b");
+    setRecordAge(Duration.ofHours(-2));
+    addVolumes(nas, "b");
+    setRecordAge(Duration.ZERO);
+    runAndScan("mkdir a/t", "rmdir a/empty");
+    nas.receiveFrom(laptop);
+    scanAndHash(nas);
+    laptop.receiveFrom(nas);
+    runAndScan("mv a/t a/empty");
+
+    assertThat(listTaggedPaths(laptop, "kept")).contains("a/empty");
+  }
+
+  @Test
+  void idOfAnUnannotatedFileFollowsItsMoveAfterAReadOfItsReusedName() throws Exception {
+    addVolumes(laptop, "a");
+    Id photo = getId(laptop, "a/trip/photo");
+    runScript("mv a/trip/photo a/other; echo unrelated > a/trip/photo");
+    var _ = catchThrowable(() -> laptop.readText("trip/photo"));
+    laptop.rescan();
+
+    Waiting.waitUntil(
+        "the ID has followed", () -> photo.equals(listPaths(laptop).get("a/other/photo")));
+  }
+
+  private void attachTaggedPhoto() throws Exception {
+    addVolumes(laptop, "a");
+    addTag(laptop, "a/trip/photo", "kept");
+    scanAndHash(laptop);
+  }
+}
