@@ -14,7 +14,6 @@ import hometree.model.Volume;
 import hometree.scan.disk.FileName;
 import hometree.scan.disk.VolumePath;
 import hometree.scan.identity.Matches.Evidence;
-import hometree.scan.volume.ScanPosition;
 import hometree.tree.identity.Component;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -216,7 +215,8 @@ final class ContentMatcher {
       Revision lastScan =
           volume == null
               ? null
-              : snapshot.findWinner(ScanPosition.createKey(source.volume(), volume.host()));
+              : snapshot.findWinner(
+                  new RecordKey(source.volume(), Fields.SCAN_POSITION_PREFIX + volume.host()));
       return lastScan == null
           ? Long.MIN_VALUE
           : lastScan.timestamp() - DirectoryMatcher.MAX_SCAN_DELAY_MILLIS;
