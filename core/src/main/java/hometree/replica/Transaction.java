@@ -20,8 +20,10 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -52,6 +54,8 @@ public final class Transaction {
   /** The leaves of each record that has uncommitted changes other than its creation. */
   private final Map<RecordKey, RecordState> changedRecords = new HashMap<>();
 
+  private final Set<Id> verifiedSubjects = new HashSet<>();
+
   private @Nullable Predicate<Id> baseTest;
   private boolean keepsLosers;
 
@@ -80,9 +84,36 @@ public final class Transaction {
       return creation.key().equals(key) ? RecordState.of(creation) : null;
     }
     int row = snapshot.findRow(key);
-    return row == RecordTable.NONE
-        ? null
-        : new RecordState(snapshot.getTable().readLeaves(row), List.of());
+    if (row == RecordTable.NONE) {
+      verifyAbsence(key);
+      return null;
+    }
+    return new RecordState(snapshot.getTable().readLeaves(row), List.of());
+  }
+
+  /**
+   * A damaged key hides its record from a lookup, so an edit would conflict with the value and a
+   * removal would write nothing. The hash of each row covers its key.
+   */
+  private void verifyAbsence(RecordKey key) {
+    RecordTable table = snapshot.getTable();
+    int subject =
+        Fields.isVisible(key.field()) ? table.findRecord(key.subject()) : RecordTable.NONE;
+    if (subject == RecordTable.NONE) {
+      return;
+    }
+    if (!verifiedSubjects.contains(key.subject())) {
+      snapshot.forEachProperty(subject, table::verifyRow);
+      verifiedSubjects.add(key.subject());
+    }
+    snapshot.forEachProperty(
+        subject,
+        row -> {
+          // A cache may still hold the name whose page is damaged.
+          if (table.getField(table.getRecord(row)).equals(key.field())) {
+            throw table.reportDamage("the lookup of " + key + " misses row " + row);
+          }
+        });
   }
 
   /** Creates an entity and returns its ID, which is also the ID of its first revision. */

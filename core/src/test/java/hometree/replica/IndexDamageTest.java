@@ -115,6 +115,24 @@ class IndexDamageTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
+  void aDamagedFieldNameDoesNotHideAValueFromAWriter(boolean isNameCached) {
+    RecordKey key = new RecordKey(network.createFiles(device, 1).getFirst(), "tag:holiday");
+    network.write(device, transaction -> transaction.put(key, Body.ofText("")));
+    if (isNameCached) {
+      readStates(device);
+    }
+    device.allocator.damageText("tag:holiday");
+
+    CompletableFuture<Boolean> hasTag =
+        device.replica.submit(transaction -> transaction.findState(key) != null);
+    network.runFor(1);
+
+    assertThat(hasTag).isCompletedExceptionally();
+    assertThat(hasTag.exceptionNow()).isInstanceOf(DamagedIndexException.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
   void aDamagedNameEntersNoAnchorOrSample(boolean describesSample) {
     Body volume = BodyCodec.encodeVolume(new Volume("disk", device.replica.getDeviceId(), false));
     Id root = network.write(device, transaction -> transaction.create(volume));
