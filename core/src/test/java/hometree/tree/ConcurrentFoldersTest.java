@@ -34,9 +34,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Folder edits of two replicas that exchange changes only on request. */
 class ConcurrentFoldersTest {
-  private record Device(Replica replica, Tree tree, TreeEditor editor) {
+  record Device(Replica replica, Tree tree, TreeEditor editor) {
     static Device open(int number) {
-      Replica replica = Replica.openStandalone(new MemoryKeyValueStore(), new DeviceId(1, number));
+      return wrapReplica(
+          Replica.openStandalone(new MemoryKeyValueStore(), new DeviceId(1, number)));
+    }
+
+    static Device wrapReplica(Replica replica) {
       Tree tree = new Tree(replica);
       return new Device(replica, tree, tree.getEditor());
     }
@@ -188,6 +192,28 @@ class ConcurrentFoldersTest {
     desktop.editor.detachEntry(late, Map.of(), Side.BOTH);
 
     assertThat(desktop.listFolders("")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void detachmentKeepsAConcurrentlyDeletedAlbumOnlyAfterANewLink(boolean addsLink) {
+    deleteFile(first);
+    desktop.editor.attachMissing(first, late);
+    Id linked = createFile("linked.jpg");
+    syncDevices();
+
+    Id album = desktop.editor.deleteFolder("/Album");
+    if (addsLink) {
+      laptop.editor.addLinks("/Album", List.of(linked));
+    }
+    laptop.editor.detachEntry(late, Map.of(), Side.ENTRY);
+    syncDevices();
+
+    if (!addsLink) {
+      assertThat(desktop.listFolders("")).isEmpty();
+      desktop.editor.restoreFolder(album);
+    }
+    assertThat(desktop.listNames("/Album")).contains("Best", "Rest", "late.jpg", "second.jpg");
   }
 
   @Test
@@ -489,7 +515,7 @@ class ConcurrentFoldersTest {
         .isEqualTo(laptop.replica.getSnapshot().getDigest());
   }
 
-  private static void keepLoser(Device device, Conflict conflict) {
+  static void keepLoser(Device device, Conflict conflict) {
     List<Id> losers = conflict.losers().stream().map(RevisionInfo::revision).toList();
     device.editor.resolveConflict(
         losers.getFirst(),

@@ -34,6 +34,8 @@ final class FolderSurvival {
   static void writeMarkers(TreeState state, Transaction transaction, List<Revision> revisions) {
     Set<FolderTree.Node> editedFolders = new LinkedHashSet<>();
     Map<Id, Id> lastInertEdits = new TreeMap<>();
+    Map<Id, Id> lastCopiedLinks = new TreeMap<>();
+    boolean isDetachment = revisions.stream().anyMatch(FolderSurvival::isEdgeRejection);
     for (Revision revision : revisions) {
       if (isRenameBelowDeletion(state, revision)
           && !isRestored(revision.key().subject(), revisions)) {
@@ -45,7 +47,12 @@ final class FolderSurvival {
       }
       boolean isRemoval = revision.body().deleted();
       boolean isCovered = state.folders.isCoveredByDeletion(state.table.findRecord(folder));
-      if (state.folders.isLive(folder)) {
+      if (isDetachment && !isCovered) {
+        // It only moves links between entries, so a concurrent deletion still takes effect.
+        if (!isRemoval) {
+          lastCopiedLinks.put(folder, revision.id());
+        }
+      } else if (state.folders.isLive(folder)) {
         // A removed link may have been all that kept a covered folder.
         if (!isRemoval || isCovered) {
           editedFolders.add(Objects.requireNonNull(state.folders.findNode(folder)));
@@ -59,8 +66,17 @@ final class FolderSurvival {
         .distinct()
         .forEach(folder ->
             transaction.putResolved(new RecordKey(folder, Fields.EDITED), Body.ofText("")));
-    lastInertEdits.forEach((folder, lastEdit) -> {
-      RecordKey key = new RecordKey(folder, Fields.INERT_EDITS);
+    extendVectors(transaction, Fields.INERT_EDITS, lastInertEdits);
+    extendVectors(transaction, FolderRecord.COPIED_LINKS, lastCopiedLinks);
+  }
+
+  private static boolean isEdgeRejection(Revision revision) {
+    return revision.key().field().startsWith(Fields.EDGE_PREFIX) && revision.body().deleted();
+  }
+
+  private static void extendVectors(Transaction transaction, String field, Map<Id, Id> lastEdits) {
+    lastEdits.forEach((folder, lastEdit) -> {
+      RecordKey key = new RecordKey(folder, field);
       VersionVector edits =
           FolderRecord.joinVectors(transaction.findState(key))
               .join(VersionVector.of(List.of(lastEdit)));

@@ -93,6 +93,7 @@ public final class Changes {
         || field.equals(Fields.GROUP_BY)
         || field.equals(Fields.EDITED)
         || field.equals(Fields.INERT_EDITS)
+        || field.equals(FolderRecord.COPIED_LINKS)
         || field.equals(Fields.DELETED_EDITS)) {
       folderRecords.add(table.getParentRecord(row));
     }

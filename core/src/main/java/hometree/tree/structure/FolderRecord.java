@@ -42,6 +42,12 @@ public record FolderRecord(
   /** The name and parent, which the folder's own record holds. */
   static final String LOCATION = "location";
 
+  /**
+   * A folder's property: a vector of the links that detachments have copied. A link that it covers
+   * keeps the folder from a deletion only through {@link Fields#EDITED}.
+   */
+  public static final String COPIED_LINKS = "copied_links";
+
   private static final Folder UNNAMED = new Folder("", "", List.of());
 
   static final FolderRecord ROOT =

@@ -152,13 +152,17 @@ public final class StoredFolders {
     boolean isCovered =
         (folder.deleted() || (!deletions.isEmpty() && isInert.test(folder.revision())))
             && listEditMarkers(folder.id()).stream().allMatch(isSeen);
+    VersionVector inertLinks =
+        inert.join(
+            FolderRecord.joinVectors(
+                snapshot.findState(new RecordKey(folder.id(), FolderRecord.COPIED_LINKS))));
     // Links and properties count too, because version 0.2.0 wrote no markers.
     return isCovered
             && folder.arePropertiesCovered(isInert)
             && links
                 .streamRevisions(table, folder.id())
                 .allMatch(link ->
-                    SalvagedEdits.isCovered(snapshot, inert, link.key().subject(), link.id()))
+                    SalvagedEdits.isCovered(snapshot, inertLinks, link.key().subject(), link.id()))
         ? new Status(false, true, deletions)
         : new Status(true, isCovered, List.of());
   }
