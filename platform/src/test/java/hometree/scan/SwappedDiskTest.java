@@ -111,6 +111,34 @@ class SwappedDiskTest extends ScanTestBase {
   }
 
   @Test
+  void driveThatIsUnpluggedDuringItsFirstScanIsNotReplacedByTheMountPoint() throws IOException {
+    laptop.faults.beforeListing =
+        _ -> {
+          laptop.faults.beforeListing = _ -> {};
+          unplugDisk();
+          Files.createDirectory(disk);
+        };
+    attachFiles("one");
+
+    assertThat(laptop.rescan().state()).isEqualTo(State.UNAVAILABLE);
+    Files.delete(disk);
+    Files.move(disk.resolveSibling("unplugged"), disk);
+    assertThat(laptop.rescan().state()).isEqualTo(State.IDLE);
+    assertThat(laptop.listEntries()).containsOnlyKeys("one");
+  }
+
+  @Test
+  void otherDiskDoesNotReplaceAReadOnlyVolumeWithoutFiles() throws IOException {
+    laptop.faults.isReadOnly = true;
+    attachFiles();
+    unplugDisk();
+    writeFile("private", "private");
+
+    assertThat(laptop.rescan().state()).isEqualTo(State.UNAVAILABLE);
+    assertThat(laptop.listEntries()).isEmpty();
+  }
+
+  @Test
   void markerIsNotWrittenIntoEmptyMountPoint() throws IOException {
     attachFiles("one");
     laptop.faults.beforeWritingMarker =

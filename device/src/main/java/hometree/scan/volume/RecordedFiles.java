@@ -49,6 +49,11 @@ public final class RecordedFiles {
     return countMatches(sample, fileSystem) * 2 > sample.size();
   }
 
+  /** Returns whether {@link #matchesDisk} has any file to compare. */
+  static boolean hasFiles(ReplicaSnapshot snapshot, Id directory) {
+    return !sampleFiles(snapshot, directory, VolumePath.ROOT).isEmpty();
+  }
+
   private static int countMatches(Map<VolumePath, Body> sample, VolumeFileSystem fileSystem) {
     int matchCount = 0;
     for (Map.Entry<VolumePath, Body> file : sample.entrySet()) {

@@ -380,7 +380,12 @@ public final class VolumeGuard {
         isAcceptancePending &= lacksEntries;
         return !lacksEntries || isAcceptancePending;
       }
+      // Before the first scan has recorded a file, every directory matches the records.
+      boolean mayBeSameRoot =
+          root.identity() == latest.rootIdentity()
+              || (!root.hasUniqueIdentity() && !fileSystem.canReplaceMarker());
       return (foreignMarker == null || !isOtherLocalVolume(snapshot, foreignMarker, root))
+          && (mayBeSameRoot || RecordedFiles.hasFiles(snapshot, attachment.volume()))
           && RecordedFiles.matchesDisk(snapshot, attachment.volume(), fileSystem, VolumePath.ROOT);
     } catch (IOException e) {
       throw createReadFailure(e);
