@@ -72,6 +72,7 @@ public final class DirtyPaths implements VolumeFileSystem.ChangeListener {
   private int nameCount;
   private boolean needsFullPass;
   private boolean hasMove;
+  private boolean hasDroppedMoveSources;
   private boolean hasCompleteSave;
   private long firstChangeNanos;
   private long lastChangeNanos;
@@ -95,6 +96,7 @@ public final class DirtyPaths implements VolumeFileSystem.ChangeListener {
     moveSources.putLast(path, MoveState.NOTIFIED);
     if (moveSources.size() > MAX_NAMES) {
       moveSources.pollFirstEntry();
+      hasDroppedMoveSources = true;
     }
     onEntryChanged(path);
     hasMove = true;
@@ -148,8 +150,9 @@ public final class DirtyPaths implements VolumeFileSystem.ChangeListener {
     return !isEmpty() && firstChangeNanos - deadlineNanos < 0;
   }
 
+  /** Returns whether {@code path} was renamed to another, or may have been among too many moves. */
   public synchronized boolean isMoveSource(VolumePath path) {
-    return moveSources.containsKey(path);
+    return hasDroppedMoveSources || moveSources.containsKey(path);
   }
 
   /**
@@ -168,6 +171,7 @@ public final class DirtyPaths implements VolumeFileSystem.ChangeListener {
   public synchronized void expireMoveSources() {
     if (isEmpty()) {
       moveSources.clear();
+      hasDroppedMoveSources = false;
     }
   }
 
