@@ -3,6 +3,7 @@ from dataclasses import dataclass
 
 SIMULATE_RECORDS = ("./hometree", "simulate", "0", "300", "--scenario", "RECORDS")
 SIMULATE_FILES = ("./hometree", "simulate", "0", "300", "--scenario", "FILES")
+SIMULATE_DISKS = ("./hometree", "simulate", "0", "300", "--scenario", "DISKS")
 CHECK_FILES = ("./hometree", "check", "files", "--seed", "1")
 CHECK = ("./hometree", "check", "--seed", "1", "--seconds", "20")
 FIND_OLD_CACHE_ENTRY = (
@@ -115,6 +116,16 @@ IDENTITY_FAULTS = {
         SIMULATE_FILES),
     "read-changed-file": Fault(
         "scan/read/VerifiedFiles.java", "status.isUnchangedIn(file.readStatus())", "true", SIMULATE_FILES),
+    "scan-swapped-disk": Fault(
+        "scan/volume/RecordedFiles.java", "* 2 >= sample.size()", ">= 0", SIMULATE_DISKS),
+    "trust-ctime-after-rename": Fault(
+        "scan/diff/EntryRecorder.java", "(isVerified ? 0 : UNVERIFIED)", "0", SIMULATE_DISKS),
+    "renumber-drive-on-each-host": Fault(
+        "scan/diff/ReplacementResolver.java", "&& !isRecordedByOtherHost(replacement, source)", "", SIMULATE_DISKS),
+    "revive-deleted-album": create_test_fault(
+        "tree/edit/FolderSurvival.java", "if (isCovered && !isRemoval)", "if (false)", "AlbumPropertyTest"),
+    "revive-album-by-detaching": create_test_fault(
+        "tree/edit/FolderSurvival.java", "if (isDetachment && !isCovered)", "if (false)", "AlbumPropertyTest"),
     "trust-damaged-pages": Fault(
         "index/Page.java", "computeChecksum(appendedLength) == (int) appendedChecksum.getValue()", "true"),
     "compact-without-verifying": create_test_fault(
@@ -201,10 +212,31 @@ DISK_FAULTS = {
     "stay-read-only-after-full-disk": create_test_fault(
         "platform/rocksdb/RocksKeyValueStore.java", "(database == null || hasSpaceToOpen())", "false",
         "RocksFullDiskTest"),
-    "skip-fsync": create_test_fault(
-        "platform/rocksdb/RocksKeyValueStore.java", "setSync(true)", "setSync(false)", "RocksKeyValueStoreTest"),
+    "skip-fsync": Fault(
+        "platform/rocksdb/RocksKeyValueStore.java", "setSync(true)", "setSync(false)",
+        ("mvn", "-B", "verify", "-Dtest=None", "-Dit.test=SystemFaultsIT#failedFsync*")),
     "keep-byte-order-mark": create_test_fault(
         "scan/ignore/IgnoreFile.java", r'text.replace("\uFEFF", "")', "text", "IgnoreRulesTest"),
 }
 
 FAULTS = PROMISE_FAULTS | IDENTITY_FAULTS | REFUSAL_FAULTS | DISK_FAULTS
+
+# No faults: with these caps a few files fill every table and batch, and the simulator must still pass.
+LOW_CAPS = [
+    Fault(f"scan/{path}.java", f"{name} = {value};", f"{name} = {low_value};") for path, name, value, low_value in (
+        ("baseline/BaselineTable", "MAX_IDENTITY_MATCHES", "16", 2),
+        ("commit/EditBatch", "MAX_EDITS", "4096", 2),
+        ("compare/CopyComparer", "MAX_RESULTS_PER_STEP", "4096", 1),
+        ("diff/Pass", "MAX_OPEN_LISTINGS", "1024", 1),
+        ("diff/PassScheduler", "MAX_NOTIFIED_PASSES", "32", 2),
+        ("diff/ReplacementResolver", "MAX_PENDING_SAVES", "32_768", 1),
+        ("diff/UnindexedLinks", "MAX_DEFERRED_DIRECTORIES", "32_768", 1),
+        ("identity/ChildIndex", "MAX_CACHED_CHILDREN", "1 << 18", 2),
+        ("identity/IdentityMatcher", "MAX_EDITS_PER_TRANSACTION", "1024", 1),
+        ("watch/DirtyPaths", "MAX_NAMES", "32_768", 2),
+        ("watch/DirtyPaths", "MAX_DIRECTORIES", "65_536", 2),
+    )
+] + [
+    # The simulator's one thread cannot wait for the pacing of a bulk commit.
+    Fault("scan/commit/EditBatch.java", "edits.size() < MAX_EDITS ?", "true ?"),
+]

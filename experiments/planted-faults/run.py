@@ -11,7 +11,7 @@ import sys
 import tempfile
 from pathlib import Path
 
-from faults import FAULTS, Fault
+from faults import FAULTS, LOW_CAPS, SIMULATE_DISKS, SIMULATE_FILES, Fault
 
 ROOT = Path(__file__).resolve().parents[2]
 SOURCE_DIRECTORIES = "*/src/main/java/hometree"
@@ -38,7 +38,7 @@ def check_fault(clone: Path, name: str) -> bool:
     source = path.read_text()
     path.write_text(plant_fault(source, fault))
     is_unit_test = fault.command[0] == "mvn"
-    if not is_unit_test:
+    if not is_unit_test or "verify" in fault.command:
         subprocess.run(["./hometree", "--help"], cwd=clone, check=True, capture_output=True)
     # A failed check keeps its files; here they are removed with the clone.
     environment = os.environ | {"HOMETREE_JAVA_OPTS": f"-Djava.io.tmpdir={clone}/target"}
@@ -56,21 +56,32 @@ def check_fault(clone: Path, name: str) -> bool:
     return is_caught
 
 
+def check_low_caps(clone: Path) -> bool:
+    for cap in LOW_CAPS:
+        path = find_source(clone, cap)
+        path.write_text(plant_fault(path.read_text(), cap))
+    return all([subprocess.run(command, cwd=clone, check=False).returncode == 0
+                for command in (SIMULATE_FILES, SIMULATE_DISKS)])
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("names", nargs="*", metavar="FAULT", help="default: every fault in faults.py")
     parser.add_argument("--dry-run", action="store_true", help="only verify that each fault matches its source file")
+    parser.add_argument("--low-caps", action="store_true", help="instead, lower the scanner's caps and expect a pass")
     arguments = parser.parse_args()
     names = arguments.names or list(FAULTS)
     for name in names:
         if name not in FAULTS:
             parser.error(f"faults.py has no fault {name!r}")
-        plant_fault(find_source(ROOT, FAULTS[name]).read_text(), FAULTS[name])
+    for fault in [FAULTS[name] for name in names] + LOW_CAPS:
+        plant_fault(find_source(ROOT, fault).read_text(), fault)
     if arguments.dry_run:
         return
     with tempfile.TemporaryDirectory() as directory:
         subprocess.run(["git", "clone", "--quiet", os.fspath(ROOT), directory], check=True)
-        results = [check_fault(Path(directory), name) for name in names]
+        clone = Path(directory)
+        results = [check_low_caps(clone)] if arguments.low_caps else [check_fault(clone, name) for name in names]
     sys.exit(0 if all(results) else 1)
 
 

@@ -30,10 +30,11 @@ record CopiesAreSeparateAndEqual(FileModel model, TestedHousehold household, Cou
 
   private void checkReport(LogicalEntry file, CopyReport report, Map<String, LogicalEntry> files) {
     Set<LogicalEntry.Storage> storages = new HashSet<>();
-    List<Integer> devices =
+    List<String> devices =
         files.values().stream()
             .filter(other -> Arrays.equals(other.getStorage().bytes, file.getStorage().bytes))
-            .map(other -> other.getRoot().device)
+            .map(LogicalEntry::getRoot)
+            .map(root -> root.isPortable ? root.name : Integer.toString(root.device))
             .distinct()
             .toList();
     for (String path : report.paths()) {

@@ -48,9 +48,12 @@ public record DeviceState(List<ListedEntry> liveEntries, List<ListedEntry> missi
     }
   }
 
-  /** Removes {@code /Devices/DEVICE/} from {@code treePath}. */
+  /** Removes {@code /Devices/DEVICE/} from {@code treePath}, or {@code /Devices/} for a drive. */
   public static String toVolumePath(String treePath) {
-    return treePath.substring(treePath.indexOf('/', "/Devices/".length()) + 1);
+    return treePath.substring(
+        treePath.startsWith("/Devices/volume")
+            ? "/Devices/".length()
+            : treePath.indexOf('/', "/Devices/".length()) + 1);
   }
 
   List<ListedEntry> listAllEntries() {

@@ -107,6 +107,12 @@ final class FileModel {
         .forEach(entry -> retainEvidence(entry, preserved));
   }
 
+  /** Notes that {@code device} now has the disk of {@code root}, but not its host's baselines. */
+  void moveRoot(LogicalEntry root, int device) {
+    changeDescendants(root, EnumSet.of(Evidence.DIGEST, Evidence.METADATA, Evidence.PATH));
+    root.device = device;
+  }
+
   void recordClockJump(int device, boolean isBackward) {
     jumpedClocks.set(device);
     if (isBackward) {

@@ -59,8 +59,8 @@ final class IdentityOracle {
     return state;
   }
 
-  /** Heals the household, and checks the state on which it converges. */
-  void finishRound() {
+  /** Heals the household, and checks and returns the state on which it converges. */
+  DeviceState finishRound() {
     DeviceState state = awaitValidState();
     countAnnotatedEntries();
     counters.add("missing entries", state.missingEntries().size());
@@ -73,6 +73,7 @@ final class IdentityOracle {
             + state.liveEntries().stream().filter(entry -> !entry.fields().isEmpty()).toList()
             + ", missing "
             + state.missingEntries());
+    return state;
   }
 
   private DeviceState awaitValidState() {

@@ -18,6 +18,7 @@ public final class IdentityScenario implements FaultListener {
   private final MoveActions moveActions;
   private final SaveActions saveActions;
   private final VolumeActions volumeActions;
+  private final List<Runnable> diskActions = new ArrayList<>();
   private final int pausesPerFault;
 
   public IdentityScenario(
@@ -36,6 +37,17 @@ public final class IdentityScenario implements FaultListener {
     saveActions = new SaveActions(context);
     volumeActions = new VolumeActions(context, this);
     pausesPerFault = random.nextInt(2, 12);
+  }
+
+  /** Makes the rounds also move and swap disks, and keep sizes and mtimes at any time. */
+  public void addDiskActions(Drives drives) {
+    diskActions.addAll(new DriveActions(context, oracle, drives).listActions());
+    diskActions.add(() -> context.selectFile(saveActions::overwriteKeepingMetadata));
+    diskActions.add(() ->
+        context.selectFile(file -> {
+          saveActions.overwriteKeepingMetadata(file);
+          moveActions.moveEntry(file);
+        }));
   }
 
   /**
@@ -79,6 +91,7 @@ public final class IdentityScenario implements FaultListener {
         .filter(_ -> random.nextInt(3) > 0)
         .forEach(actions::add);
     volumeActions.listActions().stream().filter(_ -> random.nextInt(3) == 0).forEach(actions::add);
+    diskActions.stream().filter(_ -> random.nextInt(3) > 0).forEach(actions::add);
     return actions;
   }
 

@@ -64,6 +64,9 @@ final class LogicalEntry {
   /** For a root, the device that has the disk. */
   int device;
 
+  /** For a root, whether the disk moves between devices, and so counts as a device itself. */
+  boolean isPortable;
+
   /** For a root, whether a reused inode number can be told from its previous use. */
   boolean hasBirthTimes;
 

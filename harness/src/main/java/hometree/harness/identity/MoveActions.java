@@ -67,7 +67,7 @@ final class MoveActions {
         });
   }
 
-  private void moveEntry(LogicalEntry entry) {
+  void moveEntry(LogicalEntry entry) {
     String name = random.nextInt(3) == 0 ? operations.generateName("renamed") : entry.name;
     context.selectItem(
         context.listDestinations(entry, name),

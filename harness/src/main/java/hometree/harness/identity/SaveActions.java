@@ -50,12 +50,14 @@ final class SaveActions {
             !file.isDirectory()
                 && model.listEntries(link -> file.getStorage().equals(link.storage)).size() == 1
                 && file.evidence.containsAll(EnumSet.allOf(Evidence.class)),
-        file -> {
-          context.logAction("overwrite, keeping size and mtime", file);
-          overwriteFile(file, operations.generateBytes(file.getStorage().bytes.length));
-          operations.setModifiedMillis(file, file.getStorage().modifiedMillis);
-          operations.flushSteps();
-        });
+        this::overwriteKeepingMetadata);
+  }
+
+  void overwriteKeepingMetadata(LogicalEntry file) {
+    context.logAction("overwrite, keeping size and mtime", file);
+    overwriteFile(file, operations.generateBytes(file.getStorage().bytes.length));
+    operations.setModifiedMillis(file, file.getStorage().modifiedMillis);
+    operations.flushSteps();
   }
 
   private void saveInPlace(LogicalEntry file) {

@@ -20,6 +20,10 @@ public interface TestedHousehold {
    */
   boolean createDisk(int device, String volume);
 
+  default boolean isPortable(String volume) {
+    return false;
+  }
+
   void addVolume(String volume);
 
   void removeVolume(String volume);

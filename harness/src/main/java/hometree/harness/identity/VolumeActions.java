@@ -76,6 +76,7 @@ final class VolumeActions {
         model.addRoot(
             operations.generateName("volume"), random.nextInt(household.getDeviceCount()));
     root.hasBirthTimes = household.createDisk(root.device, root.name);
+    root.isPortable = household.isPortable(root.name);
     return root;
   }
 

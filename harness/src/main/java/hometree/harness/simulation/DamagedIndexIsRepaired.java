@@ -86,10 +86,11 @@ final class DamagedIndexIsRepaired {
     try {
       process.runBlockingTask(() -> new TreeWalk(process.tree.getView()));
     } catch (RuntimeException e) {
-      // An omitted directory is a wrong listing: see journal/bug-damaged-index-omits-matches.md.
-      boolean isOmission =
-          e instanceof HometreeException refusal && refusal.getCode() == ErrorCode.NOT_FOUND;
-      if (!isOmission && !process.indexDamage.explainsFailure(e)) {
+      // An omitted or misplaced directory is a wrong listing: see
+      // journal/bug-damaged-index-omits-matches.md.
+      boolean isWrongListing =
+          e instanceof HometreeException refusal && refusal.getCode().getHttpStatus() < 500;
+      if (!isWrongListing && !process.indexDamage.explainsFailure(e)) {
         throw new AssertionError(
             "listing the damaged index of " + process.machine + " failed: " + e, e);
       }

@@ -1,5 +1,6 @@
 package hometree.harness.simulation;
 
+import hometree.harness.InvariantViolation;
 import hometree.harness.identity.DeviceState;
 import hometree.harness.identity.DeviceState.Leaf;
 import hometree.harness.identity.DeviceState.ListedEntry;
@@ -25,6 +26,9 @@ final class DeviceStateReader {
       String path = DeviceState.toVolumePath(listed.getKey());
       if (listed.getKey().startsWith("/Devices/") && path.indexOf('/') > 0) {
         Entry entry = listed.getValue();
+        if (!entry.isDirectory() && entry.size() == SimulatedFileSystem.LOOKALIKE_FILE_SIZE) {
+          throw new InvariantViolation("TreeMatchesDisks", path + " is a file of another disk");
+        }
         liveEntries.add(
             new ListedEntry(
                 entry.id(),

@@ -9,7 +9,9 @@ public enum Scenario {
   /** Devices write colliding records directly, and are cloned and wiped: P1 to P4. */
   RECORDS,
   /** People change files and annotate them, and the scanners write the records: also A1 to A4. */
-  FILES;
+  FILES,
+  /** As {@link #FILES}, while drives change hosts, disks are swapped, and edits keep the mtime. */
+  DISKS;
 
   /**
    * Runs the simulation that {@code seed} determines and returns what it exercised.
@@ -17,6 +19,8 @@ public enum Scenario {
    * @throws AssertionError if an invariant is violated
    */
   public Map<String, Long> runSeed(long seed, Set<Promise> promises) {
-    return this == RECORDS ? Simulation.run(seed) : SimulatedHousehold.runScenario(seed, promises);
+    return this == RECORDS
+        ? Simulation.run(seed)
+        : SimulatedHousehold.runScenario(seed, promises, this == DISKS);
   }
 }

@@ -35,7 +35,9 @@ public final class SimulateCommand implements Callable<Integer> {
       description = "With 1, prints the log and the failure's stack trace.")
   int seedCount;
 
-  @Option(names = "--scenario", description = "RECORDS or FILES (default: both, for each seed).")
+  @Option(
+      names = "--scenario",
+      description = "RECORDS, FILES or DISKS (default: all, for each seed).")
   List<Scenario> scenarios = List.of(Scenario.values());
 
   @Option(names = "--threads", description = "Seeds that run at once (default: one per core).")

@@ -1,7 +1,9 @@
 package hometree.harness.simulation;
 
+import hometree.scan.disk.FileName;
 import hometree.scan.disk.VolumeFileSystem.ChangeListener;
 import hometree.scan.disk.VolumePath;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableSet;
@@ -12,10 +14,21 @@ import org.jspecify.annotations.Nullable;
 
 /** One volume as programs change it. Like ext4, it reuses a free inode number at once. */
 final class SimulatedFileSystem {
-  final int device;
+  /** The size of the files of a {@link #createLookalike}, which no other file has. */
+  static final int LOOKALIKE_FILE_SIZE = 40;
+
   final boolean isWatchable;
   final boolean hasBirthTimes;
   final List<SimulatedWatcher> watchers = new ArrayList<>();
+  int device;
+  boolean isPortable;
+
+  /** Whether hometree cannot write its marker. */
+  boolean isReadOnly;
+
+  /** The disk that is mounted in place of this one. */
+  @Nullable SimulatedFileSystem substitute;
+
   byte @Nullable [] marker;
 
   private final World world;
@@ -29,6 +42,30 @@ final class SimulatedFileSystem {
     isWatchable = world.random.nextInt(6) > 0;
     hasBirthTimes = world.random.nextInt(6) > 0;
     root = allocateInode(true);
+  }
+
+  /** Returns a new disk with the names of this one, and other files. */
+  SimulatedFileSystem createLookalike() {
+    SimulatedFileSystem lookalike = new SimulatedFileSystem(world, device);
+    lookalike.createLookalikeChildren(root, VolumePath.ROOT);
+    return lookalike;
+  }
+
+  /** Ends the watches as inotify does, with one last event for each. */
+  void unmount() {
+    watchers.forEach(SimulatedWatcher::removeWatches);
+  }
+
+  private void createLookalikeChildren(SimulatedInode original, VolumePath directory) {
+    original.children.forEach((name, child) -> {
+      VolumePath path = directory.resolve(FileName.of(name));
+      if (child.isDirectory) {
+        createDirectory(path);
+        createLookalikeChildren(child, path);
+      } else {
+        writeFile(path, "x".repeat(LOOKALIKE_FILE_SIZE).getBytes(StandardCharsets.UTF_8));
+      }
+    });
   }
 
   @Nullable SimulatedInode findInode(VolumePath path) {

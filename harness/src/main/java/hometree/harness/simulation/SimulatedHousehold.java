@@ -5,6 +5,7 @@ import static hometree.harness.simulation.EventQueue.SECOND;
 
 import hometree.harness.InvariantViolation;
 import hometree.harness.identity.Disks;
+import hometree.harness.identity.Drives;
 import hometree.harness.identity.FaultListener;
 import hometree.harness.identity.IdentityScenario;
 import hometree.harness.identity.Promise;
@@ -27,11 +28,12 @@ import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Runs an {@link IdentityScenario} on simulated machines. */
-final class SimulatedHousehold implements TestedHousehold {
+final class SimulatedHousehold implements TestedHousehold, Drives {
   private static final Logger logger = LoggerFactory.getLogger(SimulatedHousehold.class);
   private static final long MAX_SKEW_MILLIS = Duration.ofHours(3).toMillis();
   private static final long STEP_MICROS = 250 * MILLISECOND;
@@ -48,20 +50,25 @@ final class SimulatedHousehold implements TestedHousehold {
   private final Map<Integer, SimulatedDevice> devices = new HashMap<>();
   private final Set<String> attachedVolumes = new TreeSet<>();
   private final RollbackBudget rollbacks = new RollbackBudget();
+  private final boolean hasDrives;
   private long healedAtMicros;
 
-  private SimulatedHousehold(World world) {
+  private SimulatedHousehold(World world, boolean hasDrives) {
+    this.hasDrives = hasDrives;
     this.world = world;
     faults = new FaultInjector(world);
     disks = new SimulatedDisks(world);
   }
 
-  static Map<String, Long> runScenario(long seed, Set<Promise> promises) {
+  static Map<String, Long> runScenario(long seed, Set<Promise> promises, boolean hasDrives) {
     World world = new World(seed);
-    SimulatedHousehold household = new SimulatedHousehold(world);
+    SimulatedHousehold household = new SimulatedHousehold(world, hasDrives);
     IdentityScenario scenario =
         new IdentityScenario(
             household, new SplittableRandom(world.random.nextLong()), world.counters, promises);
+    if (hasDrives) {
+      scenario.addDiskActions(household);
+    }
     world.addStartListener(process ->
         household.devices.put(
             process.machine.index, new SimulatedDevice(world, process, household.disks)));
@@ -108,6 +115,14 @@ final class SimulatedHousehold implements TestedHousehold {
   public boolean createDisk(int device, String volume) {
     disks.createFileSystem(device, volume);
     SimulatedFileSystem fileSystem = disks.getFileSystem(volume);
+    if (hasDrives) {
+      fileSystem.isPortable = world.random.nextInt(3) > 0;
+      // Without a marker or a birth time, a disk that has changed much needs `volume accept`.
+      fileSystem.isReadOnly = fileSystem.hasBirthTimes && world.random.nextInt(4) == 0;
+      logAction(
+          "%s: portable %b, read-only %b"
+              .formatted(volume, fileSystem.isPortable, fileSystem.isReadOnly));
+    }
     logAction(
         "%s %s notifications and %s birth times"
             .formatted(
@@ -118,15 +133,75 @@ final class SimulatedHousehold implements TestedHousehold {
   }
 
   @Override
+  public boolean isPortable(String volume) {
+    return disks.getFileSystem(volume).isPortable;
+  }
+
+  @Override
+  public long moveDrive(String volume, int device) {
+    SimulatedFileSystem fileSystem = disks.getFileSystem(volume);
+    long skewMillis =
+        world.machines.get(device).clockOffsetMillis
+            - world.machines.get(fileSystem.device).clockOffsetMillis;
+    remountDisk(fileSystem, () -> fileSystem.device = device);
+    if (!getClient(device).isServing() || !isAttached(getClient(device), volume)) {
+      addVolume(volume);
+    }
+    return skewMillis;
+  }
+
+  @Override
+  public void swapDisk(String volume, boolean isEmpty) {
+    SimulatedFileSystem fileSystem = disks.getFileSystem(volume);
+    setSubstitute(
+        fileSystem,
+        isEmpty ? new SimulatedFileSystem(world, fileSystem.device) : fileSystem.createLookalike());
+  }
+
+  @Override
+  public void restoreDisk(String volume) {
+    setSubstitute(disks.getFileSystem(volume), null);
+  }
+
+  private void setSubstitute(
+      SimulatedFileSystem fileSystem, @Nullable SimulatedFileSystem substitute) {
+    remountDisk(fileSystem, () -> fileSystem.substitute = substitute);
+  }
+
+  /** Runs {@code change} as a step, and so possibly between two system calls of a scanner. */
+  private void remountDisk(SimulatedFileSystem fileSystem, Runnable change) {
+    disks.runSteps(
+        List.of(
+            () -> {},
+            () -> {
+              fileSystem.unmount();
+              change.run();
+            }));
+  }
+
+  private static boolean isAttached(SimulatedDevice device, String volume) {
+    return device.volumes.listVolumes().stream()
+        .anyMatch(status ->
+            status.name().equals(volume)
+                && !(status.portable()
+                    && device
+                        .process
+                        .replica
+                        .getSnapshot()
+                        .getHousehold()
+                        .retiredVolumes()
+                        .contains(status.id())));
+  }
+
+  @Override
   public void addVolume(String volume) {
     attachedVolumes.add(volume);
     runCommand(
         disks.getFileSystem(volume).device,
         device -> {
-          if (device.volumes.listVolumes().stream()
-              .noneMatch(status -> status.name().equals(volume))) {
+          if (!isAttached(device, volume)) {
             device.volumes.addVolume(
-                SimulatedDevice.MOUNT_DIRECTORY.resolve(volume), volume, false, true);
+                SimulatedDevice.MOUNT_DIRECTORY.resolve(volume), volume, isPortable(volume), true);
           }
         });
   }
@@ -142,6 +217,10 @@ final class SimulatedHousehold implements TestedHousehold {
             device.volumes.removeVolume(volume);
           }
         });
+    if (isPortable(volume)) {
+      // Its other hosts learn that they must add it again.
+      awaitConvergence();
+    }
   }
 
   @Override
@@ -258,7 +337,9 @@ final class SimulatedHousehold implements TestedHousehold {
     for (int index = 0; index < getDeviceCount(); index++) {
       SimulatedDevice device = getClient(index);
       for (VolumeStatus status : device.volumes.listVolumes()) {
-        if (rollbacks.isRolledBack(index) && !status.problems().isEmpty()) {
+        if (rollbacks.isRolledBack(index)
+            && disks.getFileSystem(status.name()).device == index
+            && !status.problems().isEmpty()) {
           logAction("accept " + status.name() + ": " + status.problems());
           status.problems().forEach(problem -> requireEmptyDirectory(status.name(), problem));
           world.counters.increment("accepted volumes");

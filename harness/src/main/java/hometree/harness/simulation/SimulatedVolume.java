@@ -10,6 +10,7 @@ import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -57,12 +58,22 @@ record SimulatedVolume(
 
   @Override
   public byte @Nullable [] readMarker() {
-    return fileSystem.marker;
+    SimulatedFileSystem mounted = findMountedDisk();
+    return mounted == null ? null : mounted.marker;
   }
 
   @Override
-  public void writeMarker(byte[] content) {
-    fileSystem.marker = content;
+  public boolean canReplaceMarker() {
+    SimulatedFileSystem mounted = findMountedDisk();
+    return mounted != null && !mounted.isReadOnly;
+  }
+
+  @Override
+  public void writeMarker(byte[] content) throws IOException {
+    if (!canReplaceMarker()) {
+      throw new IOException("the simulated disk is read-only or unplugged");
+    }
+    Objects.requireNonNull(findMountedDisk()).marker = content;
   }
 
   @Override
@@ -70,14 +81,26 @@ record SimulatedVolume(
     if (!fileSystem.isWatchable) {
       throw new IOException("the simulated file system has no notifications");
     }
-    SimulatedWatcher watcher = new SimulatedWatcher(fileSystem, process, listener, random);
+    SimulatedWatcher watcher =
+        new SimulatedWatcher(this::findMountedInode, process, listener, random);
     fileSystem.watchers.add(watcher);
     return watcher;
   }
 
   private @Nullable SimulatedInode findInode(VolumePath path) {
     disks.interleaveSteps();
-    return fileSystem.findInode(path);
+    return findMountedInode(path);
+  }
+
+  private @Nullable SimulatedInode findMountedInode(VolumePath path) {
+    SimulatedFileSystem mounted = findMountedDisk();
+    return mounted == null ? null : mounted.findInode(path);
+  }
+
+  private @Nullable SimulatedFileSystem findMountedDisk() {
+    return fileSystem.device == process.machine.index
+        ? Objects.requireNonNullElse(fileSystem.substitute, fileSystem)
+        : null;
   }
 
   private SimulatedInode getInode(VolumePath path, boolean isDirectory) throws NoSuchFileException {

@@ -7,12 +7,16 @@ import hometree.scan.disk.VolumeFileSystem;
 import hometree.scan.disk.VolumeFileSystem.ChangeListener;
 import hometree.scan.disk.VolumePath;
 import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Behaves like inotify: a watch stays on its inode and reports the path with which it was last
@@ -26,7 +30,7 @@ final class SimulatedWatcher implements VolumeFileSystem.Watcher {
 
   private static final int EVENTS_PER_OVERFLOW = 300;
 
-  private final SimulatedFileSystem fileSystem;
+  private final Function<VolumePath, @Nullable SimulatedInode> findInode;
   private final SimulatedProcess process;
   private final ChangeListener listener;
   private final RandomGenerator random;
@@ -36,11 +40,11 @@ final class SimulatedWatcher implements VolumeFileSystem.Watcher {
   private boolean isClosed;
 
   SimulatedWatcher(
-      SimulatedFileSystem fileSystem,
+      Function<VolumePath, @Nullable SimulatedInode> findInode,
       SimulatedProcess process,
       ChangeListener listener,
       RandomGenerator random) {
-    this.fileSystem = fileSystem;
+    this.findInode = findInode;
     this.process = process;
     this.listener = listener;
     this.random = random;
@@ -63,9 +67,19 @@ final class SimulatedWatcher implements VolumeFileSystem.Watcher {
     }
   }
 
+  void removeWatches() {
+    List<VolumePath> directories =
+        watches.values().stream().sorted(Comparator.comparing(VolumePath::toString)).toList();
+    events.clear();
+    watches.clear();
+    process.schedule(
+        random.nextLong(2 * MILLISECOND),
+        () -> directories.stream().filter(_ -> !isClosed).forEach(listener::onEntryChanged));
+  }
+
   @Override
   public boolean watchDirectory(VolumePath directory) {
-    SimulatedInode inode = fileSystem.findInode(directory);
+    SimulatedInode inode = findInode.apply(directory);
     if (inode != null && !isClosed) {
       watches.put(inode, directory);
     }

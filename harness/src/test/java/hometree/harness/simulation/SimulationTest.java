@@ -67,6 +67,18 @@ class SimulationTest {
   }
 
   @Test
+  void annotationsAndIdsSurviveMovedAndSwappedDisksOnTheFixedSeeds() {
+    assertThat(runSeeds(Scenario.DISKS, 60))
+        .extractingByKeys(
+            "action: move a drive",
+            "action: swap a disk",
+            "action: unmount a disk",
+            "action: overwrite, keeping size and mtime",
+            "stable IDs")
+        .allSatisfy(count -> assertThat(count).isPositive());
+  }
+
+  @Test
   void promisesHoldOnTheFixedSeeds() {
     assertThat(runSeeds(Scenario.RECORDS, 100))
         .containsKeys(

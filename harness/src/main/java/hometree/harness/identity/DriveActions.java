@@ -1,0 +1,82 @@
+package hometree.harness.identity;
+
+import hometree.harness.InvariantViolation;
+import hometree.harness.identity.DeviceState.ListedEntry;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/** The ways in which people carry drives between devices, and mount the wrong disk. */
+record DriveActions(ScenarioContext context, IdentityOracle oracle, Drives drives) {
+  List<Runnable> listActions() {
+    return List.of(
+        () -> selectVolume(root -> root.isPortable, this::moveDrive),
+        () ->
+            selectVolume(root -> root.isPortable, root -> requireStableIds(() -> moveDrive(root))),
+        () -> context.selectEntry(entry -> entry.getRoot().isPortable, this::renameBeforeRoundTrip),
+        () -> selectVolume(_ -> true, root -> swapDisk(root, context.concurrentActivity())),
+        () ->
+            selectVolume(
+                _ -> true, root -> requireStableIds(() -> swapDisk(root, oracle::finishRound))));
+  }
+
+  private void selectVolume(Predicate<LogicalEntry> filter, Consumer<LogicalEntry> action) {
+    context.selectItem(
+        context
+            .model()
+            .listEntries(entry -> entry.isRoot() && entry.isListed() && filter.test(entry)),
+        action);
+  }
+
+  /** The first host may return to a rename that only the second has scanned. */
+  private void renameBeforeRoundTrip(LogicalEntry entry) {
+    LogicalEntry root = entry.getRoot();
+    int firstHost = root.device;
+    String name = context.operations().generateName("renamed");
+    context.logAction("rename before a trip", entry + " to " + name);
+    context.operations().renameEntry(entry, entry.getParent(), name);
+    context.operations().flushSteps();
+    moveDrive(root);
+    requireStableIds(() -> moveDrive(root, firstHost));
+  }
+
+  private void moveDrive(LogicalEntry root) {
+    int deviceCount = context.household().getDeviceCount();
+    moveDrive(root, (root.device + context.random().nextInt(1, deviceCount)) % deviceCount);
+  }
+
+  /** The next host has no baselines of the drive, or outdated ones, as after a restore. */
+  private void moveDrive(LogicalEntry root, int device) {
+    context.logAction("move a drive", root + " from device " + root.device + " to " + device);
+    context.model().families.reopenSharedPaths(root.device);
+    context.model().moveRoot(root, device);
+    long skewMillis = drives.moveDrive(root.name, device);
+    if (skewMillis != 0) {
+      // For the drive's records, the owner's clock has jumped.
+      context.model().recordClockJump(device, skewMillis < 0);
+    }
+  }
+
+  private void swapDisk(LogicalEntry root, Runnable whileSwapped) {
+    boolean isEmpty = context.random().nextInt(3) == 0;
+    context.logAction(isEmpty ? "unmount a disk" : "swap a disk", root);
+    drives.swapDisk(root.name, isEmpty);
+    whileSwapped.run();
+    context.household().logAction("mount " + root + " again");
+    drives.restoreDisk(root.name);
+  }
+
+  /** Runs {@code action}, which changes no file, as a round of its own. */
+  private void requireStableIds(Runnable action) {
+    DeviceState before = oracle.finishRound();
+    action.run();
+    context.concurrentActivity().run();
+    for (ListedEntry entry : oracle.finishRound().liveEntries()) {
+      ListedEntry previous = before.findLiveEntry(entry.metadata().path());
+      if (previous == null || !previous.id().equals(entry.id())) {
+        throw new InvariantViolation("IdsAreStable", previous + " has become " + entry);
+      }
+      context.counters().increment("stable IDs");
+    }
+  }
+}
