@@ -93,16 +93,14 @@ final class AnnotationActions {
     }
     Leaf winner = leaves.isEmpty() ? null : leaves.getFirst();
     String value = chooseValue(field, winner != null && winner.value() != null);
+    List<Leaf> replacedLeaves =
+        leaves.stream()
+            .filter(leaf -> leaf.equals(winner) || Objects.equals(leaf.value(), value))
+            .toList();
     context.logAction(
         "annotate", "%s=%s of %s on device %d".formatted(field, value, entry, device));
     AnnotationWrite write =
-        log.addAttempt(
-            device,
-            target,
-            field,
-            value,
-            winner == null ? List.of() : List.of(winner),
-            mayBeOnTarget);
+        log.addAttempt(device, target, field, value, replacedLeaves, mayBeOnTarget);
     write.listingEvidence.retainAll(listingEvidence);
     if (client.writeField(entry.id(), field, value, winner)) {
       recordAcknowledgement(write, entry);

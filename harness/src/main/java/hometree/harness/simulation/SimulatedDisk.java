@@ -30,6 +30,7 @@ final class SimulatedDisk implements KeyValueStore {
   private int writesUntilPowerLoss = -1;
   private Runnable beforeChunkWrite = () -> {};
   private boolean isFull;
+  private boolean hasRefusedWrite;
   private boolean hasLostPower;
 
   /** {@code batchObserver} sees every batch that is written to the log, durably or not. */
@@ -41,6 +42,10 @@ final class SimulatedDisk implements KeyValueStore {
   /** Runs {@code action} before each write of a chunk of the machine's own checkpoint. */
   void setBeforeChunkWrite(Runnable action) {
     beforeChunkWrite = action;
+  }
+
+  boolean hasRefusedWrite() {
+    return hasRefusedWrite;
   }
 
   void setFull(boolean full) {
@@ -125,6 +130,7 @@ final class SimulatedDisk implements KeyValueStore {
       unsyncedWrites.add(List.copyOf(mutations));
     }
     if (isFull) {
+      hasRefusedWrite = true;
       throw new HometreeException(ErrorCode.STORAGE_FAILURE, "the simulated disk is full");
     }
     if (writesUntilPowerLoss >= 0 && writesUntilPowerLoss-- == 0) {

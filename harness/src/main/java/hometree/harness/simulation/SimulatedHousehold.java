@@ -38,6 +38,7 @@ final class SimulatedHousehold implements TestedHousehold, Drives {
   private static final long MAX_SKEW_MILLIS = Duration.ofHours(3).toMillis();
   private static final long STEP_MICROS = 250 * MILLISECOND;
   private static final long REQUEST_TIMEOUT_MICROS = 60 * SECOND;
+  private static final long PROBLEM_RETRY_MICROS = 10 * SECOND;
   private static final List<Long> MAX_SLEEP_MICROS =
       List.of(2 * MILLISECOND, 40 * MILLISECOND, 400 * MILLISECOND, 3 * SECOND);
 
@@ -140,6 +141,10 @@ final class SimulatedHousehold implements TestedHousehold, Drives {
   @Override
   public long moveDrive(String volume, int device) {
     SimulatedFileSystem fileSystem = disks.getFileSystem(volume);
+    if (fileSystem.isReadOnly && !isAttached(getClient(device), volume)) {
+      // Without a marker, only the synced records can tell that the drive is a known volume.
+      awaitConvergence();
+    }
     long skewMillis =
         world.machines.get(device).clockOffsetMillis
             - world.machines.get(fileSystem.device).clockOffsetMillis;
@@ -335,28 +340,40 @@ final class SimulatedHousehold implements TestedHousehold, Drives {
    */
   private void acceptEmptiedDirectories() {
     for (int index = 0; index < getDeviceCount(); index++) {
+      if (!listProblemVolumes(index).stream().allMatch(this::hasOnlyEmptyDirectories)) {
+        // A directory may have been filled since.
+        world.events.runFor(PROBLEM_RETRY_MICROS);
+        awaitLateChanges();
+      }
       SimulatedDevice device = getClient(index);
-      for (VolumeStatus status : device.volumes.listVolumes()) {
-        if (rollbacks.isRolledBack(index)
-            && disks.getFileSystem(status.name()).device == index
-            && !status.problems().isEmpty()) {
-          logAction("accept " + status.name() + ": " + status.problems());
-          status.problems().forEach(problem -> requireEmptyDirectory(status.name(), problem));
-          world.counters.increment("accepted volumes");
-          device.tryRequest(() -> device.volumes.acceptVolume(status.name()));
-          awaitLateChanges();
+      for (VolumeStatus status : listProblemVolumes(index)) {
+        logAction("accept " + status.name() + ": " + status.problems());
+        if (!hasOnlyEmptyDirectories(status)) {
+          throw new InvariantViolation(
+              "TreeMatchesDisks",
+              status.name()
+                  + " needs `volume accept` for more than empty directories: "
+                  + status.problems());
         }
+        world.counters.increment("accepted volumes");
+        device.tryRequest(() -> device.volumes.acceptVolume(status.name()));
+        awaitLateChanges();
       }
     }
   }
 
-  private void requireEmptyDirectory(String volume, VolumeStatus.Problem problem) {
-    SimulatedInode inode = disks.getFileSystem(volume).findInode(VolumePath.parse(problem.path()));
-    if (inode == null || !inode.isDirectory || !inode.children.isEmpty()) {
-      throw new InvariantViolation(
-          "TreeMatchesDisks",
-          volume + " needs `volume accept` for " + problem + ", which is no empty directory");
-    }
+  private List<VolumeStatus> listProblemVolumes(int index) {
+    return getClient(index).volumes.listVolumes().stream()
+        .filter(status -> rollbacks.isRolledBack(index) && !status.problems().isEmpty())
+        .filter(status -> disks.getFileSystem(status.name()).device == index)
+        .toList();
+  }
+
+  private boolean hasOnlyEmptyDirectories(VolumeStatus status) {
+    return status.problems().stream()
+        .map(problem ->
+            disks.getFileSystem(status.name()).findInode(VolumePath.parse(problem.path())))
+        .allMatch(inode -> inode != null && inode.isDirectory && inode.children.isEmpty());
   }
 
   /** Repeats {@code command}, which changes volumes or members, until it has succeeded. */

@@ -1,6 +1,8 @@
 package hometree.harness.simulation;
 
 import hometree.harness.InvariantViolation;
+import hometree.model.ErrorCode;
+import hometree.model.HometreeException;
 import hometree.replica.Bundle;
 import java.util.ArrayList;
 import java.util.List;
@@ -39,13 +41,25 @@ final class TravelDrive {
             .thenAccept(bundle -> bundles.add(bundle.encodeParts()));
   }
 
-  /** Requires every import whose base was held to have succeeded, unless its process has died. */
+  /**
+   * Requires every import whose base was held to have succeeded, unless its process has died or its
+   * disk was full.
+   */
   void requireImportsDone() {
     for (Import entry : imports) {
-      if (entry.process().isAlive() && entry.result().state() != Future.State.SUCCESS) {
+      if (entry.process().isAlive()
+          && entry.result().state() != Future.State.SUCCESS
+          && !isRefusedByFullDisk(entry)) {
         throw new InvariantViolation(
             "BundlesAreImported", entry.process().machine + ": " + entry.result());
       }
     }
+  }
+
+  private static boolean isRefusedByFullDisk(Import entry) {
+    return entry.result().isCompletedExceptionally()
+        && entry.result().exceptionNow() instanceof HometreeException refusal
+        && refusal.getCode() == ErrorCode.STORAGE_FAILURE
+        && entry.process().machine.disk.hasRefusedWrite();
   }
 }
