@@ -34,6 +34,8 @@ It stays: without it, such a save leaves the annotations and album links on the 
 **Cause.** A file under another name matches only if it appeared within 10 minutes before the deletion. If the target's device learns of the deletion later than that, an hour of skew gives the same
 records as a copy that is an hour old: `renamedMoveFromADeviceWhoseClockIsAheadIsToldFromAnOldCopy`. The annotations are listed as missing.
 
+`FILES` seed 70045558 on `c69a42cf` fails on this. The target kept its name, but passed for a two-hour-old duplicate, and had a note that the source's removal would have overridden.
+
 ## A new directory with the name of one without files
 
 **Found by** the simulator.

@@ -61,6 +61,28 @@ class CombinedChangesTest extends IdentityTestBase {
   }
 
   @Test
+  void renamedDirectoryWhoseFilesWereSwappedKeepsItsIdWithoutBirthTimes() throws Exception {
+    laptop.fileSystems = TestFileSystems::openWithoutBirthTimes;
+    addVolumes(laptop, "a");
+    Id trip = getId(laptop, "a/trip");
+    runAndScan("mv a/trip a/renamed; cd a/renamed; mv photo t; mv second photo; mv t second");
+
+    assertThat(getId(laptop, "a/renamed")).isEqualTo(trip);
+  }
+
+  @Test
+  void tagFollowsSlowSaveAfterAnUnrecordedOneThatKeptABackup() throws Exception {
+    laptop.faults.reportsWatched = true;
+    setRecordAge(Duration.ofMinutes(1));
+    attachTaggedPhoto();
+    runAndScan("ln a/trip/photo a/trip/photo.bak", "cd a/trip; echo saved > photo~; rm photo");
+    setRecordAge(Duration.ZERO);
+    runAndScan("cd a/trip; echo saved again > photo; rm photo~");
+
+    assertThat(listTaggedPaths(laptop, "kept")).contains("a/trip/photo");
+  }
+
+  @Test
   void restoredDeviceFollowsSaveInARenamedAndReplacedDirectory() throws Exception {
     attachTaggedPhoto();
     TestDevice nas = createSyncedDevice("nas");

@@ -257,7 +257,14 @@ final class MoveDetector {
     FileStatus status = name.isValid() ? context.tryReadStatus(directory.resolve(name)) : null;
     return status != null
         && status.type() == child.type()
-        && (status.isDirectory() || hasSizeAndTime(child, status));
+        && (status.isDirectory() || hasSizeAndTime(child, status) || isSibling(child, status));
+  }
+
+  /** Returns whether {@code status} is that of another recorded file beside {@code child}. */
+  private boolean isSibling(Body child, FileStatus status) {
+    return context.baselines().findByIdentity(status.identity()).stream()
+        .map(id -> Records.findLiveWinner(context.getSnapshot(), id))
+        .anyMatch(winner -> winner != null && winner.body().parent().equals(child.parent()));
   }
 
   private boolean isListed(VolumePath path) throws IOException {

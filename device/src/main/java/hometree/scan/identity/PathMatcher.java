@@ -219,7 +219,9 @@ final class PathMatcher {
             || !context.disks().isFullyWatched(source.volume());
     long endMillis =
         vacatedMillis
-            + (mayBeUnchanged || mayLackVersions ? MOVE_WINDOW_MILLIS : SAVE_WINDOW_MILLIS);
+            + ((mayBeUnchanged || mayLackVersions || isKeptAsBackup(source, candidate))
+                ? MOVE_WINDOW_MILLIS
+                : SAVE_WINDOW_MILLIS);
     return candidate.history().hasArrivedBetween(startMillis, endMillis)
             || (candidate.history().hasAppearedSince(vacatedMillis - MOVE_WINDOW_MILLIS)
                 && (hasSampledName(source, row) || isCopyOfEmptiedDirectory(source, candidate)))
