@@ -7,6 +7,7 @@ import hometree.model.Id;
 import hometree.platform.disk.TestFileSystems;
 import hometree.store.KeyValueStore;
 import hometree.testing.Waiting;
+import java.io.IOException;
 import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -80,6 +81,27 @@ class CombinedChangesTest extends IdentityTestBase {
     runAndScan("cd a/trip; echo saved again > photo; rm photo~");
 
     assertThat(listTaggedPaths(laptop, "kept")).contains("a/trip/photo");
+  }
+
+  @Test
+  void directoryKeepsItsSampleWhileANewHostMovesItsFilesToItsNewName() throws Exception {
+    attachTaggedPhoto();
+    TestDevice host = createSyncedDevice("host");
+    laptop.close();
+    addTag(host, "a/trip", "directory");
+    runScript("mv a/trip a/renamed");
+    host.faults.beforeReadingStatus =
+        path -> {
+          if (path.toString().equals("trip")) {
+            throw new IOException("injected read error, which delays the deletion");
+          }
+        };
+    addVolumes(host, "a");
+    scanAndHash(host);
+    host.faults.beforeReadingStatus = _ -> {};
+    scanAndHash(host);
+
+    assertThat(listTaggedPaths(host, "directory")).containsExactly("a/renamed");
   }
 
   @Test

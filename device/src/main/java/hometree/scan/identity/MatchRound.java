@@ -211,7 +211,13 @@ final class MatchRound {
       DirectorySample sample = DirectorySample.sampleDirectory(snapshot, id);
       RecordState stored = snapshot.findState(new RecordKey(id, Fields.SAMPLE));
       if (sample.supersedes(stored)) {
-        edits.accept(transaction -> sample.writeTo(transaction, id));
+        // A scan moves the files out of a directory that is gone before it deletes its record.
+        if (stored == null || context.disks().readStatus(id) != null) {
+          edits.accept(transaction -> sample.writeTo(transaction, id));
+        } else {
+          // An ancestor may have been renamed, which gives this directory no new row.
+          tracker.markAwaitingDigest(table.getRecord(row));
+        }
       } else if (sample.files().isEmpty()
           && stored != null
           && stored.leaves().stream().anyMatch(leaf -> !leaf.body().deleted())
