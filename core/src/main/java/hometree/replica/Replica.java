@@ -353,6 +353,10 @@ public final class Replica {
     } catch (IndexLoader.DamagedInstallationException | HometreeException e) {
       reloadIndex(snapshot);
       throw e;
+    } catch (RuntimeException e) {
+      RuntimeException failure = snapshot.getTable().diagnoseFailure(e);
+      reloadIndex(snapshot);
+      throw failure;
     }
   }
 

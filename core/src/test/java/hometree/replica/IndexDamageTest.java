@@ -249,6 +249,38 @@ class IndexDamageTest {
   }
 
   @Test
+  void aStateTransferIntoADamagedHistoryIsRetried() {
+    // With several chunks the transfer is partial, and so merges into the live index.
+    network.createFiles(device, 20_000);
+    writeNote();
+    network.setNote(device, "note", "second");
+    Device peer = network.start(2, TestNetwork.copyStore(device.replica.getStore()));
+    network.setNote(peer, "note", "third");
+    network.setNote(device, "note", "concurrent");
+    ReplicaSnapshot snapshot = peer.replica.getSnapshot();
+    peer.replica.storage.writeCheckpoint(snapshot, 1, Runnable::run, () -> {});
+    peer.replica.storage.trimLog(snapshot.getFullVector(), false);
+    // A compaction encodes the history into the row's details.
+    device
+        .replica
+        .prepareReplacement(new IndexCompaction(device.replica.getSnapshot()), () -> {})
+        .run();
+    for (Page page : device.pages) {
+      byte[] bytes = page.getBuffer().array();
+      // The stream's index precedes the timestamp and the length of the text.
+      int offset = new String(bytes, ISO_8859_1).lastIndexOf("holiday") - 3;
+      if (offset >= 0) {
+        bytes[offset] ^= 0x40;
+      }
+    }
+
+    network.connect(device, peer);
+    network.runFor(20_000);
+
+    assertThat(readTexts(device, NOTE)).containsExactlyInAnyOrder("third", "concurrent");
+  }
+
+  @Test
   void aConflictingChangeOfADamagedRecordIsApplied() {
     Device peer = network.start(2);
     network.setNote(peer, "note", "concurrent");
