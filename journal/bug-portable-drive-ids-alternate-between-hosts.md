@@ -11,3 +11,6 @@
 **Cost.** The rename itself still gives new IDs once, because the second host does not know the inode.
 
 **Test.** `RenamedEntriesTest.hostKeepsIdsThatOtherHostAssignedAfterRename`.
+
+**A second case**, found by the simulator's scenario `DISKS` (seed 2146 on `e2ca90a5`). A directory was replaced by its copy, which only the first host had recorded. The second host kept the ID of the name, and the first then revived the copy's record over it.
+A record that another device has deleted is now not revived over a resembling one either. Test: `RenamedEntriesTest.hostKeepsIdThatOtherHostKeptAfterReplacementByCopy`.

@@ -72,4 +72,25 @@ class RenamedEntriesTest extends ScanTestBase {
     assertThat(laptop.rescan().state()).isEqualTo(VolumeStatus.State.IDLE);
     assertThat(laptop.listIds()).isEqualTo(desktop.listIds());
   }
+
+  @Test
+  void hostKeepsIdThatOtherHostKeptAfterReplacementByCopy() throws IOException {
+    writeFile("Crete/beach", "beach");
+    writeFile("copy/beach", "beach");
+    setModifiedMillis("Crete/beach", 1_000_000);
+    setModifiedMillis("copy/beach", 1_000_000);
+    laptop.addVolume(disk, "drive", true);
+    laptop.close();
+    deleteTree(disk.resolve("Crete"));
+    moveEntry("copy", "Crete");
+    TestDevice desktop = createSyncedDevice("desktop");
+    desktop.addVolume(disk, "drive", true);
+    desktop.close();
+
+    laptop.receiveFrom(desktop);
+    laptop.start();
+
+    assertThat(laptop.rescan().state()).isEqualTo(VolumeStatus.State.IDLE);
+    assertThat(laptop.listIds()).isEqualTo(desktop.listIds());
+  }
 }

@@ -282,10 +282,14 @@ final class ReplacementResolver {
 
   /**
    * Returns whether another host, which did not know the inode, has deleted {@code source} and
-   * recorded the same entry anew. Reviving it would change the ID at each change of host.
+   * recorded the same entry anew or under the ID of its name. Reviving it would change the ID at
+   * each change of host.
    */
   private boolean isRecordedByOtherHost(Replacement replacement, Revision source) {
-    if (!source.body().deleted() || context.baselines().find(replacement.known()) != null) {
+    boolean isOwnChange =
+        context.getSnapshot().getAuthor(source.id()).equals(context.replica().getDeviceId());
+    if (!source.body().deleted()
+        || (isOwnChange && context.baselines().find(replacement.known()) != null)) {
       return false;
     }
     Revision known = Records.findLiveWinner(context.getSnapshot(), replacement.known());
