@@ -17,6 +17,7 @@ import hometree.model.Fields;
 import hometree.model.RecordKey;
 import hometree.scan.VolumeStatus;
 import hometree.scan.disk.VolumePath;
+import hometree.scan.volume.VolumeRegistrar;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -184,6 +185,13 @@ final class SimulatedHousehold implements TestedHousehold, Drives {
             }));
   }
 
+  private static boolean hasActiveVolume(SimulatedDevice device, String name) {
+    return VolumeRegistrar.listActiveVolumes(device.process.replica.getSnapshot().getHousehold())
+        .values()
+        .stream()
+        .anyMatch(volume -> volume.name().equals(name));
+  }
+
   private static boolean isAttached(SimulatedDevice device, String volume) {
     return device.volumes.listVolumes().stream()
         .anyMatch(status ->
@@ -219,6 +227,10 @@ final class SimulatedHousehold implements TestedHousehold, Drives {
         device -> {
           if (device.volumes.listVolumes().stream()
               .anyMatch(status -> status.name().equals(volume))) {
+            device.volumes.removeVolume(volume);
+          }
+          if (isPortable(volume) && hasActiveVolume(device, volume)) {
+            // A drive that its new host has not claimed yet is only detached, as the command says.
             device.volumes.removeVolume(volume);
           }
         });
