@@ -4,9 +4,11 @@ import static hometree.scan.VolumeStatus.MAX_LISTED_PATHS;
 
 import hometree.scan.VolumeStatus.IgnoredEntries;
 import hometree.scan.VolumeStatus.Problem;
+import hometree.scan.disk.FileName;
 import hometree.scan.disk.VolumePath;
 import hometree.scan.ignore.IgnoreReason;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -90,6 +92,12 @@ public final class ScanReport {
 
   public synchronized void removeProblem(VolumePath path) {
     problems.remove(path);
+  }
+
+  /** Removes the problems of {@code path} and of its descendants. */
+  public synchronized void removeProblemsWithin(VolumePath path) {
+    List<FileName> names = path.getNames();
+    problems.keySet().removeIf(other -> Collections.indexOfSubList(other.getNames(), names) == 0);
   }
 
   synchronized List<VolumePath> listProblemPaths() {

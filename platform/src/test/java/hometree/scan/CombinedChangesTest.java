@@ -1,10 +1,12 @@
 package hometree.scan;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import hometree.model.Id;
 import hometree.platform.disk.TestFileSystems;
+import hometree.scan.disk.VolumePath;
 import hometree.store.KeyValueStore;
 import hometree.testing.Waiting;
 import java.io.IOException;
@@ -151,6 +153,26 @@ class CombinedChangesTest extends IdentityTestBase {
 
     Waiting.waitUntil(
         "the ID has followed", () -> photo.equals(listPaths(laptop).get("a/other/photo")));
+  }
+
+  @Test
+  void problemOfAnEmptiedDirectoryEndsWithTheDeletionOfItsParent() throws Exception {
+    runScript("mv a/trip a/other");
+    addVolumes(laptop, "a");
+    TestDevice reinstalled = createSyncedDevice("reinstalled");
+    laptop.close();
+    runScript("rm a/other/trip/*");
+    reinstalled.faults.reportsWatched = true;
+    addVolumes(reinstalled, "a");
+    scanAndHash(reinstalled);
+    assertThat(reinstalled.volumes.listVolumes().getFirst().problems()).hasSize(1);
+
+    runScript("rm -r a/other");
+    requireNonNull(reinstalled.faults.listener).onEntryChanged(VolumePath.parse("other"));
+    Waiting.waitUntil(
+        "the deletion is recorded", () -> !listPaths(reinstalled).containsKey("a/other"));
+
+    assertThat(reinstalled.volumes.listVolumes().getFirst().problems()).isEmpty();
   }
 
   private void attachTaggedPhoto() throws Exception {

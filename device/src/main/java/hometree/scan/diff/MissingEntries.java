@@ -250,7 +250,9 @@ final class MissingEntries {
           status == null
               || status.type() != winner.body().type()
               || rules.isIgnored(directory, name, status.isDirectory());
-      if (isAbsent) {
+      if (isAbsent && winner.body().type() == RecordType.DIRECTORY) {
+        context.report().removeProblemsWithin(path);
+      } else if (isAbsent) {
         context.report().removeProblem(path);
       }
       return isAbsent;
