@@ -9,4 +9,5 @@
 - **Cost.** After a restore, or a move to another file system, a device without a peer needs `sync accept-stale` before its phones work. That includes a household of one device, for which a lost revocation would otherwise be permanent.
 - **Still open.** The rollback of a snapshot or image keeps every inode, so its state equals that of a device that was switched off at the time of the snapshot. Only refusing phones after every start without a peer would cover it.
   Nor is a restore detected on a file system without birth times, or from a backup of 0.2.0. A first peer that also lacks the revocation ends the suspicion.
+  A copy of a running device that is restored in place is missed too if that same run ended in a crash, because the file was not created anew in between.
 - **Tests.** `RestoredAccessTest`. Its `revocationSurvivesTheRollbackOfAFileSystemSnapshot` is expected to fail.

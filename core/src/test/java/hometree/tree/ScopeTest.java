@@ -133,6 +133,28 @@ class ScopeTest extends TreeFixture {
   }
 
   @Test
+  void directoryThatInheritedItsLinkIsGrantedWhenItIsNamedThroughTheAlbum() {
+    Id linked = create(createBody(RecordType.DIRECTORY, volume, "School"));
+    editor.createFolder("/Kids", "", List.of());
+    editor.addLinks("/Kids", List.of(linked));
+    connectEntries(linked, resolveId("/Holiday"));
+    put(RecordKey.ofEntity(linked), Body.ofTombstone(RecordType.DIRECTORY));
+
+    List<String> grant =
+        List.of(GrantedFolder.ofPath(tree.getView(), "/Kids/Holiday").encodeText());
+
+    TreeReader view = tree.getScopedView(grant);
+    assertThat(view.resolveId(beach.toString()).name()).isEqualTo("beach.jpg");
+    assertRefused(ErrorCode.NOT_FOUND, "no entry", () -> view.resolveId(passport.toString()));
+
+    editor.removeLinks("/Kids", List.of(resolveId("/Holiday")));
+    assertRefused(
+        ErrorCode.NOT_FOUND,
+        "no entry",
+        () -> tree.getScopedView(grant).resolveId(beach.toString()));
+  }
+
+  @Test
   void inheritedLinkGrantsAFileOnlyWhileItHasTheLinkedContent() {
     Id form = createComparedFile(volume, "form.txt", "blank");
     Id copy = createComparedFile(volume, "copy.txt", "blank");

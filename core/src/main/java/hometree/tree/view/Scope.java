@@ -32,6 +32,7 @@ final class Scope {
 
   private final List<String> folderIds;
   private final InheritedAnnotations inherited;
+  private final boolean checksInheritance;
   private final List<String> canonicalPaths = new ArrayList<>();
   private final List<String> rules = new ArrayList<>();
 
@@ -54,15 +55,31 @@ final class Scope {
   }
 
   private Scope(TreeState state, List<String> folderIds, boolean grantsEqualContent) {
+    this(
+        state,
+        folderIds,
+        new InheritedAnnotations(state, grantsEqualContent),
+        /* checksInheritance= */ true);
+  }
+
+  private Scope(
+      TreeState state,
+      List<String> folderIds,
+      InheritedAnnotations inherited,
+      boolean checksInheritance) {
     this.state = state;
     this.folderIds = folderIds;
-    inherited = new InheritedAnnotations(state, grantsEqualContent);
+    this.inherited = inherited;
+    this.checksInheritance = checksInheritance;
     for (String text : folderIds) {
       GrantedFolder granted = GrantedFolder.parseText(text);
       String id = granted.id();
       Location location = Identities.findLocation(state, id);
       if (granted.viaFolderId() != null) {
-        Scope folder = new Scope(state, List.of(granted.viaFolderId()), grantsEqualContent);
+        // The grant names the directory itself, so the folder may list it by an inherited link.
+        Scope folder =
+            new Scope(
+                state, List.of(granted.viaFolderId()), inherited, /* checksInheritance= */ false);
         location = location instanceof Location.OfRow entry ? folder.findAsListed(entry) : null;
       }
       boolean isRedirected =
@@ -164,9 +181,9 @@ final class Scope {
       if (listing != null) {
         RoaringBitmap grantedRows =
             switch (location) {
-              case Location.OfFolder folder ->
+              case Location.OfFolder folder when checksInheritance ->
                   inherited.selectGrantedRows(folder.node(), listing.rows);
-              case Location.OfGroup group ->
+              case Location.OfGroup group when checksInheritance ->
                   inherited.selectGrantedRows(group.folder(), listing.rows);
               default -> listing.rows;
             };
