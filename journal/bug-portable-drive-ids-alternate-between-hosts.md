@@ -14,3 +14,6 @@
 
 **A second case**, found by the simulator's scenario `DISKS` (seed 2146 on `e2ca90a5`). A directory was replaced by its copy, which only the first host had recorded. The second host kept the ID of the name, and the first then revived the copy's record over it.
 A record that another device has deleted is now not revived over a resembling one either. Test: `RenamedEntriesTest.hostKeepsIdThatOtherHostKeptAfterReplacementByCopy`.
+
+**A third case** (`DISKS` seed 3131). The second host took a swap for saves. Back at the first, `AssumedSaves` found the old inode elsewhere and exchanged the IDs again.
+It now ignores a replacement that another host has already recorded. Extending the rule above to live records did not help. Test: `RenamedEntriesTest.hostKeepsIdsThatOtherHostKeptAfterSwap`.

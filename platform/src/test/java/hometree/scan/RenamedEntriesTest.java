@@ -93,4 +93,30 @@ class RenamedEntriesTest extends ScanTestBase {
     assertThat(laptop.rescan().state()).isEqualTo(VolumeStatus.State.IDLE);
     assertThat(laptop.listIds()).isEqualTo(desktop.listIds());
   }
+
+  @Test
+  void hostKeepsIdsThatOtherHostKeptAfterSwap() throws IOException, InterruptedException {
+    writeFile("first/one", "one");
+    writeFile("second/two", "two");
+    writeFile("second/three", "three");
+    setModifiedMillis("first/one", 1_000_000);
+    setModifiedMillis("second/two", 2_000_000);
+    laptop.addVolume(disk, "drive", true);
+    laptop.close();
+    moveEntry("first/one", "temporary");
+    moveEntry("second/two", "first/one");
+    moveEntry("temporary", "second/two");
+    moveEntry("second", "renamed");
+    TestDevice desktop = createSyncedDevice("desktop");
+    desktop.addVolume(disk, "drive", true);
+    desktop.close();
+
+    laptop.receiveFrom(desktop);
+    laptop.start();
+
+    assertThat(laptop.rescan().state()).isEqualTo(VolumeStatus.State.IDLE);
+    Thread.sleep(600); // Assumed saves are checked twice a second.
+    laptop.rescan();
+    assertThat(laptop.listIds()).isEqualTo(desktop.listIds());
+  }
 }
