@@ -60,3 +60,18 @@ while their inviter is away. The members come from the `identity` file. The simu
 One long run of `BlockCodecTest` (`-Dhometree.fuzz.mutations=10000`: 2 million mutated batches with valid
 checksums) and of `SyncEngineTest` (`-Dhometree.fuzz.frames=100000` random frames) found nothing. The mutations
 are random, not guided by coverage.
+
+## Tightened oracles
+
+| Was accepted | Now | Shown by |
+|---|---|---|
+| With a damaged index: an exit of the process, any exception, any state | Only `damaged_data` and wrong listings. Vectors and acknowledgements are still checked | The planted fault `exit-on-damaged-index` passed 300 seeds of `FILES`, and now fails seed 11 |
+| A repair that the oracle prompted | A client's listing must start it | `read-without-scrubbing` passed 300 seeds, and now fails seed 90 |
+| An equal value on any entry, for A1; any value on an entry with unknown metadata; a failed or concurrent edit as a supersession | Writes are tracked by revision and family, and entries by name | `AnnotationInvariantsTest` |
+| Five waits of 60 s, each with a rescan; `volume accept` for any problem | One deadline and one rescan; only empty directories are accepted | `ReplicasConvergeTest` |
+
+Families still merge for good and transitively. The checker on real processes still gives each of five waits its own timeout, and knows no revision for certain.
+`compact-without-verifying` is planted again, and `skip-fsync` fails `SystemFaultsIT`.
+
+`DISKS` treats a drive's move to a host with another time as a clock jump. Before it did, 3 of 3,000 seeds failed A3 after a move between hosts that were 31 minutes to 3 hours apart.
+`--low-caps` leaves out the caps that are documented to change a verdict, such as 16 matches, and is not part of CI.

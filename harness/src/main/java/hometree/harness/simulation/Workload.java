@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import hometree.codec.BodyCodec;
 import hometree.harness.InvariantViolation;
+import hometree.index.DamagedIndexException;
 import hometree.index.ReplicaSnapshot;
 import hometree.index.SalvagedEdits;
 import hometree.model.Body;
@@ -24,6 +25,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -54,11 +56,14 @@ final class Workload {
   /** Submits one transaction of up to {@code maxChanges}, and checks it once it is acknowledged. */
   void submitTransaction(SimulatedProcess process, int maxChanges) {
     List<Write> writes = new ArrayList<>();
+    // The commit that refuses a write may also replace the index.
+    AtomicBoolean wasSuspect = new AtomicBoolean();
     boolean fails = random.nextInt(20) == 0;
     var _ =
         process
             .replica
             .submit(transaction -> {
+              wasSuspect.set(process.indexDamage.isSuspect());
               for (int count = 1 + random.nextInt(maxChanges); count > 0; count--) {
                 writes.add(makeChange(process, transaction));
               }
@@ -70,7 +75,8 @@ final class Workload {
             .whenComplete((seen, failure) -> {
               if (failure == null) {
                 acknowledge(process.machine, seen, writes);
-              } else if (!CLIENT_FAILURE.equals(failure.getMessage())) {
+              } else if (!CLIENT_FAILURE.equals(failure.getMessage())
+                  && !(wasSuspect.get() && failure instanceof DamagedIndexException)) {
                 checkFailure(process, failure);
               }
             });
