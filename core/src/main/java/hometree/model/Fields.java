@@ -100,8 +100,8 @@ public final class Fields {
   public static final String RETIRED = "retired";
 
   /**
-   * On a volume that was created over another's marker: the ID of the first volume in that chain.
-   * It may be the same disk, or a copy of it.
+   * On a volume: the IDs of the volumes whose markers its disk has had, separated by spaces, with
+   * {@link Id#NONE} for a disk without a marker. Each may be the same disk, or a copy of it.
    */
   public static final String ORIGIN = "origin";
 

@@ -15,7 +15,9 @@ import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.UnaryOperator;
@@ -78,18 +80,29 @@ public final class GroupingContext {
     }
   }
 
-  /** Returns the origins by volume ID. A volume that is another's origin is its own too. */
+  /** Returns, by volume ID, the least ID among the volumes that origins connect it with. */
   private static Map<String, String> readOrigins(ReplicaSnapshot snapshot) {
-    Map<String, String> origins = new HashMap<>();
+    Map<String, String> parents = new HashMap<>();
     for (Id volume : snapshot.getHousehold().volumes().keySet()) {
       Revision property = snapshot.findWinner(new RecordKey(volume, Fields.ORIGIN));
       if (property != null) {
-        String origin = property.body().decodeText();
-        origins.put(volume.toString(), origin);
-        origins.putIfAbsent(origin, origin);
+        for (String origin : property.body().decodeText().split(" ", -1)) {
+          List<String> roots =
+              List.of(findRoot(parents, volume.toString()), findRoot(parents, origin));
+          roots.forEach(root -> parents.put(root, Collections.min(roots)));
+        }
       }
     }
-    return origins;
+    parents.replaceAll((volume, _) -> findRoot(parents, volume));
+    return parents;
+  }
+
+  private static String findRoot(Map<String, String> parents, String volume) {
+    String root = volume;
+    while (!parents.getOrDefault(root, root).equals(root)) {
+      root = parents.getOrDefault(root, root);
+    }
+    return root;
   }
 
   /** Returns the holder of each of {@code fileRows}, or null if no shown volume has it. */

@@ -167,6 +167,12 @@ public interface VolumeFileSystem {
   /** Returns the content of the marker, or null if the volume has none. */
   byte @Nullable [] readMarker() throws IOException;
 
+  /** Returns the readable markers of {@code directory} and its ancestors, also above the root. */
+  default List<byte[]> readEnclosingMarkers(VolumePath directory) throws IOException {
+    byte[] marker = readMarker();
+    return marker == null ? List.of() : List.of(marker);
+  }
+
   /** Returns whether the mount and the permissions allow replacing an existing marker. */
   default boolean canReplaceMarker() {
     return true;

@@ -11,15 +11,19 @@ import hometree.scan.disk.VolumeFileSystem.OpenDirectory;
 import hometree.scan.disk.VolumeMount;
 import hometree.scan.disk.VolumePath;
 import hometree.scan.record.Records;
+import hometree.scan.volume.VolumeOrigins;
 import java.io.IOException;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 
 /** Finds the storage of files on attached volumes, reading each volume's mounts once. */
 final class DiskStorageProbe implements LocalFiles.StorageProbe {
   private final Replica replica;
   private final Map<Id, ? extends ScannedVolume> scanners;
   private final Map<Id, Map<VolumePath, VolumeMount>> mountsByVolume = new HashMap<>();
+  private final Set<Map.Entry<Id, VolumePath>> examinedDirectories = new HashSet<>();
 
   DiskStorageProbe(Replica replica, Map<Id, ? extends ScannedVolume> scanners) {
     this.replica = replica;
@@ -50,6 +54,12 @@ final class DiskStorageProbe implements LocalFiles.StorageProbe {
             case FOREIGN, HOMETREE -> null;
           };
       FileStatus inode = stored == null ? status : stored;
+      Map.Entry<Id, VolumePath> parent = Map.entry(location.volume(), path.getParent());
+      if (stored != null && !stored.hasChangeTime() && !examinedDirectories.contains(parent)) {
+        VolumeOrigins.recordMarkers(
+            replica, location.volume(), scanner.getFileSystem(), path.getParent());
+        examinedDirectories.add(parent);
+      }
       return new LocalFiles.Storage(
           inode.hasChangeTime() ? inode.identity() : 0, stored == null, status.placeholder());
     } catch (IOException e) {

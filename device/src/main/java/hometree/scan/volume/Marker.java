@@ -29,9 +29,11 @@ record Marker(Id volume, ScanPosition position, DeviceId writer, Id restriction)
   /** Returns the marker on {@code fileSystem}, or null if it is absent or damaged. */
   static @Nullable Marker readFrom(VolumeFileSystem fileSystem) throws IOException {
     byte[] content = fileSystem.readMarker();
-    if (content == null) {
-      return null;
-    }
+    return content == null ? null : parseContent(content);
+  }
+
+  /** Returns the marker that {@code content} encodes, or null if it is damaged. */
+  static @Nullable Marker parseContent(byte[] content) throws IOException {
     try {
       Properties fields = new Properties();
       fields.load(new ByteArrayInputStream(content));
