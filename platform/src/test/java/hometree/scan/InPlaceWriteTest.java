@@ -1,6 +1,8 @@
 package hometree.scan;
 
 import static hometree.testing.Waiting.waitUntil;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,6 +13,7 @@ import hometree.model.Revision;
 import hometree.platform.disk.TestFileSystems;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
@@ -73,7 +76,13 @@ class InPlaceWriteTest extends ScanTestBase {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"chmod 600 a", "ln a ../link", "mv a b", "mv a b && mv b a && chmod +x a"})
+      strings = {
+        "chmod 600 a",
+        "sleep 0.02 && chmod u+r a",
+        "ln a ../link",
+        "mv a b",
+        "mv a b && mv b a && chmod +x a"
+      })
   void changeThatWritesNothingKeepsTheVersionAndItsReaders(String script) throws Exception {
     attachFiles("a");
     Revision before = laptop.findEntry("a");
@@ -99,6 +108,21 @@ class InPlaceWriteTest extends ScanTestBase {
       assertFailure(ErrorCode.REVISION_CHANGED, () -> reader.read(ByteBuffer.allocate(1), 0));
     }
     assertThat(laptop.readText("a")).isEqualTo("b");
+  }
+
+  @Test
+  void mappedWriteIsNoticedAlthoughAnotherProcessRestoresTheMtime() throws Exception {
+    attachFiles("a");
+    runCommand("sh", "-c", "cd \"$0\" && touch -r a ../times", disk.toString());
+    try (FileChannel channel = FileChannel.open(disk.resolve("a"), READ, WRITE);
+        LocalFiles.Reader reader = laptop.open(laptop.findEntry("a"))) {
+      Thread.sleep(20); // A ctime has the resolution of the kernel's tick.
+      channel.map(FileChannel.MapMode.READ_WRITE, 0, 1).put(0, (byte) 'b');
+      // Without -c, touch would open the file for writing.
+      runCommand("sh", "-c", "cd \"$0\" && touch -c -r ../times a", disk.toString());
+
+      assertFailure(ErrorCode.REVISION_CHANGED, () -> reader.read(ByteBuffer.allocate(1), 0));
+    }
   }
 
   @Test

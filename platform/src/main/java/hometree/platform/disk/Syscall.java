@@ -29,6 +29,7 @@ public enum Syscall {
   SOCKET(41, 198),
   BIND(49, 200),
   MADVISE(28, 233),
+  FCNTL(72, 25),
   FDATASYNC(75, 83),
   STATFS(137, 43),
   FSTATFS(138, 44),

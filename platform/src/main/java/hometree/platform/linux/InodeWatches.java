@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,6 +60,10 @@ final class InodeWatches {
     long writeCount;
     long closeCount;
     boolean hasMetadataChange;
+
+    /** The last ctime after which no process was found to have the file open for writing. */
+    long writerlessChangedNanos;
+
     @Nullable Origin origin;
 
     Watch(InodeKey key, boolean reportsAllWrites) {
@@ -79,7 +84,9 @@ final class InodeWatches {
       }
       // A write through a mapping is notified only as a close.
       boolean hadWriter = newWriteCount > 0 || closeCount > origin.closeCount();
-      return reportsAllWrites && hasMetadataChange && !hadWriter
+      return reportsAllWrites
+              && (hasMetadataChange || sample.changedNanos() == writerlessChangedNanos)
+              && !hadWriter
           ? origin.sample().changedNanos()
           : null;
     }
@@ -133,12 +140,36 @@ final class InodeWatches {
     return watchesByInode.containsKey(key);
   }
 
-  /** Returns the value that replaces the ctime of {@code sample}. */
-  synchronized long correctChangeTime(InodeKey key, Sample sample) {
+  /**
+   * Returns the value that replaces the ctime of {@code sample}.
+   *
+   * @param hasNoWriter whether no process has the file open or mapped for writing now. Only that
+   *     tells a {@code chmod} to the same mode from a mapped write whose mtime was restored
+   */
+  long correctChangeTime(InodeKey key, Sample sample, BooleanSupplier hasNoWriter) {
+    // Outside the lock, because it opens the file. A writer that has left is seen as a close.
+    boolean isWriterless = needsWriterTest(key, sample) && hasNoWriter.getAsBoolean();
+    return computeChangeTime(key, sample, isWriterless);
+  }
+
+  private synchronized boolean needsWriterTest(InodeKey key, Sample sample) {
+    Watch watch = watchesByInode.get(key);
+    return watch != null
+        && watch.reportsAllWrites
+        && watch.origin != null
+        && watch.origin.sample().modifiedNanos() == sample.modifiedNanos()
+        && watch.origin.sample().metadata().equals(sample.metadata())
+        && watch.findChangeTime(sample) == null;
+  }
+
+  private synchronized long computeChangeTime(InodeKey key, Sample sample, boolean isWriterless) {
     readEvents();
     Watch watch = watchesByInode.get(key);
     if (watch == null || watch.origin == null) {
       return sample.changedNanos();
+    }
+    if (isWriterless) {
+      watch.writerlessChangedNanos = sample.changedNanos();
     }
     watch.hasMetadataChange |= !sample.metadata().equals(watch.origin.sample().metadata());
     return Objects.requireNonNullElse(watch.findChangeTime(sample), sample.changedNanos());

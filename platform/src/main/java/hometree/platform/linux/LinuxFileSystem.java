@@ -3,6 +3,7 @@ package hometree.platform.linux;
 import static hometree.platform.disk.Syscall.closeDescriptor;
 import static hometree.platform.disk.Syscall.isAbsence;
 import static hometree.platform.disk.Syscall.requireSuccess;
+import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import hometree.model.RecordType;
 import hometree.platform.disk.InodeAttributes;
@@ -44,6 +45,10 @@ public final class LinuxFileSystem extends UnixFileSystem {
   private static final int O_NOFOLLOW = Syscall.isArm() ? 0x8000 : 0x20000;
   private static final int RESOLVE_NO_SYMLINKS = 4;
   private static final int SEEK_DATA = 3;
+  private static final int F_SETSIG = 10;
+  private static final int F_SETLEASE = 1024;
+  private static final int F_RDLCK = 0;
+  private static final int SIGURG = 23;
   private static final int OPEN_HOW_BYTES = 24;
   private static final int MAX_PATH_BYTES = 4095;
 
@@ -268,11 +273,33 @@ public final class LinuxFileSystem extends UnixFileSystem {
     }
   }
 
-  private static long readChangeTime(ByteBuffer statx) {
+  private static long readChangeTime(long parent, NativeBuffer buffer, int nameOffset) {
+    ByteBuffer statx = buffer.bytes();
     InodeWatches.InodeKey key = readInodeKey(statx);
     return InodeWatches.PROCESS.isWatched(key)
-        ? InodeWatches.PROCESS.correctChangeTime(key, readSample(statx))
+        ? InodeWatches.PROCESS.correctChangeTime(
+            key, readSample(statx), () -> hasNoWriter(parent, buffer.readName(nameOffset)))
         : readNanos(statx, STX_CTIME);
+  }
+
+  /**
+   * Takes a read lease for an instant, which the kernel grants only while no process has the file
+   * open for writing, and only to its owner or root. An empty name means {@code parent} itself.
+   */
+  private static boolean hasNoWriter(long parent, FileName name) {
+    long file =
+        name.isValid()
+            ? openAt(parent, name.bytes(), O_NONBLOCK | O_NOCTTY, RESOLVE_NO_SYMLINKS)
+            : openAt(AT_FDCWD, ("/proc/self/fd/" + parent).getBytes(US_ASCII), O_NONBLOCK, 0);
+    if (file < 0) {
+      return false;
+    }
+    // A writer's open signals the lease's holder. SIGIO would end this process; SIGURG is ignored.
+    boolean isLeased =
+        Syscall.FCNTL.invoke(file, F_SETSIG, SIGURG, 0, 0) == 0
+            && Syscall.FCNTL.invoke(file, F_SETLEASE, F_RDLCK, 0, 0) == 0;
+    closeDescriptor(file);
+    return isLeased;
   }
 
   private static InodeWatches.InodeKey readInodeKey(ByteBuffer statx) {
@@ -397,7 +424,7 @@ public final class LinuxFileSystem extends UnixFileSystem {
             readMillis(statx, STX_MTIME),
             readNanos(statx, STX_MTIME),
             lacksChangeTime ? FileStatus.NO_CHANGE_TIME : readMillis(statx, STX_CTIME),
-            readChangeTime(statx),
+            readChangeTime(parent, buffer, nameOffset),
             (statx.getInt(0) & STATX_BTIME) == 0 ? 0 : readNanos(statx, STX_BTIME),
             statx.getLong(STX_INO),
             mountId,

@@ -1,0 +1,15 @@
+# A `chmod` that kept the mode failed reads
+
+**Found by.** The independent test of clients and connectors.
+
+**Symptom.** `chmod -R a+r` on readable files ended every read in progress, and gave the files new content versions.
+
+**Cause.** Only the ctime changed, as it does for a mapped write whose mtime is restored. inotify reports `IN_ATTRIB` for both.
+
+**Fix.** For such a ctime on a watched file, `LinuxFileSystem` takes a read lease for an instant. It is granted only while no process has the file open for writing, and a writer that has left was notified as a close.
+
+**Still open.** Only a file's owner or root gets a lease, so the reads of another user's file still fail.
+
+**Cost.** A writer that opens the file with `O_NONBLOCK` in that instant gets `EAGAIN`.
+
+**Test.** `InPlaceWriteTest.changeThatWritesNothingKeepsTheVersionAndItsReaders` and `mappedWriteIsNoticedAlthoughAnotherProcessRestoresTheMtime`.
