@@ -6,8 +6,8 @@
 
 **Cause.** `NodeTable` kept 131,072 idle files with any heap.
 
-**Fix.** It keeps at most one per 3 KiB of heap. Directories stay for as long as the kernel caches them, because one may be a working directory.
+**Fix.** It keeps at most one per 3 KiB of heap. Directories get one per 1.5 KiB, and outlive their descendants.
 
-**Cost.** With a heap under 384 MB, a very large listing needs more lookups.
+**Cost.** With a heap under 384 MB, a very large listing needs more lookups. A working directory that is unused while that many others are visited gives `ESTALE` until it is entered again.
 
 **Test.** `NodeTableTest`.

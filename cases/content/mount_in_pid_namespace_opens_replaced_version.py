@@ -1,13 +1,11 @@
 """An open in the owner's mount gets no version that was replaced before the call.
 
 Trigger: the mount runs in its own PID namespace, and several threads outside it open a file that is being saved.
-Cause: the kernel reports the thread ID 0 for all of them, so NodeTable.takePendingFile returns the pending file of
-another open. --control runs the mount in the readers' namespace. Needs root.
+Cause: the kernel reports the thread ID 0 for all of them, so the mount cannot keep an opened version for one of
+them. --control runs the mount in the readers' namespace. Needs root.
 
 Found by: the review of the mount's repeated opens, on d0cda543.
 """
-
-# Expected failure: an open returned the replaced version
 
 import concurrent.futures
 import errno

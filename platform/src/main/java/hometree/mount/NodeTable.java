@@ -29,6 +29,9 @@ public final class NodeTable {
   /** A node with a long path takes a quarter of this. */
   private static final int HEAP_BYTES_PER_IDLE_FILE = 3072;
 
+  /** The kernel cannot look a working directory up again, so directories get more of the heap. */
+  private static final int HEAP_BYTES_PER_DIRECTORY = 1536;
+
   /** A directory, or a version of a file, at one path. Guarded by its table. */
   public static final class Node {
     private final long id;
@@ -37,6 +40,9 @@ public final class NodeTable {
 
     /** Null until the first open. */
     private @Nullable String version;
+
+    /** Null for a file. */
+    private @Nullable Node parent;
 
     private long lookupCount;
 
@@ -74,7 +80,12 @@ public final class NodeTable {
   }
 
   /** The calling thread and the path of an open. */
-  public record Opener(int threadId, String path) {}
+  public record Opener(int threadId, String path) {
+    /** The kernel reports the thread ID 0 for every caller outside the mount's PID namespace. */
+    public boolean isAnonymous() {
+      return threadId == 0;
+    }
+  }
 
   /** An opened version that waits for the kernel to repeat its open on {@code node}. */
   public record PendingFile(Opener opener, Node node, OpenFile file) {}
@@ -86,16 +97,23 @@ public final class NodeTable {
   /** The files that are not open, least recently used first. */
   private final SequencedSet<Node> idleFiles = new LinkedHashSet<>();
 
+  /** All but the root, least recently used first. Each precedes its ancestors. */
+  private final SequencedSet<Node> directories = new LinkedHashSet<>();
+
   private final long maxIdleFileCount;
+  private final long maxDirectoryCount;
   private long lastDirectoryId = ROOT_ID - 1;
 
   public NodeTable(long heapBytes) {
     maxIdleFileCount = Math.min(MAX_IDLE_FILE_COUNT, heapBytes / HEAP_BYTES_PER_IDLE_FILE);
+    maxDirectoryCount = heapBytes / HEAP_BYTES_PER_DIRECTORY;
     createNode("/", new Entry("", "", true, 0, Instant.EPOCH));
   }
 
   public synchronized @Nullable Node findNode(long id) {
-    return nodesById.get(id);
+    Node node = nodesById.get(id);
+    markDirectoryUsed(node);
+    return node;
   }
 
   /** Counts a lookup of the node that describes {@code entry} at {@code path}, and returns it. */
@@ -132,6 +150,11 @@ public final class NodeTable {
 
     updateRetention(node);
     return true;
+  }
+
+  /** Makes the next lookup of the path of {@code node} create another node. */
+  public synchronized void retireNode(Node node) {
+    currentNodesByPath.remove(node.path, node);
   }
 
   public synchronized void detachFile(Node node) {
@@ -192,6 +215,9 @@ public final class NodeTable {
       id++;
     }
     Node node = new Node(id, path, entry);
+    if (entry.directory()) {
+      node.parent = currentNodesByPath.get(path.substring(0, path.lastIndexOf('/')));
+    }
     nodesById.put(node.id, node);
     currentNodesByPath.put(path, node);
     return node;
@@ -218,11 +244,25 @@ public final class NodeTable {
       if (idleFiles.size() > maxIdleFileCount) {
         removeNode(idleFiles.getFirst());
       }
+    } else {
+      directories.add(node);
+      markDirectoryUsed(node);
+      if (directories.size() > maxDirectoryCount) {
+        removeNode(directories.getFirst());
+      }
+    }
+  }
+
+  /** A traversal returns to the ancestors through "..", which the kernel does not look up. */
+  private void markDirectoryUsed(@Nullable Node node) {
+    for (Node each = node; each != null && directories.contains(each); each = each.parent) {
+      directories.addLast(each);
     }
   }
 
   private void removeNode(Node node) {
     idleFiles.remove(node);
+    directories.remove(node);
     nodesById.remove(node.id);
     currentNodesByPath.remove(node.path, node);
   }

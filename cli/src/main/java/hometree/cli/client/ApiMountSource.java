@@ -28,6 +28,7 @@ public final class ApiMountSource implements MountSource {
   private static final Duration TOTAL_REFRESH_INTERVAL = Duration.ofMinutes(1);
 
   private final ApiClient client;
+  private final OpenResponses responses = new OpenResponses();
   private final AtomicLong totalDueNanos = new AtomicLong(System.nanoTime());
   private volatile long totalBytes;
 
@@ -82,8 +83,9 @@ public final class ApiMountSource implements MountSource {
 
   @Override
   public OpenFile openFile(String path, Entry entry) {
-    return new RemoteFile(
-        client, ApiRequest.get("/v1/content").withParameter("id", entry.id()), path);
+    return responses.addFile(
+        new RemoteFile(
+            client, ApiRequest.get("/v1/content").withParameter("id", entry.id()), path));
   }
 
   @Override

@@ -282,7 +282,13 @@ final class TreeFileSystem {
       file = openWithRetry(opener, entry);
       Entry opened = openedAttributes.recordOpen(entry, file.getSize(), file.getModified());
       if (!nodes.tryAttachFile(node, opened, file)) {
-        keepForReopen(opener, opened, file);
+        if (opener.isAnonymous()) {
+          // Its repetition looks like a later open, which must not get this version.
+          nodes.retireNode(node);
+          file.close();
+        } else {
+          keepForReopen(opener, opened, file);
+        }
         return ESTALE;
       }
     }
@@ -308,8 +314,10 @@ final class TreeFileSystem {
           throw e;
         }
         if (attemptCount == MAX_OPEN_ATTEMPTS) {
-          refusedOpeners.add(opener);
-          runAfterReopenTimeout(() -> refusedOpeners.remove(opener));
+          if (!opener.isAnonymous()) {
+            refusedOpeners.add(opener);
+            runAfterReopenTimeout(() -> refusedOpeners.remove(opener));
+          }
           throw e;
         }
       }

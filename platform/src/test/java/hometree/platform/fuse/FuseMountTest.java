@@ -14,7 +14,9 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ConcurrentModificationException;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -196,12 +198,22 @@ class FuseMountTest {
 
   /** Returns the output of {@code script}, whose first argument is the mount point. */
   private String runScript(MountSource source, String script) throws IOException {
+    Set<Thread> earlierLoops = listLoopThreads();
+    String output;
     try (Mount _ = FuseMount.mountTree(source, directory)) {
       Process process =
           new ProcessBuilder("bash", "-c", script, "bash", directory.toString())
               .redirectErrorStream(true)
               .start();
-      return new String(process.getInputStream().readAllBytes(), UTF_8);
+      output = new String(process.getInputStream().readAllBytes(), UTF_8);
     }
+    assertThat(listLoopThreads()).as("the loops after the unmount").isSubsetOf(earlierLoops);
+    return output;
+  }
+
+  private static Set<Thread> listLoopThreads() {
+    return Thread.getAllStackTraces().keySet().stream()
+        .filter(thread -> thread.getName().equals("fuse"))
+        .collect(Collectors.toSet());
   }
 }
