@@ -170,10 +170,12 @@ final class GetCommand implements Callable<Integer> {
         OutputFile output = new OutputFile(download.target(), file.getPermissions())) {
       file.copyTo(
           output.getOutput(), position -> showProgress(progress, download, copiedBytes + position));
-      // The listed modification time belongs to the listed revision only.
-      if (download.entry().path("revision").asText().equals(file.getRevision())) {
-        output.setModified(Instant.parse(download.entry().path("modified").asText()));
-      }
+      // The listed time may be that of another revision, and the served one is exact to the second.
+      Instant listed = Instant.parse(download.entry().path("modified").asText());
+      boolean isListed =
+          download.entry().path("revision").asText().equals(file.getRevision())
+              || listed.getEpochSecond() == file.getModified().getEpochSecond();
+      output.setModified(isListed ? listed : file.getModified());
       output.publishFile(force);
       copiedBytes += file.getSize();
     }
