@@ -7,7 +7,6 @@
 **Cause.** `EntryRecorder` took every new inode with the same size and mtime for a copy. The renewal at the first read requested no date.
 
 **Fix.** A new unique inode in a directory that was not itself copied is a save, and gets a new content version. A renewal requests the date too.
-Still open: an unhashed photo that is edited in place and renamed keeps its cached thumbnail until it is read.
 
 **Cost.** Restoring single files over identical ones gives them new versions.
 

@@ -8,6 +8,6 @@
 
 **Fix.** Only those of the same `User-Agent` count, until it requests a range from byte 0 of the new version. A download without a range ends no refusal, because an earlier one may still resume.
 
-**Cost.** Of two processes with one `User-Agent`, one can resume into the new version once the other has opened it with such a range.
+**Cost.** Of two processes with one `User-Agent`, one can resume into the new version once the other has opened it with such a range, [if its own first request had a range too](bug-resumed-download-splices-versions.md).
 
-**Test.** `ContentApiTest.rangeWithoutValidatorDoesNotResumeAnAbortedResponse`.
+**Test.** `ContentApiTest.playerThatHasClosedAResponseSeeksOnlyAfterItHasOpenedTheNewVersion`.

@@ -1,13 +1,11 @@
 """A thumbnail shows the bytes that a connected owner has scanned.
 
 A photo without a digest is edited in place, with its size and mtime kept, and renamed. The rename explains its ctime,
-so it keeps its content version until it is read, and ContentProvider.getLocalThumbnail serves the cached thumbnail
-without a read. --control omits the rename.
+so it keeps its content version until it is read, and the cached thumbnail must not be served
+without opening the file. --control omits the rename.
 
 Found by: the developer of the content fixes.
 """
-
-# Expected failure: the thumbnail shows the old content
 
 import os
 import time

@@ -1,13 +1,11 @@
 """Versions are never spliced.
 
 A restart interrupts a download, the file is replaced, and the client requests the rest without If-Range, as `curl -C -`
-does. AbortedTransfers knows only the responses that the running process has ended, so it takes the range for a seek.
+does. AbortedTransfers must remember the response of the killed process, or it takes the range for a seek.
 --control sends If-Range.
 
 Found by: the developer of the content fixes.
 """
-
-# Expected failure: the resumed download has bytes of two versions
 
 import urllib.error
 

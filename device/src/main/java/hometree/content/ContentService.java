@@ -53,7 +53,7 @@ public final class ContentService implements AutoCloseable {
   private final ThumbnailCache thumbnails;
   private final ContentServer server;
   private final PinCopier pinCopier;
-  private final AbortedTransfers abortedTransfers = new AbortedTransfers(System::nanoTime);
+  private final AbortedTransfers abortedTransfers;
   private volatile ContentSettings settings;
   private Runnable settingsListener = () -> {};
 
@@ -70,6 +70,8 @@ public final class ContentService implements AutoCloseable {
     settings = ContentSettings.loadFrom(replica.getStore());
     // The directory names carry the version of the cache format.
     cache = new ContentCache(cacheDirectory.resolve("files-1"), settings.cacheBytes());
+    abortedTransfers =
+        new AbortedTransfers(cacheDirectory.resolve("transfers-1"), System::currentTimeMillis);
     renderer = new ThumbnailRenderer(programRunner, cacheDirectory.resolve("rendering"));
     thumbnails = new ThumbnailCache(cacheDirectory, renderer);
     ContentThrottle throttle = new ContentThrottle(peers, System::nanoTime);
@@ -81,7 +83,9 @@ public final class ContentService implements AutoCloseable {
             pool, cache, reachability, unreachableFiles, new UnlistedRevisions(replica));
     copies = new CopyFallback(tree, cache, reachability, pool);
     opener = new FileOpener(replica, localFiles, cache, provider, remoteFiles, copies);
-    derivations = new Derivations(replica, localFiles, provider, remoteFiles, thumbnails, copies);
+    derivations =
+        new Derivations(
+            replica, localFiles, provider, remoteFiles, thumbnails, copies, opener, reachability);
     server = new ContentServer(provider, throttle);
     pinCopier = new PinCopier(replica, cache, opener);
   }
@@ -154,7 +158,13 @@ public final class ContentService implements AutoCloseable {
    * video.
    */
   public DerivedData getThumbnail(Id file, String path, ThumbnailSize size) {
-    return derivations.getThumbnail(file, path, size);
+    try {
+      return derivations.getThumbnail(file, path, size);
+    } catch (HometreeException e) {
+      throw e.getCode() == ErrorCode.MISSING_DECODER
+          ? new HometreeException(ErrorCode.UNSUPPORTED_MEDIA, e.getMessage(), e)
+          : e;
+    }
   }
 
   public List<MediaProgram> listMissingPrograms() {
@@ -232,9 +242,17 @@ public final class ContentService implements AutoCloseable {
   /** As {@link #copyPinned}, for the thumbnail of {@code key} or the fact that it has none. */
   public void copyPinnedThumbnail(ContentKey key) {
     try {
-      DerivedData thumbnail = getThumbnail(key.file(), "its thumbnail", ThumbnailSize.THUMBNAIL);
+      DerivedData thumbnail =
+          derivations.getThumbnail(key.file(), "its thumbnail", ThumbnailSize.THUMBNAIL);
       thumbnails.pinThumbnail(key.file(), thumbnail);
     } catch (HometreeException e) {
+      if (e.getCode() == ErrorCode.REVISION_CHANGED) {
+        // Fails with another code unless a new revision is about to be listed.
+        pinCopier.openSource(key.file(), RemoteFiles.NO_PREFETCH).reader().close();
+      }
+      if (e.getCode() == ErrorCode.MISSING_DECODER) {
+        getThumbnailCache().unpin(key); // An earlier release stored this as an absence.
+      }
       if (e.getCode() != ErrorCode.UNSUPPORTED_MEDIA) {
         throw e;
       }

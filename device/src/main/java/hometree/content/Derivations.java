@@ -2,13 +2,18 @@ package hometree.content;
 
 import hometree.content.cache.ContentKey;
 import hometree.content.peer.PeerRequest;
+import hometree.content.peer.Reachability;
 import hometree.content.peer.RemoteFiles;
 import hometree.media.thumbnail.ThumbnailSize;
+import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
 import hometree.model.Id;
+import hometree.model.RecordState;
+import hometree.model.Revision;
 import hometree.replica.Replica;
 import hometree.scan.LocalFiles;
 import hometree.tree.column.Digests;
+import java.util.Arrays;
 import java.util.function.BiFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,6 +28,8 @@ final class Derivations {
   private final RemoteFiles remoteFiles;
   private final ThumbnailCache thumbnails;
   private final CopyFallback copies;
+  private final FileOpener opener;
+  private final Reachability reachability;
 
   Derivations(
       Replica replica,
@@ -30,13 +37,17 @@ final class Derivations {
       ContentProvider provider,
       RemoteFiles remoteFiles,
       ThumbnailCache thumbnails,
-      CopyFallback copies) {
+      CopyFallback copies,
+      FileOpener opener,
+      Reachability reachability) {
     this.replica = replica;
     this.localFiles = localFiles;
     this.provider = provider;
     this.remoteFiles = remoteFiles;
     this.thumbnails = thumbnails;
     this.copies = copies;
+    this.opener = opener;
+    this.reachability = reachability;
   }
 
   DerivedData getDigest(Id file, String path) {
@@ -59,6 +70,7 @@ final class Derivations {
     return derive(
         file,
         path,
+        this::confirmIfRenamed,
         (listed, deadline) ->
             localFiles.isAvailable(listed.volumeId())
                 ? provider.getLocalThumbnail(listed.getKey(), size)
@@ -72,18 +84,59 @@ final class Derivations {
 
   private DerivedData derive(
       Id file, String path, BiFunction<ListedFile, ReadDeadline, byte[]> loader) {
+    return derive(file, path, (listed, _) -> listed, loader);
+  }
+
+  private DerivedData derive(
+      Id file,
+      String path,
+      BiFunction<ListedFile, ReadDeadline, ListedFile> resolver,
+      BiFunction<ListedFile, ReadDeadline, byte[]> loader) {
     ReadDeadline deadline = ReadDeadline.startNow();
     try {
       return Restarts.runWithRestarts(
           deadline,
           () -> {
-            ListedFile listed = ListedFile.resolve(replica.getSnapshot(), file);
+            ListedFile listed =
+                resolver.apply(ListedFile.resolve(replica.getSnapshot(), file), deadline);
             return new DerivedData(
                 listed.revision().contentVersion(), loader.apply(listed, deadline));
           });
     } catch (HometreeException e) {
       throw BufferedHandle.addPath(path, e);
     }
+  }
+
+  /**
+   * Returns {@code listed} with its owner's current revision if its content version has had another
+   * name. A rename explains a new ctime, so it can hide an edit until the file is opened.
+   */
+  private ListedFile confirmIfRenamed(ListedFile listed, ReadDeadline deadline) {
+    if (!wasRenamed(listed.revision())
+        || reachability.getVolumeAvailability(listed.volumeId(), listed.volume().host())
+            == Availability.OFFLINE) {
+      return listed;
+    }
+    try {
+      OpenedFile opened = opener.openNewest(listed, RemoteFiles.NO_PREFETCH, deadline);
+      opened.reader().close();
+      return new ListedFile(opened.revision(), listed.volumeId(), listed.volume());
+    } catch (HometreeException e) {
+      if (e.getCode() != ErrorCode.OWNER_UNREACHABLE) {
+        throw e;
+      }
+      return listed;
+    }
+  }
+
+  private boolean wasRenamed(Revision current) {
+    RecordState state = replica.getSnapshot().findState(current.key());
+    return state != null
+        && state.history().stream()
+            .anyMatch(earlier ->
+                earlier.contentVersion().equals(current.contentVersion())
+                    && !(earlier.body().parent().equals(current.body().parent())
+                        && Arrays.equals(earlier.body().data(), current.body().data())));
   }
 
   private byte[] loadDigest(ListedFile file, ReadDeadline deadline) {

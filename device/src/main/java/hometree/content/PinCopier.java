@@ -6,6 +6,7 @@ import hometree.content.cache.ContentCache;
 import hometree.content.cache.ContentKey;
 import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
+import hometree.model.Id;
 import hometree.replica.Replica;
 import java.io.IOException;
 import java.util.function.BooleanSupplier;
@@ -25,9 +26,7 @@ final class PinCopier {
   /** See {@link ContentService#copyPinned}. */
   void copyPinned(ContentKey key, BooleanSupplier isCancelled) {
     // Opening first creates no cache file for content that is out of reach.
-    OpenedFile source =
-        opener.openNewest(
-            ListedFile.resolve(replica.getSnapshot(), key.file()), 0, ReadDeadline.startNow());
+    OpenedFile source = openSource(key.file(), 0);
     try (ChunkReader reader = source.reader();
         CacheLease lease = cache.acquireLease(key)) {
       if (!ContentKey.of(source.revision()).equals(key)) {
@@ -44,6 +43,25 @@ final class PinCopier {
       }
     } catch (IOException e) {
       throw createStorageFailure(e);
+    }
+  }
+
+  /**
+   * Opens the newest revision of {@code file}. A change that outlasts the restarts is reported as
+   * {@code OWNER_UNREACHABLE}, because no new revision may follow it.
+   */
+  OpenedFile openSource(Id file, long firstPosition) {
+    ReadDeadline deadline = ReadDeadline.startNow();
+    try {
+      return Restarts.runWithRestarts(
+          deadline,
+          () ->
+              opener.openNewest(
+                  ListedFile.resolve(replica.getSnapshot(), file), firstPosition, deadline));
+    } catch (HometreeException e) {
+      throw e.getCode() == ErrorCode.REVISION_CHANGED
+          ? new HometreeException(ErrorCode.OWNER_UNREACHABLE, e.getMessage(), e)
+          : e;
     }
   }
 

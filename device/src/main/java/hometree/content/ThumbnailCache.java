@@ -4,14 +4,21 @@ import hometree.content.cache.CacheLease;
 import hometree.content.cache.ChunkRun;
 import hometree.content.cache.ContentCache;
 import hometree.content.cache.ContentKey;
+import hometree.media.MediaMetadata;
 import hometree.media.MediaSource;
 import hometree.media.thumbnail.ThumbnailRenderer;
 import hometree.media.thumbnail.ThumbnailSize;
+import hometree.model.ErrorCode;
+import hometree.model.HometreeException;
 import hometree.model.Id;
+import hometree.model.Revision;
 import hometree.store.DirectoryTrees;
+import hometree.tree.column.Kind;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Supplier;
@@ -89,7 +96,26 @@ public final class ThumbnailCache {
   /** Returns a new thumbnail of {@code file}, and closes it. */
   byte[] renderThumbnail(OpenedFile file, ThumbnailSize size) {
     try (ContentHandle handle = new BufferedHandle(file, null)) {
-      return renderer.renderThumbnail(new MediaSource(handle.getSize(), handle::read), size);
+      MediaSource source = new MediaSource(handle.getSize(), handle::read);
+      try {
+        return renderer.renderThumbnail(source, size);
+      } catch (HometreeException e) {
+        throw e.getCode() == ErrorCode.MISSING_DECODER && !mayBeDecodable(file.revision(), source)
+            ? new HometreeException(ErrorCode.UNSUPPORTED_MEDIA, e.getMessage(), e)
+            : e;
+      }
+    }
+  }
+
+  /** Without a known signature, only its name tells a video from a damaged photo. */
+  private static boolean mayBeDecodable(Revision file, MediaSource source) {
+    String name = file.body().decodeText().toLowerCase(Locale.ROOT);
+    try {
+      return Kind.VIDEO.getExtensions().stream()
+              .anyMatch(extension -> name.endsWith("." + extension))
+          || MediaMetadata.hasKnownType(source);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 

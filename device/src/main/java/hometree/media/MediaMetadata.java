@@ -38,6 +38,10 @@ public final class MediaMetadata {
     }
   }
 
+  public static boolean hasKnownType(MediaSource source) throws IOException {
+    return detectType(source) != FileType.Unknown;
+  }
+
   /**
    * Returns the dates, orientation and maker in {@code source}, as far as it is undamaged.
    *

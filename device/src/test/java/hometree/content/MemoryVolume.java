@@ -73,6 +73,13 @@ final class MemoryVolume implements LocalFiles {
     files.put(file, new DiskFile(name, bytes, version));
   }
 
+  void renameFile(Id file, String name) {
+    DiskFile old = getFile(file);
+    Body body = createBody(name, old.bytes(), old.version());
+    replica.write(transaction -> transaction.put(RecordKey.ofEntity(file), body));
+    files.put(file, new DiskFile(name, old.bytes(), old.version()));
+  }
+
   void deleteFile(Id file) {
     Body tombstone = Body.ofTombstone(RecordType.FILE);
     replica.write(transaction -> transaction.put(RecordKey.ofEntity(file), tombstone));
@@ -182,6 +189,10 @@ final class MemoryVolume implements LocalFiles {
   }
 
   private Body createBody(String name, byte[] bytes) {
+    return createBody(name, bytes, Id.NONE);
+  }
+
+  private Body createBody(String name, byte[] bytes, Id contentVersion) {
     return new Body(
         RecordType.FILE,
         false,
@@ -190,6 +201,6 @@ final class MemoryVolume implements LocalFiles {
         bytes.length,
         0,
         Body.NO_DATE,
-        Id.NONE);
+        contentVersion);
   }
 }

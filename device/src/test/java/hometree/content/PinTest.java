@@ -9,6 +9,7 @@ import hometree.content.pin.PinReport;
 import hometree.content.pin.PinReport.MissingFiles;
 import hometree.content.pin.PinReport.PinStatus;
 import hometree.model.ErrorCode;
+import hometree.model.HometreeException;
 import hometree.model.Id;
 import hometree.model.RecordState;
 import java.io.IOException;
@@ -19,6 +20,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PinTest extends ContentTestBase {
   private static final byte[] OLD_BYTES = createBytes(1, 2_000_000);
@@ -178,6 +181,36 @@ class PinTest extends ContentTestBase {
         .extracting(PinStatus::path)
         .containsExactly("/Journey" + month);
     assertThat(laptop.readFile(file)).isEqualTo(OLD_BYTES);
+  }
+
+  @Test
+  void renamedPinDoesNotReturnToItsFormerPath() {
+    Id file = publishFile("current", OLD_BYTES);
+    laptop.pins.addPin("/Devices/nas/disk/current", false);
+    nas.volume.renameFile(file, "japan");
+    publishFile("current", OLD_BYTES);
+    laptop.pins.addPin("/Devices/nas/disk/japan", false); // Updates the targets at once.
+
+    nas.volume.deleteFile(file);
+    household.replicateAll();
+
+    assertThat(laptop.pins.createReport().pins())
+        .extracting(PinStatus::path)
+        .containsExactly("/Devices/nas/disk/japan");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void lastingChangeThatTheOwnerCannotRecordEndsTheWait(boolean thumbnailsOnly) {
+    publishFile("a.jpg", OLD_BYTES);
+    nas.volume.beforeOpen =
+        () -> {
+          throw new HometreeException(ErrorCode.REVISION_CHANGED, "its device cannot read it");
+        };
+    laptop.pins.addPin("/Devices", thumbnailsOnly);
+
+    waitUntil("the request fails", () -> laptop.pins.createReport().queuedFileCount() == 0);
+    assertThat(laptop.pins.createReport().toString()).contains("its device cannot read it");
   }
 
   @Test

@@ -22,7 +22,7 @@ class ThumbnailPinTest extends ContentTestBase {
   private static final byte[] VIDEO = createBytes(1, 1000);
   private static final byte[] THUMBNAIL = createBytes(2, 100);
 
-  private static final class FixedOutputRunner implements ProgramRunner {
+  private record FixedOutputRunner(boolean canDecode) implements ProgramRunner {
     @Override
     public boolean isInstalled(MediaProgram program) {
       return true;
@@ -31,6 +31,9 @@ class ThumbnailPinTest extends ContentTestBase {
     @Override
     public void runProgram(MediaProgram program, List<String> arguments, Path directory)
         throws IOException {
+      if (!canDecode) {
+        throw new IOException("unknown codec");
+      }
       Files.write(directory.resolve(arguments.getLast()), THUMBNAIL);
     }
   }
@@ -52,8 +55,36 @@ class ThumbnailPinTest extends ContentTestBase {
   }
 
   @Test
+  void missingDecoderLeavesThePinIncomplete() {
+    Id file = publishFile("a.mp4", VIDEO);
+    laptop.pins.addPin("/Devices", true);
+    waitUntil("the request fails", () -> laptop.pins.createReport().queuedFileCount() == 0);
+
+    assertThat(laptop.pins.createReport().ready()).isFalse();
+    assertThat(laptop.pins.createReport().toString()).contains("install ffmpeg");
+    assertFailure(() -> getThumbnail(laptop, file), ErrorCode.UNSUPPORTED_MEDIA, "install ffmpeg");
+  }
+
+  @Test
+  void cachedThumbnailOfARenamedFileIsConfirmedByAConnectedOwner() {
+    Id file = publishFile("a.mp4", VIDEO);
+    installDecoder();
+    getThumbnail(laptop, file);
+    nas.volume.renameFile(file, "b.mp4");
+    nas.volume.overwriteFile(file, VIDEO);
+    household.replicateAll();
+
+    nas.setConnected(false);
+    assertThat(getThumbnailVersion(laptop, file)).isEqualTo(file);
+    nas.setConnected(true);
+    assertThat(getThumbnailVersion(laptop, file)).isNotEqualTo(file);
+  }
+
+  @Test
   void repeatedPinFetchesWhatTheOwnerCanDecodeNow() {
     Id file = publishFile("a.mp4", VIDEO);
+    nas.programs = new FixedOutputRunner(false);
+    nas.restart();
     laptop.pins.addPin("/Devices", true);
     waitUntil("the pin is ready", () -> laptop.pins.createReport().ready());
     installDecoder();
@@ -93,8 +124,12 @@ class ThumbnailPinTest extends ContentTestBase {
   }
 
   private void installDecoder() {
-    nas.programs = new FixedOutputRunner();
+    nas.programs = new FixedOutputRunner(true);
     nas.restart();
+  }
+
+  private static Id getThumbnailVersion(Device device, Id file) {
+    return device.content.getThumbnail(file, "/a.mp4", ThumbnailSize.THUMBNAIL).contentVersion();
   }
 
   private static byte[] getThumbnail(Device device, Id file) {

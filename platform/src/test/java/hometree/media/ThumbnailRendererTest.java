@@ -160,12 +160,15 @@ class ThumbnailRendererTest {
       for (int i = 0; i < 8; i++) {
         bytes[random.nextInt(bytes.length)] = (byte) random.nextInt();
       }
+      ThumbnailRenderer renderer = round % 8 == 0 ? withPrograms : withoutPrograms;
       try {
-        ThumbnailRenderer renderer = round % 8 == 0 ? withPrograms : withoutPrograms;
         assertThat(renderer.renderThumbnail(MediaSource.of(bytes), ThumbnailSize.THUMBNAIL))
             .startsWith(0xff, 0xd8);
       } catch (HometreeException e) {
-        assertThat(e.getCode()).isEqualTo(ErrorCode.UNSUPPORTED_MEDIA);
+        boolean needsProgram =
+            renderer.equals(withoutPrograms) && e.getMessage().contains("install");
+        assertThat(e.getCode())
+            .isEqualTo(needsProgram ? ErrorCode.MISSING_DECODER : ErrorCode.UNSUPPORTED_MEDIA);
       }
     }
   }

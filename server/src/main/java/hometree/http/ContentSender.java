@@ -1,5 +1,6 @@
 package hometree.http;
 
+import hometree.content.AbortedTransfers;
 import hometree.content.ContentHandle;
 import hometree.content.ContentService;
 import hometree.content.ReadRequest;
@@ -9,6 +10,7 @@ import hometree.model.Id;
 import hometree.model.Revision;
 import hometree.tree.Entry;
 import hometree.tree.EntryType;
+import java.io.FilterOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.text.Normalizer;
@@ -188,24 +190,47 @@ public final class ContentSender {
   private void transferBytes(
       Exchange exchange, ContentHandle handle, long position, long length, OutputStream body)
       throws IOException {
-    try {
+    if (namesVersion(exchange)) {
       handle.transferTo(position, length, body);
-    } catch (HometreeException e) {
-      content
-          .getAbortedTransfers()
-          .addTransfer(getUserAgent(exchange), handle.getRevision(), position, position + length);
+      return;
+    }
+    AbortedTransfers transfers = content.getAbortedTransfers();
+    Revision revision = handle.getRevision();
+    boolean hasRange = findRange(exchange, revision) != null;
+    AbortedTransfers.Transfer transfer =
+        transfers.startTransfer(
+            getUserAgent(exchange), revision, position, position + length, hasRange);
+    CountingOutputStream output = new CountingOutputStream(body);
+    try {
+      handle.transferTo(position, length, output);
+    } catch (IOException | RuntimeException e) {
+      transfers.abortTransfer(transfer, position + output.byteCount);
       throw e;
+    }
+    transfers.finishTransfer(transfer, position + length == handle.getSize());
+  }
+
+  /** Counts the bytes that may have reached the client, so also those of a failed write. */
+  private static final class CountingOutputStream extends FilterOutputStream {
+    long byteCount;
+
+    CountingOutputStream(OutputStream output) {
+      super(output);
+    }
+
+    @Override
+    public void write(byte[] bytes, int offset, int length) throws IOException {
+      byteCount += length;
+      out.write(bytes, offset, length);
     }
   }
 
+  private static boolean namesVersion(Exchange exchange) {
+    return exchange.findHeader("If-Range") != null || exchange.findHeader("If-Match") != null;
+  }
+
   private void requireNoSplice(Exchange exchange, Revision revision, String path) {
-    RequestedRange range = findRange(exchange, revision);
-    if (range != null && range.first() == 0) {
-      // A player opens a file this way, and then seeks in the version that it got.
-      content.getAbortedTransfers().removeOutdatedTransfers(getUserAgent(exchange), revision);
-    }
-    if (exchange.findHeader("If-Range") == null
-        && exchange.findHeader("If-Match") == null
+    if (!namesVersion(exchange)
         && content
             .getAbortedTransfers()
             .mayResumeOtherVersion(

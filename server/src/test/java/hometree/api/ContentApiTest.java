@@ -43,6 +43,7 @@ class ContentApiTest {
     setLength("sparse", LARGE_SIZE);
     setLength("shrinking", LARGE_SIZE);
     setLength("rewritten", LARGE_SIZE);
+    setLength("played", LARGE_SIZE);
     device = TestDevice.createHousehold(directory.resolve("home"), "laptop");
     device.addVolume(disk, "disk");
     client = device.getClient();
@@ -147,7 +148,22 @@ class ContentApiTest {
     assertThat(player.withHeader("Range", "bytes=0-").get(target).getStatus()).isEqualTo(206);
     resuming.get(target).assertProblem(409, "revision_changed");
     assertThat(client.withHeader("Range", "bytes=0-").get(target).getStatus()).isEqualTo(206);
-    assertThat(resuming.get(target).getStatus()).isEqualTo(206);
+    resuming.get(target).assertProblem(409, "revision_changed");
+  }
+
+  @Test
+  void playerThatHasClosedAResponseSeeksOnlyAfterItHasOpenedTheNewVersion() throws IOException {
+    String target = CONTENT + "played";
+    TestClient opening = client.withHeader("Range", "bytes=0-");
+    try (InputStream body = opening.openStream(target).body()) {
+      assertThat(body.readNBytes(1000)).hasSize(1000);
+    }
+    setLength("played", 2000);
+
+    TestClient seeking = client.withHeader("Range", "bytes=1000-");
+    seeking.get(target).assertProblem(409, "revision_changed");
+    assertThat(opening.get(target).getStatus()).isEqualTo(206);
+    assertThat(seeking.get(target).getStatus()).isEqualTo(206);
   }
 
   @Test

@@ -32,7 +32,8 @@ public final class RemoteFile implements MountSource.OpenFile {
 
   /** Sends {@code request}, a content request; {@code path} names the file in messages. */
   public RemoteFile(ApiClient client, ApiRequest request, String path) {
-    HttpURLConnection firstResponse = client.openResponse(request);
+    // A client that sends validators needs no record of its unfinished responses on the device.
+    HttpURLConnection firstResponse = client.openResponse(request.withHeader("If-Match", "*"));
     this.client = client;
     this.request = request;
     this.path = path;

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * One pin.
  *
  * @param entryId the {@link Entry#id} that the pin follows through renames, or empty if unknown
- * @param path the path when it was pinned
+ * @param path the last known path, which applies while {@code entryId} does not exist
  * @param thumbnailsOnly whether the thumbnails of photos and videos are kept instead of the files
  */
 record Pin(String entryId, String path, boolean thumbnailsOnly) {
@@ -84,11 +84,11 @@ record Pin(String entryId, String path, boolean thumbnailsOnly) {
   }
 
   /**
-   * Returns this pin with the ID of {@link #findEntry}, so that it follows that entry's renames.
+   * Returns this pin with the ID and path of {@link #findEntry}, so that it follows its renames.
    */
   Pin resolveTarget(TreeView view) {
     Entry entry = findEntry(view);
-    return entry == null ? this : new Pin(entry.id(), path, thumbnailsOnly);
+    return entry == null ? this : new Pin(entry.id(), getCurrentPath(entry), thumbnailsOnly);
   }
 
   String getCurrentPath(Entry entry) {

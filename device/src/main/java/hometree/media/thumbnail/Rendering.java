@@ -8,6 +8,8 @@ import com.drew.metadata.exif.ExifIFD0Directory;
 import com.drew.metadata.exif.PanasonicRawIFD0Directory;
 import hometree.media.MediaMetadata;
 import hometree.media.MediaSource;
+import hometree.model.ErrorCode;
+import hometree.model.HometreeException;
 import java.awt.image.BufferedImage;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -120,10 +122,11 @@ final class Rendering {
         JvmImages.decodeImage(file, edgePixels), edgePixels, readOrientation(file, type));
   }
 
-  private void requireProgram(MediaProgram program) throws IOException {
+  private void requireProgram(MediaProgram program) {
     if (!runner.isInstalled(program)) {
-      throw new IOException(
-          "for %s, install %s on the device that holds the file"
+      throw new HometreeException(
+          ErrorCode.MISSING_DECODER,
+          "it has no thumbnail because its format is unsupported: for %s, install %s on the device that holds the file"
               .formatted(program.getPurpose(), program.getPackageName()));
     }
   }

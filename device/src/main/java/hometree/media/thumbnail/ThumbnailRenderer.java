@@ -50,8 +50,8 @@ public final class ThumbnailRenderer {
    * Returns an upright sRGB JPEG of {@code source}, which is never enlarged.
    *
    * @throws HometreeException with {@code UNSUPPORTED_MEDIA} if {@code source} cannot be decoded
-   *     within the limits; with another code if this device fails, such as for a full disk; or as a
-   *     read of {@code source} throws it
+   *     within the limits; with {@code MISSING_DECODER} if that needs a program; with another code
+   *     if this device fails, such as for a full disk; or as a read of {@code source} throws it
    */
   public byte[] renderThumbnail(MediaSource source, ThumbnailSize size) {
     permits.acquireUninterruptibly();
