@@ -13,6 +13,8 @@ type RequestOptions = {
   headers?: Record<string, string>;
   signal?: AbortSignal;
   cache?: RequestCache;
+  /** The caller dispatches the event `write` itself. */
+  isSilent?: boolean;
 };
 /** Resolves to a successful response; rejects with an ApiError, or the abort reason of `signal`. */
 type Transport = (method: string, operation: string, options: RequestOptions) => Promise<Response>;

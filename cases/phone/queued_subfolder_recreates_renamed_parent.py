@@ -1,11 +1,10 @@
 """A new subfolder is created in the folder that was chosen.
 
 Trigger: a phone creates it offline, and another device renames the parent before the delivery.
-Cause: the queue names a new folder, and the links into it, by path. --control omits the rename.
+Cause: the queue named a new folder, and the links into it, by path. --control omits the rename.
 Found by: the author of the page's folder actions by ID.
 """
 
-# Expected failure: expected ['Rome']
 from core_support import list_names
 from household import start_household
 from phone_support import ENTER_KEY, IS_CONTROL, run_phone_case, start_phone

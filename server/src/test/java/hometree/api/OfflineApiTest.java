@@ -87,6 +87,21 @@ class OfflineApiTest extends PairedClientFixture {
   }
 
   @Test
+  void queuedFolderAndItsLinkFollowARenamedParent() {
+    owner.sendJson("PUT", "/v1/folders?path=/Draft", "{'rule':''}").requireJson();
+    String target =
+        "'folder':'/Draft/Rome','seen_ancestor':{'id':'%s','path':'/Draft'}"
+            .formatted(getId("/Draft"));
+    owner.sendJson("POST", "/v1/folders/move", "{'from':'/Draft','to':'/Trips'}").requireJson();
+
+    deliverEdit(owner, 1, "'action':'create_folder'," + target);
+    deliverEdit(owner, 2, "'action':'link'," + target);
+
+    assertThat(getId("/Trips/Rome/story.txt")).isEqualTo(getId(STORY_FILE));
+    owner.get("/v1/stat?path=/Draft").assertProblem(404, "not_found");
+  }
+
+  @Test
   void repeatedDeliveryChangesNothingEvenAfterARestart() {
     TestClient tablet = pairTablet(CHILD_FOLDERS);
     assertThat(deliverEdit(tablet, 1, "'action':'annotate','set':{'note':'offline'}")).isTrue();

@@ -1,5 +1,7 @@
 package hometree.harness.web;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import hometree.harness.client.Edit;
 import java.io.IOException;
 import java.util.List;
@@ -99,6 +101,31 @@ class PhoneTreeIT extends PairedPhoneFixture {
     browser.openPage("files?rule=ticket");
 
     browser.waitForExactTexts(".entry-name", "Bus ticket.txt", "ticket.txt");
+  }
+
+  @Test
+  void deliveryDoesNotReadTheQueueForEachEdit() {
+    reloadOffline();
+    runScript(
+        """
+        const { appendEdits } = await import(new URL("offline/outbox.js", location));
+        await appendEdits(Array.from({ length: 100 }, (_, index) => (
+          { name: "album", request: { action: "create_folder", folder: `/Albums/${index}` } })));
+        const { getAll } = IDBObjectStore.prototype;
+        window.readCount = 0;
+        IDBObjectStore.prototype.getAll = function (...parameters) {
+          if (this.name === "outbox") window.readCount++;
+          return getAll.apply(this, parameters);
+        }
+        """);
+
+    browser.blockUrls();
+
+    browser.waitUntil(
+        "the delivery",
+        () -> runScript("return (await database.readKeys('outbox')).size").equals(0L));
+    assertThat((Long) browser.evaluateScript("return window.readCount")).isLessThan(50);
+    assertThat(client.getFileId("/Albums/99")).isNotEmpty();
   }
 
   @Test

@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.function.BiConsumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -58,6 +59,7 @@ public final class DeliveryEndpoints implements Endpoints {
             "base_revisions",
             "base_deliveries",
             "seen_entry",
+            "seen_ancestor",
             "action",
             "id",
             "set",
@@ -98,19 +100,18 @@ public final class DeliveryEndpoints implements Endpoints {
         if (folderId != null && !grant.isScoped() && isDeletedMeanwhile(Id.parse(folderId), body)) {
           editor.addLinkToDeletedFolder(Id.parse(folderId), entry);
         } else {
-          FolderEndpoints.writeLinks(
-              view, body, editor, (writer, path) -> writer.addLinks(path, List.of(entry)));
+          writeLinks(view, body, editor, (writer, path) -> writer.addLinks(path, List.of(entry)));
         }
       }
       case "unlink" ->
-          FolderEndpoints.writeLinks(
+          writeLinks(
               view,
               body,
               editor,
               (writer, path) ->
                   writer.removeLinks(path, List.of(authorizeEntry(view, exchange, id))));
       case "create_folder" -> {
-        String path = body.requireString("folder");
+        String path = resolveFolderPath(view, body);
         if (grant.isScoped()) {
           throw new HometreeException(
               ErrorCode.FORBIDDEN,
@@ -146,6 +147,39 @@ public final class DeliveryEndpoints implements Endpoints {
                 body.getStrings("folder_revisions", TreeEditor.MAX_EDITS).stream()
                     .map(Id::parse)
                     .toList()));
+  }
+
+  private static void writeLinks(
+      TreeReader view, JsonObject body, TreeEditor editor, BiConsumer<TreeEditor, String> edit) {
+    if (body.hasMember("seen_ancestor")) {
+      String path = resolveFolderPath(view, body);
+      view.authorizeLinks(path);
+      edit.accept(editor, path);
+    } else {
+      FolderEndpoints.writeLinks(view, body, editor, edit);
+    }
+  }
+
+  /** Returns {@code folder}, below the present path of {@code seen_ancestor} if that exists. */
+  private static String resolveFolderPath(TreeReader view, JsonObject body) {
+    String path = body.requireString("folder");
+    Map<String, String> ancestor = body.getScalars("seen_ancestor");
+    if (ancestor.isEmpty()) {
+      return path;
+    }
+    String seenPath = ancestor.getOrDefault("path", "");
+    if (!path.startsWith(seenPath + "/")) {
+      throw new HometreeException(
+          ErrorCode.INVALID_REQUEST,
+          "\"seen_ancestor\" is "
+              + ancestor
+              + ": expected the id and path of a folder above "
+              + path);
+    }
+    Id id = Id.parse(ancestor.getOrDefault("id", ""));
+    return showsEntry(view, id)
+        ? view.resolveId(id.toString()).path() + path.substring(seenPath.length())
+        : path;
   }
 
   private static boolean showsEntry(TreeReader view, Id id) {

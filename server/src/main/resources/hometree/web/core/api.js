@@ -92,7 +92,11 @@ export function sendRequest(method, operation, options) {
 }
 
 /** @type {Transport} */
-export async function sendToDevice(method, operation, { query, body, headers, signal, cache }) {
+export async function sendToDevice(
+  method,
+  operation,
+  { query, body, headers, signal, cache, isSilent },
+) {
   const sentToken = headers?.[SESSION_HEADER] ?? getSessionToken();
   let response;
   try {
@@ -118,7 +122,7 @@ export async function sendToDevice(method, operation, { query, body, headers, si
     const problem = await response.json();
     throw publishProblem(problem.code, problem.detail);
   }
-  if (method !== "GET") apiEvents.dispatchEvent(new Event("write"));
+  if (method !== "GET" && !isSilent) apiEvents.dispatchEvent(new Event("write"));
   return response;
 }
 

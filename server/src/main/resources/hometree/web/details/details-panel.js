@@ -2,7 +2,7 @@
 import { getJson, hasErrorCode } from "../core/api.js";
 import { formatError } from "../core/format.js";
 import { liveState, subscribe } from "../core/live.js";
-import { getBaseName } from "../core/paths.js";
+import { getBaseName, getParentPath } from "../core/paths.js";
 import { coalesceCalls } from "../core/tasks.js";
 import { openAddVolumeDialog } from "../pages/volume-dialogs.js";
 import {
@@ -123,6 +123,7 @@ function showIntroduction(container, signal) {
  * @param {AbortSignal} signal
  */
 function showEntry(container, target, source, signal) {
+  const parentPath = source.path && ("id" in target ? source.path : getParentPath(source.path));
   const picture = createBox("details-picture");
   const summary = createBox("stack");
   const editorSlot = createBox("stack");
@@ -152,7 +153,11 @@ function showEntry(container, target, source, signal) {
     if (newPictureKey !== pictureKey) picture.replaceChildren(createThumbnail(details));
     pictureKey = newPictureKey;
     const title = createUserText(details.attributes.display_name ?? getBaseName(details.path));
-    updateChildren(summary, createElement("h2", {}, title), createEntryActions(details, pins));
+    updateChildren(
+      summary,
+      createElement("h2", {}, title),
+      createEntryActions(details, pins, parentPath),
+    );
     if (hasAttributes(details)) {
       editor ??= createAttributeEditor(details, source);
       if (!editor.element.isConnected) editorSlot.append(editor.element);

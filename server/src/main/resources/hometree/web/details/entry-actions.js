@@ -16,8 +16,9 @@ import { hasAttributes } from "./fields.js";
  * Creates the availability line and the buttons of the details panel.
  * @param {Details} details
  * @param {PinReport} pins
+ * @param {string} [parentPath] of the listing that shows the entry
  */
-export function createEntryActions(details, pins) {
+export function createEntryActions(details, pins, parentPath) {
   const { path, type } = details;
   const { icon, detail } = describeAvailability(details);
   return [
@@ -47,7 +48,9 @@ export function createEntryActions(details, pins) {
       type === "file" &&
         createButton("Download", () => downloadFile(details), { icon: "download" }),
       type === "directory" &&
-        createButton("Download", () => downloadArchive({ id: details.id }), { icon: "download" }),
+        createButton("Download", () => downloadDirectory(details, parentPath), {
+          icon: "download",
+        }),
       type !== "symlink" && createPinButtons(details, pins),
       hasAttributes(details) &&
         createButton("Add to folder", () => openLinkDialog([details]), {
@@ -109,4 +112,17 @@ function createPinButtons({ id, path, type }, { pins }) {
       createButton("Keep thumbnails only", () => addPin(true), { icon: "photo" }),
     pin && createButton(pin.thumbnails ? "Unpin thumbnails" : "Unpin", removePin, { icon: "pin" }),
   ];
+}
+
+/**
+ * Below a virtual folder, a disk directory omits the hidden entries that it has at its own path.
+ * @param {Details} details
+ * @param {string} [parent]
+ */
+async function downloadDirectory({ id, path }, parent = DEVICES_PATH) {
+  const isLinked =
+    isWithin(path, DEVICES_PATH) && !isWithin(parent, DEVICES_PATH) && parent !== "/";
+  await downloadArchive(
+    isLinked ? await sendJson("POST", "archive/selections", {}, { ids: [id], parent }) : { id },
+  );
 }

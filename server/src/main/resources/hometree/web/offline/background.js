@@ -4,7 +4,7 @@ import { liveState, subscribe } from "../core/live.js";
 import { coalesceCalls, sleep } from "../core/tasks.js";
 import { readValues } from "./database.js";
 import { deliverEdits, isPending, readEdits } from "./outbox.js";
-import { runWithBackup } from "./outbox-backup.js";
+import { restoreOutbox } from "./outbox-store.js";
 import { syncPins } from "./phone-pins.js";
 import { pinState } from "./pin-store.js";
 import { registerServiceWorker, updateServiceWorker } from "./registration.js";
@@ -39,7 +39,7 @@ export function startOfflineSupport() {
   );
   // After a failure, the installed release stays until the next connection.
   subscribe("connection", () => liveState.errorCode || updateServiceWorker().catch(() => null));
-  scheduleTask("backup", runWithBackup);
+  restoreOutbox().catch(() => null); // The next write of the outbox tries again.
   scheduleTask("state", refreshState);
   scheduleTask("edits", async () => liveState.errorCode || deliverEdits());
   subscribe("records", () => changeCount++);

@@ -4,6 +4,9 @@ import { ignoreErrorCode } from "../core/api.js";
 import { getParentPath, normalizePath } from "../core/paths.js";
 import { isDeliveryId } from "./outbox.js";
 
+/** Excludes the IDs of groups, and the paths that stand for queued folders. */
+const STORED_ID = /^[0-9a-f]+-\d+$/;
+
 /**
  * Resolves to null for a write that cannot be queued.
  * @param {LocalView} view
@@ -23,7 +26,9 @@ export async function convertWrite(view, route, { query, body }) {
     case "PUT folders": {
       const folder = normalizePath(String(query?.path));
       const isAlbum = !json.rule && !json.group_by?.length;
-      return isAlbum ? [{ name: folder, request: { action: "create_folder", folder } }] : null;
+      if (!isAlbum) return null;
+      const ancestor = await describeAncestor(view, folder);
+      return [{ name: folder, request: { action: "create_folder", folder, ...ancestor } }];
     }
     default:
       return null;
@@ -79,6 +84,20 @@ async function listFolderRevisions(view, path) {
 }
 
 /**
+ * Resolves to the lowest stored folder above `path`, which may be moved before the delivery.
+ * @param {LocalView} view
+ * @param {string} path of a folder that the device has not created yet
+ */
+async function describeAncestor(view, path) {
+  for (let parent = getParentPath(path); parent !== "/"; parent = getParentPath(parent)) {
+    const details = await view.loadDetails({ path: parent }).catch(ignoreErrorCode("not_found"));
+    if (details && STORED_ID.test(details.id))
+      return { seen_ancestor: { id: details.id, path: parent } };
+  }
+  return {};
+}
+
+/**
  * @param {LocalView} view
  * @param {"link" | "unlink"} action
  * @param {{folder: string, folder_id?: string, ids: string[]}} links
@@ -90,7 +109,7 @@ async function convertLinks(view, action, { folder, folder_id: chosenId, ids }) 
     : await view.loadDetails({ path: folder });
   const target = {
     folder: path,
-    folder_id: folderId === path ? undefined : folderId,
+    ...(folderId === path ? await describeAncestor(view, path) : { folder_id: folderId }),
     folder_revisions: await listFolderRevisions(view, path),
   };
   return Promise.all(

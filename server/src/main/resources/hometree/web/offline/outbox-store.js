@@ -6,7 +6,7 @@ const STORAGE_KEY = "outbox";
 /** Leaves most of localStorage's 5 million characters to the pairing's token. */
 const MAX_BACKUP_CHARACTERS = 2_000_000;
 
-/** @type {Promise<QueuedEdit[]> | null} */
+/** @type {Promise<Stores["outbox"][]> | null} */
 let cachedEdits = null;
 const changeChannel = new BroadcastChannel("outbox");
 changeChannel.onmessage = () => (cachedEdits = null);

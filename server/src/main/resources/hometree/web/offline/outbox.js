@@ -1,10 +1,12 @@
 // The durable queue of edits. An edit stays until the stored tree includes it or, if the device
 // refuses it, until the user discards it.
-import { ApiError, sendToDevice } from "../core/api.js";
-import { deleteValues, isStorageFull, readValues, runTransaction, writeValue } from "./database.js";
-import { runWithBackup } from "./outbox-backup.js";
+import { ApiError, apiEvents, sendToDevice } from "../core/api.js";
+import { isStorageFull, readValues } from "./database.js";
+import { readOutbox, writeOutbox } from "./outbox-store.js";
 
 const DELIVERY_TIMEOUT_MILLIS = 30_000;
+/** Storing outcomes rereads the whole queue. An edit without one is only sent again. */
+const MAX_UNSTORED_OUTCOMES = 200;
 /** The device retains this many receipts per entry and queue, and needs that of an edit's base. */
 const MAX_RECEIPTS_PER_ENTRY = 32;
 /** After any other failure, the edit is sent again. */
@@ -25,7 +27,7 @@ let lastDeliveryNumber = 0;
 /** @type {Map<string | undefined, number>} by entry ID, the number of edits under `queueId` */
 const editCounts = new Map();
 
-/** @type {Map<number, QueuedEdit>} by sequence, the answered edits that full storage left pending */
+/** @type {Map<number, QueuedEdit>} by sequence, the answered edits whose outcome is not stored yet */
 const unstoredEdits = new Map();
 
 /** @param {QueuedEdit} edit */
@@ -43,7 +45,7 @@ export function isDeliveryId(revision) {
 
 /** @returns {Promise<QueuedEdit[]>} */
 export async function readEdits() {
-  const edits = await readValues("outbox");
+  const edits = await readOutbox();
   // Version 0.2.0 stored no delivery IDs. The device may know the ones that it derived.
   const storedQueueId = edits.some((edit) => !edit.deliveryId) && (await loadQueueId());
   return edits.map(
@@ -67,19 +69,19 @@ function createDeliveryId(entryId) {
 
 /** @param {NewEdit[]} edits */
 export function appendEdits(edits) {
-  return runWithBackup(() =>
-    runTransaction("outbox", "readwrite", (store) =>
-      edits.map((edit) => store.add({ ...edit, deliveryId: createDeliveryId(edit.request.id) })),
-    ),
+  return writeOutbox((store) =>
+    edits.map((edit) => store.add({ ...edit, deliveryId: createDeliveryId(edit.request.id) })),
   );
 }
 
 /**
  * @param {QueuedEdit["request"]} request
  * @param {string} deliveryId
+ * @param {boolean} [isSilent]
  */
-export function sendEdit(request, deliveryId) {
+export function sendEdit(request, deliveryId, isSilent) {
   return sendToDevice("POST", "offline/edits", {
+    isSilent,
     body: JSON.stringify({ ...request, delivery_id: deliveryId }),
     signal: AbortSignal.timeout(DELIVERY_TIMEOUT_MILLIS),
   });
@@ -88,34 +90,43 @@ export function sendEdit(request, deliveryId) {
 /** Sends the pending edits in order. The device recognizes one whose response was lost. */
 export function deliverEdits() {
   return navigator.locks.request("outbox", async () => {
-    for (const edit of [...unstoredEdits.values()]) await storeOutcome(edit);
-    for (const edit of (await readEdits()).filter(isPending)) {
-      try {
-        await sendEdit(edit.request, edit.deliveryId);
-        edit.deliveredMillis = Date.now();
-      } catch (error) {
-        if (!(error instanceof ApiError && FINAL_ERROR_CODES.includes(error.code))) throw error;
-        edit.error = error.message;
+    try {
+      for (const [index, edit] of (await readEdits()).filter(isPending).entries()) {
+        unstoredEdits.set(edit.sequence, { ...edit, ...(await deliverEdit(edit)) });
+        if ((index + 1) % MAX_UNSTORED_OUTCOMES === 0) await storeOutcomes();
       }
-      await storeOutcome(edit);
+    } finally {
+      await storeOutcomes();
     }
   });
 }
 
 /** @param {QueuedEdit} edit */
-async function storeOutcome(edit) {
+async function deliverEdit(edit) {
   try {
-    await writeValue("outbox", edit);
-    unstoredEdits.delete(edit.sequence);
+    await sendEdit(edit.request, edit.deliveryId, true);
+    return { deliveredMillis: Date.now() };
+  } catch (error) {
+    if (!(error instanceof ApiError && FINAL_ERROR_CODES.includes(error.code))) throw error;
+    return { error: error.message };
+  }
+}
+
+async function storeOutcomes() {
+  if (unstoredEdits.size === 0) return;
+  try {
+    await writeOutbox((store) => unstoredEdits.forEach((edit) => store.put(edit)));
+    unstoredEdits.clear();
+    apiEvents.dispatchEvent(new Event("write"));
   } catch (error) {
     if (!isStorageFull(error)) throw error;
-    unstoredEdits.set(edit.sequence, edit);
   }
 }
 
 /** @param {number[]} sequences */
 export async function deleteEdits(sequences) {
-  await runWithBackup(() => deleteValues("outbox", sequences));
+  if (sequences.length === 0) return;
+  await writeOutbox((store) => sequences.forEach((sequence) => store.delete(sequence)));
   sequences.forEach((sequence) => unstoredEdits.delete(sequence));
 }
 

@@ -82,7 +82,13 @@ async function probeDevice(options) {
  * @param {RequestOptions} options
  */
 async function routeWrite(manifest, method, operation, options) {
-  const edits = await useLocalView((view) => convertWrite(view, `${method} ${operation}`, options));
+  const edits = await useLocalView((view) =>
+    convertWrite(view, `${method} ${operation}`, options),
+  ).catch((error) => {
+    // The device may have listed an entry that the stored tree cannot find by its ID.
+    if (connection.signal.aborted || !hasErrorCode(error, "unreachable")) throw error;
+    return null;
+  });
   if (edits) {
     if (manifest.isReadOnly)
       throw new ApiError("forbidden", "this phone is paired for reading only");

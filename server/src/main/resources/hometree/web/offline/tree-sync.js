@@ -1,6 +1,6 @@
 // Copies the device's tree. Chunks are stored as they arrive, so an interrupted sync resumes, and
 // the manifest is replaced last, so the stored tree is always one complete snapshot.
-import { SESSION_HEADER, sendToDevice } from "../core/api.js";
+import { SESSION_HEADER, hasErrorCode, sendToDevice } from "../core/api.js";
 import { notifyChange } from "../core/live.js";
 import { sleep } from "../core/tasks.js";
 import { ChunkDownloader } from "./chunk-downloader.js";
@@ -47,7 +47,16 @@ export async function syncTree() {
     if (previous && previous.syncMillis !== initialMillis && previous.syncMillis > requestMillis)
       return 0;
     try {
-      if (previous) return await replaceSnapshot(previous);
+      if (previous) {
+        // The device rejects the snapshot's token if another household has taken over its address.
+        const millis = await replaceSnapshot(previous).catch((error) => {
+          if (!(hasErrorCode(error, "invalid_request") && error.message.includes(SESSION_HEADER)))
+            throw error;
+          return null;
+        });
+        if (millis !== null) return millis;
+        await deleteManifest();
+      }
       // The page shows newer states during the long first download, so a short second one follows.
       await downloadSnapshot(null);
       return await navigator.locks.request(FIRST_SYNC_LOCK, () => replaceSnapshot(null));
