@@ -247,6 +247,7 @@ public final class Node implements AutoCloseable {
     if (replica.getRollbackStatus().isSuspected()) {
       warnings.add(SessionGate.SUSPECTED_ROLLBACK_MESSAGE);
     }
+    warnings.addAll(gate.findWarnings());
     warnings.addAll(storeWarnings);
     warnings.addAll(replica.getJobMonitor().listFailures());
     warnings.addAll(volumes.listWarnings());

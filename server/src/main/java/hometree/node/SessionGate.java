@@ -47,7 +47,7 @@ public final class SessionGate {
   private final SessionTokens tokens;
   private final Duration timeout;
   private final Set<Thread> waiters = ConcurrentHashMap.newKeySet();
-  private VersionVector refused = VersionVector.EMPTY;
+  private volatile VersionVector refused = VersionVector.EMPTY;
   private volatile VersionVector waived;
   private volatile IssuedToken lastIssued;
 
@@ -147,6 +147,18 @@ public final class SessionGate {
     waived = waiver;
     engine.acceptStale();
     replica.getRollbackStatus().clearSuspicion();
+  }
+
+  /**
+   * Returns a warning while a refused client still waits, because a phone cannot waive its token.
+   */
+  List<String> findWarnings() {
+    return engine.isRecovering() || findMissing(replica.getSnapshot(), refused).isEmpty()
+        ? List.of()
+        : List.of(
+            "a client is refused, with its pending edits, because it has seen changes that this"
+                + " device lacks: let this device sync or, if a restore has lost them, run"
+                + " \"hometree sync accept-stale\"");
   }
 
   private boolean isReadable(VersionVector required) {

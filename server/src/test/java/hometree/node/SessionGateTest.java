@@ -43,9 +43,12 @@ class SessionGateTest {
     String reissued = gate.issueToken(token);
     assertRefused(ErrorCode.REPLICA_BEHIND, "session", () -> gate.awaitReadable(reissued, false));
 
+    assertThat(laptop.getStatus().warnings()).singleElement().asString().contains("accept-stale");
+
     laptop.setPaused(false);
     waitUntil("the edit arrives", () -> hasMarker(laptop, "edit"));
     gate.awaitReadable(token, false);
+    assertThat(laptop.getStatus().warnings()).isEmpty();
   }
 
   @Test

@@ -46,18 +46,20 @@ export function buildEdit({ id, attribute_revisions: revisions }, changes) {
 }
 
 /**
- * Resolves to the edits that repeat the removals among `changes` on the copies, whose values would
- * otherwise stay visible.
+ * Resolves to the edits that repeat the removals and the rating of `changes` on the copies, whose
+ * values would otherwise stay visible.
  * @param {Details} details
  * @param {Changes} changes
  */
 export async function loadCopyEdits(details, { remove_tags: removedTags = [], set }) {
-  const clearsRating = set?.rating === null;
-  if (removedTags.length === 0 && !clearsRating) return [];
+  const rating = set?.rating;
+  if (removedTags.length === 0 && rating === undefined) return [];
   const copies = await Promise.all(
     details.annotated_copies.map(({ id }) => getJson("stat", { id })),
   );
-  return copies.map((copy) =>
-    buildEdit(copy, { remove_tags: removedTags, set: clearsRating ? { rating: null } : {} }),
-  );
+  return copies.map((copy) => {
+    const isShown = Number(copy.attributes.rating) === getRating(details);
+    const isReplaced = rating === null || (rating !== undefined && isShown);
+    return buildEdit(copy, { remove_tags: removedTags, set: isReplaced ? { rating } : {} });
+  });
 }

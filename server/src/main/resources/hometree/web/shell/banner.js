@@ -76,7 +76,10 @@ function createContent(isBehind) {
             `Received ${formatBytes(transfer.received_bytes)} of ${formatBytes(transfer.total_bytes)}.`,
             createProgressBar("State transfer", transfer.received_bytes, transfer.total_bytes),
           ]
-        : "It is new, was restored, or lacks changes that you have already seen. Your files appear once it has synced with another device.",
+        : [
+            "It is new, was restored, or lacks changes that you have already seen. Your files appear once it has synced with another device.",
+            IS_PAIRED && " If this stays, run “hometree sync accept-stale” on it.",
+          ],
       !IS_PAIRED && createButton("Use it as it is", confirmAcceptStale),
     );
   }
