@@ -12,7 +12,11 @@ const changeChannel = new BroadcastChannel("outbox");
 changeChannel.onmessage = () => (cachedEdits = null);
 
 /** Callers must not modify the result. */
-export function readOutbox() {
+export async function readOutbox() {
+  // A tab of version 0.2.0 does not announce its changes.
+  const request = await runTransaction("outbox", "readonly", (store) => store.count());
+  const candidate = cachedEdits;
+  if ((await candidate)?.length !== request.result && cachedEdits === candidate) cachedEdits = null;
   return (cachedEdits ??= readValues("outbox").catch((error) => {
     cachedEdits = null;
     throw error;
