@@ -1,5 +1,4 @@
-"""A phone's confirmed offline edit is applied; it may be refused if "the file has left a limited phone's folders"
-(PHO6, B1).
+"""A phone's confirmed offline edit is applied; it may be refused if "the file has left a limited phone's folders".
 
 Trigger: a phone that is limited to a rule folder writes a note offline. Meanwhile someone tags the file's backup copy,
 so the folder lists that copy instead. The folder still shows the same name and bytes, but the device refuses the note

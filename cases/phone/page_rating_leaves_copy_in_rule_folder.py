@@ -1,4 +1,4 @@
-"""A rule folder lists copies once, with all their annotations, and an edit changes the values that it shows (TRE8).
+"""A rule folder lists copies once, with all their annotations, and an edit changes the values that it shows.
 
 Trigger: two compared copies are both rated 5. In a folder with the rule `rating:5`, click 2 stars on the page.
 No error appears, but the file stays listed with 5 stars; `hometree set` changes both copies.

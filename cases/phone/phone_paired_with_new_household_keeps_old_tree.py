@@ -1,4 +1,4 @@
-"""A paired phone shows its device's tree (PHO5, B6).
+"""A paired phone shows its device's tree.
 
 Trigger: the family starts over (`init` in a new state directory, with the same name and port), and pairs the
 phone again with a new QR code. Online and with no banner, the phone lists the old household's files for good; only

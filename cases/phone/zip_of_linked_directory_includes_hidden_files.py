@@ -1,4 +1,4 @@
-"""An action applies to what was chosen, and `hidden` removes an entry from virtual folders (TRE8, WEB3, PHO3).
+"""An action applies to what was chosen, and `hidden` removes an entry from virtual folders.
 
 Trigger: open /Album/Trip, a disk directory that is linked into an album, and press "Download". The ZIP has the
 hidden files that the listing omits; the ZIP of /Album or of a selection, and `get /Album/Trip`, leave them out.

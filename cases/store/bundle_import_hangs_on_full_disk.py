@@ -1,6 +1,6 @@
 """On a nearly full state disk, `bundle import` hangs for 10 minutes instead of failing, and blocks `bundle export`.
 
-Promise: on a full disk writes get `storage_failure` (REP11); a failing bundle on a drive only warns (OPS8).
+Promise: on a full disk writes get `storage_failure`; a failing bundle on a drive only warns.
 Cause: `BundleService.requireWritableStore` refuses only if an earlier commit has failed. If the import's own commit is
 the first to fail, `BundleImport` waits for OPERATION_TIMEOUT while it holds the service's lock. The store needs twice
 the bundle's size besides the spooled body, so any free space between one and three times that size triggers it.

@@ -1,6 +1,6 @@
 """After a power loss that closely follows a restore, the device cannot start, and an edit that got 200 is unreachable.
 
-Promise: an edit that got 200 is never lost (P1), and a power loss needs no action (REP9).
+Promise: an edit that got 200 is never lost (P1), and a power loss needs no action.
 Cause: `serve` acknowledges writes without having synced the files that it found in the state directory. The documented
 restore is a plain copy, which stays in the page cache for up to 30 s. Only the new write-ahead log is durable:
 `format`, `device.key`, `identity` and the store's tables are empty afterwards.

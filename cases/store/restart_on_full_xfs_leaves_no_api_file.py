@@ -1,7 +1,7 @@
 """After a restart on a full XFS disk, `serve` cannot write `api.json`, so every command says that it is not running.
 
 Promise: on a full disk "listing works, also after a restart", and `reserve` lets `serve` write `api.json`, a
-retirement or a revocation (REP11; docs/operations.md).
+retirement or a revocation (docs/operations.md).
 Cause: `StateDirectory.overwriteReserve` renames `reserve` to the new name, which a full XFS refuses with ENOSPC.
 It then deletes the reserve, whose 64 KB are less than XFS needs to create `api.json.tmp` again or to write to it.
 --control uses ext4.
