@@ -16,4 +16,5 @@
 A record that another device has deleted is now not revived over a resembling one either. Test: `RenamedEntriesTest.hostKeepsIdThatOtherHostKeptAfterReplacementByCopy`.
 
 **A third case** (`DISKS` seed 3131). The second host took a swap for saves. Back at the first, `AssumedSaves` found the old inode elsewhere and exchanged the IDs again.
-It now ignores a replacement that another host has already recorded. Extending the rule above to live records did not help. Test: `RenamedEntriesTest.hostKeepsIdsThatOtherHostKeptAfterSwap`.
+A name that had become a hard link got a new ID likewise (seed 81000773). `ReplacementResolver` now only renews the baseline if another host has already recorded the replacement.
+Extending the rule above to live records did not help. Tests: `RenamedEntriesTest.hostKeepsIdsThatOtherHostKeptAfterSwap` and `hostKeepsIdThatOtherHostKeptForHardLink`.

@@ -119,4 +119,24 @@ class RenamedEntriesTest extends ScanTestBase {
     laptop.rescan();
     assertThat(laptop.listIds()).isEqualTo(desktop.listIds());
   }
+
+  @Test
+  void hostKeepsIdThatOtherHostKeptForHardLink() throws IOException {
+    writeFile("original", "original");
+    writeFile("link", "link");
+    laptop.addVolume(disk, "drive", true);
+    laptop.close();
+    Files.delete(disk.resolve("link"));
+    Files.createLink(disk.resolve("link"), disk.resolve("original"));
+    TestDevice desktop = createSyncedDevice("desktop");
+    desktop.addVolume(disk, "drive", true);
+    desktop.addTag(desktop.getId("link"), "trip");
+    desktop.close();
+
+    laptop.receiveFrom(desktop);
+    laptop.start();
+
+    assertThat(laptop.rescan().state()).isEqualTo(VolumeStatus.State.IDLE);
+    assertThat(laptop.listIds()).isEqualTo(desktop.listIds());
+  }
 }

@@ -58,15 +58,6 @@ public final class AssumedSaves {
         || !status.hasUniqueIdentity()) {
       return;
     }
-    if (!baseline.isBoundTo(replaced.id())
-        && MoveDetector.hasSizeAndTime(replaced.body(), status)
-        && !context
-            .getSnapshot()
-            .getAuthor(replaced.id())
-            .equals(context.replica().getDeviceId())) {
-      // Another host has recorded this replacement, and its IDs are in use.
-      return;
-    }
     if (saves.size() == MAX_SAVES) {
       saves.removeFirst();
     }

@@ -369,6 +369,9 @@ final class ReplacementResolver {
         || (!moves.listWinners(replacement.entry()).isEmpty()
             && !moves.isUnchanged(replacement.entry()))) {
       findings.addRecheck(replacement.entry());
+    } else if (isSettledByOtherHost(winner, replacement.entry().status())) {
+      recorder.recordEntry(replacement.entry(), winner, replacement.recursive());
+      context.batch().commitIfDue();
     } else if (isReplacedByHardLink(winner, replacement.entry())) {
       releaseName(replacement);
     } else {
@@ -376,5 +379,14 @@ final class ReplacementResolver {
       recorder.recordEntry(replacement.entry(), winner, replacement.recursive());
       context.batch().commitIfDue();
     }
+  }
+
+  /** Returns whether only this device's baseline is outdated, so that the ID must not change. */
+  private boolean isSettledByOtherHost(Revision winner, FileStatus status) {
+    Baseline baseline = context.baselines().find(winner.key().subject());
+    return baseline != null
+        && !baseline.isBoundTo(winner.id())
+        && MoveDetector.hasSizeAndTime(winner.body(), status)
+        && !context.getSnapshot().getAuthor(winner.id()).equals(context.replica().getDeviceId());
   }
 }
