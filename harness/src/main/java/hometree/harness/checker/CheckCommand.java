@@ -4,6 +4,7 @@ import hometree.harness.Directories;
 import hometree.harness.Options;
 import hometree.harness.checker.check.Report;
 import hometree.harness.checker.files.FilesCommand;
+import hometree.harness.checker.load.FaultDensity;
 import hometree.harness.checker.load.Plan;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
@@ -32,15 +33,22 @@ public final class CheckCommand implements Callable<Integer> {
       description = "Run only the load, so that every refusal is a violation.")
   boolean omitsFaults;
 
+  @Option(
+      names = "--sparse-faults",
+      description = "Inject one fault at a time, so that most refusals would have no excuse.")
+  boolean hasSparseFaults;
+
   @Override
   public Integer call() {
     Options.requireRange(command, "--runs", runCount, 1, Integer.MAX_VALUE);
+    FaultDensity faultDensity = hasSparseFaults ? FaultDensity.SPARSE : FaultDensity.DENSE;
     int failureCount = 0;
     for (int run = 0; run < runCount; run++) {
       Plan plan = planOptions.createPlan(command, run, 0);
       Path directory = Directories.createTemporary("hometree-check-" + plan.seed() + "-");
       System.out.println("seed " + plan.seed() + " in " + directory);
-      Report report = LocalRun.checkPlan(plan, directory, !omitsFaults);
+      Report report =
+          LocalRun.checkPlan(plan, directory, omitsFaults ? FaultDensity.NONE : faultDensity);
       System.out.println(report);
       if (report.hasViolations()) {
         failureCount++;

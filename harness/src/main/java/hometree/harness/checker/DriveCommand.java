@@ -83,6 +83,12 @@ final class DriveCommand implements Runnable {
   boolean enforcesPhoneMemory;
 
   @Option(
+      names = "--phone-cpus",
+      paramLabel = "LIST",
+      description = "The two CPUs of a phone's device process (default: 0,1).")
+  String phoneCpus = "0,1";
+
+  @Option(
       names = "--mount",
       paramLabel = "DIRECTORY",
       description = "Also list and read through a mount there.")
@@ -108,7 +114,7 @@ final class DriveCommand implements Runnable {
         DeviceSpec.ofName(Plan.formatDeviceName(index))
             .withHosts("127.0.0.1", "0.0.0.0")
             .withServeArguments(List.of("--advertise", address));
-    spec = SyntheticFiles.configureDevice(spec, plan, index);
+    spec = SyntheticFiles.configureDevice(spec, plan, index, phoneCpus);
     // A phone's memory limit is that of its device process; it has no room for a mount.
     DeviceProcess mountLauncher = new DeviceProcess(spec, directory);
     if (enforcesPhoneMemory && SyntheticFiles.isPhone(plan, index)) {

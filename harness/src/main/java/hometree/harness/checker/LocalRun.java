@@ -9,6 +9,7 @@ import hometree.harness.checker.history.Event.FinalState;
 import hometree.harness.checker.history.History;
 import hometree.harness.checker.history.Recorder;
 import hometree.harness.checker.load.CheckedDevice;
+import hometree.harness.checker.load.FaultDensity;
 import hometree.harness.checker.load.FinalStateReader;
 import hometree.harness.checker.load.Load;
 import hometree.harness.checker.load.Plan;
@@ -28,11 +29,11 @@ public final class LocalRun {
 
   /** Runs {@code plan} in the empty {@code directory}, which keeps the history and the logs. */
   public static Report checkPlan(Plan plan, Path directory) {
-    return checkPlan(plan, directory, true);
+    return checkPlan(plan, directory, FaultDensity.DENSE);
   }
 
-  /** Without {@code injectsFaults}, nothing but a rewrite excuses a failed read. */
-  static Report checkPlan(Plan plan, Path directory, boolean injectsFaults) {
+  /** Without faults, nothing but a rewrite excuses a failed read. */
+  static Report checkPlan(Plan plan, Path directory, FaultDensity faultDensity) {
     Path historyFile = Directories.createRecursively(directory).resolve("history.jsonl");
     String[] names =
         IntStream.range(0, plan.deviceCount())
@@ -49,7 +50,7 @@ public final class LocalRun {
       devices.forEach(CheckedDevice::recordSetup);
       household.waitUntilConverged();
       Concurrency.runInParallel(devices, CheckedDevice::loadSlotIds);
-      new Load(devices, Event.getCurrentMicros()).runClients(List.of(), injectsFaults);
+      new Load(devices, Event.getCurrentMicros()).runClients(List.of(), faultDensity);
       devices.forEach(device -> device.recordStop(Event.getCurrentMicros()));
       readFinalStates(devices).forEach(recorder::recordEvent);
     }

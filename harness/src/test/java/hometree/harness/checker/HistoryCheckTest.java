@@ -23,6 +23,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Small histories on both sides of each promise's boundary. Device 0 makes all writes. */
 class HistoryCheckTest {
@@ -97,16 +100,16 @@ class HistoryCheckTest {
 
   @Test
   void revisionHasOneContent() {
-    events.add(new Read(1, 0, 0, "r1", 0, "r1", "e1", 1, 100, "", 0, 1));
+    events.add(new Read(1, 0, 0, "r1", 0, "r1", "e1", 1, 100, "", 0, 0, 1));
     assertThat(checkWithFinalMarks()).isEmpty();
-    events.add(new Read(1, 0, 0, "r1", 0, "r1", "e1", 2, 100, "", 2, 3));
+    events.add(new Read(1, 0, 0, "r1", 0, "r1", "e1", 2, 100, "", 2, 2, 3));
     assertThat(checkWithFinalMarks()).containsExactly("P2");
   }
 
   @Test
   void ownerReadsItsDiskUnlessTheVolumeIsDetached() {
     events.add(new Event.Rewrite(0, 1, 1, 0, 1));
-    events.add(new Read(0, 0, 1, "r1", 0, "r1", "e1", 0, 100, "", 10, 11));
+    events.add(new Read(0, 0, 1, "r1", 0, "r1", "e1", 0, 100, "", 10, 10, 11));
     events.add(new Fault(0, Fault.VOLUME_DETACHED, false, 2, 9));
     assertThat(checkWithFinalMarks()).containsExactly("P2");
     events.add(new Fault(0, Fault.VOLUME_DETACHED, false, 9, 12));
@@ -115,7 +118,7 @@ class HistoryCheckTest {
 
   @Test
   void refusalIsLateUnlessTheReadingDeviceWasFrozen() {
-    events.add(new Failure(1, 0, "read", false, "owner_unreachable", "", 0, 4 * SECOND));
+    events.add(createRefusedRead("owner_unreachable", 4));
     events.add(new Fault(0, "SIGSTOP", true, 0, 4 * SECOND));
     assertThat(checkWithFinalMarks()).containsExactly("P2");
     events.add(new Fault(1, "SIGSTOP", true, 0, 2 * SECOND));
@@ -140,9 +143,9 @@ class HistoryCheckTest {
   @Test
   void mountMayRefuseReadsInTimeButMustList() {
     events.add(new Fault(0, "KILL", false, 0, 9 * SECOND));
-    events.add(new Failure(1, 0, "read", false, Failure.MOUNT_ERROR, "", 0, 2 * SECOND));
+    events.add(createRefusedRead(Failure.MOUNT_ERROR, 2));
     assertThat(checkWithFinalMarks()).isEmpty();
-    events.add(new Failure(1, 0, "read", false, Failure.MOUNT_ERROR, "", 0, 4 * SECOND));
+    events.add(createRefusedRead(Failure.MOUNT_ERROR, 4));
     assertThat(checkWithFinalMarks()).containsExactly("P2");
     events.set(events.size() - 1, new Failure(1, 0, "list", false, Failure.MOUNT_ERROR, "", 0, 1));
     assertThat(checkWithFinalMarks()).containsExactly("P2");
@@ -204,7 +207,7 @@ class HistoryCheckTest {
 
     assertThat(checkWithFailedRead("read", "owner_unreachable", 3)).isEmpty();
     assertThat(checkWithFailedRead("read", "owner_unreachable", 29)).containsExactly("P2");
-    events.add(new Read(1, 0, 0, "r1", 0, "r1", "e1", 1, 100, "", 0, 31 * SECOND));
+    events.add(new Read(1, 0, 0, "r1", 0, "r1", "e1", 1, 100, "", 0, 0, 31 * SECOND));
     assertThat(checkWithFinalMarks()).containsExactly("P2");
   }
 
@@ -240,7 +243,7 @@ class HistoryCheckTest {
   @Test
   void readMustNotOutlastADisconnectionOfOverThreeSeconds() {
     events.add(new Event.Rewrite(0, 0, 1, 8 * SECOND, 8 * SECOND));
-    Event success = new Read(1, 0, 0, "r1", 0, "r1", "e1", 1, 100, "", 0, 9 * SECOND);
+    Event success = new Read(1, 0, 0, "r1", 0, "r1", "e1", 1, 100, "", 0, 0, 9 * SECOND);
     Event failure =
         new Failure(1, 0, "read", false, "revision_changed", "", 0, 0, 0, 0, 9 * SECOND);
     events.add(new Event.Disconnection(List.of(1), List.of(0), SECOND, 4 * SECOND));
@@ -274,10 +277,103 @@ class HistoryCheckTest {
   void readMayOutlastARestartCommandButMustNotWaitUntilTheOwnerListens() {
     addPowerLoss(-10, 4, 6);
 
-    events.add(new Read(1, 0, 0, "r1", 0, "r1", "e1", 1, 100, "", 0, 5 * SECOND));
+    events.add(new Read(1, 0, 0, "r1", 0, "r1", "e1", 1, 100, "", 0, 0, 5 * SECOND));
     assertThat(checkWithFinalMarks()).isEmpty();
-    events.add(new Read(1, 0, 0, "r1", 0, "r1", "e1", 1, 100, "", 0, 7 * SECOND));
+    events.add(new Read(1, 0, 0, "r1", 0, "r1", "e1", 1, 100, "", 0, 0, 7 * SECOND));
     assertThat(checkWithFinalMarks()).containsExactly("P2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"replica_behind", Failure.MOUNT_ERROR})
+  void rollbackExcusesRefusalsOnlyUntilTheDeviceHasListedWithItsPeersConnected(String code) {
+    addRollback(1, 1);
+    events.add(new Event.Disconnection(List.of(1), List.of(0), 0, 10 * SECOND));
+    addListing(1, "");
+    events.add(new Failure(1, 1, "list", false, code, "", 11 * SECOND, 12 * SECOND));
+    micros = 20 * SECOND;
+    addListing(1, "");
+    assertThat(checkWithFinalMarks()).isEmpty();
+
+    events.add(new Failure(1, 1, "list", false, code, "", 23 * SECOND, 24 * SECOND));
+    assertThat(checkWithFinalMarks()).containsExactly("P2");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"list, no_response", "list, cursor_expired", "read, no_response"})
+  void lostRequestNeedsTheEndOfThatDevicesProcess(String operation, String code) {
+    events.add(new Fault(0, "KILL", false, 0, 9 * SECOND));
+    events.add(new Fault(1, "CUT_OFF", false, 0, 9 * SECOND));
+    events.add(new Fault(1, "KILL", false, -3 * SECOND, -SECOND));
+    assertThat(checkWithFailedRead(operation, code, 1)).containsExactly("P2");
+
+    events.add(new Fault(1, "KILL", false, SECOND, 9 * SECOND));
+    assertThat(checkWithFailedRead(operation, code, 1)).isEmpty();
+  }
+
+  @Test
+  void powerLossExplainsALostRequestButAPartitionDoesNot() {
+    events.add(new Event.Disconnection(List.of(1), List.of(0), SECOND, 9 * SECOND));
+    assertThat(checkWithFailedRead("list", Failure.NO_RESPONSE, 1)).containsExactly("P2");
+
+    events.add(new Fault(1, Fault.EXTERNAL_KILL, false, 7 * SECOND, 9 * SECOND));
+    assertThat(checkWithFailedRead("list", Failure.NO_RESPONSE, 1)).isEmpty();
+  }
+
+  @Test
+  void killDoesNotExcuseTheStallBeforeIt() {
+    events.add(new Fault(1, "KILL", false, 4 * SECOND, 9 * SECOND));
+
+    assertThat(checkWithFailedRead("read", Failure.NO_RESPONSE, 4)).containsExactly("P2");
+  }
+
+  @Test
+  void eachRequestOfAListingHasThreeSecondsWhileTheDeviceRuns() {
+    Marks marks = Marks.parseNames(List.of(), List.of());
+    events.add(new Listing(1, 0, "", "api", 9, marks, 3 * SECOND, 0, 20 * SECOND));
+    assertThat(checkWithFinalMarks()).isEmpty();
+    events.add(new Listing(1, 0, "", "api", 1, marks, 4 * SECOND, 0, 4 * SECOND));
+    assertThat(checkWithFinalMarks()).containsExactly("P2");
+    events.add(new Fault(1, "SIGSTOP", true, 0, SECOND));
+    assertThat(checkWithFinalMarks()).isEmpty();
+  }
+
+  @Test
+  void readThatEndsDuringADisconnectionMustBeginWithinThreeSeconds() {
+    events.add(new Event.Disconnection(List.of(1), List.of(0), SECOND, 20 * SECOND));
+    events.add(new Read(1, 0, 0, "r1", 0, "r1", "e1", 1, 100, "", 0, 4 * SECOND, 9 * SECOND));
+    assertThat(checkWithFinalMarks()).isEmpty();
+    events.add(new Read(1, 0, 0, "r1", 0, "r1", "e1", 1, 100, "", 0, 5 * SECOND, 9 * SECOND));
+    assertThat(checkWithFinalMarks()).containsExactly("P2");
+  }
+
+  @Test
+  void eventThatClosesNoConnectionExcusesNoLaterRefusal() {
+    List<List<Event>> histories =
+        List.of(
+            List.of(new Fault(0, Fault.STATE_TRANSFER, false, 0, 0)),
+            List.of(new Fault(1, Fault.CHECKER_PAUSE, true, -2 * SECOND, -SECOND)),
+            List.of(
+                new Event.StatusChange(0, "recovering", "", -2 * SECOND),
+                new Event.StatusChange(0, "ready", "", -SECOND)));
+    for (List<Event> history : histories) {
+      events.addAll(history);
+      assertThat(checkWithFailedRead("read", "owner_unreachable", 1))
+          .as("%s", history)
+          .containsExactly("P2");
+      events.removeAll(history);
+    }
+  }
+
+  @Test
+  void refusalWithoutAKnownOwnerIsNotExcusedByAnotherDevicesFault() {
+    events.add(new Fault(0, "KILL", false, 0, 9 * SECOND));
+    events.add(new Failure(1, 0, "read", false, "owner_unreachable", "", 0, SECOND));
+
+    assertThat(checkWithFinalMarks()).containsExactly("P2");
+  }
+
+  private static Failure createRefusedRead(String code, int endSeconds) {
+    return new Failure(1, 0, "read", false, code, "", 0, 0, 0, 0, endSeconds * SECOND);
   }
 
   private void addPowerLoss(int startSeconds, int restartSeconds, int listenSeconds) {
@@ -358,6 +454,7 @@ class HistoryCheckTest {
         "api",
         1,
         Marks.parseNames(List.of(names), List.of()),
+        SECOND,
         advanceClock(),
         advanceClock());
   }

@@ -1,7 +1,6 @@
 package hometree.harness.checker.check;
 
 import hometree.harness.checker.history.Event.Disconnection;
-import hometree.harness.checker.history.Event.Failure;
 import hometree.harness.checker.history.Event.Fault;
 import hometree.harness.checker.history.Event.StatusChange;
 import hometree.harness.checker.history.History;
@@ -10,6 +9,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.ToLongFunction;
 
 /** When the devices of a history were suspended, disconnected, faulty or recovering. */
@@ -25,6 +25,14 @@ final class FaultTimeline {
 
   private static final int BACKOFF_DIVISOR = 20;
 
+  private static final String RECOVERY = "RECOVERY";
+
+  /** The kinds of fault that close no connection, and so need no time to reconnect. */
+  private static final Set<String> CONNECTED_KINDS = Set.of(RECOVERY, Fault.CHECKER_PAUSE);
+
+  private static final Set<String> PROCESS_ENDING_KINDS =
+      Set.of("KILL", "CUT_OFF_AND_KILL", "RESTART", "RESTORE", "RESTORE_CUT_OFF", "WIPE");
+
   record Interval(long startMicros, long endMicros) {
     boolean overlaps(long otherStartMicros, long otherEndMicros) {
       return otherStartMicros <= endMicros && startMicros <= otherEndMicros;
@@ -37,6 +45,7 @@ final class FaultTimeline {
 
   FaultTimeline(History history) {
     faults = new ArrayList<>(history.listEvents(Fault.class));
+    faults.removeIf(fault -> fault.kind().equals(Fault.STATE_TRANSFER));
     faults.addAll(listRecoveries(history));
     suspensions = faults.stream().filter(Fault::suspendsDevice).toList();
     disconnections =
@@ -47,17 +56,35 @@ final class FaultTimeline {
 
   /** Returns whether {@code owner} may have been unable to serve {@code device} in the interval. */
   boolean hasOutage(int device, int owner, Interval interval) {
-    boolean isOwnerUnknown = owner == Failure.NO_OWNER;
     return faults.stream()
-            .filter(fault -> isOwnerUnknown || fault.device() == device || fault.device() == owner)
-            .anyMatch(fault -> affectsInterval(fault.startMicros(), fault.endMicros(), interval))
+            .filter(fault -> fault.device() == device || fault.device() == owner)
+            .anyMatch(fault ->
+                CONNECTED_KINDS.contains(fault.kind())
+                    ? interval.overlaps(
+                        fault.startMicros() - CLOCK_TOLERANCE_MICROS,
+                        fault.endMicros() + CLOCK_TOLERANCE_MICROS)
+                    : affectsInterval(fault.startMicros(), fault.endMicros(), interval))
         || disconnections.stream()
             // A power loss is recorded as the disconnection of that device alone.
             .filter(cut ->
-                isOwnerUnknown
-                    || cut.separatesDevices(device, owner)
+                cut.separatesDevices(device, owner)
                     || (device == owner && cut.devices().equals(List.of(device))))
             .anyMatch(cut -> affectsInterval(cut.startMicros(), cut.endMicros(), interval));
+  }
+
+  /**
+   * Returns whether a fault ended the process of {@code device}, or kept it down, in the interval.
+   */
+  boolean hasProcessEnd(int device, Interval interval) {
+    return faults.stream()
+            .filter(
+                fault -> fault.device() == device && PROCESS_ENDING_KINDS.contains(fault.kind()))
+            .anyMatch(fault -> interval.overlaps(fault.startMicros(), fault.endMicros()))
+        || disconnections.stream()
+            .filter(cut ->
+                cut.devices().equals(List.of(device)) && getRestartMicros(cut) < cut.endMicros())
+            .anyMatch(cut ->
+                interval.overlaps(cut.startMicros() - CLOCK_TOLERANCE_MICROS, cut.endMicros()));
   }
 
   /** Returns the disjoint parts of {@code interval} in which the two devices were disconnected. */
@@ -134,7 +161,7 @@ final class FaultTimeline {
             .toList()) {
       long endMicros = nextChangeMicros.getOrDefault(change.device(), Long.MAX_VALUE / 2);
       if (change.state().equals("recovering")) {
-        recoveries.add(new Fault(change.device(), "RECOVERY", false, change.micros(), endMicros));
+        recoveries.add(new Fault(change.device(), RECOVERY, false, change.micros(), endMicros));
       }
       nextChangeMicros.put(change.device(), change.micros());
     }

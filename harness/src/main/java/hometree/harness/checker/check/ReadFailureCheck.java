@@ -23,11 +23,14 @@ final class ReadFailureCheck {
   private static final Pattern FILE_NAME = Pattern.compile("d\\d+-(\\d+)\\.dat");
 
   private final FaultTimeline timeline;
+  private final RecoveryWindows recoveries;
   private final List<Rewrite> rewrites;
   private final Report report;
 
-  ReadFailureCheck(History history, FaultTimeline timeline, Report report) {
+  ReadFailureCheck(
+      History history, FaultTimeline timeline, RecoveryWindows recoveries, Report report) {
     this.timeline = timeline;
+    this.recoveries = recoveries;
     this.rewrites = history.listEvents(Rewrite.class);
     this.report = report;
   }
@@ -36,16 +39,19 @@ final class ReadFailureCheck {
     return failure.operation().equals("read") || failure.operation().equals("transfer");
   }
 
-  /** A read that succeeds must not have waited for a disconnection to end. */
+  /** A read that succeeds must not have waited for a disconnection to end, or long in one. */
   void checkSuccess(Read read) {
     Interval interval = new Interval(read.startMicros(), read.endMicros());
     boolean hasOutage = timeline.hasOutage(read.device(), read.owner(), interval);
     report.addCount("reads that could not have been refused", hasOutage ? 0 : 1);
     for (Interval disconnection :
         timeline.listDisconnections(read.device(), read.owner(), interval)) {
-      // A read that ends during it has its bytes from a cache or a holder, whose link may be slow.
       if (disconnection.endMicros() < read.endMicros()) {
         checkDisconnection(read, read.device(), disconnection);
+      } else if (disconnection.startMicros() < read.firstByteMicros()) {
+        // The bytes are from a cache or a holder, whose link may be slow once they have begun.
+        checkDisconnection(
+            read, read.device(), new Interval(disconnection.startMicros(), read.firstByteMicros()));
       }
     }
   }
@@ -55,9 +61,6 @@ final class ReadFailureCheck {
     timeline
         .listDisconnections(failure.device(), failure.owner(), stall)
         .forEach(disconnection -> checkDisconnection(failure, failure.device(), disconnection));
-    if (failure.code().equals(Failure.NO_RESPONSE) && failure.operation().equals("read")) {
-      return; // A killed device does not respond.
-    }
     OptionalLong rewriteMicros = findLastRewriteMicros(failure);
     if (!hasCause(failure, rewriteMicros.isPresent())) {
       report.addViolation("P2", "no fault or rewrite explains " + failure);
@@ -83,12 +86,13 @@ final class ReadFailureCheck {
     boolean hasOutage = timeline.hasOutage(failure.device(), failure.owner(), interval);
     boolean isTransfer = failure.operation().equals("transfer");
     return switch (failure.code()) {
-      case Failure.NO_RESPONSE -> hasOutage || wasRewritten;
+      case Failure.NO_RESPONSE ->
+          isTransfer ? hasOutage || wasRewritten : FailureCheck.mayLoseRequest(failure, timeline);
       case Failure.TIMEOUT -> hasOutage;
       case "owner_unreachable", Failure.MOUNT_ERROR -> hasOutage && !isTransfer;
       // After a rollback the owner gives unchanged bytes a new content version.
       case "revision_changed" -> (hasOutage || wasRewritten) && !isTransfer;
-      case "replica_behind" -> FailureCheck.mayBeBehind(failure, timeline);
+      case "replica_behind" -> recoveries.mayBeBehind(failure);
       default -> false;
     };
   }

@@ -54,7 +54,12 @@ public sealed interface Event {
   record Rewrite(int device, int file, int version, long startMicros, long endMicros)
       implements Event {}
 
-  /** All pages of the log folder; {@code session} is empty if the client sent no token. */
+  /**
+   * All pages of the log folder.
+   *
+   * @param session empty if the client sent no token
+   * @param slowestRequestMicros the duration of the slowest request for a page
+   */
   record Listing(
       int device,
       int incarnation,
@@ -62,6 +67,7 @@ public sealed interface Event {
       String protocol,
       int pageCount,
       Marks marks,
+      long slowestRequestMicros,
       long startMicros,
       long endMicros)
       implements Event {}
@@ -73,6 +79,7 @@ public sealed interface Event {
    * @param listedVersion the version that the listed mtime stands for, or 0 if it tells none
    * @param version the version that the bytes belong to
    * @param mismatch how the response differs from {@code version}, or empty
+   * @param firstByteMicros when the first bytes of file content arrived
    */
   record Read(
       int device,
@@ -86,6 +93,7 @@ public sealed interface Event {
       int byteCount,
       String mismatch,
       long startMicros,
+      long firstByteMicros,
       long endMicros)
       implements Event {
     /** The revision and entity tag of a read through the mount, which names neither. */
@@ -154,6 +162,12 @@ public sealed interface Event {
 
     /** The kind of the time from a wipe until the device has added its volume again. */
     public static final String VOLUME_DETACHED = "VOLUME_DETACHED";
+
+    /** The kind of a time in which the checker's own process did not run. */
+    public static final String CHECKER_PAUSE = "CHECKER_PAUSE";
+
+    /** The kind of the moment at which a state transfer was first seen. It excuses nothing. */
+    public static final String STATE_TRANSFER = "STATE_TRANSFER";
   }
 
   /** A fault from outside, during which {@code devices} got no replies from {@code others}. */

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 final class Download {
   private final ByteArrayOutputStream body = new ByteArrayOutputStream();
   private volatile @Nullable ResponseInfo head;
+  private volatile long firstByteMicros;
   private volatile long progressMicros;
   private @Nullable UncheckedIOException transportFailure;
 
@@ -59,7 +60,15 @@ final class Download {
     body.writeBytes(chunk);
     if (chunk.length > 0 && hasContent()) {
       progressMicros = Event.getCurrentMicros();
+      if (firstByteMicros == 0) {
+        firstByteMicros = progressMicros;
+      }
     }
+  }
+
+  /** Returns when the first bytes of file content arrived, or 0. */
+  long getFirstByteMicros() {
+    return firstByteMicros;
   }
 
   /** Returns when the last bytes of file content arrived, or 0. */

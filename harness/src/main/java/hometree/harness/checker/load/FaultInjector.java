@@ -37,6 +37,7 @@ final class FaultInjector {
   }
 
   private static final Duration JOIN_TIMEOUT = Duration.ofMinutes(2);
+  private static final Duration SPARSE_FAULT_INTERVAL = Duration.ofSeconds(8);
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(200);
 
   private final CheckedDevice device;
@@ -55,17 +56,25 @@ final class FaultInjector {
   }
 
   /** The devices take turns through one shuffled list, so a short run has many kinds of fault. */
-  void injectFaults(BooleanSupplier isRunning) {
+  void injectFaults(BooleanSupplier isRunning, FaultDensity density, Semaphore faultPermits) {
     List<Kind> kinds = new ArrayList<>(List.of(Kind.values()));
     for (int turn = device.index; ; turn += devices.size()) {
       kinds.sort(Comparator.naturalOrder());
       Collections.shuffle(kinds, device.plan.createRandom(turn / kinds.size(), "fault order"));
       sleepBetween(1_000, 4_000);
-      if (!isRunning.getAsBoolean()) {
-        return;
+      faultPermits.acquireUninterruptibly();
+      try {
+        if (!isRunning.getAsBoolean()) {
+          return;
+        }
+        device.restartIfExited();
+        injectFault(kinds.get(turn % kinds.size()));
+        if (density == FaultDensity.SPARSE && isRunning.getAsBoolean()) {
+          Concurrency.sleep(SPARSE_FAULT_INTERVAL);
+        }
+      } finally {
+        faultPermits.release();
       }
-      device.restartIfExited();
-      injectFault(kinds.get(turn % kinds.size()));
     }
   }
 

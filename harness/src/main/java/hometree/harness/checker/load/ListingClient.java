@@ -65,11 +65,15 @@ final class ListingClient {
     Set<Long> totalCounts = new TreeSet<>();
     String token = session.token();
     int pageCount = 0;
+    long slowestRequestMicros = 0;
     do {
       Concurrency.sleep(
           Duration.ofMillis(pageCount++ == 0 ? 0 : random.nextInt(MAX_PAGE_DELAY_MILLIS)));
+      long requestMicros = Event.getCurrentMicros();
       ApiResponse response =
           device.getClient(token).sendGet(query.toRequestTarget()).requireSuccess();
+      slowestRequestMicros =
+          Math.max(slowestRequestMicros, Event.getCurrentMicros() - requestMicros);
       token = session.name().isEmpty() ? "" : CheckedDevice.getToken(response);
       Page page = response.parseAs(Page.class);
       page.entries().forEach(entry -> names.add(entry.name()));
@@ -89,6 +93,7 @@ final class ListingClient {
             "api",
             pageCount,
             Marks.parseNames(names, anomalies),
+            slowestRequestMicros,
             startMicros,
             Event.getCurrentMicros());
     return new Result(listing, new Session(session.name(), token));
@@ -104,6 +109,7 @@ final class ListingClient {
             .sendRequest("PROPFIND", "/dav" + Plan.LOG_FOLDER, null)
             .requireSuccess()
             .getText();
+    long requestMicros = Event.getCurrentMicros() - startMicros;
     List<String> names =
         CHILD_HREF
             .matcher(document)
@@ -118,6 +124,7 @@ final class ListingClient {
             "webdav",
             1,
             Marks.parseNames(names, List.of()),
+            requestMicros,
             startMicros,
             Event.getCurrentMicros());
     return new Result(listing, Session.NONE);

@@ -59,11 +59,13 @@ public final class Load {
    * Runs the load for the planned time.
    *
    * @param earlierAttempts those of a previous process that drove the only device
-   * @param injectsFaults whether to run a {@link FaultInjector} for each device
+   * @param faultDensity that of the {@link FaultInjector} of each device
    */
-  public void runClients(List<Attempt> earlierAttempts, boolean injectsFaults) {
+  public void runClients(List<Attempt> earlierAttempts, FaultDensity faultDensity) {
     clients.add(this::recordPauses);
     Semaphore rollbackPermit = new Semaphore(1, true);
+    Semaphore faultPermits =
+        new Semaphore(faultDensity == FaultDensity.SPARSE ? 1 : devices.size(), true);
     for (CheckedDevice device : devices) {
       WriteClient writer =
           new WriteClient(device, startMicros, earlierAttempts, latestWriteSession::set);
@@ -77,9 +79,9 @@ public final class Load {
       clients.add(() -> repeatStep(READ_INTERVAL, reader::readRandomFile));
       clients.add(() -> repeatStep(REWRITE_INTERVAL, () -> rewriteContent(device, rewrites)));
       clients.add(() -> runSessions(device.plan.createRandom(device.index, "session")));
-      if (injectsFaults) {
+      if (faultDensity != FaultDensity.NONE) {
         FaultInjector injector = new FaultInjector(device, devices, rollbackPermit);
-        clients.add(() -> injector.injectFaults(this::isRunning));
+        clients.add(() -> injector.injectFaults(this::isRunning, faultDensity, faultPermits));
       }
     }
     Concurrency.runInParallel(clients, Runnable::run);
@@ -147,7 +149,7 @@ public final class Load {
       if (micros - previousMicros > MAX_PAUSE_MICROS) {
         for (CheckedDevice device : devices) {
           device.recorder.recordEvent(
-              new Fault(device.index, "CHECKER_PAUSE", true, previousMicros, micros));
+              new Fault(device.index, Fault.CHECKER_PAUSE, true, previousMicros, micros));
         }
       }
       previousMicros = micros;

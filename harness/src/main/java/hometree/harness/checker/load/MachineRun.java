@@ -117,7 +117,7 @@ public final class MachineRun {
     Runnable observation =
         () -> {
           try {
-            load.runClients(earlier.listEvents(Attempt.class), false);
+            load.runClients(earlier.listEvents(Attempt.class), FaultDensity.NONE);
             recordFinalState(monitor);
           } finally {
             monitor.stopPolling();

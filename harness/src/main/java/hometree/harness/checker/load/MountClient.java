@@ -75,6 +75,7 @@ public final class MountClient {
     long startMicros = Event.getCurrentMicros();
     try (Stream<Path> children = Files.list(Path.of(directory + Plan.LOG_FOLDER))) {
       List<String> names = children.map(child -> child.getFileName().toString()).toList();
+      long endMicros = Event.getCurrentMicros();
       device.recorder.recordEvent(
           new Listing(
               device.index,
@@ -83,8 +84,9 @@ public final class MountClient {
               "mount",
               1,
               Marks.parseNames(names, List.of()),
+              endMicros - startMicros,
               startMicros,
-              Event.getCurrentMicros()));
+              endMicros));
       return true;
     } catch (IOException | UncheckedIOException e) {
       recordFailure("list", Plan.LOG_FOLDER, Failure.NO_OWNER, e, 0, startMicros, startMicros);
@@ -103,14 +105,18 @@ public final class MountClient {
       return false;
     }
     long startMicros = Event.getCurrentMicros();
+    long firstByteMicros = startMicros;
     long progressMicros = startMicros;
     ByteArrayOutputStream content = new ByteArrayOutputStream();
     boolean isComplete = false;
     try (InputStream input = Files.newInputStream(Path.of(directory + path))) {
       byte[] buffer = new byte[READ_BUFFER_BYTES];
       for (int count = input.read(buffer); count >= 0; count = input.read(buffer)) {
-        content.write(buffer, 0, count);
         progressMicros = Event.getCurrentMicros();
+        if (content.size() == 0) {
+          firstByteMicros = progressMicros;
+        }
+        content.write(buffer, 0, count);
       }
       isComplete = true;
     } catch (IOException e) {
@@ -138,6 +144,7 @@ public final class MountClient {
             bytes.length,
             isIntact ? "" : "the bytes belong to no version",
             startMicros,
+            firstByteMicros,
             Event.getCurrentMicros()));
     return isComplete;
   }

@@ -57,7 +57,11 @@ final class ReadClient {
     if (details == null) {
       return ContentFile.UNKNOWN_VERSION;
     }
-    ApiClient client = device.getClient(CheckedDevice.getToken(details));
+    // The device would take a range for the resumption of the same program's earlier download.
+    ApiClient client =
+        device
+            .getClient(CheckedDevice.getToken(details))
+            .withHeader("User-Agent", "checker-" + Event.getCurrentMicros());
     if (range.length() > 0) {
       client =
           client.withHeader(
@@ -109,6 +113,7 @@ final class ReadClient {
             body.length,
             describeMismatch(file, version, range, download),
             startMicros,
+            download.getFirstByteMicros(),
             endMicros));
     return code == null ? version : ContentFile.UNKNOWN_VERSION;
   }

@@ -62,7 +62,8 @@ final class StatusMonitor {
     long micros = Event.getCurrentMicros();
     boolean isTransferring = status.hasNonNull("transfer");
     if (isTransferring && !wasTransferring) {
-      device.recorder.recordEvent(new Fault(device.index, "STATE_TRANSFER", false, micros, micros));
+      device.recorder.recordEvent(
+          new Fault(device.index, Fault.STATE_TRANSFER, false, micros, micros));
     }
     wasTransferring = isTransferring;
     String state = status.required("state").asText();

@@ -1,15 +1,19 @@
 package hometree.harness.checker.load;
 
+import hometree.harness.HarnessException;
 import hometree.harness.checker.history.Event.SyntheticListing;
 import hometree.harness.process.DeviceSpec;
 import hometree.harness.verify.ListedFile;
+import hometree.harness.verify.Listing;
 import hometree.harness.verify.ListingComparison;
 import hometree.harness.verify.Listings;
 import hometree.harness.workload.DeviceClass;
 import hometree.harness.workload.DevicePlan;
 import hometree.harness.workload.SyntheticVolume;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.LongAdder;
 
 /** A device's second volume, which brings the household to a realistic size. */
@@ -29,14 +33,15 @@ public final class SyntheticFiles {
    * Gives device {@code index} the heap and cores of its class, if {@code plan} has synthetic
    * files.
    */
-  public static DeviceSpec configureDevice(DeviceSpec spec, Plan plan, int index) {
+  public static DeviceSpec configureDevice(
+      DeviceSpec spec, Plan plan, int index, String phoneCpus) {
     if (plan.syntheticFileCount() == 0) {
       return spec;
     }
     boolean isPhone = isPhone(plan, index);
     return spec.withSyntheticVolumes()
         .withJavaOptions(List.of(isPhone ? "-Xmx256m" : "-Xmx2g"))
-        .withCommandPrefix(isPhone ? List.of("taskset", "--cpu-list", "0,1") : List.of());
+        .withCommandPrefix(isPhone ? List.of("taskset", "--cpu-list", phoneCpus) : List.of());
   }
 
   public static boolean isPhone(Plan plan, int index) {
@@ -69,9 +74,15 @@ public final class SyntheticFiles {
     LongAdder fileCount = new LongAdder();
     LongAdder listedHash = new LongAdder();
     LongAdder identityHash = new LongAdder();
+    String volumePath =
+        "/Devices/" + Plan.formatDeviceName(device.index) + "/" + Plan.SYNTHETIC_VOLUME_NAME;
+    List<ListedFile> ownFiles = new ArrayList<>();
     Listings.ofSearch(device.getProcess().getTimingClient(), "size:>=0 show:copies")
         .forEachFile(file -> {
           onFile.run();
+          if (file.path().startsWith(volumePath + "/")) {
+            ownFiles.add(file);
+          }
           if (file.path().contains("/" + Plan.SYNTHETIC_VOLUME_NAME + "/")) {
             fileCount.increment();
             listedHash.add(hashFile(file));
@@ -79,13 +90,17 @@ public final class SyntheticFiles {
           }
         });
     LongAdder diskHash = new LongAdder();
-    openVolume()
-        .getExpectedListing(
-            "/Devices/" + Plan.formatDeviceName(device.index) + "/" + Plan.SYNTHETIC_VOLUME_NAME)
-        .forEachFile(file -> diskHash.add(hashFile(file)));
+    Listing expected = openVolume().getExpectedListing(volumePath);
+    expected.forEachFile(file -> diskHash.add(hashFile(file)));
     device.recorder.recordEvent(
         new SyntheticListing(
             device.index, fileCount.sum(), diskHash.sum(), listedHash.sum(), identityHash.sum()));
+    try {
+      ListingComparison.requireEqualListings(expected, Map.of(volumePath, ownFiles::forEach));
+    } catch (HarnessException e) {
+      // The verdict follows from the hashes, which name no file.
+      System.out.println(e.getMessage());
+    }
   }
 
   private static long hashFile(ListedFile file) {
