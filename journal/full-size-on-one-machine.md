@@ -1,0 +1,43 @@
+# The full-size check on one machine
+
+`experiments/full-size/run.py` runs the unchanged `check drive` of [the final check](final-check.md) 14 times on one host.
+
+## Differences from separate machines
+
+- The times of the faults were not kept, so the schedule was rebuilt from its description, with the same faults and the same end.
+- The kernel had no netem, so a small program delays and drops packets between TUN devices.
+- Each phone has two cores of its own. The computers, drivers and mounts share the rest: 20 of 32, where separate machines had 44.
+- The images were on tmpfs, so an fsync was fast, and a phone's reads were limited to 200 MB/s. The JDK stays in the page cache across a power loss.
+
+## Stricter rules
+
+Each has a hand-made history in `HistoryCheckTest` that the previous rules accepted.
+
+| Accepted before | Now |
+|---|---|
+| Any `replica_behind` or mount error after one rollback | Only until the device has listed without an outage with each peer |
+| Any lost request or expired cursor | Only if a fault ended that device's process; a lost request also after a freeze. A lost read has the 3 s too |
+| A listing of any duration | 3 s for each request, and for a whole directory of the mount |
+| Any wait of a read that ended during a disconnection | Its first byte has 3 s |
+| Refusals for 5 s after a state transfer, a recovery or a pause of the checker; any device's fault, if the owner was unknown | Only during a recovery or pause, and only faults of the reader or the named owner |
+
+`check --sparse-faults` left 775 reads without an excuse in 60 s, against 71 to 196 in dense runs of 20 or 30 s. Each read now has its own `User-Agent`, because the device takes a range for the resumption of the same program's broken download.
+
+## Runs
+
+Other work kept the host's load average between 30 and 200. Steal time was at most 1%. The runs with 7 devices had three phones, all 3 million files and the same kinds of fault.
+
+| Run | Devices | Fixes | Files equal the disks | Last change | Longest connected wait before a failure | Slowest listing request |
+|---|---|---|---|---|---|---|
+| 1 | 14 | None | **No** | **73.5 s** | **15.1 s** | Not recorded |
+| 2 | 7 | None | **No** | 43.6 s | **10.6 s** | **10.7 s** |
+| 3 | 7 | [Scanners](bug-read-waits-for-first-view.md), [comparer](bug-comparer-writes-after-deadline.md), [clutter](bug-listing-waits-for-clutter.md) | **No** | 43.3 s | Under 3 s | **6.0 s**, all after a start |
+| 4 | 14 | Also [emptied directories](bug-emptied-directory-keeps-entries-after-reinstall.md) | Yes | 41.0 s | **15.0 s** | **14.2 s** |
+
+No run lost a write, returned a wrong byte or went back. A busy host completes fewer writes (10,155 in run 4, against 17,874 on separate machines), which shortens a phone's recovery.
+
+In run 4 the 20 shared cores were saturated: a computer's threads ran for 1.3 s per second and waited for a core for 8 s. The long waits were for computers' scanners in the 20 s after a start.
+Their thread dumps show progress, with several commits per pass, and no lock. Run 3 had no such wait, but **no run on an idle host has confirmed that contention is the whole cause.**
+One phone's last read in run 4 began after the others had exited.
+
+The first listings of 5 to 39 s in the final check were partly the checker's: its first listing has pages of 20 entries, with a pause of 10 ms each.
