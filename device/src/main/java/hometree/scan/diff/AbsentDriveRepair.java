@@ -55,7 +55,7 @@ public final class AbsentDriveRepair {
         && root != null
         && root.isBoundTo(position.id())
         && latest.generation() > 0
-        && position.body().equals(latest.encodeBody());
+        && latest.equals(ScanPosition.decodeBody(position.body()));
   }
 
   private static void deleteUnseenEntries(ScanContext context) {

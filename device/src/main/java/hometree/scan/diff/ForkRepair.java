@@ -117,7 +117,9 @@ final class ForkRepair {
     RecordKey key = ScanPosition.createKey(context.volume(), context.replica().getDeviceId());
     RecordState position = snapshot.findState(key);
     if (position != null && !position.conflicts().isEmpty()) {
-      Body latest = ScanPosition.findLatest(snapshot, context.volume()).encodeBody();
+      Body latest =
+          ScanPosition.findLatest(snapshot, context.volume())
+              .encodeBody(ScanPosition.areMountPointsRecorded(snapshot, context.volume()));
       context.batch().putResolved(key, latest);
     }
     context.batch().commit();

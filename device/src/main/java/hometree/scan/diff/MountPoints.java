@@ -10,6 +10,7 @@ import hometree.scan.baseline.Baseline;
 import hometree.scan.disk.FileStatus;
 import hometree.scan.record.DiskEntry;
 import hometree.scan.volume.RecordedFiles;
+import hometree.scan.volume.ScanPosition;
 import hometree.scan.volume.VolumeGuard;
 import hometree.scan.volume.VolumeMounts;
 import java.io.IOException;
@@ -76,11 +77,15 @@ final class MountPoints {
             context.getSnapshot(), id, context.fileSystem(), entry.getPath());
   }
 
-  /** Without a baseline, only emptiness hints at a mount point. Portable drives have none. */
+  /**
+   * Among records of release 0.2.0 without a baseline, only emptiness hints at a mount point.
+   * Portable drives have none.
+   */
   private static boolean mayBeUnmounted(ScanContext context, DiskEntry entry, Id id)
       throws IOException {
     if (context.baselines().find(id) != null
         || context.isPortable()
+        || ScanPosition.areMountPointsRecorded(context.getSnapshot(), context.volume())
         || !VolumeGuard.lacksAllKnownEntries(
             context.getSnapshot(), id, context.fileSystem(), entry.getPath())) {
       return false;

@@ -197,6 +197,7 @@ public final class PassScheduler implements Pass.PendingChanges {
   private void finishPass(Pass pass) {
     if (pass.isFull) {
       context.batch().commit();
+      context.guard().recordFullPass();
       if (mayHaveForks) {
         ForkRepair.finishFullPass(context);
         mayHaveForks = requestedKind != null;

@@ -14,6 +14,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How far a volume has been scanned. The marker gets each position before the replica does, so the
@@ -26,6 +28,21 @@ public record ScanPosition(long generation, long rootIdentity) implements Compar
   static final ScanPosition START = new ScanPosition(0, Long.MIN_VALUE);
 
   private static final Pattern FORMAT = Pattern.compile("[0-9]{1,18}/[0-9a-f]{1,16}");
+
+  /** Ends the record of a position once every mount point of the volume has its property. */
+  private static final String MOUNT_POINTS_SUFFIX = "/m";
+
+  /** Returns false until a host that replicates mount points has scanned all of {@code volume}. */
+  public static boolean areMountPointsRecorded(ReplicaSnapshot snapshot, Id volume) {
+    return listRevisions(snapshot, volume).stream()
+        .anyMatch(revision -> revision.body().decodeText().endsWith(MOUNT_POINTS_SUFFIX));
+  }
+
+  /** Returns the position that {@code body} records, or null if it is malformed. */
+  public static @Nullable ScanPosition decodeBody(Body body) {
+    String text = body.decodeText().replaceFirst(MOUNT_POINTS_SUFFIX + "$", "");
+    return FORMAT.matcher(text).matches() ? parse(text) : null;
+  }
 
   public static RecordKey createKey(Id volume, DeviceId device) {
     return new RecordKey(volume, Fields.SCAN_POSITION_PREFIX + device);
@@ -63,9 +80,7 @@ public record ScanPosition(long generation, long rootIdentity) implements Compar
     return listRevisions(snapshot, volume).stream()
         .filter(revision ->
             !hasActiveHost || !retiredDevices.contains(snapshot.getAuthor(revision.id())))
-        .map(revision -> revision.body().decodeText())
-        .filter(text -> FORMAT.matcher(text).matches())
-        .map(ScanPosition::parse)
+        .flatMap(revision -> Stream.ofNullable(decodeBody(revision.body())))
         .max(Comparator.naturalOrder())
         .orElse(START);
   }
@@ -78,8 +93,8 @@ public record ScanPosition(long generation, long rootIdentity) implements Compar
         Long.parseUnsignedLong(text.substring(separator + 1), 16));
   }
 
-  public Body encodeBody() {
-    return Body.ofText(toString());
+  public Body encodeBody(boolean areMountPointsRecorded) {
+    return Body.ofText(this + (areMountPointsRecorded ? MOUNT_POINTS_SUFFIX : ""));
   }
 
   @Override

@@ -51,6 +51,7 @@ public final class VolumeGuard {
   private final ForeignEntries foreignEntries;
   private final LostScanWait lostScanWait;
   private volatile boolean hasSupersededForeignPosition;
+  private volatile boolean hasSeenAllMountPoints;
   private volatile boolean areOptionsAccepted;
   private long seenRollbackCount;
   private int claimCount;
@@ -195,7 +196,15 @@ public final class VolumeGuard {
     if (previous != null && !previous.areLeavesSeen(seenPositions::contains)) {
       hasSupersededForeignPosition = true;
     }
-    seenPositions.add(transaction.putResolved(key, position.encodeBody()));
+    ReplicaSnapshot snapshot = replica.getSnapshot();
+    boolean areMountPointsRecorded =
+        hasSeenAllMountPoints || ScanPosition.areMountPointsRecorded(snapshot, attachment.volume());
+    seenPositions.add(transaction.putResolved(key, position.encodeBody(areMountPointsRecorded)));
+  }
+
+  /** Reports a full pass that has committed the property of every mount point that it saw. */
+  public void recordFullPass() {
+    hasSeenAllMountPoints = getMounts().getUnavailableMountPoints().isEmpty();
   }
 
   /**

@@ -137,7 +137,7 @@ public final class VolumeRegistrar {
           Id volume = transaction.create(BodyCodec.encodeVolume(requested));
           transaction.put(
               ScanPosition.createKey(volume, device),
-              new ScanPosition(0, root.identity()).encodeBody());
+              new ScanPosition(0, root.identity()).encodeBody(/* areMountPointsRecorded= */ true));
           if (origin != null) {
             transaction.put(new RecordKey(volume, Fields.ORIGIN), origin);
           }

@@ -1,0 +1,57 @@
+package hometree.scan;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import hometree.model.Id;
+import hometree.scan.volume.ScanPosition;
+import java.io.IOException;
+import org.junit.jupiter.api.Test;
+
+/** A directory is emptied while no device has its baseline, so it looks like a mount point. */
+class EmptiedDirectoryTest extends ScanTestBase {
+  @Test
+  void reinstalledDeviceDeletesItsEntries() throws IOException {
+    attachFiles("inbox/photo", "album/other");
+
+    assertMatchesDisk(emptyDirectoryAndReinstall());
+  }
+
+  @Test
+  void entriesStayIfTheRecordsDoNotTellMountPoints() throws IOException {
+    removeMountPointsMark(attachFiles("inbox/photo", "album/other").id());
+
+    TestDevice reinstalled = emptyDirectoryAndReinstall();
+
+    assertThat(reinstalled.rescan().problems()).hasSize(1);
+    assertThat(reinstalled.listEntries()).containsKey("inbox/photo");
+  }
+
+  @Test
+  void firstChangeAfterAnUpgradeMarksTheMountPointsAsRecorded() throws IOException {
+    removeMountPointsMark(attachFiles("inbox/photo", "album/other").id());
+    laptop.start();
+    laptop.rescan();
+    writeFile("album/new", "new");
+    laptop.rescan();
+
+    assertMatchesDisk(emptyDirectoryAndReinstall());
+  }
+
+  /** Stops the laptop, and leaves its position as release 0.2.0 writes it. */
+  private void removeMountPointsMark(Id volume) {
+    laptop.close();
+    ScanPosition position = ScanPosition.findLatest(laptop.replica.getSnapshot(), volume);
+    laptop.replica.write(transaction ->
+        transaction.put(
+            ScanPosition.createKey(volume, laptop.replica.getDeviceId()),
+            position.encodeBody(false)));
+  }
+
+  private TestDevice emptyDirectoryAndReinstall() throws IOException {
+    laptop.close();
+    moveEntry("inbox/photo", "album/photo");
+    TestDevice reinstalled = createSyncedDevice("reinstalled");
+    reinstalled.addVolume(disk, "disk", false);
+    return reinstalled;
+  }
+}
