@@ -2,10 +2,12 @@ package hometree.tree;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hometree.codec.BodyCodec;
 import hometree.model.ErrorCode;
 import hometree.model.Id;
 import hometree.model.RecordKey;
 import hometree.model.RecordType;
+import hometree.model.Volume;
 import hometree.tree.clutter.ClutterPattern;
 import hometree.tree.report.Duplicates;
 import hometree.tree.rule.Rule;
@@ -14,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.roaringbitmap.RoaringBitmap;
 
 class ClutterTest extends TreeFixture {
   @ParameterizedTest
@@ -115,6 +118,34 @@ class ClutterTest extends TreeFixture {
     Id file = createPath("app/node_modules/logo.png");
     editor.applyEdits(List.of(createTagEdit(file, List.of("icons"), List.of())));
     assertThat(searchPaths(rule)).hasSize(expectedCount);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"/Devices/nas", "/Devices/nas/media/app", "nas/media/app", "media/app"})
+  void patternThatNamesAVolumeFollowsItsPath(String pattern) {
+    createPath("app/logo.png");
+    editor.setClutterPattern(ClutterPattern.parse(pattern), true);
+    assertThat(tree.getView().getClutter().getRows()).isNotEmpty();
+
+    put(RecordKey.ofEntity(volume), BodyCodec.encodeVolume(new Volume("films", NAS, false)));
+    addMember(NAS, "server");
+    assertThat(tree.getView().getClutter().getRows()).isEmpty();
+
+    put(RecordKey.ofEntity(volume), BodyCodec.encodeVolume(new Volume("media", NAS, false)));
+    addMember(NAS, "nas");
+    assertThat(tree.getView().getClutter().getRows()).isNotEmpty();
+  }
+
+  /** A classification of all rows, which takes a phone seconds, would yield a new set. */
+  @Test
+  void renamedDeviceKeepsTheClassificationIfNoPatternNamesIt() {
+    createPath("app/node_modules/logo.png");
+    RoaringBitmap clutter = tree.getView().getClutter().getRows();
+
+    addMember(NAS, "nas-old");
+
+    assertThat(tree.getView().getClutter().getRows().getContainerPointer().getContainer())
+        .isSameAs(clutter.getContainerPointer().getContainer());
   }
 
   @Test

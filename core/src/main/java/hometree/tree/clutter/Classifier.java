@@ -12,8 +12,10 @@ import hometree.tree.rule.Glob;
 import hometree.tree.rule.InheritedValues;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
 /** Applies the patterns to the entries of one snapshot. Not thread-safe. */
@@ -76,15 +78,42 @@ final class Classifier {
     return verdict == Verdict.CLUTTER;
   }
 
+  /** Returns whether an entry may be classified differently under the two paths of its volume. */
+  static boolean distinguishesVolumePaths(
+      PatternSet patterns, @Nullable String firstPath, @Nullable String secondPath) {
+    if (Objects.equals(firstPath, secondPath)) {
+      return false;
+    }
+    List<String> first = splitVolumePath(firstPath);
+    List<String> second = splitVolumePath(secondPath);
+    return patterns.directoryPatterns.patterns().stream()
+        .anyMatch(pattern ->
+            matchesVolume(pattern, first) != matchesVolume(pattern, second)
+                || IntStream.range(1, pattern.names().size())
+                    .anyMatch(count ->
+                        matchesVolumeSuffix(pattern, count, first)
+                            != matchesVolumeSuffix(pattern, count, second)));
+  }
+
+  private static boolean matchesVolume(Compiled pattern, List<String> path) {
+    int count = pattern.names().size();
+    return pattern.source().isAbsolute()
+        && count <= path.size()
+        && matchesNames(pattern.names(), path.subList(0, count));
+  }
+
+  /** Returns whether the first {@code count} names of {@code pattern} end at the volume. */
+  private static boolean matchesVolumeSuffix(Compiled pattern, int count, List<String> path) {
+    return (pattern.source().isAbsolute() ? count == path.size() : count <= path.size())
+        && matchesNames(pattern.names(), path.subList(path.size() - count, path.size()));
+  }
+
   /** Only a whole path names a volume or a device: a person chose to index it. */
   private Verdict classifyVolume(int volume) {
     List<String> path = getVolumeSegments(volume);
     Verdict verdict = Verdict.UNMATCHED;
     for (Compiled pattern : patterns.directoryPatterns.patterns()) {
-      int count = pattern.names().size();
-      if (pattern.source().isAbsolute()
-          && count <= path.size()
-          && matchesNames(pattern.names(), path.subList(0, count))) {
+      if (matchesVolume(pattern, path)) {
         verdict = combineVerdicts(verdict, pattern);
       }
     }
@@ -125,9 +154,7 @@ final class Classifier {
     for (int count = pattern.names().size() - 1; count > 0; count--) {
       int next = resolver.getParentContainer(container);
       if (next == NONE) {
-        List<String> path = getVolumeSegments(container);
-        return (isAbsolute ? count == path.size() : count <= path.size())
-            && matchesNames(pattern.names(), path.subList(path.size() - count, path.size()));
+        return matchesVolumeSuffix(pattern, count, getVolumeSegments(container));
       }
       int length = buffer.loadFolded(snapshot.findRow(container));
       if (!pattern.names().get(count - 1).matchesBytes(buffer.getBytes(), length)) {
@@ -139,7 +166,10 @@ final class Classifier {
   }
 
   private List<String> getVolumeSegments(int volume) {
-    String path = resolver.findVolumePath(volume);
+    return splitVolumePath(resolver.findVolumePath(volume));
+  }
+
+  private static List<String> splitVolumePath(@Nullable String path) {
     return path == null ? List.of() : List.of(path.substring(1).split("/"));
   }
 

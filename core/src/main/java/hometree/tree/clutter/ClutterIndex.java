@@ -22,13 +22,10 @@ public final class ClutterIndex {
   /**
    * One snapshot, with columns that cover it.
    *
-   * @param placementEpoch differs between snapshots in which a directory's volume or its path does
+   * @param layoutEpoch differs between snapshots in which a directory's volume does
    */
   public record Context(
-      ReplicaSnapshot snapshot,
-      RowColumns columns,
-      DirectoryResolver resolver,
-      int placementEpoch) {
+      ReplicaSnapshot snapshot, RowColumns columns, DirectoryResolver resolver, int layoutEpoch) {
     boolean isFile(int row) {
       return (columns.getFileWord(row / Long.SIZE) >>> row & 1) != 0;
     }

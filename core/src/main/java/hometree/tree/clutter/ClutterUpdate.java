@@ -2,6 +2,7 @@ package hometree.tree.clutter;
 
 import static hometree.index.RecordTable.NONE;
 
+import hometree.index.Household;
 import hometree.index.RecordTable;
 import hometree.index.ReplicaSnapshot;
 import hometree.model.Fields;
@@ -14,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -59,7 +61,9 @@ final class ClutterUpdate {
   @Nullable Clutter computeClutter() {
     int from = Math.min(snapshot.getRowCount(), knownSnapshot.getRowCount());
     int to = Math.max(snapshot.getRowCount(), knownSnapshot.getRowCount());
-    if (context.placementEpoch() != known.context.placementEpoch() || to - from > testLimit) {
+    if (context.layoutEpoch() != known.context.layoutEpoch()
+        || to - from > testLimit
+        || hasRelevantVolumeChange()) {
       return null;
     }
     for (int row = from; row < to; row++) {
@@ -71,6 +75,22 @@ final class ClutterUpdate {
     }
     markerParents.forEach((int container) -> updateMarkers(container));
     return addDescendants() ? classifyChangedRows() : null;
+  }
+
+  /** Returns whether a pattern tells the paths of a volume in the two snapshots apart. */
+  private boolean hasRelevantVolumeChange() {
+    Household household = snapshot.getHousehold();
+    Household knownHousehold = knownSnapshot.getHousehold();
+    int commonRecordCount = Math.min(snapshot.getRecordCount(), knownSnapshot.getRecordCount());
+    return Stream.of(household, knownHousehold)
+        .flatMap(each -> each.volumes().keySet().stream())
+        .mapToInt(table::findRecord)
+        .filter(volume -> volume < commonRecordCount)
+        .anyMatch(volume ->
+            Classifier.distinguishesVolumePaths(
+                known.patterns,
+                context.resolver().findVolumePath(volume),
+                known.context.resolver().findVolumePath(volume)));
   }
 
   private void addChangedEntity(int row) {

@@ -181,7 +181,7 @@ public final class TreeState {
       result =
           clutterIndex.deriveClutter(
               new ClutterIndex.Context(
-                  snapshot, getColumns(), new ContainerResolver(this), placementEpoch));
+                  snapshot, getColumns(), new ContainerResolver(this), layoutEpoch));
       clutter = result;
     }
     return result;

@@ -1,5 +1,6 @@
 package hometree.tree.listing;
 
+import hometree.tree.order.Bitmaps;
 import hometree.tree.order.SharedBitmaps;
 import hometree.tree.rule.ClutterMode;
 import hometree.tree.rule.Rule;
@@ -16,6 +17,9 @@ record VisibleMatches(
   /** {@code known} is the result in any snapshot, or null; unchanged containers are shared. */
   static VisibleMatches compute(
       TreeState state, Rule rule, RoaringBitmap matching, @Nullable VisibleMatches known) {
+    if (ClutterMode.isAlwaysIncluded(rule)) {
+      return new VisibleMatches(matching, Bitmaps.EMPTY, ClutterMode.INCLUDE, matching);
+    }
     ClutterMode mode = state.getClutter().getMode(rule, new ContainerResolver(state));
     RoaringBitmap clutter = state.getClutter().getRows();
     if (known == null || known.mode != mode || mode == ClutterMode.INCLUDE || clutter.isEmpty()) {

@@ -41,6 +41,11 @@ public enum ClutterMode {
         : INCLUDE;
   }
 
+  /** Returns whether {@code rule} lists all of its matches, whichever entries are clutter. */
+  public static boolean isAlwaysIncluded(Rule rule) {
+    return ofRule(rule, _ -> false, _ -> false) == INCLUDE;
+  }
+
   /** Returns the rows to list. The result may share containers with {@code matching}. */
   public RoaringBitmap selectRows(RoaringBitmap matching, RoaringBitmap clutter) {
     return switch (this) {
