@@ -1,7 +1,9 @@
-# Trying several sources delays a transfer on the receiver's slow link (open)
+# Trying several sources delayed a transfer on the receiver's slow link
 
 - **Found by** the independent review of the access and sync fixes.
 - **Symptom.** At 256 kbit/s, a checkpoint took 42 s and 1.3 MB from one peer, but 73 s and 2.3 MB with four peers behind the same link. At 512 kbit/s, four peers took 36 and 42 s.
-- **Cause.** `TransferSources` cannot tell a slow source from a slow link of its own, and tries four. Each replaced source still sends the chunk that was requested.
-- **Rejected.** Fewer trials would keep a device on a slow source although a fast one is connected. A fix needs a response that can be cancelled, which changes the protocol.
-- **Test.** `cases/sync/source_trials_delay_transfer_on_slow_link.py`, expected to fail.
+- **Cause.** `TransferSources` could not tell a slow source from a slow link of its own, and tried four. Each replaced source still sends the chunk that was requested.
+- **Fix.** Below 128 KiB/s a candidate must first deliver 32 KiB of padding at that rate, or at twice the most that the source can have reached. Behind the receiver's own link none does.
+- **Rejected.** Fewer trials would keep a device on a slow source although a fast one is connected. Waiting for the chunk in flight would keep it there for as long as that takes.
+- **Cost.** Two messages in protocol 5, up to four probes per transfer, and a few round trips before a change of source.
+- **Test.** `StateTransferTest.ownSlowLinkCarriesNoDiscardedChunks` and `slowSourceOfLargeChunksIsReplacedByAFasterOne`.

@@ -71,6 +71,17 @@ final class ChunkWindow {
     }
   }
 
+  /** Returns the unfiltered size of the chunk that is arriving, or 0. */
+  long getOldestChunkBytes(Manifest manifest) {
+    return requests.isEmpty() ? 0 : manifest.chunks().get(requests.element().index()).byteCount();
+  }
+
+  /** Returns the most bytes that a full window of chunks of {@code manifest} can have. */
+  long getCapacityBytes(Manifest manifest) {
+    return maxChunkCount
+        * manifest.chunks().stream().mapToLong(chunk -> chunk.byteCount()).max().orElse(0);
+  }
+
   private long countRequestedBytes(Manifest manifest) {
     return requests.stream()
         .mapToLong(request -> manifest.chunks().get(request.index()).byteCount())

@@ -10,6 +10,8 @@ import hometree.sync.peer.Message.ChunkRequest;
 import hometree.sync.peer.Message.Have;
 import hometree.sync.peer.Message.HeaderRequest;
 import hometree.sync.peer.Message.ManifestRequest;
+import hometree.sync.peer.Message.PaddingRequest;
+import hometree.sync.peer.Message.PaddingResponse;
 import hometree.sync.peer.Message.Ping;
 import hometree.sync.peer.Message.Pong;
 import hometree.sync.peer.Message.Push;
@@ -68,6 +70,7 @@ final class Inbox {
     switch (message) {
       case Ping ping -> peer.send(new Pong(ping.sentAtNanos(), receivedAtNanos));
       case Pong pong -> peer.channel.recordPong(pong, receivedAtNanos);
+      case PaddingRequest _ -> peer.send(new PaddingResponse());
       case HeaderRequest request -> peer.send(uploader.answer(request));
       case BatchRequest request -> peer.send(uploader.answer(peer, request));
       case ManifestRequest request -> peer.send(uploader.answer(request));

@@ -47,6 +47,9 @@ public final class PeerSession {
   private volatile boolean hasServedCheckpoint;
   private volatile long relayedAtMillis = Long.MIN_VALUE;
 
+  /** An imported bundle has the device of its exporter, but not the rate of that device's link. */
+  record SourceId(DeviceId device, boolean isBundle) {}
+
   PeerSession(Inbox inbox, DeviceId device, PeerLink link, PeerVector vector, long nowNanos) {
     this.inbox = inbox;
     this.device = device;
@@ -170,5 +173,9 @@ public final class PeerSession {
 
   boolean covers(Id id) {
     return getSequence(id.stream()) >= id.sequence();
+  }
+
+  SourceId getSourceId() {
+    return new SourceId(device, link instanceof BundleImport);
   }
 }

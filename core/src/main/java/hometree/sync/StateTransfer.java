@@ -175,6 +175,10 @@ final class StateTransfer {
     }
   }
 
+  void handlePadding(PeerSession peer, long receivedAtMillis) {
+    sources.recordProbeResponse(peer, receivedAtMillis);
+  }
+
   /** Stops using {@code peer}, which has disconnected or cannot serve its checkpoint now. */
   void handleSourceLoss(PeerSession peer) {
     if (peer == state.findSource() || peer == state.candidate()) {
@@ -192,7 +196,7 @@ final class StateTransfer {
     if (state instanceof Fetching(ChunkWindow window, _)) {
       PeerSession source = window.getSource();
       sources.measureRate(source, nowMillis, requireNonNull(staging.getProgress()));
-      replaceIfSlow(source);
+      replaceIfSlow(window, requireNonNull(staged).getLastManifest(), nowMillis);
       refreshIfIncomplete(window, requireNonNull(staged).getLastManifest());
     } else if (staged != null && replica.getSnapshot().covers(staged.getLastManifest().vector())) {
       discardTransfer();
@@ -241,7 +245,8 @@ final class StateTransfer {
     }
   }
 
-  private void replaceIfSlow(PeerSession current) {
+  private void replaceIfSlow(ChunkWindow window, Manifest manifest, long nowMillis) {
+    PeerSession current = window.getSource();
     if (!(sources.isSlow(current) || sources.isProvisional(current)) || !mayRequestManifest()) {
       return;
     }
@@ -253,7 +258,19 @@ final class StateTransfer {
             .filter(peer -> peer.vector.getChangeCount() >= requirement.minChangeCount())
             .toList();
     PeerSession best = sources.chooseSource(holders, resumeVector);
-    if (best != null && sources.isMuchFaster(best, current)) {
+    if (best == null || !sources.isMuchFaster(best, current)) {
+      return;
+    }
+    long receivedBytes = requireNonNull(staging.getProgress()).receivedBytes();
+    if (sources.isReplacementCostly(window.getCapacityBytes(manifest), nowMillis, receivedBytes)) {
+      best =
+          sources.probeCandidates(
+              holders.stream().filter(peer -> sources.isMuchFaster(peer, current)).toList(),
+              resumeVector,
+              nowMillis,
+              receivedBytes + window.getOldestChunkBytes(manifest));
+    }
+    if (best != null) {
       requestManifest(best);
     }
   }

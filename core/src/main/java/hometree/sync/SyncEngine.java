@@ -31,6 +31,8 @@ import hometree.sync.peer.Message.Hello;
 import hometree.sync.peer.Message.Holders;
 import hometree.sync.peer.Message.ManifestRequest;
 import hometree.sync.peer.Message.ManifestResponse;
+import hometree.sync.peer.Message.PaddingRequest;
+import hometree.sync.peer.Message.PaddingResponse;
 import hometree.sync.peer.Message.Ping;
 import hometree.sync.peer.Message.Pong;
 import hometree.sync.peer.Message.Probe;
@@ -328,10 +330,17 @@ public final class SyncEngine {
         load.recordBacklog();
         transfer.handleChunk(peer, response);
       }
+      case PaddingResponse _ -> transfer.handlePadding(peer, receivedAtNanos / 1_000_000);
       case CheckpointUnavailable _ -> transfer.handleSourceLoss(peer);
       case RecordRequest request -> divergenceRepair.handleRequest(peer, request);
       case RecordResponse response -> divergenceRepair.handleResponse(peer, response);
-      case Ping _, Pong _, HeaderRequest _, BatchRequest _, ManifestRequest _, ChunkRequest _ ->
+      case Ping _,
+          Pong _,
+          PaddingRequest _,
+          HeaderRequest _,
+          BatchRequest _,
+          ManifestRequest _,
+          ChunkRequest _ ->
           throw new AssertionError(message);
     }
     if (!(isLagging && message instanceof Have)) {

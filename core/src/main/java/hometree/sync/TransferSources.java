@@ -1,12 +1,14 @@
 package hometree.sync;
 
-import hometree.model.DeviceId;
 import hometree.model.VersionVector;
 import hometree.replica.Limits;
+import hometree.sync.PeerSession.SourceId;
+import hometree.sync.peer.Message.PaddingResponse;
 import hometree.sync.peer.PeerChannel;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -34,11 +36,15 @@ final class TransferSources {
   private final long intervalMillis;
 
   /** The latest rate of each source that was too slow during this transfer, in bytes per second. */
-  private final Map<DeviceId, Long> slowRates = new HashMap<>();
+  private final Map<SourceId, Long> slowRates = new HashMap<>();
 
   /** The peers that have refused a request, and have delivered no chunk since. */
-  private final Map<DeviceId, Refusals> refusals = new HashMap<>();
+  private final Map<SourceId, Refusals> refusals = new HashMap<>();
 
+  private final SourceProbes probes = new SourceProbes();
+
+  private long sourceStartMillis;
+  private long sourceStartBytes;
   private long intervalStartMillis;
   private long intervalStartBytes;
   private boolean isFirstInterval;
@@ -68,16 +74,19 @@ final class TransferSources {
 
   void recordRefusal(PeerSession peer, long nowMillis) {
     refusals.merge(
-        peer.device,
+        peer.getSourceId(),
         new Refusals(nowMillis, nowMillis),
         (earlier, _) -> new Refusals(earlier.firstAtMillis(), nowMillis));
   }
 
   void recordDelivery(PeerSession peer) {
-    refusals.remove(peer.device);
+    refusals.remove(peer.getSourceId());
   }
 
+  /** Starts to measure a new source. */
   void startInterval(long nowMillis, SyncStatus.Transfer progress) {
+    sourceStartMillis = nowMillis;
+    sourceStartBytes = progress.receivedBytes();
     intervalStartMillis = nowMillis;
     intervalStartBytes = progress.receivedBytes();
     isFirstInterval = true;
@@ -98,16 +107,17 @@ final class TransferSources {
     long rate = byteCount * 1000 / elapsedMillis;
     if (rate < SUFFICIENT_BYTES_PER_SECOND / (isFirstInterval ? FIRST_INTERVAL_DIVISOR : 1)
         && progress.totalBytes() - progress.receivedBytes() > MAX_REMAINING_INTERVALS * byteCount) {
-      slowRates.put(source.device, rate);
+      slowRates.put(source.getSourceId(), rate);
     } else {
-      slowRates.remove(source.device);
+      slowRates.remove(source.getSourceId());
     }
-    startInterval(nowMillis, progress);
+    intervalStartMillis = nowMillis;
+    intervalStartBytes = progress.receivedBytes();
     isFirstInterval = false;
   }
 
   boolean isSlow(PeerSession source) {
-    return slowRates.containsKey(source.device);
+    return slowRates.containsKey(source.getSourceId());
   }
 
   /** Returns whether {@code source} may have been chosen only because it connected first. */
@@ -122,7 +132,55 @@ final class TransferSources {
         : estimateRate(other) / MIN_SPEEDUP > estimateRate(source);
   }
 
+  /**
+   * Returns whether the source may need seconds to send {@code windowBytes} once it is replaced.
+   */
+  boolean isReplacementCostly(long windowBytes, long nowMillis, long receivedBytes) {
+    return windowBytes > PaddingResponse.BYTE_COUNT
+        && computeMeanRate(nowMillis, receivedBytes) < SourceProbes.CHEAP_TRIAL_RATE;
+  }
+
+  private long computeMeanRate(long nowMillis, long receivedBytes) {
+    return (receivedBytes - sourceStartBytes) * 1000 / Math.max(1, nowMillis - sourceStartMillis);
+  }
+
+  /**
+   * Returns one of {@code candidates} whose probe shows that the slow link is not this device's
+   * own. Otherwise it probes another, at most one per interval, and returns null.
+   *
+   * @param maxReceivedBytes the progress once the chunk that is arriving is complete
+   */
+  @Nullable PeerSession probeCandidates(
+      List<PeerSession> candidates,
+      VersionVector resumeVector,
+      long nowMillis,
+      long maxReceivedBytes) {
+    long maxSourceRate = computeMeanRate(nowMillis, maxReceivedBytes);
+    long minRate = Math.min(SourceProbes.CHEAP_TRIAL_RATE, MIN_SPEEDUP * maxSourceRate);
+    PeerSession faster =
+        chooseSource(
+            candidates.stream()
+                .filter(peer -> peer.getSourceId().isBundle() || probes.getRate(peer) > minRate)
+                .toList(),
+            resumeVector);
+    PeerSession unprobed =
+        chooseSource(
+            candidates.stream().filter(peer -> !probes.wasProbed(peer)).toList(), resumeVector);
+    if (faster == null
+        && unprobed != null
+        && probes.countProbesSince(nowMillis - intervalMillis) == 0
+        && probes.countProbesSince(Long.MIN_VALUE) < MAX_TRIED_SOURCES) {
+      probes.sendProbe(unprobed, nowMillis);
+    }
+    return faster;
+  }
+
+  void recordProbeResponse(PeerSession peer, long nowMillis) {
+    probes.recordResponse(peer, nowMillis);
+  }
+
   void clearRates() {
+    probes.clear();
     slowRates.clear();
     refusals.clear();
   }
@@ -132,7 +190,7 @@ final class TransferSources {
    * has begun its checkpoint, so only refusals that outlast an interval are a failure.
    */
   private long getLastFailureMillis(PeerSession holder) {
-    Refusals known = refusals.get(holder.device);
+    Refusals known = refusals.get(holder.getSourceId());
     return known != null && known.lastAtMillis() - known.firstAtMillis() >= intervalMillis
         ? known.lastAtMillis()
         : Long.MIN_VALUE;
@@ -140,6 +198,9 @@ final class TransferSources {
 
   private long estimateRate(PeerSession holder) {
     return slowRates.getOrDefault(
-        holder.device, slowRates.size() < MAX_TRIED_SOURCES ? Long.MAX_VALUE : 0);
+        holder.getSourceId(),
+        slowRates.size() < MAX_TRIED_SOURCES || holder.getSourceId().isBundle()
+            ? Long.MAX_VALUE
+            : 0);
   }
 }

@@ -12,6 +12,7 @@ import hometree.model.RecordKey;
 import hometree.model.RecordType;
 import hometree.model.Sha256;
 import hometree.model.VersionVector;
+import hometree.replica.Bundle;
 import hometree.replica.Limits;
 import hometree.store.KeySpace;
 import hometree.store.KeyValueStore;
@@ -25,6 +26,7 @@ import hometree.sync.TestNetwork.Link;
 import java.util.Base64;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
@@ -32,6 +34,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Transfers from peers that have trimmed their whole log. */
@@ -252,6 +255,68 @@ class StateTransferTest {
     network.runFor(3000);
 
     assertSameRecords(phone, owner);
+  }
+
+  @Test
+  void ownSlowLinkCarriesNoDiscardedChunks() {
+    Manifest checkpoint = writeCheckpointOfLargeChunks();
+    Device phone = network.start(9);
+    // 224 kbit/s.
+    phone.downlinkBytesPerMillisecond = 28;
+    for (int number = 2; number <= 5; number++) {
+      Device holder = startCopy(number, owner);
+      replaceLogByCheckpoint(holder);
+      network.connect(phone, holder);
+    }
+
+    network.runFor(checkpoint.getByteCount() / phone.downlinkBytesPerMillisecond + 6000);
+
+    assertSameRecords(phone, owner);
+  }
+
+  /** The owner sends 5 KB per second. The other holder's links are 20 Mbit/s and 400 kbit/s. */
+  @ParameterizedTest
+  @CsvSource({"400, 7000", "20000, 60000"})
+  void slowSourceOfLargeChunksIsReplacedByAFasterOne(long nanosPerByte, long timeoutMillis) {
+    writeCheckpointOfLargeChunks();
+    Device other = startCopy(2, owner);
+    replaceLogByCheckpoint(other);
+    other.nanosPerByte = nanosPerByte;
+    owner.nanosPerByte = 200_000;
+    Device phone = network.start(3);
+    network.connect(phone, owner);
+    network.runFor(3000);
+
+    network.connect(phone, other);
+    network.runFor(timeoutMillis);
+
+    assertSameRecords(phone, owner);
+  }
+
+  @Test
+  void bundleReplacesTheSlowLinkOfItsExporter() {
+    writeCheckpointOfLargeChunks();
+    CompletableFuture<Bundle> bundle = owner.engine.exportBundle(true);
+    Device phone = network.start(3);
+    phone.downlinkBytesPerMillisecond = 16;
+    network.connect(phone, owner);
+    network.runFor(3000);
+
+    CompletableFuture<Void> imported = phone.engine.importBundle(bundle.resultNow());
+    network.runFor(5000);
+
+    assertThat(imported).isCompleted();
+    assertSameRecords(phone, owner);
+  }
+
+  private Manifest writeCheckpointOfLargeChunks() {
+    byte[] value = new byte[LARGE_VALUE_BYTES];
+    for (Id file : files.subList(0, 60)) {
+      random.nextBytes(value);
+      Body body = Body.ofText(Base64.getEncoder().encodeToString(value));
+      network.write(owner, transaction -> transaction.put(new RecordKey(file, "note"), body));
+    }
+    return replaceLogByCheckpoint(owner);
   }
 
   @Test

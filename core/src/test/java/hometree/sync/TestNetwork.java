@@ -89,7 +89,7 @@ public final class TestNetwork {
     this(Limits.DEFAULT);
   }
 
-  TestNetwork(Limits limits) {
+  public TestNetwork(Limits limits) {
     this.limits = limits;
   }
 
@@ -106,6 +106,9 @@ public final class TestNetwork {
     final List<String> closeReasons = new ArrayList<>();
     long nanosPerByte = 400;
 
+    /** If positive, all links to this device share this rate fairly, and have no other limit. */
+    int downlinkBytesPerMillisecond;
+
     /** Added to every frame that this device sends or receives. */
     long delayMillis;
 
@@ -114,6 +117,7 @@ public final class TestNetwork {
     public long clockOffsetMillis;
     public boolean isRunning = true;
     private long uplinkFreeAtNanos;
+    private final Queue<Link> busyDownlinks = new ArrayDeque<>();
 
     private Device(int number, KeyValueStore store) {
       Environment environment =
@@ -134,6 +138,8 @@ public final class TestNetwork {
     private final Device sender;
     private Device receiver;
     public PeerSession receiverSession;
+    private final Queue<byte[]> queuedFrames = new ArrayDeque<>();
+    private int deliveredBytes;
 
     private Link(Device sender) {
       this.sender = sender;
@@ -141,7 +147,12 @@ public final class TestNetwork {
 
     @Override
     public void send(byte[] frame) {
-      if (sender.isRunning) {
+      if (receiver.downlinkBytesPerMillisecond > 0) {
+        if (queuedFrames.isEmpty()) {
+          receiver.busyDownlinks.add(this);
+        }
+        queuedFrames.add(frame);
+      } else if (sender.isRunning) {
         sender.sentFrameCount++;
         sender.sentBytes += frame.length;
         sender.uplinkFreeAtNanos =
@@ -155,6 +166,20 @@ public final class TestNetwork {
                     receiverSession.receive(frame);
                   }
                 }));
+      }
+    }
+
+    private void useDownlinkForOneMillisecond() {
+      receiverSession.failureDetector.recordFrame(nowNanos);
+      deliveredBytes += receiver.downlinkBytesPerMillisecond;
+      byte[] frame = queuedFrames.element();
+      if (deliveredBytes >= frame.length) {
+        deliveredBytes = 0;
+        tasks.add(() -> receiverSession.receive(frame));
+        queuedFrames.remove();
+      }
+      if (!queuedFrames.isEmpty()) {
+        receiver.busyDownlinks.add(this);
       }
     }
 
@@ -190,6 +215,11 @@ public final class TestNetwork {
       nowNanos += 1_000_000;
       if (nowNanos / 1_000_000 % SyncEngine.TICK_INTERVAL_MILLIS == 0) {
         devices.stream().filter(device -> device.isRunning).forEach(device -> device.engine.tick());
+      }
+      for (Device device : devices) {
+        if (!device.busyDownlinks.isEmpty()) {
+          device.busyDownlinks.remove().useDownlinkForOneMillisecond();
+        }
       }
       while (!deliveries.isEmpty() && deliveries.peek().timeNanos() <= nowNanos) {
         deliveries.remove().action().run();

@@ -124,6 +124,14 @@ public sealed interface Message {
   /** Repeats the time of a {@link Ping}, and adds that of its arrival by the receiver's clock. */
   record Pong(long sentAtNanos, long receivedAtNanos) implements Message {}
 
+  /** Measures the rate of a link. It is answered without waiting for the apply thread. */
+  record PaddingRequest() implements Message {}
+
+  /** Is encoded with {@link #BYTE_COUNT} bytes that have no meaning. */
+  record PaddingResponse() implements Message {
+    public static final int BYTE_COUNT = 32 << 10;
+  }
+
   /** A small new batch of the sender's own, which saves the round trip of a request. */
   record Push(Batch batch) implements Message {}
 

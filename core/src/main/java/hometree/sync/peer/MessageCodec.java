@@ -25,6 +25,8 @@ import hometree.sync.peer.Message.Holders;
 import hometree.sync.peer.Message.ManifestRequest;
 import hometree.sync.peer.Message.ManifestResponse;
 import hometree.sync.peer.Message.Outcome;
+import hometree.sync.peer.Message.PaddingRequest;
+import hometree.sync.peer.Message.PaddingResponse;
 import hometree.sync.peer.Message.Ping;
 import hometree.sync.peer.Message.Pong;
 import hometree.sync.peer.Message.Probe;
@@ -55,6 +57,8 @@ public final class MessageCodec {
   private static final int PONG = 17;
   private static final int HOLDERS = 18;
   private static final int CONFIRMED = 19;
+  private static final int PADDING_REQUEST = 20;
+  private static final int PADDING_RESPONSE = 21;
 
   private MessageCodec() {}
 
@@ -91,6 +95,9 @@ public final class MessageCodec {
               .writeList(m.batches(), (writer, batch) -> writer.writeBytes(batch.getBytes()));
       case Ping m -> out.writeByte(PING).writeLong(m.sentAtNanos());
       case Pong m -> out.writeByte(PONG).writeLong(m.sentAtNanos()).writeLong(m.receivedAtNanos());
+      case PaddingRequest _ -> out.writeByte(PADDING_REQUEST);
+      case PaddingResponse _ ->
+          out.writeByte(PADDING_RESPONSE).writeBytes(new byte[PaddingResponse.BYTE_COUNT]);
       case Holders m ->
           out.writeByte(HOLDERS).writeId(m.last()).writeList(m.runIds(), ByteWriter::writeLong);
       case Confirmed m ->
@@ -149,6 +156,11 @@ public final class MessageCodec {
                   in.readList(reader -> new Batch(reader.readBytes())));
           case PING -> new Ping(in.readLong());
           case PONG -> new Pong(in.readLong(), in.readLong());
+          case PADDING_REQUEST -> new PaddingRequest();
+          case PADDING_RESPONSE -> {
+            var _ = in.readBytes();
+            yield new PaddingResponse();
+          }
           case HOLDERS -> new Holders(in.readId(), in.readList(ByteReader::readLong));
           case CONFIRMED -> new Confirmed(in.readDeviceId(), in.readVector());
           case PUSH -> new Push(new Batch(in.readBytes()));
