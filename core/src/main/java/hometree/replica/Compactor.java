@@ -130,7 +130,7 @@ public final class Compactor {
     long checkpointBytes = checkpoint == null ? 0 : checkpoint.getByteCount();
     long logBytes =
         BYTES_PER_BATCH * batchesSinceCheckpoint
-            + BYTES_PER_CHANGE * (snapshot.getChangeCount() - checkpointed.countChanges());
+            + BYTES_PER_CHANGE * (snapshot.getChangeCount() - countInstalledChanges());
     // A state transfer leaves the replica's records spread over several checkpoints.
     boolean isFragmented =
         replica.storage.checkpoints.getCommitted().size() > (checkpoint == null ? 0 : 1);
@@ -181,6 +181,14 @@ public final class Compactor {
             return () -> {};
           });
     }
+  }
+
+  /** Counts the changes that a start takes from checkpoints, those of state transfers included. */
+  private long countInstalledChanges() {
+    return replica.storage.checkpoints.getCommitted().stream()
+        .mapToLong(installation -> installation.getLastManifest().vector().countChanges())
+        .max()
+        .orElse(0);
   }
 
   /** Runs beside the other jobs, which a device in constant use would otherwise never reach. */

@@ -5,9 +5,11 @@ import static hometree.sync.TestNetwork.createFileWriter;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hometree.index.RecordTable;
+import hometree.index.ReplicaSnapshot;
 import hometree.model.Body;
 import hometree.model.Id;
 import hometree.model.RecordKey;
+import hometree.model.VersionVector;
 import hometree.store.KeyValueStore;
 import hometree.store.log.ChangeLog;
 import hometree.sync.TestNetwork;
@@ -60,6 +62,31 @@ class CompactorTest {
     assertThat(restarted.replica.verify()).isEmpty();
     assertThat(restarted.replica.getSnapshot().covers(damaged)).isTrue();
     assertThat(restarted.replica.storage.hasRedundantDamage()).isFalse();
+  }
+
+  @Test
+  void transferredChangesDoNotCountAsLogThatMakesACheckpointUrgent() {
+    TestNetwork shortLogNetwork =
+        new TestNetwork(
+            new Limits(4096, 4096, 1024, 256, 1 << 10, 1 << 16, 1024, 100_000, 4, 2000));
+    Device owner = shortLogNetwork.start(0);
+    shortLogNetwork.createFiles(owner, 3000);
+    KeyValueStore backup = TestNetwork.copyStore(owner.replica.getStore());
+    shortLogNetwork.createFiles(owner, 9000);
+    ReplicaSnapshot snapshot = owner.replica.getSnapshot();
+    owner.replica.storage.writeCheckpoint(snapshot, 1, Runnable::run, () -> {});
+    owner.replica.storage.trimLog(snapshot.getFullVector(), false);
+    Device restored = shortLogNetwork.start(1, backup);
+
+    shortLogNetwork.connect(restored, owner);
+    shortLogNetwork.runFor(3000);
+
+    assertThat(countFiles(restored)).isEqualTo(12_000);
+    assertThat(restored.replica.storage.checkpoints.findWholeCheckpoint(VersionVector.EMPTY))
+        .isNull();
+    shortLogNetwork.runFor(10_000);
+    assertThat(restored.replica.storage.checkpoints.findWholeCheckpoint(snapshot.getVector()))
+        .isNotNull();
   }
 
   @Test

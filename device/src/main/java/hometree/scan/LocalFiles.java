@@ -103,6 +103,12 @@ public interface LocalFiles {
   void confirmVersions(List<UnverifiedFile> files);
 
   /**
+   * Gives those of {@code files} that are still unverified a new content version, as opening them
+   * would, but in one commit per volume. A file stays unverified if its scanner has stopped.
+   */
+  default void renewVersions(List<UnverifiedFile> files) {}
+
+  /**
    * Gives {@code file} a new content version, because its bytes differ from {@code contentVersion}.
    */
   void rejectVersion(Id file, Id contentVersion);

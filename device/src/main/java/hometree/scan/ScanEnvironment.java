@@ -36,6 +36,14 @@ public interface ScanEnvironment {
   /** Returns the time of a clock that never goes back. */
   long getMonotonicNanos();
 
+  /** Returns the environment of one scanner, which {@link #endStartUpDelay} affects alone. */
+  default ScanEnvironment createScannerEnvironment() {
+    return this;
+  }
+
+  /** Runs the work that waits for the device's start to end, because a caller needs its result. */
+  default void endStartUpDelay() {}
+
   Scheduler createScheduler(String threadName);
 
   /** Returns a pool that takes its tasks in the order of {@code queue}. */

@@ -60,6 +60,7 @@ final class ScannerLoop {
   @SuppressWarnings("UndefinedEquals") // A CompletableFuture compares by identity.
   CompletableFuture<Boolean> submit(Supplier<CompletableFuture<Boolean>> command) {
     CompletableFuture<Boolean> result = new CompletableFuture<>();
+    environment.endStartUpDelay();
     pendingCommands.add(result);
     var _ = result.whenComplete((_, _) -> pendingCommands.remove(result));
     post(() -> {

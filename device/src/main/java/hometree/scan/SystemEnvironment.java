@@ -36,6 +36,16 @@ public class SystemEnvironment implements ScanEnvironment {
   }
 
   @Override
+  public ScanEnvironment createScannerEnvironment() {
+    return startUp.isDone() ? this : new SystemEnvironment(scheduler, startUp.copy());
+  }
+
+  @Override
+  public void endStartUpDelay() {
+    startUp.cancel(false);
+  }
+
+  @Override
   public Scheduler createScheduler(String threadName) {
     TaskGroup group = createGroup(threadName, WorkClass.BLOCKING, 1);
     return new Scheduler() {

@@ -69,7 +69,7 @@ final class VolumeScanner implements ScannedVolume, ScannerLoop.Handler, AutoClo
 
   VolumeScanner(
       Replica replica,
-      ScanEnvironment environment,
+      ScanEnvironment sharedEnvironment,
       IdentityService identities,
       Attachment attachment,
       VolumeFileSystem fileSystem,
@@ -80,6 +80,7 @@ final class VolumeScanner implements ScannedVolume, ScannerLoop.Handler, AutoClo
     this.onUnavailable = onUnavailable;
     this.isRecovering = isRecovering;
     this.attachment = attachment;
+    ScanEnvironment environment = sharedEnvironment.createScannerEnvironment();
     loop = new ScannerLoop(environment, "scan-" + attachment.volume(), this);
     dirtyPaths = new DirtyPaths(environment, () -> loop.post(() -> {}));
     VolumeGuard guard =
@@ -249,8 +250,15 @@ final class VolumeScanner implements ScannedVolume, ScannerLoop.Handler, AutoClo
               resume();
               return scheduler.checkRecord(file);
             })
-        .thenCompose(finished ->
-            finished ? loop.submit(() -> renewContentVersion(file)) : completedFuture(false));
+        .thenCompose(finished -> finished ? renewVersions(List.of(file)) : completedFuture(false));
+  }
+
+  @Override
+  public CompletableFuture<Boolean> renewVersions(List<Id> files) {
+    return loop.submit(() -> {
+      EntryRecorder.renewUnverifiedContent(context, files);
+      return completedFuture(true);
+    });
   }
 
   @Override
@@ -274,11 +282,6 @@ final class VolumeScanner implements ScannedVolume, ScannerLoop.Handler, AutoClo
   @Override
   public void close() {
     loop.close();
-  }
-
-  private CompletableFuture<Boolean> renewContentVersion(Id file) {
-    EntryRecorder.renewUnverifiedContent(context, file);
-    return completedFuture(true);
   }
 
   private CompletableFuture<Boolean> awaitDates() {

@@ -3,6 +3,7 @@ package hometree.scan;
 import static hometree.testing.Waiting.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hometree.index.ReplicaSnapshot;
 import hometree.model.Fields;
 import hometree.model.Id;
 import hometree.model.RecordKey;
@@ -11,7 +12,9 @@ import hometree.platform.disk.TestFileSystems;
 import hometree.scan.compare.CopyComparer;
 import hometree.tree.Tree;
 import hometree.tree.TreeView;
+import hometree.tree.copies.Fingerprint;
 import hometree.tree.report.Copies;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -57,6 +60,30 @@ class UnverifiedCopyTest extends IdentityTestBase {
     nas.addVolume(unplugDisk(), "disk", true);
 
     assertHashedAgain(nas, "a", isEdited);
+  }
+
+  /** The files are large enough to have a fingerprint of samples, and no digest. */
+  @Test
+  void adoptedFilesWithoutADigestAreRenewedAndFingerprintedInOneStep() throws Exception {
+    int fileCount = 20;
+    runAndScan(
+        "for i in $(seq %d); do echo $i > disk/$i; truncate -s 5M disk/$i; touch -r disk/a disk/$i; done"
+            .formatted(fileCount));
+    TestDevice nas = createSyncedDevice("nas");
+    nas.addVolume(unplugDisk(), "disk", true);
+    AtomicInteger commitCount = new AtomicInteger();
+    nas.replica.addListener(_ -> commitCount.incrementAndGet());
+
+    runComparer(nas, CopyComparer::runStep);
+
+    assertThat(commitCount).hasValueLessThan(fileCount / 2);
+    ReplicaSnapshot snapshot = nas.replica.getSnapshot();
+    for (int number = 1; number <= fileCount; number++) {
+      Revision renewed = nas.findEntry(Integer.toString(number));
+      assertThat(renewed.contentVersion())
+          .isNotEqualTo(laptop.findEntry(Integer.toString(number)).contentVersion());
+      assertThat(Fingerprint.findCurrent(snapshot, snapshot.findRow(renewed.key()))).isNotNull();
+    }
   }
 
   /** Release 0.2.0 leaves this state, as does a fingerprint that arrives from the previous host. */

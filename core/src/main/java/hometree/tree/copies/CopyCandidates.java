@@ -14,6 +14,7 @@ import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.roaringbitmap.BitSetUtil;
 import org.roaringbitmap.RoaringBitmap;
 import org.roaringbitmap.RoaringBitmapWriter;
 
@@ -26,7 +27,7 @@ public final class CopyCandidates {
   /** Bounds the array of one sort to about 8 MB. */
   private static final int ROWS_PER_PARTITION = 1_000_000;
 
-  /** Lets about one in this many files of another size through a filter. */
+  /** With two bits set per file, a filter passes 1 to 5% of the files of other sizes. */
   private static final int FILTER_BITS_PER_FILE = 16;
 
   private static final int MIN_FILTER_BITS = 1 << 16;
@@ -58,11 +59,15 @@ public final class CopyCandidates {
    * by, a row from {@code fromRow} on. The predicate is called in ascending order of rows.
    */
   public RoaringBitmap findCandidates(int fromRow, IntPredicate isEligible) {
-    RoaringBitmap newFiles = selectFiles(fromRow, _ -> true);
-    if (newFiles.isEmpty()) {
-      return newFiles;
+    IntPredicate isAffected = _ -> true;
+    if (fromRow > 0) {
+      RoaringBitmap newFiles = selectFiles(fromRow, _ -> true);
+      if (newFiles.isEmpty()) {
+        return newFiles;
+      }
+      isAffected = createSizeFilter(newFiles);
     }
-    RoaringBitmap eligible = selectFiles(0, createSizeFilter(newFiles).and(isEligible));
+    RoaringBitmap eligible = selectFiles(0, isAffected.and(isEligible));
     if (eligible.isEmpty()) {
       return eligible;
     }
@@ -74,12 +79,26 @@ public final class CopyCandidates {
             row -> roundModifiedTime(table.getModifiedMillis(row)),
             table::getTakenSeconds);
     attributes.forEach(attribute -> markEqualFiles(peers, attribute, matched));
-    return selectFiles(0, row -> matched.get(row) && eligible.contains(row));
+    return RoaringBitmap.and(eligible, BitSetUtil.bitmapOf(matched));
   }
 
   private long hashOriginalName(int row) {
-    Matcher affix = COPY_AFFIX.matcher(Names.decodeName(table.readData(row)));
+    byte[] name = table.readData(row);
+    if (!mayHaveAffix(name)) {
+      return columns.getNameHash(row);
+    }
+    Matcher affix = COPY_AFFIX.matcher(Names.decodeName(name));
     return affix.find() ? Names.computeHash(affix.replaceAll("")) : columns.getNameHash(row);
+  }
+
+  /** Every match of {@link #COPY_AFFIX} has a parenthesis or "py", which few names do. */
+  private static boolean mayHaveAffix(byte[] name) {
+    for (int index = 1; index < name.length; index++) {
+      if (name[index] == ')' || ((name[index] | 0x20) == 'y' && (name[index - 1] | 0x20) == 'p')) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private RoaringBitmap selectFiles(int fromRow, IntPredicate filter) {
@@ -104,8 +123,15 @@ public final class CopyCandidates {
     long bitCount = rows.getLongCardinality() * FILTER_BITS_PER_FILE;
     int mask = Integer.highestOneBit(Math.clamp(bitCount, MIN_FILTER_BITS, Integer.MAX_VALUE)) - 1;
     BitSet filter = new BitSet(mask + 1);
-    rows.forEach((int row) -> filter.set((int) HashCommon.mix(table.getSize(row)) & mask));
-    return row -> filter.get((int) HashCommon.mix(table.getSize(row)) & mask);
+    rows.forEach((int row) -> {
+      long hash = HashCommon.murmurHash3(table.getSize(row));
+      filter.set((int) hash & mask);
+      filter.set((int) (hash >>> Integer.SIZE) & mask);
+    });
+    return row -> {
+      long hash = HashCommon.murmurHash3(table.getSize(row));
+      return filter.get((int) hash & mask) && filter.get((int) (hash >>> Integer.SIZE) & mask);
+    };
   }
 
   /**

@@ -7,6 +7,7 @@ import hometree.index.ReplicaSnapshot;
 import hometree.model.Fields;
 import hometree.model.Id;
 import hometree.model.RecordType;
+import hometree.model.Revision;
 import hometree.scan.LocalFiles;
 import hometree.tree.TreeView;
 import hometree.tree.copies.CopyCandidates;
@@ -52,6 +53,9 @@ final class ComparisonQueue {
 
   /** The files with a withdrawn fingerprint, and the unverified ones with a digest. */
   final RoaringBitmap unverifiedRows = new RoaringBitmap();
+
+  /** Those of {@link #unverifiedRows} whose content version no recorded digest can confirm. */
+  final RoaringBitmap renewableRows = new RoaringBitmap();
 
   private final Supplier<TreeView> getView;
   private final LocalFiles localFiles;
@@ -170,6 +174,7 @@ final class ComparisonQueue {
     unconfirmedRows.clear();
     unprovenRows.clear();
     unverifiedRows.clear();
+    renewableRows.clear();
     clearFailures();
   }
 
@@ -228,6 +233,11 @@ final class ComparisonQueue {
     int record = table.getRecord(row);
     if (Fingerprint.findWithdrawn(snapshot, row) != null) {
       unverifiedRows.add(row);
+      Revision file = table.readWinner(row);
+      if (Fingerprint.findDigestTest(snapshot, file.key().subject(), file.contentVersion())
+          == null) {
+        renewableRows.add(row);
+      }
     } else if (localFiles.findUnverified(table.getRecordId(record)) != null) {
       (Fingerprint.findCurrent(snapshot, row) == null ? unverifiedRows : unprovenRows).add(row);
     }

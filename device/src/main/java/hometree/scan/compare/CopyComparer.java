@@ -122,12 +122,56 @@ public final class CopyComparer {
     isWorking = findNextPurpose() != null || queue.isBehind(snapshot);
     try {
       queue.updateRows(snapshot);
-      return findNextPurpose() != null && new Step(snapshot).runJobs();
+      ReplicaSnapshot current = renewVersions(snapshot);
+      if (!current.getTable().equals(snapshot.getTable())) {
+        return true;
+      }
+      return findNextPurpose() != null && new Step(current).runJobs();
     } catch (RuntimeException | Error e) {
       queue.clearRows();
       throw e;
     } finally {
       isWorking = findNextPurpose() != null;
+    }
+  }
+
+  /**
+   * Gives queued files the new content versions that reading them would, and queues them for a
+   * fingerprint. After a wipe there are thousands, and a read takes a commit for each.
+   *
+   * @return a snapshot that has the new revisions
+   */
+  private ReplicaSnapshot renewVersions(ReplicaSnapshot snapshot) {
+    RoaringBitmap rows = queue.renewableRows.limit(MAX_RESULTS_PER_STEP);
+    queue.renewableRows.andNot(rows);
+    LocalFiles.StorageProbe probe = localFiles.createStorageProbe();
+    List<UnverifiedFile> files = new ArrayList<>();
+    for (int row : rows) {
+      Id id = snapshot.getTable().getRecordId(snapshot.getTable().getRecord(row));
+      UnverifiedFile file = snapshot.isLive(row) ? localFiles.findUnverified(id) : null;
+      if (file != null && isReadable(probe, id)) {
+        files.add(file);
+      }
+    }
+    if (files.isEmpty()) {
+      return snapshot;
+    }
+    localFiles.renewVersions(files);
+    ReplicaSnapshot current = replica.getSnapshot();
+    files.stream()
+        .mapToInt(file -> current.findRow(RecordKey.ofEntity(file.id())))
+        .filter(row -> row >= snapshot.getRowCount())
+        .forEach(queue.candidateRows::add);
+    return current;
+  }
+
+  private static boolean isReadable(LocalFiles.StorageProbe probe, Id file) {
+    try {
+      Storage storage = probe.readStorage(file);
+      return storage != null && !storage.isPlaceholder();
+    } catch (HometreeException e) {
+      // The file's job reports the failure and defers it.
+      return false;
     }
   }
 

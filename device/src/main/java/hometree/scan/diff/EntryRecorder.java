@@ -47,9 +47,16 @@ public final class EntryRecorder {
         && Arrays.equals(body.data(), entry.name().bytes());
   }
 
-  /** Gives {@code file} a new content version if nothing proves that it still has the old one. */
-  public static void renewUnverifiedContent(ScanContext context, Id file) {
+  /**
+   * Gives a new content version to each of {@code files} that is not proven to have its old one.
+   */
+  public static void renewUnverifiedContent(ScanContext context, List<Id> files) {
     context.batch().commit();
+    files.forEach(file -> addRenewalIfUnverified(context, file));
+    context.batch().commit();
+  }
+
+  private static void addRenewalIfUnverified(ScanContext context, Id file) {
     Revision winner = Records.findLiveWinner(context.getSnapshot(), file);
     Baseline baseline = context.baselines().find(file);
     if (winner == null
@@ -73,7 +80,6 @@ public final class EntryRecorder {
     Baseline verified =
         baseline.withoutFlag(UNVERIFIED).withFlag(mayHoldDate ? NEEDS_CAPTURE_DATE : 0);
     context.batch().reviseRecord(file, renewed, verified);
-    context.batch().commit();
   }
 
   /** Marks those of {@code files} as verified that still have the baseline they were hashed at. */

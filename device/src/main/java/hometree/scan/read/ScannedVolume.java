@@ -52,4 +52,7 @@ public interface ScannedVolume {
 
   /** As {@link #refreshFile}, but replaces {@code contentVersion} whatever the baseline says. */
   CompletableFuture<Boolean> rejectVersion(Id file, Id contentVersion);
+
+  /** See {@link hometree.scan.LocalFiles#renewVersions}. */
+  CompletableFuture<Boolean> renewVersions(List<Id> files);
 }

@@ -27,6 +27,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -105,12 +106,26 @@ public final class VerifiedFiles implements LocalFiles {
 
   @Override
   public void confirmVersions(List<UnverifiedFile> files) {
+    awaitCommandPerVolume(files, ScannedVolume::confirmVersions);
+  }
+
+  @Override
+  public void renewVersions(List<UnverifiedFile> files) {
+    awaitCommandPerVolume(
+        files,
+        (scanner, volumeFiles) ->
+            scanner.renewVersions(volumeFiles.stream().map(UnverifiedFile::id).toList()));
+  }
+
+  private void awaitCommandPerVolume(
+      List<UnverifiedFile> files,
+      BiFunction<ScannedVolume, List<UnverifiedFile>, CompletableFuture<Boolean>> command) {
     files.stream()
         .collect(Collectors.groupingBy(UnverifiedFile::volume))
         .forEach((volume, volumeFiles) -> {
           ScannedVolume scanner = scanners.get(volume);
           if (scanner != null) {
-            awaitCommand(scanner, scanner.confirmVersions(volumeFiles));
+            awaitCommand(scanner, command.apply(scanner, volumeFiles));
           }
         });
   }
