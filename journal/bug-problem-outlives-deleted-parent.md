@@ -1,6 +1,6 @@
 # A volume reported an unmounted drive below a deleted directory
 
-**Found by** the simulator: `FILES` seed 70076265 on `d1ff9c5b`.
+**Found by** the simulator: `FILES` seeds 70076265, 70079868 and 70085762 on `d1ff9c5b`.
 
 **Symptom.** After a reinstallation, an emptied directory was reported as not mounted. Its parent was then deleted, and the report stayed until the next full scan.
 

@@ -96,3 +96,19 @@ These are seeds of `298e23a` unless a commit is named.
 
 The fixes of 1090176, 1107484 and 1111452 need the moved file to be annotated already. A deleted file without annotations leaves a bare tombstone,
 so the fault of 1107484 was possible with such a second holder, until [its verdict was stored](bug-unannotated-second-holder-of-path.md).
+
+## Seeds from 70,000,000
+
+A core runs about 13,000 `FILES` seeds an hour. Each explained failure has a `bug-*.md` file that names its seed.
+
+| Commit | Seeds, about | Failed |
+|---|---|---|
+| `7d986fa0` | 10,000 from 70,000,000 | 1 |
+| Two builds shortly before `36c09d4f` | 16,000 from 70,010,000 and 70,020,000 | 4 |
+| `2cb5c1a2` | 6,000 from 70,030,000 | 3, of which 70031989 is a gap of the oracle |
+| `c69a42cf` | 9,000 from 70,040,000 | 4, of which 70040344 is a gap of the harness |
+| `f6764732` | 8,000 from 70,060,000 | 0 |
+| `d1ff9c5b` | 28,000 from 70,070,000 | 7 |
+
+Three still fail: [70045558](bug-undecidable-moves.md), [70092487](bug-backup-reclaims-name-of-later-file.md), and 70088799 on `d1ff9c5b`, which is not diagnosed and has no test.
+There, after three reinstallations, a swap and a rotation were recorded as two saves. A note was written on one name, and a second later the scanner moved that ID to the other name.

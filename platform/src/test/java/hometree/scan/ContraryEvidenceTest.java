@@ -278,6 +278,17 @@ class ContraryEvidenceTest extends IdentityTestBase {
     assertThat(listTaggedPaths(laptop, "kept")).containsExactly("a/photo");
   }
 
+  @Test
+  void copiesOfAMovedFileKeepItsTagWhenADetachedBackupIsDeleted() throws Exception {
+    addTag(laptop, "a/trip/photo", "kept");
+    runAndScan("cp -a a/trip b", "mv a/trip/photo outside", "mv outside a/trip/photo");
+    detachEntry("b/trip/photo");
+    setRecordAge(Duration.ZERO);
+    runAndScan("cp -p a/trip/photo b; rm a/trip/photo", "cp -p b/photo a", "rm b/trip/photo");
+
+    assertThat(listTaggedPaths(laptop, "kept")).containsExactly("a/photo", "b/photo");
+  }
+
   private void detachEntry(String path) {
     Id id = getId(laptop, path);
     laptop.replica.write(transaction -> {

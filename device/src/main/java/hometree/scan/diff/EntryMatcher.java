@@ -47,7 +47,9 @@ final class EntryMatcher {
     if (!status.isDirectory()
         && baseline != null
         && baseline.matches(revision, status)
-        && table.getSize(row) == status.size()) {
+        && table.getSize(row) == status.size()
+        // A pending edit may move the record to a new hard link.
+        && !context.batch().isPending(id)) {
       return;
     }
     Revision winner = Records.findWinner(context.getSnapshot(), id);

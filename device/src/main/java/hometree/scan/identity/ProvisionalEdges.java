@@ -48,7 +48,8 @@ record ProvisionalEdges(MatchContext context, Consumer<Consumer<Transaction>> ed
     for (Revision half : component.listProvisionalEdges()) {
       Id source = half.body().parent();
       Id target = half.key().subject();
-      if ((isBackWithVolume(source) || isMovedCopy(source, target))
+      if ((isBackWithVolume(source)
+              || (component.listLiveMembers().size() == 1 && isMovedCopy(source, target)))
           && !component.hasEditAcrossEdge(source, target)) {
         edits.accept(transaction -> {
           if (!Component.of(transaction.getSnapshot(), source).hasEditAcrossEdge(source, target)) {

@@ -1,0 +1,13 @@
+# A file with a new hard link was missing from its moved directory
+
+**Found by** the simulator: `FILES` seed 70092101 on `d1ff9c5b`.
+
+**Symptom.** On an unwatched volume, a file got a hard link and its directory was moved. One pass moved the file's record to the link, and the tree lacked the file at its own name.
+
+**Cause.** `EntryMatcher` skipped a name whose baseline matched, although a pending edit was moving that record away.
+
+**Fix.** Such a name is read again after the commit.
+
+**Cost.** One hash lookup per listed file. Not measured.
+
+**Test.** Only the seed, which passes with the fix as a patch. The same two commands on a real directory pass without it.
