@@ -149,6 +149,19 @@ class BrowsingApiTest {
   }
 
   @Test
+  void archiveOfOneSelectedDirectoryHasItsName() {
+    String token =
+        client
+            .sendJson("POST", "/v1/archive/selections", "{'ids':['%s']}".formatted(getId("m")))
+            .requireJson()
+            .path("selection")
+            .asText();
+
+    assertThat(client.get("/v1/archive?selection=" + token).getHeader("Content-Disposition"))
+        .contains("\"m.zip\"");
+  }
+
+  @Test
   void anUnavailableFileFailsTheArchiveOrIsNamedInIt() throws IOException {
     try (TestDevice phone = device.enrolDevice(directory.resolve(".phone"), "phone")) {
       TestClient phoneClient =

@@ -25,11 +25,40 @@ class PhoneEvictionIT extends PairedPhoneFixture {
     expectFailure("window", () -> assertThat(outbox + note).contains("window"));
   }
 
-  private void queueNoteAndClearStorage(String storageTypes) {
+  @Test
+  void outdatedSecondCopyRestoresNoDeliveredEdit() {
+    queueNote();
+    Object backup = browser.evaluateScript("return localStorage.outbox");
+    browser.blockUrls();
+    browser.waitUntil(
+        "the outbox and its second copy are empty",
+        () ->
+            runScript(
+                    """
+                    const edits = await database.readValues("outbox");
+                    return edits.length === 0 && localStorage.outbox === "[]"
+                    """)
+                .equals(true));
+    // A kill loses the last writes to localStorage, but not those to IndexedDB.
+    browser.evaluateScript("return localStorage.outbox = arguments[0]", backup);
+
+    reloadOffline();
+    selectEntry(TICKET);
+    browser.typeKeys("#new-tag", "train", Keys.ENTER);
+    browser.waitForText(".tag", "train");
+
+    assertThat(runScript("return (await database.readKeys('outbox')).size")).isEqualTo(1L);
+  }
+
+  private void queueNote() {
     reloadOffline();
     selectEntry(TICKET);
     browser.typeKeys("#note", "window", Keys.TAB);
     browser.waitForText("#banner", "1 edit is pending");
+  }
+
+  private void queueNoteAndClearStorage(String storageTypes) {
+    queueNote();
 
     Object origin = browser.evaluateScript("return location.origin");
     browser.evaluateScript("return location.href = 'about:blank'");

@@ -110,7 +110,7 @@ public final class ArchiveEndpoints implements Endpoints {
     TreeReader view = exchange.openTree(node.getTree());
     try (ArchivePlan plan = new ArchivePlan(view, archivePool)) {
       addMembers(plan, view, query);
-      String name = view.resolve(query.getString("path", "/")).name();
+      String name = getArchiveName(view, query);
       exchange
           .getResponseHeaders()
           .put(
@@ -127,6 +127,17 @@ public final class ArchiveEndpoints implements Endpoints {
             body);
       }
     }
+  }
+
+  /** Returns the name of the folder or the only selected directory, and otherwise "". */
+  private String getArchiveName(TreeReader view, Query query) {
+    String token = query.findString("selection");
+    if (token == null) {
+      return view.resolve(query.getString("path", "/")).name();
+    }
+    List<String> ids = getSelection(token).ids();
+    Entry entry = ids.size() == 1 ? view.resolveId(ids.getFirst()) : null;
+    return entry != null && entry.isDirectory() ? entry.name() : "";
   }
 
   private void addMembers(ArchivePlan plan, TreeReader view, Query query) {

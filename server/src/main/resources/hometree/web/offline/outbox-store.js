@@ -1,8 +1,10 @@
 // Stores the queued edits, and a second copy of the undelivered ones. Chromium evicts or discards
 // IndexedDB without localStorage.
-import { isStorageFull, readValues, runTransaction } from "./database.js";
+import { isStorageFull, readValues, runTransaction, writeValue } from "./database.js";
 
 const STORAGE_KEY = "outbox";
+/** Only a new database lacks it. After a kill, the second copy can still hold delivered edits. */
+const RESTORED_KEY = "outbox-restored";
 /** Leaves most of localStorage's 5 million characters to the pairing's token. */
 const MAX_BACKUP_CHARACTERS = 2_000_000;
 
@@ -29,16 +31,20 @@ export async function readOutbox() {
  */
 export function writeOutbox(action) {
   return navigator.locks.request("outbox-store", async () => {
-    const lostEdits = await listLostEdits();
+    const isRestored = (await readValues("state", RESTORED_KEY)).length > 0;
+    const lostEdits = isRestored ? [] : await listLostEdits();
     await runTransaction("outbox", "readwrite", (store) => {
       lostEdits.forEach((edit) => store.add(edit));
       action(store);
     });
     cachedEdits = null;
     changeChannel.postMessage(null);
-    await writeBackup().catch((error) => {
+    try {
+      await writeBackup();
+      if (!isRestored) await writeValue("state", 1, RESTORED_KEY);
+    } catch (error) {
       if (!isStorageFull(error)) throw error;
-    });
+    }
   });
 }
 
