@@ -95,6 +95,52 @@ class RestoredVolumeTest extends IdentityTestBase {
     assertThat(listTaggedPaths(laptop, "kept")).containsExactly("a/renamed");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "echo retouched >> a/second",
+        "echo retouched > new; mv new a/second",
+        "rm a/second, echo retouched > a/second"
+      })
+  void copyThatWasSavedKeepsTheTag(String scripts) throws Exception {
+    setRecordAge(Duration.ofHours(1));
+    runAndScan("echo hotel room > b/second; cp -p b/second a");
+    setRecordAge(Duration.ZERO);
+    addTag(laptop, "b/second", "kept");
+    removeBackupVolume();
+    runAndScan(scripts.split(", ", -1));
+    assertThat(listTaggedPaths(laptop, "kept")).containsExactly("a/second");
+    restoreBackupVolume();
+
+    assertThat(listTaggedPaths(laptop, "kept")).containsExactly("a/second", "b/second");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"mv a/trip/photo a/renamed", "cp a/trip/photo c; rm a/trip/photo"})
+  void copyThatOnlyMovedLosesTheTag(String script) throws Exception {
+    addVolumes(laptop, "c");
+    addTag(laptop, "b/trip/photo", "kept");
+    removeBackupVolume();
+    runAndScan(script);
+    restoreBackupVolume();
+
+    assertThat(listTaggedPaths(laptop, "kept")).containsExactly("b/trip/photo");
+  }
+
+  @Test
+  void fileThatLeftTheRemovedVolumeKeepsItsTagIfAnotherHasItsName() throws Exception {
+    setRecordAge(Duration.ofHours(1));
+    runAndScan("echo hotel room > b/second");
+    addTag(laptop, "b/second", "kept");
+    removeBackupVolume();
+    runAndScan("cp b/second a/renamed; rm b/second");
+    setRecordAge(Duration.ZERO);
+    runScript("echo unrelated > b/second");
+    restoreBackupVolume();
+
+    assertThat(listTaggedPaths(laptop, "kept")).contains("a/renamed");
+  }
+
   private void removeBackupVolume() {
     scanAndHash(laptop);
     laptop.volumes.removeVolume("b");

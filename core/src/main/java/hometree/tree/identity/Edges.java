@@ -26,6 +26,14 @@ public final class Edges {
   /** The value of the target's half of a provisional edge, and of both halves of a withdrawal. */
   private static final byte[] PROVISIONAL_DATA = {1};
 
+  /** An entry, with the size and mtime that it had when it was matched. */
+  public record Endpoint(Id id, long size, long modifiedMillis) {
+    private Body createHalf(byte[] data) {
+      return new Body(
+          RecordType.PROPERTY, false, id, data, size, modifiedMillis, Body.NO_DATE, Id.NONE);
+    }
+  }
+
   private Edges() {}
 
   /**
@@ -50,16 +58,31 @@ public final class Edges {
 
   /** Writes an edge for a scanner, if {@link #canConnect}, and returns whether it did. */
   public static boolean connectEntries(Transaction transaction, Id first, Id second) {
-    return connectEntries(transaction, first, second, createBody(first));
+    return connectEntries(transaction, first, second, createBody(second), createBody(first));
   }
 
-  /** As {@link #connectEntries}, for a match that later evidence can refute. */
-  public static boolean connectProvisionally(Transaction transaction, Id source, Id target) {
-    return connectEntries(transaction, source, target, createProvisionalBody(source));
+  /**
+   * As {@link #connectEntries}, for a match that later evidence can refute. Each half records the
+   * size and mtime of the other endpoint.
+   */
+  public static boolean connectProvisionally(
+      Transaction transaction, Endpoint source, Endpoint target) {
+    return connectEntries(
+        transaction,
+        source.id(),
+        target.id(),
+        target.createHalf(new byte[0]),
+        source.createHalf(PROVISIONAL_DATA));
+  }
+
+  /** Returns {@code entry} as it was when it got its provisional edge to {@code neighbor}. */
+  public static Endpoint readEndpoint(ReplicaSnapshot snapshot, Id entry, Id neighbor) {
+    Body half = Objects.requireNonNull(snapshot.findWinner(createKey(neighbor, entry))).body();
+    return new Endpoint(entry, half.size(), half.modifiedMillis());
   }
 
   private static boolean connectEntries(
-      Transaction transaction, Id first, Id second, Body secondHalf) {
+      Transaction transaction, Id first, Id second, Body firstHalf, Body secondHalf) {
     // A single half remains if the batch with the other one was lost.
     List<RecordState> halves =
         Stream.of(createKey(first, second), createKey(second, first))
@@ -71,7 +94,7 @@ public final class Edges {
         || !canConnect(transaction.getSnapshot(), first, second)) {
       return false;
     }
-    transaction.putResolved(createKey(first, second), createBody(second));
+    transaction.putResolved(createKey(first, second), firstHalf);
     transaction.putResolved(createKey(second, first), secondHalf);
     return true;
   }

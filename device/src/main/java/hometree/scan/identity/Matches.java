@@ -90,7 +90,9 @@ final class Matches {
             && connectedPairs.add(List.of(component.listMembers().getFirst(), candidate))) {
           edits.accept(
               ProvisionalEdges.isRefutable(context, component, match.source(), match.evidence())
-                  ? transaction -> Edges.connectProvisionally(transaction, source, candidate)
+                  ? transaction ->
+                      ProvisionalEdges.connectEntries(
+                          transaction, match.source(), match.candidate())
                   : transaction -> Edges.connectEntries(transaction, source, candidate));
         }
       }

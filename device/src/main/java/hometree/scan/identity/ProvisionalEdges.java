@@ -5,6 +5,7 @@ import hometree.model.Body;
 import hometree.model.Fields;
 import hometree.model.Id;
 import hometree.model.RecordKey;
+import hometree.model.RecordType;
 import hometree.model.Revision;
 import hometree.replica.Transaction;
 import hometree.scan.disk.FileStatus;
@@ -24,6 +25,14 @@ record ProvisionalEdges(MatchContext context, Consumer<Consumer<Transaction>> ed
     return MatchVetoes.isByLikeness(evidence)
         && (context.roles().retirementMillis().containsKey(source.volume())
             || component.hasRejectedEdge());
+  }
+
+  static void connectEntries(Transaction transaction, Source source, Candidate target) {
+    Body body = target.getWinner().body();
+    Edges.connectProvisionally(
+        transaction,
+        new Edges.Endpoint(source.id(), source.size(), source.modifiedMillis()),
+        new Edges.Endpoint(target.getId(), body.size(), body.modifiedMillis()));
   }
 
   void reviewEdges(Component component) {
@@ -48,7 +57,7 @@ record ProvisionalEdges(MatchContext context, Consumer<Consumer<Transaction>> ed
     for (Revision half : component.listProvisionalEdges()) {
       Id source = half.body().parent();
       Id target = half.key().subject();
-      if ((isBackWithVolume(source)
+      if (((isBackWithVolume(source, target) && !isSavedSinceMatch(component, source, target))
               || (component.listLiveMembers().size() == 1 && isMovedCopy(source, target)))
           && !component.hasEditAcrossEdge(source, target)) {
         edits.accept(transaction -> {
@@ -60,8 +69,11 @@ record ProvisionalEdges(MatchContext context, Consumer<Consumer<Transaction>> ed
     }
   }
 
-  /** Reads the disk, because the entry may have left it while its volume was removed. */
-  private boolean isBackWithVolume(Id source) {
+  /**
+   * Reads the disk, because the entry may have left it, or been replaced, while its volume was
+   * removed.
+   */
+  private boolean isBackWithVolume(Id source, Id target) {
     ReplicaSnapshot snapshot = context.snapshot();
     int row = snapshot.findRow(RecordKey.ofEntity(source));
     Candidate entry =
@@ -76,7 +88,26 @@ record ProvisionalEdges(MatchContext context, Consumer<Consumer<Transaction>> ed
     return status != null
         && body.type() == status.type()
         && (status.isDirectory()
-            || (body.size() == status.size() && body.modifiedMillis() == status.modifiedMillis()));
+            || Edges.readEndpoint(snapshot, source, target)
+                .equals(new Edges.Endpoint(source, status.size(), status.modifiedMillis())));
+  }
+
+  /** A file that was saved while it had the annotations is their next version, and no copy. */
+  private boolean isSavedSinceMatch(Component component, Id source, Id target) {
+    ReplicaSnapshot snapshot = context.snapshot();
+    Edges.Endpoint matched = Edges.readEndpoint(snapshot, target, source);
+    Revision winner = snapshot.findWinner(RecordKey.ofEntity(target));
+    if (winner == null || winner.body().type() != RecordType.FILE) {
+      return false;
+    }
+    // The successor of a deleted target may have got its new mtime from a move.
+    return winner.body().deleted()
+        ? component
+            .streamMemberRows()
+            .anyMatch(
+                row -> snapshot.isLive(row) && snapshot.getTable().getSize(row) != matched.size())
+        : !matched.equals(
+            new Edges.Endpoint(target, winner.body().size(), winner.body().modifiedMillis()));
   }
 
   private boolean isMovedCopy(Id sourceId, Id target) {
