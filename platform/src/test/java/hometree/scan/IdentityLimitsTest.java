@@ -78,22 +78,6 @@ class IdentityLimitsTest extends IdentityTestBase {
     expectFailure("b/deleted", () -> assertThat(listTaggedPaths(laptop, "deleted")).isEmpty());
   }
 
-  @Test
-  void backupDoesNotReclaimANameThatAnotherFileHasHeldSince() throws Exception {
-    runScript("mkdir a; echo beach > a/photo; echo hotel room > a/other");
-    addVolumes(laptop, "a");
-    addTag(laptop, "a/photo", "kept");
-    runAndScan(
-        "mv a/photo a/photo.bak",
-        "mv a/other a/photo",
-        "mv a/photo a/rotated",
-        "echo unrelated > a/photo");
-
-    expectFailure(
-        "not expected",
-        () -> assertThat(listTaggedPaths(laptop, "kept")).containsExactly("a/photo.bak"));
-  }
-
   /** An hour between the two records is either the age of the copy or the skew of the clocks. */
   @Test
   void renamedMoveFromADeviceWhoseClockIsAheadIsToldFromAnOldCopy() throws Exception {

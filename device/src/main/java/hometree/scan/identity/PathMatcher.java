@@ -49,6 +49,7 @@ final class PathMatcher {
   @Nullable Candidate findReplacement(Source source) {
     Candidate replacement = null;
     RecordTable table = snapshot.getTable();
+    long vacatedMillis = source.getWinnerMillis();
     int row = source.row();
     for (int index = source.path().getNames().size() - 1;
         replacement == null && index >= 0 && row != NONE;
@@ -59,6 +60,9 @@ final class PathMatcher {
         List<FileName> names = new ArrayList<>(source.path().getNames());
         names.set(index, rename.originalName());
         replacement = findReplacementAt(source, names, rename.timestampMillis());
+        if (replacement != null) {
+          vacatedMillis = rename.timestampMillis();
+        }
       }
       row = snapshot.findRow(table.getParentRecord(row));
     }
@@ -86,7 +90,7 @@ final class PathMatcher {
         || Component.of(snapshot, source.id()).hasRejectedEdge()) {
       return null;
     }
-    if (formerPositions.hasPredecessorSince(replacement, source.getWinnerMillis())) {
+    if (formerPositions.hasPredecessorSince(replacement, vacatedMillis)) {
       refusals.addRefusal(source, replacement);
       return null;
     }

@@ -16,10 +16,13 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The live records in one directory of one snapshot, by name, in at most 32 bytes for each. */
@@ -29,7 +32,11 @@ public final class KnownEntries {
 
   private record Backup(int row, long renameMillis) {}
 
+  /** Bounds the search for entries that have left the directory. */
+  private static final int MAX_SEARCHED_ROWS = 65_536;
+
   private final RecordTable table;
+  private final int rowCount;
   private final int[] rows;
   private final int[] hashes;
   private final BitSet unseenSlots = new BitSet();
@@ -39,11 +46,12 @@ public final class KnownEntries {
   private @Nullable Map<FileName, Backup> backupsByOriginalName;
 
   public KnownEntries(ReplicaSnapshot snapshot, Id directory) {
-    this(snapshot.getTable(), Records.listChildRows(snapshot, directory).toIntArray());
+    this(snapshot, Records.listChildRows(snapshot, directory).toIntArray());
   }
 
-  private KnownEntries(RecordTable table, int[] childRows) {
-    this.table = table;
+  private KnownEntries(ReplicaSnapshot snapshot, int[] childRows) {
+    table = snapshot.getTable();
+    rowCount = snapshot.getRowCount();
     rows = new int[HashCommon.nextPowerOfTwo(childRows.length * 2 + 1)];
     hashes = new int[rows.length];
     Arrays.fill(rows, NONE);
@@ -53,7 +61,7 @@ public final class KnownEntries {
   }
 
   public static KnownEntries ofNone(ReplicaSnapshot snapshot) {
-    return new KnownEntries(snapshot.getTable(), new int[0]);
+    return new KnownEntries(snapshot, new int[0]);
   }
 
   public RecordTable getTable() {
@@ -81,7 +89,7 @@ public final class KnownEntries {
 
   /**
    * Returns the file that was renamed from {@code name} to a backup name at about {@code
-   * saveMillis}, or null.
+   * saveMillis}, or null. Also null if another entry has held {@code name} since.
    */
   public @Nullable Revision findRenamedBackup(FileName name, long saveMillis) {
     if (backupsByOriginalName == null) {
@@ -99,10 +107,42 @@ public final class KnownEntries {
     backupRows.forEach(row -> {
       EntryHistory.BackupRename rename = EntryHistory.readFrom(table, row).findBackupRename();
       if (rename != null && table.getType(row) == RecordType.FILE) {
-        backups.putIfAbsent(rename.originalName(), new Backup(row, rename.timestampMillis()));
+        backups.merge(
+            rename.originalName(),
+            new Backup(row, rename.timestampMillis()),
+            BinaryOperator.maxBy(Comparator.comparingLong(Backup::renameMillis)));
       }
     });
+    if (!backups.isEmpty()) {
+      int firstBackupRow = backups.values().stream().mapToInt(Backup::row).min().orElseThrow();
+      int directoryRecord = table.getParentRecord(firstBackupRow);
+      // An entry that has left the directory keeps its superseded row until a compaction.
+      IntStream laterRows =
+          IntStream.range(Math.max(firstBackupRow, rowCount - MAX_SEARCHED_ROWS), rowCount)
+              .filter(row ->
+                  table.getParentRecord(row) == directoryRecord
+                      && table.getType(row).isDiskEntry());
+      IntStream.concat(Arrays.stream(rows).filter(row -> row != NONE), laterRows)
+          .filter(row -> !table.getRevisionId(row).equals(Records.getId(table, row)))
+          .forEach(row -> removeDisplacedBackups(backups, row));
+    }
     return backups;
+  }
+
+  /** Removes the backups whose original name the entry in {@code row} took after their rename. */
+  private void removeDisplacedBackups(Map<FileName, Backup> backups, int row) {
+    Id directory = table.getRecordId(table.getParentRecord(row));
+    for (Revision revision : EntryHistory.readFrom(table, row).revisions()) {
+      FileName name = new FileName(revision.body().data());
+      Backup backup = backups.get(name);
+      if (backup != null
+          && table.getRecord(backup.row()) != table.getRecord(row)
+          && !revision.body().deleted()
+          && revision.body().parent().equals(directory)
+          && revision.timestamp() >= backup.renameMillis()) {
+        backups.remove(name);
+      }
+    }
   }
 
   private void addRow(int row) {
