@@ -159,8 +159,8 @@ class CombinedChangesTest extends IdentityTestBase {
   void problemOfAnEmptiedDirectoryEndsWithTheDeletionOfItsParent() throws Exception {
     runScript("mv a/trip a/other");
     addVolumes(laptop, "a");
+    removeMountPointsMark(laptop.volumes.listVolumes().getFirst().id());
     TestDevice reinstalled = createSyncedDevice("reinstalled");
-    laptop.close();
     runScript("rm a/other/trip/*");
     reinstalled.faults.reportsWatched = true;
     addVolumes(reinstalled, "a");

@@ -2,8 +2,6 @@ package hometree.scan;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import hometree.model.Id;
-import hometree.scan.volume.ScanPosition;
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
 
@@ -35,16 +33,6 @@ class EmptiedDirectoryTest extends ScanTestBase {
     laptop.rescan();
 
     assertMatchesDisk(emptyDirectoryAndReinstall());
-  }
-
-  /** Stops the laptop, and leaves its position as release 0.2.0 writes it. */
-  private void removeMountPointsMark(Id volume) {
-    laptop.close();
-    ScanPosition position = ScanPosition.findLatest(laptop.replica.getSnapshot(), volume);
-    laptop.replica.write(transaction ->
-        transaction.put(
-            ScanPosition.createKey(volume, laptop.replica.getDeviceId()),
-            position.encodeBody(false)));
   }
 
   private TestDevice emptyDirectoryAndReinstall() throws IOException {

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
+import hometree.model.Id;
+import hometree.scan.volume.ScanPosition;
 import hometree.store.KeyValueStore;
 import hometree.store.MemoryKeyValueStore;
 import java.io.IOException;
@@ -90,6 +92,16 @@ public abstract class ScanTestBase {
       }
     }
     return copy;
+  }
+
+  /** Stops the laptop, and leaves its position as release 0.2.0 writes it. */
+  void removeMountPointsMark(Id volume) {
+    laptop.close();
+    ScanPosition position = ScanPosition.findLatest(laptop.replica.getSnapshot(), volume);
+    laptop.replica.write(transaction ->
+        transaction.put(
+            ScanPosition.createKey(volume, laptop.replica.getDeviceId()),
+            position.encodeBody(false)));
   }
 
   /** Unplugs the disk and returns where it is now. */
