@@ -10,4 +10,4 @@
 
 **Cost.** One hash lookup per listed file. Not measured.
 
-**Test.** Only the seed, which passes with the fix as a patch. The same two commands on a real directory pass without it.
+**Test.** `ReplacedNameTest.fileWithANewHardLinkIsListedInItsMovedDirectory`.

@@ -110,5 +110,4 @@ A core runs about 13,000 `FILES` seeds an hour. Each explained failure has a `bu
 | `f6764732` | 8,000 from 70,060,000 | 0 |
 | `d1ff9c5b` | 28,000 from 70,070,000 | 7 |
 
-Three still fail: [70045558](bug-undecidable-moves.md), [70092487](bug-backup-reclaims-name-of-later-file.md), and 70088799 on `d1ff9c5b`, which is not diagnosed and has no test.
-There, after three reinstallations, a swap and a rotation were recorded as two saves. A note was written on one name, and a second later the scanner moved that ID to the other name.
+One still fails: [70045558](bug-undecidable-moves.md).

@@ -11,6 +11,8 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Names that get another inode while a second change hides where the previous one went. */
 class ReplacedNameTest extends IdentityTestBase {
@@ -51,6 +53,30 @@ class ReplacedNameTest extends IdentityTestBase {
 
     runAndScan("rm a/trip/rotated", "echo appended >> a/trip/photo");
     assertThat(listTaggedPaths(laptop, "file")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"photo.new", "tmp1", "tmp2"})
+  void saveKeepsItsIdWhenTheTemporaryNameIsReused(String temporaryName) throws Exception {
+    Id id = getId(laptop, "a/trip/photo");
+    runAndScan(
+        "echo first save > a/trip/" + temporaryName,
+        "cd a/trip; mv %s photo; echo the second save > %<s".formatted(temporaryName));
+    // AssumedSaves checks its saves at most twice a second.
+    Thread.sleep(600);
+    scanAndHash(laptop);
+
+    assertThat(getId(laptop, "a/trip/photo")).isEqualTo(id);
+  }
+
+  /** The link arrives with its directory, which leaves the ctime of the file as it was recorded. */
+  @Test
+  void fileWithANewHardLinkIsListedInItsMovedDirectory() throws Exception {
+    runAndScan("mkdir -p links/archive; ln a/trip/photo links/link");
+    runScript("mv links a; mv a/trip a/links/archive");
+    laptop.rescan();
+
+    assertThat(listPaths(laptop)).containsKeys("a/links/link", "a/links/archive/trip/photo");
   }
 
   @Test

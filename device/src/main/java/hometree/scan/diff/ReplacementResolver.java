@@ -129,6 +129,10 @@ final class ReplacementResolver {
     boolean hasUnlistedDirectory =
         replacements.stream().anyMatch(found -> found.entry().status().isDirectory());
     savedNames.removeAll(movedNames);
+    Set<Long> savedIdentities =
+        savedNames.stream()
+            .map(saved -> saved.entry().status().identity())
+            .collect(Collectors.toSet());
     for (Replacement saved : savedNames) {
       if (hasUnlistedDirectory
           && !saved.entry().status().isDirectory()
@@ -136,7 +140,7 @@ final class ReplacementResolver {
         // The previous inode may be in a replaced directory, which the pass lists next.
         findings.replacements.add(saved);
       } else {
-        keepName(saved);
+        keepName(saved, savedIdentities);
       }
     }
   }
@@ -361,7 +365,8 @@ final class ReplacementResolver {
                 !link.body().deleted() && !TemporaryFiles.isTemporaryFor(context, link, known));
   }
 
-  private void keepName(Replacement replacement) {
+  /** {@code savedIdentities} are the new inodes of all names that keep their IDs in this pass. */
+  private void keepName(Replacement replacement, Set<Long> savedIdentities) {
     Revision winner = Records.findWinner(context.getSnapshot(), replacement.known());
     if (winner == null
         || context.batch().isPending(replacement.known())
@@ -375,7 +380,11 @@ final class ReplacementResolver {
     } else if (isReplacedByHardLink(winner, replacement.entry())) {
       releaseName(replacement);
     } else {
-      context.assumedSaves().addSave(context, winner, replacement.entry().status());
+      Baseline baseline = context.baselines().find(replacement.known());
+      // The inode of a temporary file is not lost: it is the new version of another file.
+      if (baseline != null && !savedIdentities.contains(baseline.identity())) {
+        context.assumedSaves().addSave(context, winner, replacement.entry().status());
+      }
       recorder.recordEntry(replacement.entry(), winner, replacement.recursive());
       context.batch().commitIfDue();
     }
