@@ -166,19 +166,13 @@ public final class Exchange implements AutoCloseable {
     if (request.getLength() <= maxBytes) {
       InputStream input = Request.asInputStream(request);
       byte[] prefix = input.readNBytes(BODY_PREFIX_BYTES);
-      if (prefix.length == BODY_PREFIX_BYTES) {
-        spool = new BodySpool(spoolDirectory);
-        long length =
-            spool.receiveBody(
-                new SequenceInputStream(new ByteArrayInputStream(prefix), input), maxBytes);
-        if (length <= maxBytes) {
-          InputStream body = spool.openBody();
-          holdBulkReservations(
-              RequestMemory.PROCESS.reserveBody(length * HEAP_BYTES_PER_BODY_BYTE));
-          return body.readNBytes((int) length);
-        }
-      } else if (prefix.length <= maxBytes) {
-        return prefix;
+      byte[] body =
+          prefix.length < BODY_PREFIX_BYTES
+              ? prefix
+              : readLargeBody(
+                  new SequenceInputStream(new ByteArrayInputStream(prefix), input), maxBytes);
+      if (body != null && body.length <= maxBytes) {
+        return body;
       }
     }
     throw new HometreeException(
@@ -254,6 +248,26 @@ public final class Exchange implements AutoCloseable {
     if (spool != null) {
       spool.close();
     }
+  }
+
+  /** Returns null or more than {@code maxBytes} if {@code input} is longer than that. */
+  private byte @Nullable [] readLargeBody(InputStream input, int maxBytes) throws IOException {
+    spool = new BodySpool(spoolDirectory);
+    long length;
+    InputStream body;
+    try {
+      length = spool.receiveBody(input, maxBytes);
+      if (length > maxBytes) {
+        return null;
+      }
+      body = spool.openBody();
+    } catch (HometreeException diskFailure) {
+      // Reads and revocations must work on a full disk. The idle timeout bounds a stalled client.
+      length = request.getLength() < 0 ? maxBytes + 1L : request.getLength();
+      body = new SequenceInputStream(spool.openBody(), input);
+    }
+    holdBulkReservations(RequestMemory.PROCESS.reserveBody(length * HEAP_BYTES_PER_BODY_BYTE));
+    return body.readNBytes((int) length);
   }
 
   private void holdBulkReservations(List<Reservation> bulkReservations) {
