@@ -119,7 +119,10 @@ final class MoveDetector {
           return winner;
         }
       }
-      return null;
+      Id empty = PoolDirectoryMoves.findEmptySource(context, entry);
+      return empty == null || context.batch().isPending(empty)
+          ? null
+          : Records.findLiveWinner(context.getSnapshot(), empty);
     } catch (IOException reportedByTheListing) {
       return null;
     }

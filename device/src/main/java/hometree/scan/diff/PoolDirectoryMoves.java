@@ -1,10 +1,13 @@
 package hometree.scan.diff;
 
+import hometree.index.RecordTable;
 import hometree.index.ReplicaSnapshot;
 import hometree.model.Id;
+import hometree.model.RecordType;
 import hometree.model.Revision;
 import hometree.scan.disk.FileName;
 import hometree.scan.disk.VolumePath;
+import hometree.scan.record.DiskEntry;
 import hometree.scan.record.Records;
 import hometree.scan.volume.RecordedFiles;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -63,15 +66,51 @@ final class PoolDirectoryMoves {
   }
 
   /**
+   * Returns the only recorded sibling with the mtime of {@code entry}, which a rename keeps, if it
+   * has no files, is gone from the disk, and records every name in {@code entry}.
+   */
+  static @Nullable Id findEmptySource(ScanContext context, DiskEntry entry) throws IOException {
+    Id parent = entry.directory().findId();
+    if (parent == null) {
+      return null;
+    }
+    ReplicaSnapshot snapshot = context.getSnapshot();
+    RecordTable table = snapshot.getTable();
+    int[] rows =
+        Records.listChildRows(snapshot, parent)
+            .intStream()
+            .filter(row ->
+                table.getType(row) == RecordType.DIRECTORY
+                    && table.getModifiedMillis(row) == entry.status().modifiedMillis())
+            .limit(2)
+            .toArray();
+    if (rows.length != 1) {
+      return null;
+    }
+    Id source = Records.getId(table, rows[0]);
+    VolumePath oldPath = context.findPath(source);
+    return oldPath != null
+            && context.fileSystem().readStatus(oldPath) == null
+            && !RecordedFiles.hasFiles(snapshot, source)
+            && hasRecordedNames(context, source, entry.getPath(), /* requiresAll= */ true)
+        ? source
+        : null;
+  }
+
+  /**
    * Returns whether {@code path} has most files of {@code candidate}, and mostly its names. A
    * directory that has only received some of its files is another one.
    */
   static boolean hasSameContent(ScanContext context, Id candidate, VolumePath path)
       throws IOException {
     ReplicaSnapshot snapshot = context.getSnapshot();
-    if (!RecordedFiles.hasMostFiles(snapshot, candidate, context.fileSystem(), path)) {
-      return false;
-    }
+    return RecordedFiles.hasMostFiles(snapshot, candidate, context.fileSystem(), path)
+        && hasRecordedNames(context, candidate, path, /* requiresAll= */ false);
+  }
+
+  private static boolean hasRecordedNames(
+      ScanContext context, Id candidate, VolumePath path, boolean requiresAll) throws IOException {
+    ReplicaSnapshot snapshot = context.getSnapshot();
     long nameCount = 0;
     long recordedCount = 0;
     Deque<Subtree> pending = new ArrayDeque<>(List.of(new Subtree(candidate, path)));
@@ -93,7 +132,7 @@ final class PoolDirectoryMoves {
         }
       }
     }
-    return recordedCount * 2 > nameCount;
+    return requiresAll ? recordedCount == nameCount : recordedCount * 2 > nameCount;
   }
 
   private static @Nullable Id findLiveAncestor(ReplicaSnapshot snapshot, Id file, int levelCount) {

@@ -50,7 +50,7 @@ public final class RecordedFiles {
   }
 
   /** Returns whether {@link #matchesDisk} has any file to compare. */
-  static boolean hasFiles(ReplicaSnapshot snapshot, Id directory) {
+  public static boolean hasFiles(ReplicaSnapshot snapshot, Id directory) {
     return !sampleFiles(snapshot, directory, VolumePath.ROOT).isEmpty();
   }
 
