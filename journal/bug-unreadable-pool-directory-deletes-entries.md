@@ -7,8 +7,10 @@
 **Cause.** mergerfs turns a failed lookup into `ENOENT`.
 
 **Fix.** Before a deletion in a pool, the name is looked up on each accessible branch, and a failure is reported as unreadable. A device that cannot access the
-branches still has only the pool's answer.
+branches refuses deletions in a directory that is on one branch and still has its recorded mtime.
+
+**Still open.** In a container, a directory that has changed since it was first seen, or is on several branches, is not protected: `cases/identity/damaged_modified_pool_directory_deletes_entries.py`.
 
 **Cost.** One lookup for each branch and deleted name.
 
-**Test.** `MountsTest`: `lookupFailureOnBranchDeletesNothing`.
+**Test.** `MountsTest`: `lookupFailureOnBranchDeletesNothing`, and `cases/identity/damaged_pool_directory_in_container_deletes_entries.py`.

@@ -5,8 +5,6 @@ Cause: mergerfs shows the damaged directory as empty, and MissingEntries.isAbsen
 Found by: the developer of the volume guard, by reading the code.
 """
 
-# Expected failure: of the unreadable directory's 5 files were deleted
-
 import contextlib
 import shutil
 import subprocess

@@ -14,6 +14,7 @@ import hometree.scan.disk.FileName;
 import hometree.scan.disk.FileStatus;
 import hometree.scan.disk.UnreadableEntriesException;
 import hometree.scan.disk.VolumeFileSystem;
+import hometree.scan.disk.VolumeMount.Branch;
 import hometree.scan.disk.VolumePath;
 import hometree.scan.ignore.IgnoreRules;
 import hometree.scan.record.Directory;
@@ -148,6 +149,9 @@ final class MissingEntries {
           context.guard().getMounts().isInPool(path)
               ? context.fileSystem().openOnBranches(path)
               : List.of();
+      if (!acceptsDisk && context.guard().getMounts().isInPool(path)) {
+        requireModifiedIfHidden(directoryId, path, winners);
+      }
     } catch (IOException e) {
       context.reportUnreadable(path, e);
       return;
@@ -174,6 +178,38 @@ final class MissingEntries {
         onMovedAway.accept(id);
       } else {
         deleteEntry(path, winner);
+      }
+    }
+  }
+
+  /**
+   * A pool omits what it cannot read. If its only branch with the directory is inaccessible, the
+   * one sign is that entries have vanished while the directory has kept its recorded mtime.
+   */
+  private void requireModifiedIfHidden(Id directoryId, VolumePath path, List<Revision> winners)
+      throws IOException {
+    Revision directory = Records.findLiveWinner(context.getSnapshot(), directoryId);
+    FileStatus status = context.fileSystem().readStatus(path);
+    if (path.isRoot()
+        || directory == null
+        || status == null
+        || status.modifiedMillis() != directory.body().modifiedMillis()) {
+      return;
+    }
+    List<Branch> branches = context.fileSystem().listPoolBranches(path);
+    List<Long> identities =
+        branches == null
+            ? List.of()
+            : branches.stream().filter(branch -> !branch.isEmpty()).map(Branch::identity).toList();
+    if (!identities.equals(List.of(Branch.UNKNOWN_IDENTITY))) {
+      return;
+    }
+    for (Revision winner : winners) {
+      FileName name = new FileName(winner.body().data());
+      if (name.isValid() && context.fileSystem().readStatus(path.resolve(name)) == null) {
+        throw new IOException(
+            "the pool omits entries of an unmodified directory; check its disk, or run"
+                + " `hometree volume accept` if they are really gone");
       }
     }
   }
