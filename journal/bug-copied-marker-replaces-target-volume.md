@@ -7,8 +7,8 @@
 **Cause.** `VolumeGuard` trusted the marker over the root's identity.
 
 **Fix.** A marker that was written to another root is refused if the household records this root for another volume. That volume's scanner then restores its own
-marker. FAT roots have no identity, so this does not cover them.
+marker. A root without an identity, as on FAT, gets an empty `.hometree/volume-ID`, which a copy does not replace. A drive that is mounted with two of them may be either volume, and is refused.
 
-**Cost.** None.
+**Cost.** Such a drive needs `volume accept`. A drive gets that file with its next marker.
 
-**Test.** `SwappedDiskTest.copiedMarkerDoesNotChangeVolumeOfDisk`.
+**Test.** `SwappedDiskTest.copiedMarkerDoesNotChangeVolumeOfDisk`, `cases/identity/copied_marker_moves_volume_to_fat_drive.py`.

@@ -11,6 +11,9 @@ Likewise, another disk at the path of a read-only volume whose files are all ign
 
 **Cost.** An unmarked volume without files needs `volume accept` after its root has been replaced.
 
-**Not covered.** Two roots without birth times can have one identity, as all FAT roots do. Before the first scan has recorded a file, one still passes for the other.
+**A second case.** Two roots without birth times can have one identity, as all FAT roots do. `volume add` now replicates the first position of such a root, so its marker is required from the start:
+`otherFatDiskDoesNotReplaceADriveDuringItsFirstScan`. This was not run on real processes.
+
+**Still open.** A read-only volume of that kind without files accepts any such disk: `otherFatCardDoesNotReplaceAReadOnlyCardWithoutFiles`.
 
 **Test.** `SwappedDiskTest.driveThatIsUnpluggedDuringItsFirstScanIsNotReplacedByTheMountPoint` and `otherDiskDoesNotReplaceAReadOnlyVolumeWithoutFiles`.

@@ -5,8 +5,6 @@ Cause: the copy includes .hometree/volume, and VolumeGuard.findVolumeWithRoot ne
 Found by: the developer of the volume guard, by reading the code.
 """
 
-# Expected failure: with only the Backup drive attached
-
 import contextlib
 import shutil
 import subprocess

@@ -6,8 +6,6 @@ disk that was rolled back to a snapshot.
 Found by: the independent test of disks and annotations, on bf24f69.
 """
 
-# Expected failure: the current disk is old_copy
-
 import shutil
 
 from disk_support import IS_CONTROL, run_case, start_household, write_file

@@ -105,6 +105,9 @@ public final class Fields {
    */
   public static final String ORIGIN = "origin";
 
+  /** On a volume whose inode hashes are not exact: the name of its {@code InodeEvidence}. */
+  public static final String INODE_EVIDENCE = "inode_evidence";
+
   /** On a volume, followed by a device ID, so that hosts that have not synced do not conflict. */
   public static final String SCAN_POSITION_PREFIX = "scan_position:";
 

@@ -132,6 +132,31 @@ class ReportTest extends TreeFixture {
   }
 
   @Test
+  void countsADiskUnderTwoDriversOnce() {
+    putFingerprint(photoOnNas, SAMPLES.withStorage(1, false));
+    putFingerprint(photoOnLaptop, SAMPLES.withStorage(2, false));
+    put(new RecordKey(home, Fields.ORIGIN), Body.ofText(volume.toString()));
+    assertThat(locatePath("/Devices/drive/a.jpg").files()).hasSize(3);
+
+    put(new RecordKey(home, Fields.INODE_EVIDENCE), Body.ofText("INEXACT_WHOLE_DISK"));
+    assertThat(locatePath("/Devices/drive/a.jpg").sharedFiles())
+        .extracting(Entry::recordId)
+        .containsExactly(photoOnLaptop);
+  }
+
+  @Test
+  void equalInexactInodesAreSeparateOnlyOnTwoWholeDisks() {
+    putFingerprint(photoOnNas, SAMPLES.withStorage(1, false));
+    putFingerprint(photoOnLaptop, SAMPLES.withStorage(1, false));
+    put(new RecordKey(home, Fields.INODE_EVIDENCE), Body.ofText("INEXACT_WHOLE_DISK"));
+    put(new RecordKey(volume, Fields.INODE_EVIDENCE), Body.ofText("INEXACT"));
+    assertThat(locatePath("/Devices/drive/a.jpg").files()).hasSize(2);
+
+    put(new RecordKey(volume, Fields.INODE_EVIDENCE), Body.ofText("INEXACT_WHOLE_DISK"));
+    assertThat(locatePath("/Devices/drive/a.jpg").files()).hasSize(3);
+  }
+
+  @Test
   void countsNoNetworkMountOfAMembersDisk() {
     putFingerprint(photoOnNas, SAMPLES.withStorage(1, true));
     assertThat(locatePath("/Devices/drive/a.jpg").files())

@@ -160,6 +160,23 @@ public class FaultyFileSystem implements VolumeFileSystem {
   }
 
   @Override
+  public List<byte[]> readEnclosingMarkers(VolumePath directory) throws IOException {
+    return disk.readEnclosingMarkers(directory);
+  }
+
+  @Override
+  public List<String> listMarkerTags() throws IOException {
+    return disk.listMarkerTags();
+  }
+
+  @Override
+  public void writeMarkerTag(String name) throws IOException {
+    if (!faults.isReadOnly) {
+      disk.writeMarkerTag(name);
+    }
+  }
+
+  @Override
   public boolean canReplaceMarker() {
     return !faults.isReadOnly && disk.canReplaceMarker();
   }

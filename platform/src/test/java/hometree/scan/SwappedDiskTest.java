@@ -1,5 +1,6 @@
 package hometree.scan;
 
+import static hometree.testing.KnownIssues.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hometree.model.Revision;
@@ -136,6 +137,38 @@ class SwappedDiskTest extends ScanTestBase {
 
     assertThat(laptop.rescan().state()).isEqualTo(State.UNAVAILABLE);
     assertThat(laptop.listEntries()).isEmpty();
+  }
+
+  @Test
+  void otherFatDiskDoesNotReplaceADriveDuringItsFirstScan() throws IOException {
+    laptop.faults.statusFilter = SwappedDiskTest::removeDirectoryIdentity;
+    laptop.faults.beforeListing =
+        _ -> {
+          throw new IOException("the drive was unplugged");
+        };
+    attachFiles("one");
+    laptop.close();
+    laptop.faults.beforeListing = _ -> {};
+    unplugDisk();
+    writeFile("private", "private");
+    laptop.start();
+
+    assertThat(laptop.rescan().state()).isEqualTo(State.UNAVAILABLE);
+    assertThat(laptop.listEntries()).isEmpty();
+  }
+
+  @Test
+  void otherFatCardDoesNotReplaceAReadOnlyCardWithoutFiles() throws IOException {
+    laptop.faults.statusFilter = SwappedDiskTest::removeDirectoryIdentity;
+    laptop.faults.isReadOnly = true;
+    attachFiles();
+    laptop.close();
+    unplugDisk();
+    writeFile("private", "private");
+    laptop.start();
+    laptop.rescan();
+
+    expectFailure("private", () -> assertThat(laptop.listEntries()).isEmpty());
   }
 
   @Test

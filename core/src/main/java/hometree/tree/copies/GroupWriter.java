@@ -16,6 +16,11 @@ import java.util.Map;
 
 /** Encodes groups of one snapshot into the maps of {@link CopyGroups}. Not thread-safe. */
 final class GroupWriter {
+  private static final int NETWORK_PASS = 3;
+
+  /** The indexes of a group's members by the origin of their volume. */
+  private record OriginIndexes(
+      Map<String, Integer> first, Map<String, Integer> firstWithoutInode) {}
 
   private final RecordTable table;
   private final RowMap.Editor.Buffer links;
@@ -89,54 +94,84 @@ final class GroupWriter {
   }
 
   /**
-   * Returns, for each member, the index of the one that stands for its storage. Local files go
-   * first, so that a network mount never takes the place of the disk that it exports.
+   * Returns, for each member, the index of the one that stands for its storage. Better evidence
+   * goes first, so that a pool or a network mount never takes the place of the disk behind it.
    */
   private int[] findStorageIndexes(List<GroupMember> members) {
     int[] indexes = new int[members.size()];
-    boolean hasNetworkMount = false;
+    int lastPass = 0;
     for (int index = 0; index < indexes.length; index++) {
       indexes[index] = index;
-      hasNetworkMount |= members.get(index).fingerprint().isOnNetworkMount();
+      lastPass = Math.max(lastPass, selectPass(members.get(index)));
     }
     Long2IntMap indexesByKey = new Long2IntOpenHashMap(indexes.length);
     indexesByKey.defaultReturnValue(NONE);
-    Map<String, Integer> indexesByOrigin = new HashMap<>();
-    for (int pass = 0; pass < (hasNetworkMount ? 2 : 1); pass++) {
+    OriginIndexes origins = new OriginIndexes(new HashMap<>(), new HashMap<>());
+    for (int pass = 0; pass <= lastPass; pass++) {
       for (int index = 0; index < indexes.length; index++) {
         GroupMember member = members.get(index);
-        if (member.holder().isActive() && member.fingerprint().isOnNetworkMount() == (pass == 1)) {
-          int sameDiskIndex = registerLineage(members, index, indexesByOrigin);
+        if (member.holder().isActive() && selectPass(member) == pass) {
+          int sameDiskIndex = indexes[registerLineage(members, index, origins)];
           indexes[index] =
-              sameDiskIndex != index
-                  ? indexes[sameDiskIndex]
-                  : registerStorage(member, index, hasNetworkMount, indexesByKey);
+              registerStorage(member, index, sameDiskIndex, lastPass == NETWORK_PASS, indexesByKey);
         }
       }
     }
     return indexes;
   }
 
+  private static int selectPass(GroupMember member) {
+    GroupingContext.Lineage lineage = member.holder().lineage();
+    if (member.fingerprint().isOnNetworkMount()) {
+      return NETWORK_PASS;
+    }
+    return switch (lineage == null ? InodeEvidence.EXACT : lineage.evidence()) {
+      case EXACT -> 0;
+      case INEXACT -> 1;
+      case INEXACT_WHOLE_DISK -> 2;
+    };
+  }
+
   /**
    * Returns the index of an earlier member that may be the one at {@code index} in another volume
-   * of the same disk, or {@code index}. Only inodes can tell that disk from its copy.
+   * of the same disk, or {@code index}. Only exact inodes can tell that disk from its copy.
    */
-  private static int registerLineage(
-      List<GroupMember> members, int index, Map<String, Integer> indexesByOrigin) {
+  private static int registerLineage(List<GroupMember> members, int index, OriginIndexes origins) {
     GroupingContext.Lineage lineage = members.get(index).holder().lineage();
-    if (lineage == null
-        || members.get(index).fingerprint().inodeHash() != Fingerprint.UNKNOWN_INODE) {
+    if (lineage == null) {
       return index;
     }
-    Integer first = indexesByOrigin.putIfAbsent(lineage.origin(), index);
+    Integer firstOfAll = origins.first().putIfAbsent(lineage.origin(), index);
+    Integer firstWithoutInode =
+        members.get(index).fingerprint().inodeHash() == Fingerprint.UNKNOWN_INODE
+            ? origins.firstWithoutInode().putIfAbsent(lineage.origin(), index)
+            : null;
+    Integer first = lineage.evidence() == InodeEvidence.EXACT ? firstWithoutInode : firstOfAll;
     return first == null || lineage.equals(members.get(first).holder().lineage()) ? index : first;
   }
 
-  /** Returns the index of an earlier member with the storage of {@code member}, or its own. */
+  /**
+   * Returns the index of an earlier member with the storage of {@code member}, or its own.
+   *
+   * @param sameDiskIndex the result unless it is {@code index}
+   */
   private int registerStorage(
-      GroupMember member, int index, boolean hasNetworkMount, Long2IntMap indexesByKey) {
+      GroupMember member,
+      int index,
+      int sameDiskIndex,
+      boolean hasNetworkMount,
+      Long2IntMap indexesByKey) {
     Fingerprint fingerprint = member.fingerprint();
-    int storageIndex = indexesByKey.getOrDefault(fingerprint.inodeHash(), index);
+    GroupingContext.Lineage lineage = member.holder().lineage();
+    long inodeKey = fingerprint.inodeHash();
+    if (lineage != null && lineage.evidence() == InodeEvidence.INEXACT_WHOLE_DISK) {
+      inodeKey |= (lineage.volume().hashCode() & (long) Integer.MAX_VALUE) << Integer.SIZE;
+    }
+    int storageIndex =
+        sameDiskIndex != index
+            ? sameDiskIndex
+            : indexesByKey.getOrDefault(
+                fingerprint.inodeHash(), indexesByKey.getOrDefault(inodeKey, index));
     if (hasNetworkMount) {
       int exporter = indexesByKey.putIfAbsent(hashExportedFile(member), storageIndex);
       if (exporter != NONE && storageIndex == index && fingerprint.isOnNetworkMount()) {
@@ -144,7 +179,7 @@ final class GroupWriter {
       }
     }
     if (fingerprint.inodeHash() != Fingerprint.UNKNOWN_INODE) {
-      indexesByKey.putIfAbsent(fingerprint.inodeHash(), storageIndex);
+      indexesByKey.putIfAbsent(inodeKey, storageIndex);
     }
     return storageIndex;
   }

@@ -32,12 +32,12 @@ public final class GroupingContext {
    *
    * @param device the ID of the host, or of the volume if it is portable
    * @param isActive whether the host is not retired
-   * @param lineage null unless another volume may be on the same disk
+   * @param lineage null if its inodes are exact and no other volume may be on the same disk
    */
   record Holder(Object device, boolean isActive, @Nullable Lineage lineage) {}
 
   /** One of the volumes that share {@code origin}, a value of {@link Fields#ORIGIN}. */
-  record Lineage(String origin, Id volume) {}
+  record Lineage(String origin, Id volume, InodeEvidence evidence) {}
 
   final ReplicaSnapshot snapshot;
   private final UnaryOperator<int[]> findVolumes;
@@ -70,12 +70,16 @@ public final class GroupingContext {
       Volume volume = entry.getValue();
       if (!household.retiredVolumes().contains(entry.getKey())) {
         String origin = origins.isEmpty() ? null : origins.get(entry.getKey().toString());
+        InodeEvidence evidence = InodeEvidence.findRecorded(snapshot, entry.getKey());
+        if (origin == null && evidence != InodeEvidence.EXACT) {
+          origin = entry.getKey().toString();
+        }
         holdersByVolume.put(
             snapshot.getTable().findRecord(entry.getKey()),
             new Holder(
                 volume.portable() ? entry.getKey() : volume.host(),
                 !household.retiredDevices().contains(volume.host()),
-                origin == null ? null : new Lineage(origin, entry.getKey())));
+                origin == null ? null : new Lineage(origin, entry.getKey(), evidence)));
       }
     }
   }

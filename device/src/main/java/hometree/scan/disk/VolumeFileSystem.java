@@ -167,7 +167,31 @@ public interface VolumeFileSystem {
   /** Returns the content of the marker, or null if the volume has none. */
   byte @Nullable [] readMarker() throws IOException;
 
-  /** Returns the readable markers of {@code directory} and its ancestors, also above the root. */
+  /** Returns whether the root is that of a local file system, and nothing is mounted below it. */
+  default boolean isWholeDisk() {
+    return false;
+  }
+
+  /**
+   * Returns whether the marker seems to have been written to this very disk, by a driver whose
+   * identities may not be comparable with those of the driver that reported {@code rootStatus}.
+   */
+  default boolean isMarkerOnSameDisk(FileStatus rootStatus) throws IOException {
+    return false;
+  }
+
+  /** Returns the names that {@link #writeMarkerTag} wrote here, or in a source of a copy. */
+  default List<String> listMarkerTags() throws IOException {
+    return List.of();
+  }
+
+  /** Makes {@code name} the only tag beside the marker. A copy adds its tag and replaces none. */
+  default void writeMarkerTag(String name) throws IOException {}
+
+  /**
+   * Returns the readable markers of {@code directory} and its ancestors, also above the root,
+   * except those that were evidently written to another directory and copied.
+   */
   default List<byte[]> readEnclosingMarkers(VolumePath directory) throws IOException {
     byte[] marker = readMarker();
     return marker == null ? List.of() : List.of(marker);

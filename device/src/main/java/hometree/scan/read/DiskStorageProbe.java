@@ -24,6 +24,7 @@ final class DiskStorageProbe implements LocalFiles.StorageProbe {
   private final Map<Id, ? extends ScannedVolume> scanners;
   private final Map<Id, Map<VolumePath, VolumeMount>> mountsByVolume = new HashMap<>();
   private final Set<Map.Entry<Id, VolumePath>> examinedDirectories = new HashSet<>();
+  private final Set<Id> comparedVolumes = new HashSet<>();
 
   DiskStorageProbe(Replica replica, Map<Id, ? extends ScannedVolume> scanners) {
     this.replica = replica;
@@ -55,9 +56,13 @@ final class DiskStorageProbe implements LocalFiles.StorageProbe {
           };
       FileStatus inode = stored == null ? status : stored;
       Map.Entry<Id, VolumePath> parent = Map.entry(location.volume(), path.getParent());
-      if (stored != null && !stored.hasChangeTime() && !examinedDirectories.contains(parent)) {
+      if (stored != null && !stored.hasUniqueIdentity() && !examinedDirectories.contains(parent)) {
         VolumeOrigins.recordMarkers(
-            replica, location.volume(), scanner.getFileSystem(), path.getParent());
+            replica, location.volume(), scanner.getFileSystem(), path.getParent(), stored);
+        if (!stored.hasChangeTime() && !comparedVolumes.contains(location.volume())) {
+          VolumeOrigins.recordUnmarkedVolumes(replica, location.volume(), scanner.getFileSystem());
+          comparedVolumes.add(location.volume());
+        }
         examinedDirectories.add(parent);
       }
       return new LocalFiles.Storage(

@@ -68,7 +68,9 @@ record Marker(Id volume, ScanPosition position, DeviceId writer, Id restriction)
         requireRoot(fileSystem);
         fileSystem.createMarkerDirectory();
       }
-      requireRoot(fileSystem);
+      if (!requireRoot(fileSystem).hasUniqueIdentity()) {
+        fileSystem.writeMarkerTag(volume.toString());
+      }
       fileSystem.writeMarker(text.getBytes(StandardCharsets.US_ASCII));
       return true;
     } catch (IOException e) {
@@ -77,10 +79,11 @@ record Marker(Id volume, ScanPosition position, DeviceId writer, Id restriction)
     }
   }
 
-  private void requireRoot(VolumeFileSystem fileSystem) throws IOException {
+  private FileStatus requireRoot(VolumeFileSystem fileSystem) throws IOException {
     FileStatus root = fileSystem.readStatus(VolumePath.ROOT);
     if (root == null || root.identity() != position.rootIdentity()) {
       throw new IOException("the root directory is not that of position " + position);
     }
+    return root;
   }
 }

@@ -4,6 +4,7 @@ import hometree.index.ReplicaSnapshot;
 import hometree.model.Body;
 import hometree.model.Id;
 import hometree.model.RecordType;
+import hometree.model.Revision;
 import hometree.scan.disk.FileName;
 import hometree.scan.disk.FileStatus;
 import hometree.scan.disk.VolumeFileSystem;
@@ -16,6 +17,7 @@ import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Queue;
+import org.jspecify.annotations.Nullable;
 
 /** Recognises a directory tree by its files, where no identity and no marker does. */
 public final class RecordedFiles {
@@ -25,7 +27,47 @@ public final class RecordedFiles {
 
   private record Subtree(Id directory, VolumePath path, int sampleSize) {}
 
+  /** A recorded entry that the disk lacks at {@code path}, or has with another size or mtime. */
+  record Mismatch(Id entry, VolumePath path) {
+    boolean isUnresolved(ReplicaSnapshot snapshot, VolumeFileSystem fileSystem) {
+      Revision winner = Records.findLiveWinner(snapshot, entry);
+      return winner != null && !matchesEntry(winner.body(), fileSystem.tryReadStatus(path));
+    }
+  }
+
   private RecordedFiles() {}
+
+  /** Compares every entry of {@code volume} with the disk, and returns the first that differs. */
+  static @Nullable Mismatch findMismatch(
+      ReplicaSnapshot snapshot, Id volume, VolumeFileSystem fileSystem) {
+    Queue<Map.Entry<Id, VolumePath>> directories = new ArrayDeque<>();
+    directories.add(Map.entry(volume, VolumePath.ROOT));
+    while (!directories.isEmpty()) {
+      Map.Entry<Id, VolumePath> directory = directories.remove();
+      for (int row : Records.listChildRows(snapshot, directory.getKey()).toIntArray()) {
+        Body body = snapshot.getTable().readWinner(row).body();
+        FileName name = new FileName(body.data());
+        if (!name.isValid()) {
+          continue;
+        }
+        Id entry = Records.getId(snapshot.getTable(), row);
+        VolumePath path = directory.getValue().resolve(name);
+        if (!matchesEntry(body, fileSystem.tryReadStatus(path))) {
+          return new Mismatch(entry, path);
+        }
+        if (body.type() == RecordType.DIRECTORY) {
+          directories.add(Map.entry(entry, path));
+        }
+      }
+    }
+    return null;
+  }
+
+  private static boolean matchesEntry(Body entry, @Nullable FileStatus status) {
+    return status != null
+        && status.type() == entry.type()
+        && (entry.type() != RecordType.FILE || matchesFile(entry, status));
+  }
 
   /**
    * Returns whether at least half of a sample of the files recorded below {@code directory} are
@@ -47,6 +89,11 @@ public final class RecordedFiles {
       ReplicaSnapshot snapshot, Id directory, VolumeFileSystem fileSystem, VolumePath path) {
     Map<VolumePath, Body> sample = sampleFiles(snapshot, directory, path);
     return countMatches(sample, fileSystem) * 2 > sample.size();
+  }
+
+  /** Returns whether the disk has any of a sample of the files of {@code volume}. */
+  static boolean hasAnyFile(ReplicaSnapshot snapshot, Id volume, VolumeFileSystem fileSystem) {
+    return countMatches(sampleFiles(snapshot, volume, VolumePath.ROOT), fileSystem) > 0;
   }
 
   /** Returns whether {@link #matchesDisk} has any file to compare. */

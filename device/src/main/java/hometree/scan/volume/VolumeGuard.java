@@ -56,6 +56,9 @@ public final class VolumeGuard {
   private long seenRollbackCount;
   private int claimCount;
 
+  /** What last showed the disk to be an old copy, so that a poll need not compare every entry. */
+  private RecordedFiles.@Nullable Mismatch mismatch;
+
   /** The root was accepted, and may have none of the recorded entries until it is scanned. */
   private boolean isAcceptancePending;
 
@@ -337,7 +340,9 @@ public final class VolumeGuard {
             "%s holds volume \"%s\" with a copy of this volume's marker; mount this volume's drive"
                 .formatted(attachment.root(), rootOwner.name()));
       }
-      if (marker.position().compareTo(latest) < 0) {
+      requireSingleTag(snapshot, root, remedy);
+      boolean isOutdated = marker.position().compareTo(latest) < 0;
+      if (isOutdated && !isCurrentDisk(snapshot, volume, latest, root)) {
         throw new ScanStoppedException(
             State.OLD_COPY,
             ("%s is an old copy of the volume, which device \"%s\" has scanned more recently;"
@@ -354,11 +359,49 @@ public final class VolumeGuard {
             "this device lacks its latest scans of the volume, and waits up to %d minutes for a peer; to scan now, %s"
                 .formatted(LostScanWait.TIMEOUT.toMinutes(), remedy));
       }
+      if (isOutdated) {
+        createMarker(latest).tryWriteTo(fileSystem);
+      }
     } else if (!isRecognisedWithoutMarker(snapshot, latest, root, marker)) {
       throw ofUnavailable(
           "%s does not hold this volume; mount its drive, or %s if the files are really gone"
               .formatted(attachment.root(), remedy));
     }
+  }
+
+  /** Without a root identity, a disk with the tags of two volumes may be either of them. */
+  private void requireSingleTag(ReplicaSnapshot snapshot, FileStatus root, String remedy) {
+    if (root.hasUniqueIdentity() || mounts.isRecognised(VolumePath.ROOT, root)) {
+      return;
+    }
+    List<String> tags;
+    try {
+      tags = fileSystem.listMarkerTags();
+    } catch (IOException e) {
+      throw createReadFailure(e);
+    }
+    for (Map.Entry<Id, Volume> other :
+        VolumeRegistrar.listActiveVolumes(snapshot.getHousehold()).entrySet()) {
+      if (!other.getKey().equals(attachment.volume()) && tags.contains(other.getKey().toString())) {
+        throw ofUnavailable(
+            ("%s may hold volume \"%s\" with a copy of this volume's marker; mount this volume's"
+                    + " drive, or %s if this is that drive")
+                .formatted(attachment.root(), other.getValue().name(), remedy));
+      }
+    }
+  }
+
+  /** Returns whether only the marker is outdated, as after a backup was restored over the root. */
+  private boolean isCurrentDisk(
+      ReplicaSnapshot snapshot, Volume volume, ScanPosition latest, FileStatus root) {
+    if (!volume.host().equals(replica.getDeviceId())
+        || !isRecordedRoot(latest, root)
+        || !fileSystem.canReplaceMarker()
+        || (mismatch != null && mismatch.isUnresolved(snapshot, fileSystem))) {
+      return false;
+    }
+    mismatch = RecordedFiles.findMismatch(snapshot, attachment.volume(), fileSystem);
+    return mismatch == null;
   }
 
   private static @Nullable Volume findVolumeWithRoot(ReplicaSnapshot snapshot, FileStatus root) {

@@ -141,6 +141,7 @@ public final class VolumeMounts {
       }
       if (isHost || acceptsLoss) {
         recorded.recordBranches(branches);
+        VolumeOrigins.recordBranchVolumes(replica, volume, branches);
       }
     }
     return null;

@@ -1,14 +1,19 @@
 package hometree.scan.volume;
 
+import hometree.index.ReplicaSnapshot;
 import hometree.model.Body;
 import hometree.model.Fields;
 import hometree.model.Id;
 import hometree.model.RecordKey;
 import hometree.model.Revision;
 import hometree.replica.Replica;
+import hometree.scan.disk.FileStatus;
 import hometree.scan.disk.VolumeFileSystem;
+import hometree.scan.disk.VolumeMount.Branch;
 import hometree.scan.disk.VolumePath;
+import hometree.tree.copies.InodeEvidence;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -18,27 +23,101 @@ public final class VolumeOrigins {
   private VolumeOrigins() {}
 
   /**
-   * Adds the volumes whose markers enclose {@code directory} to the {@link Fields#ORIGIN} of {@code
-   * volume}. It must precede the fingerprints of that directory's files.
+   * Records what encloses {@code directory}, whose file with {@code status} has no unique identity.
+   * It must precede the fingerprints of that directory's files.
    */
   public static void recordMarkers(
-      Replica replica, Id volume, VolumeFileSystem fileSystem, VolumePath directory)
+      Replica replica,
+      Id volume,
+      VolumeFileSystem fileSystem,
+      VolumePath directory,
+      FileStatus status)
       throws IOException {
+    Set<String> origins = listMarkedVolumes(fileSystem, directory);
+    if (status.hasChangeTime()) {
+      boolean isWholeDisk = origins.contains(volume.toString()) && fileSystem.isWholeDisk();
+      recordEvidence(
+          replica, volume, isWholeDisk ? InodeEvidence.INEXACT_WHOLE_DISK : InodeEvidence.INEXACT);
+    } else if (origins.isEmpty()) {
+      origins.add(Id.NONE.toString());
+    }
+    addOrigins(replica, volume, origins);
+  }
+
+  /**
+   * Connects {@code volume}, which has no inode numbers, with each such volume that could not be
+   * marked and whose files it has at their paths. That may be this disk while it was read-only.
+   */
+  public static void recordUnmarkedVolumes(
+      Replica replica, Id volume, VolumeFileSystem fileSystem) {
+    ReplicaSnapshot snapshot = replica.getSnapshot();
+    String unmarkedOrigin = Id.NONE.toString();
+    if (!listOrigins(snapshot, volume).contains(unmarkedOrigin)
+        && VolumeRegistrar.listActiveVolumes(snapshot.getHousehold()).keySet().stream()
+            .filter(other -> listOrigins(snapshot, other).contains(unmarkedOrigin))
+            .anyMatch(other -> RecordedFiles.hasAnyFile(snapshot, other, fileSystem))) {
+      addOrigins(replica, volume, new TreeSet<>(Set.of(unmarkedOrigin)));
+    }
+  }
+
+  private static List<String> listOrigins(ReplicaSnapshot snapshot, Id volume) {
+    Revision property = snapshot.findWinner(new RecordKey(volume, Fields.ORIGIN));
+    return property == null ? List.of() : List.of(property.body().decodeText().split(" ", -1));
+  }
+
+  /**
+   * Connects {@code volume} with this device's volumes on the {@code branches} of its pool. A file
+   * changes its branch, and so its inode, without a notification from the pool.
+   */
+  static void recordBranchVolumes(Replica replica, Id volume, List<Branch> branches) {
+    AttachmentRecords attachments = new AttachmentRecords(replica);
     Set<String> origins = new TreeSet<>();
+    for (Id other :
+        VolumeRegistrar.listActiveVolumes(replica.getSnapshot().getHousehold()).keySet()) {
+      Attachment attachment = other.equals(volume) ? null : attachments.findAttachment(other);
+      if (attachment != null
+          && branches.stream().anyMatch(branch -> overlapsBranch(attachment.root(), branch))) {
+        origins.add(other.toString());
+      }
+    }
+    if (!origins.isEmpty()) {
+      recordEvidence(replica, volume, InodeEvidence.INEXACT);
+      addOrigins(replica, volume, origins);
+    }
+  }
+
+  /** Returns the IDs in the markers that enclose {@code directory}. */
+  static Set<String> listMarkedVolumes(VolumeFileSystem fileSystem, VolumePath directory)
+      throws IOException {
+    Set<String> volumes = new TreeSet<>();
     for (byte[] content : fileSystem.readEnclosingMarkers(directory)) {
       Marker marker = Marker.parseContent(content);
       if (marker != null) {
-        origins.add(marker.volume().toString());
+        volumes.add(marker.volume().toString());
       }
     }
-    if (origins.isEmpty()) {
-      origins.add(Id.NONE.toString());
+    return volumes;
+  }
+
+  /** {@link InodeEvidence#INEXACT} is final, since it counts the fewest copies. */
+  static void recordEvidence(Replica replica, Id volume, InodeEvidence evidence) {
+    InodeEvidence recorded = InodeEvidence.findRecorded(replica.getSnapshot(), volume);
+    if (recorded != evidence && recorded != InodeEvidence.INEXACT) {
+      RecordKey key = new RecordKey(volume, Fields.INODE_EVIDENCE);
+      replica.write(transaction -> transaction.putResolved(key, Body.ofText(evidence.name())));
     }
+  }
+
+  private static boolean overlapsBranch(Path root, Branch branch) {
+    String rootPrefix = root.getParent() == null ? "/" : root + "/";
+    String branchPrefix = branch.path() + "/";
+    return rootPrefix.startsWith(branchPrefix) || branchPrefix.startsWith(rootPrefix);
+  }
+
+  private static void addOrigins(Replica replica, Id volume, Set<String> origins) {
     origins.remove(volume.toString());
     RecordKey key = new RecordKey(volume, Fields.ORIGIN);
-    Revision property = replica.getSnapshot().findWinner(key);
-    List<String> recorded =
-        property == null ? List.of() : List.of(property.body().decodeText().split(" ", -1));
+    List<String> recorded = listOrigins(replica.getSnapshot(), volume);
     if (!recorded.containsAll(origins)) {
       origins.addAll(recorded);
       replica.write(transaction -> transaction.put(key, Body.ofText(String.join(" ", origins))));

@@ -24,6 +24,7 @@ import hometree.scan.disk.VolumeFileSystem;
 import hometree.scan.disk.VolumePath;
 import hometree.scan.ignore.IgnoreOptions;
 import hometree.tree.column.Names;
+import hometree.tree.copies.InodeEvidence;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -131,6 +132,7 @@ public final class VolumeRegistrar {
               .formatted(MAX_VOLUMES));
     }
     Body origin = findOrigin();
+    boolean mayHaveOtherDriver = origin != null && fileSystem.isMarkerOnSameDisk(root);
     DeviceId device = replica.getDeviceId();
     Attachment attachment =
         replica.write(transaction -> {
@@ -141,12 +143,30 @@ public final class VolumeRegistrar {
           if (origin != null) {
             transaction.put(new RecordKey(volume, Fields.ORIGIN), origin);
           }
+          if (mayHaveOtherDriver) {
+            transaction.put(
+                new RecordKey(volume, Fields.INODE_EVIDENCE),
+                Body.ofText(InodeEvidence.INEXACT.name()));
+          }
           return new AttachmentRecords(replica)
               .writeAttachment(transaction, new Attachment(volume, path, options));
         });
-    new Marker(attachment.volume(), new ScanPosition(1, root.identity()), device)
-        .tryWriteTo(fileSystem);
+    Marker marker = new Marker(attachment.volume(), new ScanPosition(1, root.identity()), device);
+    if (marker.tryWriteTo(fileSystem) && !root.hasUniqueIdentity()) {
+      recordPosition(marker);
+    }
     return attachment;
+  }
+
+  /** Makes the guard require {@code marker}, which alone tells this root from one of its kind. */
+  private void recordPosition(Marker marker) {
+    RecordKey key = ScanPosition.createKey(marker.volume(), marker.writer());
+    Body position = marker.position().encodeBody(/* areMountPointsRecorded= */ true);
+    try {
+      replica.write(transaction -> transaction.put(key, position));
+    } catch (HometreeException reportedByTheFirstScan) {
+      // The volume exists, and its scanner records a position once the store accepts writes.
+    }
   }
 
   /** Returns whether the request may take {@code volume} from its host. */
@@ -163,11 +183,14 @@ public final class VolumeRegistrar {
   }
 
   /**
-   * Returns the value of {@link Fields#ORIGIN} for a new volume, or null if the disk is unmarked.
+   * Returns the value of {@link Fields#ORIGIN} for a new volume, or null if the disk is unmarked or
+   * its marker is evidently a copy.
    */
   private @Nullable Body findOrigin() throws IOException {
     Marker marker = Marker.readFrom(fileSystem);
-    if (marker == null) {
+    if (marker == null
+        || !VolumeOrigins.listMarkedVolumes(fileSystem, VolumePath.ROOT)
+            .contains(marker.volume().toString())) {
       return null;
     }
     Revision inherited = snapshot.findWinner(new RecordKey(marker.volume(), Fields.ORIGIN));

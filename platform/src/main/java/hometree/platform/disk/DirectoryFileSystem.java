@@ -2,26 +2,35 @@ package hometree.platform.disk;
 
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
+import hometree.scan.disk.FileStatus;
 import hometree.scan.disk.MarkerDirectories;
 import hometree.scan.disk.VolumeFileSystem;
 import hometree.scan.disk.VolumePath;
 import hometree.store.DirectorySync;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A volume that is a real directory. Holds its marker, the only file that a scan writes. */
 public abstract class DirectoryFileSystem implements VolumeFileSystem {
   private static final int MAX_MARKER_BYTES = 4096;
   private static final String MARKER_NAME = "volume";
+  private static final String TAG_PREFIX = "volume-";
+  private static final String INODE_KEY = "directory_inode=";
+
+  /** Precedes {@link #INODE_KEY} if the driver may invent inode numbers. */
+  private static final String UNSTABLE_PREFIX = "unstable_";
 
   private final Path root;
   private final Path markerDirectory;
@@ -51,11 +60,63 @@ public abstract class DirectoryFileSystem implements VolumeFileSystem {
       Path candidate = path.resolve(MARKER_DIRECTORY);
       byte[] marker =
           Files.isReadable(candidate.resolve(MARKER_NAME)) ? readMarkerIn(candidate) : null;
-      if (marker != null) {
+      if (marker != null && !isCopiedMarker(candidate, marker)) {
         markers.add(marker);
       }
     }
     return markers;
+  }
+
+  @Override
+  public final List<String> listMarkerTags() throws IOException {
+    try (Stream<Path> files = Files.list(markerDirectory)) {
+      return files
+          .map(file -> file.getFileName().toString())
+          .filter(name -> name.startsWith(TAG_PREFIX))
+          .map(name -> name.substring(TAG_PREFIX.length()))
+          .toList();
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
+    }
+  }
+
+  @Override
+  public final void writeMarkerTag(String name) throws IOException {
+    List<String> tags = listMarkerTags();
+    if (!tags.contains(name)) {
+      Files.createFile(markerDirectory.resolve(TAG_PREFIX + name));
+    }
+    for (String tag : tags) {
+      if (!tag.equals(name)) {
+        Files.deleteIfExists(markerDirectory.resolve(TAG_PREFIX + tag));
+      }
+    }
+  }
+
+  @Override
+  public final boolean isMarkerOnSameDisk(FileStatus rootStatus) throws IOException {
+    byte[] content = readMarker();
+    String inodeLine = content == null ? "" : formatInodeLine(markerDirectory);
+    // With birth times on both sides, the files' identities tell more.
+    String expected = (rootStatus.hasUniqueIdentity() ? UNSTABLE_PREFIX : "") + inodeLine;
+    return content != null
+        && !inodeLine.isEmpty()
+        && new String(content, StandardCharsets.ISO_8859_1).contains(expected);
+  }
+
+  private static boolean isCopiedMarker(Path markerDirectory, byte[] content) throws IOException {
+    String text = new String(content, StandardCharsets.ISO_8859_1);
+    return text.contains("\n" + INODE_KEY) && !text.contains(formatInodeLine(markerDirectory));
+  }
+
+  /**
+   * Returns the marker's line with the inode number of its directory, which all drivers of a disk
+   * agree on. It is empty on Windows.
+   */
+  private static String formatInodeLine(Path markerDirectory) throws IOException {
+    return markerDirectory.getFileSystem().supportedFileAttributeViews().contains("unix")
+        ? INODE_KEY + Files.getAttribute(markerDirectory, "unix:ino", NOFOLLOW_LINKS) + "\n"
+        : "";
   }
 
   private static byte @Nullable [] readMarkerIn(Path markerDirectory) throws IOException {
@@ -83,11 +144,17 @@ public abstract class DirectoryFileSystem implements VolumeFileSystem {
 
   @Override
   public final void writeMarker(byte[] content) throws IOException {
+    FileStatus directory = readStatus(VolumePath.parse(MARKER_DIRECTORY));
+    String inodeText = formatInodeLine(markerDirectory);
+    boolean isStable = inodeText.isEmpty() || (directory != null && directory.hasChangeTime());
+    byte[] inodeLine =
+        ((isStable ? "" : UNSTABLE_PREFIX) + inodeText).getBytes(StandardCharsets.US_ASCII);
     Path temporary = markerDirectory.resolve("volume.new");
     Files.deleteIfExists(temporary);
     try (FileChannel channel =
         FileChannel.open(temporary, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
-      ByteBuffer buffer = ByteBuffer.wrap(content);
+      ByteBuffer buffer =
+          ByteBuffer.allocate(content.length + inodeLine.length).put(content).put(inodeLine).flip();
       while (buffer.hasRemaining()) {
         channel.write(buffer);
       }

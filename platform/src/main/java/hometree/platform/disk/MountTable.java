@@ -12,15 +12,18 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** The mounts of this process at one moment. Reading it touches no mounted file system. */
 public final class MountTable {
   private static final Path MOUNT_INFO = Path.of("/proc/self/mountinfo");
+  private static final int ROOT_FIELD = 3;
   private static final int MOUNT_POINT_FIELD = 4;
   private static final Pattern OCTAL_ESCAPE = Pattern.compile("\\\\([0-7]{3})");
 
@@ -36,6 +39,9 @@ public final class MountTable {
   /** By the names of the mount point. A later mount hides an earlier one at the same path. */
   private final Map<List<FileName>, VolumeMount> mounts = new LinkedHashMap<>();
 
+  /** The mount points that show the root of a file system, unlike a bind mount of a directory. */
+  private final Set<List<FileName>> fileSystemRoots = new HashSet<>();
+
   public MountTable() {}
 
   /** Parses the format of proc_pid_mountinfo(5), with one character for each byte. */
@@ -48,6 +54,9 @@ public final class MountTable {
             decodeEscapes(fields.get(MOUNT_POINT_FIELD)),
             new VolumeMount(
                 Long.parseLong(fields.getFirst()), classifyType(fields.get(separator + 1))));
+        if (fields.get(ROOT_FIELD).equals("/")) {
+          fileSystemRoots.add(splitNames(decodeEscapes(fields.get(MOUNT_POINT_FIELD))));
+        }
       }
     }
   }
@@ -66,6 +75,16 @@ public final class MountTable {
   /** {@code mountPoint} has one character for each byte. */
   public void addMount(String mountPoint, VolumeMount mount) {
     mounts.put(splitNames(mountPoint), mount);
+    fileSystemRoots.remove(splitNames(mountPoint));
+  }
+
+  /** Returns whether {@code root} is that of a local file system without nested mounts. */
+  boolean isWholeDisk(Path root) {
+    return fileSystemRoots.contains(splitNames(root))
+        && listMounts(root).values().stream()
+            .map(VolumeMount::kind)
+            .toList()
+            .equals(List.of(Kind.LOCAL));
   }
 
   /** Returns the mounts below {@code root}, and under the empty path the one that holds it. */

@@ -73,6 +73,11 @@ public abstract class UnixFileSystem extends DirectoryFileSystem {
     return roots;
   }
 
+  @Override
+  public final boolean isWholeDisk() {
+    return readMountTable().isWholeDisk(rootPath);
+  }
+
   public MountTable readMountTable() {
     return MountTable.readCurrent();
   }

@@ -1,0 +1,36 @@
+"""Equal directories on two separate drives are two copies, also without birth times.
+
+Cause: two new drives that get the same `cp -a` have equal inode numbers, as hard links in two directories do.
+--control has birth times.
+Found by: the developer of the volume guard, by reading the code.
+"""
+
+# Expected failure: du counts 40 of 60 files
+
+import contextlib
+import subprocess
+
+from disk_support import IS_CONTROL, enter_mount_namespace, mount_file_system, run_case, start_household, write_file
+
+FILE_COUNT = 20
+INODE_SIZE = "256" if IS_CONTROL else "128"
+
+
+def find_violation():
+    with start_household("laptop") as (root, laptop), contextlib.ExitStack() as stack:
+        for index in range(FILE_COUNT):
+            write_file(root / "Photos" / f"{index}.raw", 10_000 + index)
+        laptop.add_volume(root / "Photos")
+        for name in ("first", "second"):
+            image = root / f"{name}.img"
+            subprocess.run(["mkfs.ext4", "-q", "-I", INODE_SIZE, image, "64M"], check=True, capture_output=True)
+            drive = stack.enter_context(mount_file_system(root / name, "-o", "loop", image))
+            subprocess.run(["cp", "-a", root / "Photos", drive], check=True)
+            laptop.call_api("POST", "volumes", {"path": str(drive / "Photos"), "name": name})
+        laptop.wait_for_comparison()
+        if (file_count := laptop.call_api("GET", "du")["file_count"]) != 3 * FILE_COUNT:
+            return f"du counts {file_count} of {3 * FILE_COUNT} files"
+
+
+enter_mount_namespace()
+run_case(find_violation)

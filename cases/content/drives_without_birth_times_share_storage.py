@@ -1,0 +1,33 @@
+"""Two separate drives that hold the same files are two copies, also without birth times.
+
+Cause: two new drives that get the same `cp -a` have equal inode numbers, and GroupWriter compared those across disks.
+ext4 with 128-byte inodes has no birth times, like ntfs-3g. The files come with the marker of their indexed source.
+Found by: the independent test of the mount.
+"""
+
+import contextlib
+import subprocess
+
+from disk_support import enter_mount_namespace, mount_file_system, run_case, start_household, write_file
+
+FILE_COUNT = 20
+
+
+def find_violation():
+    with start_household("laptop") as (root, laptop), contextlib.ExitStack() as stack:
+        for index in range(FILE_COUNT):
+            write_file(root / "Photos" / f"{index}.raw", 10_000 + index)
+        laptop.add_volume(root / "Photos")
+        for name in ("first", "second"):
+            image = root / f"{name}.img"
+            subprocess.run(["mkfs.ext4", "-q", "-I", "128", image, "64M"], check=True, capture_output=True)
+            drive = stack.enter_context(mount_file_system(root / name, "-o", "loop", image))
+            subprocess.run(["cp", "-a", root / "Photos", drive], check=True)
+            laptop.add_volume(drive)
+        laptop.wait_for_comparison()
+        if (file_count := laptop.call_api("GET", "du")["file_count"]) != 3 * FILE_COUNT:
+            return f"du counts {file_count} of {3 * FILE_COUNT} files"
+
+
+enter_mount_namespace()
+run_case(find_violation)

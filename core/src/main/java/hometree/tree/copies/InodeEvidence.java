@@ -1,0 +1,30 @@
+package hometree.tree.copies;
+
+import hometree.index.ReplicaSnapshot;
+import hometree.model.Fields;
+import hometree.model.Id;
+import hometree.model.RecordKey;
+import hometree.model.Revision;
+
+/** What the inode hashes of a volume prove about its files and those of another volume. */
+public enum InodeEvidence {
+  /** The hashes, if any, cover birth times: two files are one exactly if theirs are equal. */
+  EXACT,
+
+  /** One file can have another hash in a volume of the same origin, as under another driver. */
+  INEXACT,
+
+  /** As {@link #INEXACT}, on a whole disk: an equal hash on another such disk is a coincidence. */
+  INEXACT_WHOLE_DISK;
+
+  /** Returns the value of {@link Fields#INODE_EVIDENCE}. An unknown one is {@link #INEXACT}. */
+  public static InodeEvidence findRecorded(ReplicaSnapshot snapshot, Id volume) {
+    Revision property = snapshot.findWinner(new RecordKey(volume, Fields.INODE_EVIDENCE));
+    if (property == null) {
+      return EXACT;
+    }
+    return property.body().decodeText().equals(INEXACT_WHOLE_DISK.name())
+        ? INEXACT_WHOLE_DISK
+        : INEXACT;
+  }
+}

@@ -1,0 +1,103 @@
+package hometree.scan;
+
+import static hometree.testing.KnownIssues.expectFailure;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import hometree.scan.VolumeStatus.State;
+import hometree.scan.volume.VolumeRegistrar;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+
+/** Old copies of a disk whose marker is absent, restored or no evidence. */
+class OldCopyTest extends ScanTestBase {
+  @Test
+  void restoredMarkerOnTheCurrentDiskIsReplaced() throws IOException {
+    restoreMarkerAfterScanningNewFile();
+    assertThat(laptop.rescan().state()).isEqualTo(State.IDLE);
+
+    Files.delete(disk.resolve("new"));
+    assertThat(laptop.rescan().state()).isEqualTo(State.IDLE);
+    assertMatchesDisk(laptop);
+  }
+
+  @Test
+  void diskThatWasRolledBackIsAnOldCopyUntilItsFilesReturn() throws IOException {
+    restoreMarkerAfterScanningNewFile();
+    Path moved = Files.move(disk.resolve("new"), temporary.resolve("new"));
+    assertThat(laptop.rescan().state()).isEqualTo(State.OLD_COPY);
+    assertThat(laptop.listEntries()).containsOnlyKeys("old", "new");
+
+    Files.move(moved, disk.resolve("new"));
+    assertThat(laptop.rescan().state()).isEqualTo(State.IDLE);
+  }
+
+  @Test
+  void laterCopyOfAReadOnlyVolumeIsScanned() throws IOException {
+    laptop.faults.isReadOnly = true;
+    writeFile("deleted", "deleted");
+    setModifiedMillis("deleted", 1_000_000);
+    attachFiles("one", "two");
+    Path copy = copyDisk("copy");
+    Files.delete(copy.resolve("deleted"));
+    unplugDisk();
+    Files.move(copy, disk);
+
+    assertThat(laptop.rescan().state()).isEqualTo(State.IDLE);
+    assertMatchesDisk(laptop);
+  }
+
+  /** The copy equals the original after a deletion of its newest file on another computer. */
+  @Test
+  void oldCopyOfAReadOnlyVolumeDeletesNothing() throws IOException {
+    replaceReadOnlyDiskWithOldCopy();
+    laptop.rescan();
+
+    expectFailure("\"new\"", () -> assertThat(laptop.listEntries()).containsKey("new"));
+  }
+
+  @Test
+  void oldCopyThatWasScannedBeforeASyncDeletesNothing() throws IOException {
+    attachFiles("old");
+    TestDevice desktop = createSyncedDevice("desktop");
+    Path copy = copyDisk("copy");
+    writeFile("new", "new");
+    laptop.rescan();
+    desktop.addVolume(copy, "disk", false);
+    for (String name : new String[] {"first", "second"}) {
+      Files.writeString(copy.resolve(name), name);
+      desktop.rescan();
+    }
+    for (int round = 0; round < 2; round++) {
+      desktop.syncWith(laptop);
+      desktop.rescan();
+    }
+
+    expectFailure("\"new\"", () -> assertThat(desktop.listEntries()).containsKey("new"));
+  }
+
+  private void restoreMarkerAfterScanningNewFile() throws IOException {
+    attachFiles("old");
+    byte[] marker = Files.readAllBytes(disk.resolve(VolumeRegistrar.MARKER_FILE));
+    writeFile("new", "new");
+    laptop.rescan();
+    Files.write(disk.resolve(VolumeRegistrar.MARKER_FILE), marker);
+  }
+
+  private void replaceReadOnlyDiskWithOldCopy() throws IOException {
+    laptop.faults.isReadOnly = true;
+    for (String name : new String[] {"one", "two"}) {
+      writeFile(name, name);
+      setModifiedMillis(name, 1_000_000);
+    }
+    attachFiles();
+    Path copy = copyDisk("copy");
+    writeFile("new", "new");
+    laptop.rescan();
+    laptop.close();
+    unplugDisk();
+    Files.move(copy, disk);
+    laptop.start();
+  }
+}
