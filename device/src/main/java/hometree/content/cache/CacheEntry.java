@@ -42,6 +42,10 @@ final class CacheEntry {
   volatile State state;
   volatile boolean complete;
   volatile long storedBytes;
+
+  /** While {@code PINNING}: the position up to which the chunks were verified in this process. */
+  volatile long verifiedPosition;
+
   int leaseCount;
   @Nullable ChunkFile openFile;
 

@@ -5,6 +5,7 @@ import hometree.model.Id;
 import hometree.runtime.ResourceBudget;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Collection;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -62,6 +63,17 @@ public final class ContentCache {
   /** Returns how many more bytes the disk can take, whatever the capacity. */
   public long getFreeDiskBytes() {
     return Math.max(0, directory.getUsableBytes() - DISK_RESERVE_BYTES);
+  }
+
+  /** Returns how many more bytes pins can take by evicting all entries but {@code keptKeys}. */
+  public synchronized long getPinnableBytes(Collection<ContentKey> keptKeys) {
+    long keptBytes =
+        keptKeys.stream()
+            .map(key -> entriesByVersion.get(key.version()))
+            .mapToLong(entry -> entry == null ? 0 : entry.getEvictableBytes())
+            .sum();
+    return Math.max(
+        0, directory.getUsableBytes() - DISK_RESERVE_BYTES + evictableBytes - keptBytes);
   }
 
   /** Returns the key of {@code version} if all of its bytes are cached, or else null. */
@@ -188,7 +200,12 @@ public final class ContentCache {
 
   /** Makes room for a write, which {@link #finishWrite} must follow if the result is true. */
   synchronized boolean reserveBytes(CacheEntry entry, int byteCount) {
-    if (getFreeDiskBytes() < byteCount) {
+    long deficitBytes = DISK_RESERVE_BYTES + byteCount - directory.getUsableBytes();
+    // A pin takes its space from the evictable entries, if they hold enough.
+    if (deficitBytes > 0
+        && (entry.state.isEvictable()
+            || deficitBytes > evictableBytes
+            || !evictDownTo(evictableBytes - deficitBytes, MAX_ENTRY_COUNT))) {
       return false;
     }
     if (entry.state.isEvictable()) {
@@ -235,9 +252,12 @@ public final class ContentCache {
   }
 
   private boolean evictUntilFree(long byteCount, int entryCount) {
+    return evictDownTo(capacityBytes - reservedBytes - byteCount, MAX_ENTRY_COUNT - entryCount);
+  }
+
+  private boolean evictDownTo(long maxBytes, int maxEntryCount) {
     Iterator<CacheEntry> candidates = evictionOrder.iterator();
-    while (evictableBytes + reservedBytes + byteCount > capacityBytes
-        || evictionOrder.size() + entryCount > MAX_ENTRY_COUNT) {
+    while (evictableBytes > maxBytes || evictionOrder.size() > maxEntryCount) {
       if (!candidates.hasNext()) {
         return false;
       }
@@ -269,6 +289,7 @@ public final class ContentCache {
       directory.renameFile(entry, newState);
       removeFromEvictionOrder(entry);
       entry.state = newState;
+      entry.verifiedPosition = 0;
       addToEvictionOrder(entry);
     }
   }

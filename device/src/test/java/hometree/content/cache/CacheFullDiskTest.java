@@ -31,7 +31,7 @@ class CacheFullDiskTest {
     assertThat(process.waitFor()).as(output).isZero();
   }
 
-  public static void main(String[] arguments) {
+  public static void main(String[] arguments) throws IOException {
     Path directory = Path.of(arguments[0]);
     ContentCache cache = new ContentCache(directory, 1L << 40);
     ContentKey key = new ContentKey(new Id(1, 1), new Id(1, 1), 4 * SPARE_BYTES);
@@ -45,5 +45,19 @@ class CacheFullDiskTest {
     }
     assertThat(directory.toFile().getUsableSpace())
         .isGreaterThanOrEqualTo(ContentCache.DISK_RESERVE_BYTES - ChunkRun.CHUNK_BYTES);
+    assertPinEvictsOtherEntries(cache);
+  }
+
+  private static void assertPinEvictsOtherEntries(ContentCache cache) throws IOException {
+    ContentKey key = new ContentKey(new Id(1, 2), new Id(1, 2), SPARE_BYTES / 2);
+    assertThat(cache.getFreeDiskBytes()).isLessThan(key.size());
+    assertThat(cache.getPinnableBytes(List.of(key))).isBetween(key.size(), 2 * SPARE_BYTES);
+    try (CacheLease lease = Objects.requireNonNull(cache.acquireLease(key))) {
+      lease.startPin();
+      for (long position = 0; position < key.size(); position += ChunkRun.MAX_BYTES) {
+        lease.write(ChunkRun.of(key.version(), position, new byte[ChunkRun.MAX_BYTES]));
+      }
+      assertThat(lease.isComplete()).isTrue();
+    }
   }
 }
