@@ -78,7 +78,7 @@ final class PinCopier {
       ChunkReader reader, CacheLease lease, BooleanSupplier isCancelled) throws IOException {
     long size = lease.getKey().size();
     long end = ChunkRun.alignUp(size);
-    for (long position = 0; position < size; ) {
+    for (long position = lease.getVerifiedPosition(); position < size; ) {
       if (isCancelled.getAsBoolean()) {
         return false;
       }
@@ -94,6 +94,7 @@ final class PinCopier {
         }
       }
       position = run.getEnd();
+      lease.setVerifiedPosition(position);
     }
     return true;
   }

@@ -89,6 +89,15 @@ public final class CacheLease implements AutoCloseable {
     cache.startPin(entry);
   }
 
+  /** Returns the position from which an interrupted pin continues to verify and fetch chunks. */
+  public long getVerifiedPosition() {
+    return Math.min(entry.verifiedPosition, file.findFirstAbsent());
+  }
+
+  public void setVerifiedPosition(long position) {
+    entry.verifiedPosition = position;
+  }
+
   /** Makes the entry durable. The caller has read, and so verified, every chunk. */
   public void commitPin() throws IOException {
     file.sync();

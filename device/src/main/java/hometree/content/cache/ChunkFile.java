@@ -86,6 +86,11 @@ final class ChunkFile implements Closeable {
     return index < 0 ? key.size() : (long) index * CHUNK_BYTES;
   }
 
+  /** Returns the aligned position of the first absent chunk, which may be past the size. */
+  synchronized long findFirstAbsent() {
+    return (long) presentChunks.nextClearBit(0) * CHUNK_BYTES;
+  }
+
   /**
    * Reads verified chunks from the aligned {@code position}, up to the aligned {@code end} or the
    * first absent chunk. Damaged chunks become absent.

@@ -1,6 +1,7 @@
 package hometree.content.pin;
 
 import hometree.content.ContentService;
+import hometree.content.pin.PinPlan.PlannedFile;
 import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
 import hometree.replica.Replica;
@@ -90,7 +91,7 @@ public final class PinManager implements AutoCloseable {
     if (pins.stream()
         .anyMatch(pin -> pin.thumbnailsOnly() == thumbnailsOnly && isPinOf(pin, entry, view))) {
       updateTargets();
-      worker.retryAbsentThumbnails();
+      worker.retryFailedFiles();
       return;
     }
     pins.removeIf(pin -> isPinOf(pin, entry, view));
@@ -170,7 +171,10 @@ public final class PinManager implements AutoCloseable {
       return "the pins would need %s but the pin budget is %s; raise it or unpin something"
           .formatted(formatBytes(report.totalBytes()), formatBytes(budgetBytes));
     }
-    long freeBytes = content.getCache().getFreeDiskBytes();
+    long freeBytes =
+        content
+            .getCache()
+            .getPinnableBytes(plan.getFiles().stream().map(PlannedFile::key).toList());
     if (report.missingBytes() > freeBytes) {
       return "the pins would need %s more but the disk can spare %s; free space or pin less"
           .formatted(formatBytes(report.missingBytes()), formatBytes(freeBytes));

@@ -3,6 +3,8 @@ package hometree.content.pin;
 import hometree.content.ContentService;
 import hometree.content.ContentSettings;
 import hometree.content.Sources;
+import hometree.content.pin.PinPlan.Item;
+import hometree.content.pin.PinPlan.PlannedFile;
 import hometree.index.ReplicaSnapshot;
 import hometree.runtime.Job;
 import hometree.runtime.Scheduler;
@@ -10,7 +12,9 @@ import hometree.runtime.WorkClass;
 import hometree.tree.TreeView;
 import java.lang.ref.WeakReference;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -48,6 +52,10 @@ final class PinWorker implements AutoCloseable {
   private WeakReference<@Nullable ReplicaSnapshot> plannedSnapshot = new WeakReference<>(null);
 
   private Duration retryDelay = MIN_RETRY_DELAY;
+
+  /** The missing bytes of each file that had failed at the end of the last pass. */
+  private Map<Item, Long> missingBytesByFailedItem = Map.of();
+
   private long retryNanos = System.nanoTime();
   private volatile long planningNanos;
 
@@ -99,7 +107,9 @@ final class PinWorker implements AutoCloseable {
     signalChange();
   }
 
-  void retryAbsentThumbnails() {
+  /** Requests the failed files and the absent thumbnails again, whatever the retry delay. */
+  void retryFailedFiles() {
+    fetcher.clearErrors();
     fetcher.retryAbsentThumbnails();
     requestPass();
   }
@@ -162,6 +172,21 @@ final class PinWorker implements AutoCloseable {
                 || hasNewPins.get()
                 || (System.nanoTime() - replanNanos > 0
                     && views.get().getSnapshot() != view.getSnapshot()));
+    if (updateFailedItems(plan)) {
+      scheduleRetry(true, System.nanoTime());
+    }
+  }
+
+  /** Returns whether a file has failed for the first time, or after some progress. */
+  private boolean updateFailedItems(PinPlan plan) {
+    Map<Item, Long> previous = missingBytesByFailedItem;
+    missingBytesByFailedItem = new HashMap<>();
+    for (PlannedFile file : plan.getFiles()) {
+      if (fetcher.getErrors().containsKey(file.getVersionItem())) {
+        missingBytesByFailedItem.put(file.getVersionItem(), file.getMissingBytes());
+      }
+    }
+    return !previous.entrySet().containsAll(missingBytesByFailedItem.entrySet());
   }
 
   private boolean updateSources() {

@@ -1,0 +1,103 @@
+package hometree.content;
+
+import static hometree.content.ContentHousehold.createBytes;
+import static hometree.testing.Waiting.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import hometree.content.cache.ChunkRun;
+import hometree.content.cache.ContentKey;
+import hometree.content.pin.PinReport;
+import hometree.model.ErrorCode;
+import hometree.model.HometreeException;
+import hometree.model.Id;
+import hometree.testing.KnownIssues;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Pins that were interrupted by a newer plan or an outage; torn cache files. */
+class PinResumptionTest extends CopyTestBase {
+  private static final byte[] BYTES = createBytes(1, 2_000_000);
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void downloadThatIsCancelledAfterEachRunCompletes(boolean mayHideWrites) {
+    nas.volume.mayHideWrites = mayHideWrites;
+    Id file = publishFile("a", BYTES);
+    ContentKey key = new ContentKey(file, file, BYTES.length);
+    laptop.pins.close();
+    int chunkCount = ChunkRun.countChunks(key.size());
+
+    for (int attempt = 0;
+        attempt < chunkCount && !laptop.content.getCache().isPinned(key);
+        attempt++) {
+      AtomicInteger runCount = new AtomicInteger();
+      laptop.content.copyPinned(key, () -> runCount.getAndIncrement() > 0);
+    }
+
+    assertThat(laptop.content.getCache().isPinned(key)).isTrue();
+    laptop.setConnected(false);
+    assertThat(laptop.readFile(file)).isEqualTo(BYTES);
+  }
+
+  @Test
+  void repeatedPinRequestRetriesAtOnce() {
+    failFirstDownload();
+
+    laptop.pins.addPin("/Devices/nas", false);
+
+    PinReport report = laptop.pins.createReport();
+    assertThat(report.ready() || report.queuedFileCount() > 0).as("%s", report).isTrue();
+    waitUntil("the pin is ready", () -> laptop.pins.createReport().ready());
+  }
+
+  @Test
+  void retryDelayDoesNotGrowWithoutFailures() throws InterruptedException {
+    failFirstDownload();
+    waitUntil("the pin is ready", () -> laptop.pins.createReport().ready());
+    Thread.sleep(Duration.ofSeconds(15)); // Passes follow after 2, 6, 14 and 30 seconds.
+    refuseOpens();
+    publishFile("b", BYTES);
+    waitForFailure();
+
+    long startNanos = System.nanoTime();
+    waitUntil("the pin is ready", () -> laptop.pins.createReport().ready());
+
+    assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isLessThan(Duration.ofSeconds(10));
+  }
+
+  @Test
+  void tornCacheFileIsNotReportedAsCached() throws IOException {
+    Id file = publishFile("a", BYTES);
+    laptop.readFile(file);
+    laptop.setConnected(false);
+    damageCacheFile(laptop);
+    laptop.restart();
+
+    KnownIssues.expectFailure(
+        "CACHED", () -> assertThat(laptop.getAvailability(file)).isEqualTo(Availability.OFFLINE));
+  }
+
+  private void failFirstDownload() {
+    publishFile("a", BYTES);
+    refuseOpens();
+    laptop.pins.addPin("/Devices/nas", false);
+    waitForFailure();
+  }
+
+  private void refuseOpens() {
+    nas.volume.beforeOpen =
+        () -> {
+          throw new HometreeException(ErrorCode.OWNER_UNREACHABLE, "its disk does not answer");
+        };
+  }
+
+  /** Waits until a download has failed, and then lets opens succeed. */
+  private void waitForFailure() {
+    waitUntil("the download fails", () -> laptop.pins.createReport().queuedFileCount() == 0);
+    nas.volume.beforeOpen = () -> {};
+  }
+}
