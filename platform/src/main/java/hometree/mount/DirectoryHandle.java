@@ -29,7 +29,11 @@ public final class DirectoryHandle {
   private static final int READ_AHEAD_PAGE_COUNT = 20;
 
   private final MountSource source;
-  private final String path;
+  private volatile String path;
+
+  /** The {@code path} at the last rewind, to which the cursors of the snapshot belong. */
+  private volatile String listedPath;
+
   private final List<Entry> entries = new ArrayList<>();
   private final Deque<CompletableFuture<Page>> pendingPages = new ArrayDeque<>();
 
@@ -47,15 +51,26 @@ public final class DirectoryHandle {
   public DirectoryHandle(MountSource source, String path) {
     this.source = source;
     this.path = path;
+    this.listedPath = path;
   }
 
   public String getPath() {
     return path;
   }
 
+  /** Records that the directory is now at {@code newPath}. */
+  public synchronized void setPath(String newPath) {
+    if (!newPath.equals(path)) {
+      path = newPath;
+      currentEntries = Map.of(); // They may be those of the directory that has taken the old path.
+      currentIndex = Long.MAX_VALUE;
+    }
+  }
+
   /** Starts again on the newest snapshot. */
   public synchronized void rewindListing() {
     cancelReadAhead();
+    listedPath = path;
     entries.clear();
     currentEntries = null;
     sessionToken = source.getSessionToken();
@@ -131,7 +146,7 @@ public final class DirectoryHandle {
   }
 
   private Page fetchPage(@Nullable String cursor, int maxEntryCount) {
-    Page page = source.listEntries(path, cursor, maxEntryCount);
+    Page page = source.listEntries(listedPath, cursor, maxEntryCount);
     return new Page(
         page.entries().stream().filter(DirectoryHandle::hasValidNameLength).toList(),
         page.nextCursor());

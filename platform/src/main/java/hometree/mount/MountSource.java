@@ -36,6 +36,9 @@ public interface MountSource {
   /** Returns the entry at {@code path}, or null if there is none. */
   @Nullable Entry findEntry(String path);
 
+  /** Returns the current path of the entry {@code id}, or null if it no longer exists. */
+  @Nullable String findPath(String id);
+
   /** Returns the first page of the directory if {@code cursor} is null. */
   Page listEntries(String path, @Nullable String cursor, int maxEntryCount);
 
@@ -51,6 +54,9 @@ public interface MountSource {
   /** Returns a recent total of the files' sizes, or 0 if none is known. Never fails. */
   long getTotalBytes();
 
-  /** Returns whether {@code failure} means that the file changed while it was opened or read. */
+  /**
+   * Returns whether {@code failure} means that the file changed or was deleted while it was opened
+   * or read.
+   */
   boolean isFileChange(RuntimeException failure);
 }

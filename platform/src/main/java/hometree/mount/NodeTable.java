@@ -35,7 +35,13 @@ public final class NodeTable {
   /** A directory, or a version of a file, at one path. Guarded by its table. */
   public static final class Node {
     private final long id;
-    private final String path;
+
+    /** That of a directory changes when a request below it finds that it was renamed. */
+    private volatile String path;
+
+    /** The state of the tree before a directory was last found at its {@code path}. */
+    volatile @Nullable String sessionToken;
+
     private volatile Entry entry;
 
     /** Null until the first open. */
@@ -73,9 +79,9 @@ public final class NodeTable {
 
     private boolean canDescribe(Entry other) {
       return entry.directory() == other.directory()
+          && entry.id().equals(other.id())
           && (entry.directory()
-              || (entry.id().equals(other.id())
-                  && OpenedAttributes.isSameVersion(entry, other.size(), other.modified())));
+              || OpenedAttributes.isSameVersion(entry, other.size(), other.modified()));
     }
   }
 
@@ -155,6 +161,12 @@ public final class NodeTable {
   /** Makes the next lookup of the path of {@code node} create another node. */
   public synchronized void retireNode(Node node) {
     currentNodesByPath.remove(node.path, node);
+  }
+
+  /** A lookup of {@code newPath} creates another node: the kernel allows a directory one name. */
+  synchronized void moveDirectory(Node node, String newPath) {
+    retireNode(node);
+    node.path = newPath;
   }
 
   public synchronized void detachFile(Node node) {

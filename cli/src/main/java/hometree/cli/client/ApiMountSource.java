@@ -51,6 +51,20 @@ public final class ApiMountSource implements MountSource {
   }
 
   @Override
+  public @Nullable String findPath(String id) {
+    try {
+      ApiRequest request =
+          ApiRequest.get("/v1/stat").withParameter("id", id).withReadTimeout(LOOKUP_TIMEOUT);
+      return client.sendRequest(request).path("path").textValue();
+    } catch (CommandException e) {
+      if (isAbsence(e)) {
+        return null;
+      }
+      throw e;
+    }
+  }
+
+  @Override
   public Page listEntries(String path, @Nullable String cursor, int maxEntryCount) {
     return client.sendRequest(
         Entries.createListRequest(path)
@@ -113,7 +127,7 @@ public final class ApiMountSource implements MountSource {
   @Override
   public boolean isFileChange(RuntimeException failure) {
     return failure instanceof CommandException problem
-        && problem.hasCode(ErrorCode.REVISION_CHANGED);
+        && (problem.hasCode(ErrorCode.REVISION_CHANGED) || problem.hasCode(ErrorCode.NOT_FOUND));
   }
 
   /** Builds no JSON tree, whose garbage would pause the listing. */

@@ -4,6 +4,7 @@ import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.util.Objects.requireNonNull;
 
 import hometree.mount.DirectoryHandle;
+import hometree.mount.DirectoryPaths;
 import hometree.mount.MountSource;
 import hometree.mount.MountSource.Entry;
 import hometree.mount.MountSource.OpenFile;
@@ -79,6 +80,8 @@ final class TreeFileSystem {
   private record Request(
       long address, Node node, long third, long fourth, long fifth, Arena arena) {}
 
+  private record Located(String path, Entry entry) {}
+
   /** Replies to {@code request} and returns 0, or returns an error number. */
   private interface Handler {
     int handleRequest(Request request);
@@ -87,6 +90,7 @@ final class TreeFileSystem {
   private final MountSource source;
   private final Libfuse library;
   private final PathLookups lookups;
+  private final DirectoryPaths directoryPaths;
   private final NodeTable nodes = new NodeTable(ResourceBudget.PROCESS.getHeapBytes());
   private final OpenedAttributes openedAttributes = new OpenedAttributes(System::nanoTime);
   private final AtomicLong lastHandle = new AtomicLong();
@@ -99,6 +103,7 @@ final class TreeFileSystem {
   TreeFileSystem(MountSource source, Libfuse library) {
     this.source = source;
     this.library = library;
+    this.directoryPaths = new DirectoryPaths(source, nodes);
     this.lookups = new PathLookups(source::findEntry, Thread::startVirtualThread, System::nanoTime);
   }
 
@@ -149,11 +154,12 @@ final class TreeFileSystem {
   }
 
   private int lookUpEntry(Request request) {
-    String path = request.node().resolvePath(Libfuse.readString(request.third()));
-    Entry entry = findEntry(path);
-    if (entry == null) {
+    Located child = findBelow(request.node(), Libfuse.readString(request.third()));
+    if (child == null) {
       return ENOENT;
     }
+    String path = child.path();
+    Entry entry = child.entry();
     Node node = nodes.addPendingLookup(new Opener(readThreadId(request), path));
     if (node == null) {
       node = nodes.addLookup(path, openedAttributes.resolveEntry(entry));
@@ -171,16 +177,35 @@ final class TreeFileSystem {
     Node node = request.node();
     Entry entry = node.getEntry();
     if (entry.directory()) {
-      entry = findEntry(node.getPath());
-      if (entry == null || !entry.directory()) {
+      Located directory = findBelow(node, null);
+      if (directory == null || !directory.entry().directory()) {
         return ENOENT;
       }
+      entry = directory.entry();
     }
     EntryParameters parameters = new EntryParameters(request.arena());
     parameters.writeNode(node, entry);
     library.replyWithAttributes(
         request.address(), parameters.getStatAddress(), EntryParameters.TIMEOUT_SECONDS);
     return 0;
+  }
+
+  /**
+   * Returns the entry {@code name} of {@code directory}, or without a name the directory itself,
+   * wherever that is now. Returns null if there is none.
+   */
+  private @Nullable Located findBelow(Node directory, @Nullable String name) {
+    String directoryPath = directory.getPath();
+    while (directoryPath != null) {
+      String path = name == null ? directoryPath : directory.resolvePath(name);
+      Entry entry = findEntry(path);
+      String currentPath = directoryPaths.findCurrentPath(directory);
+      if (directoryPath.equals(currentPath)) {
+        return entry == null ? null : new Located(path, entry);
+      }
+      directoryPath = currentPath;
+    }
+    return null;
   }
 
   private @Nullable Entry findEntry(String path) {
@@ -212,12 +237,25 @@ final class TreeFileSystem {
   private int readDirectory(Request request) {
     DirectoryHandle directory = requireNonNull(directories.get(readHandle(request.fifth())));
     long position = request.fourth();
-    if (position == 0) {
-      directory.rewindListing();
+    // The listing of a path that the directory has left would fail.
+    if (position == 0 && findBelow(request.node(), null) == null) {
+      return ENOENT;
     }
+    // A request can reveal a rename, and is then repeated on the new path.
+    String path = request.node().getPath();
+    do {
+      directory.setPath(path);
+      if (position == 0) {
+        directory.rewindListing();
+      }
+      directory.refreshAttributes(Math.max(0, position - DOT_ENTRY_COUNT));
+      path = directoryPaths.findCurrentPath(request.node());
+      if (path == null) {
+        return ENOENT;
+      }
+    } while (!path.equals(directory.getPath()));
     ReaddirReply reply =
         new ReaddirReply(library, request.address(), request.third(), request.arena());
-    directory.refreshAttributes(Math.max(0, position - DOT_ENTRY_COUNT));
     while (fillEntry(directory, request.node(), position, reply)) {
       position++;
     }

@@ -14,6 +14,8 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ConcurrentModificationException;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
@@ -62,6 +64,11 @@ class FuseMountTest {
     }
 
     @Override
+    public String findPath(String id) {
+      return id;
+    }
+
+    @Override
     public Page listEntries(String path, @Nullable String cursor, int maxEntryCount) {
       return new Page(List.of(), null);
     }
@@ -101,6 +108,61 @@ class FuseMountTest {
     }
   }
 
+  /** A lookup of "/rotate" renames directory A from "daily.0" to "daily.1", and creates B. */
+  private static final class RotatingSource implements MountSource {
+    private volatile Map<String, String> idsByPath = Map.of("/daily.0", "A");
+
+    @Override
+    public @Nullable Entry findEntry(String path) {
+      if (path.equals("/rotate")) {
+        idsByPath = Map.of("/daily.1", "A", "/daily.0", "B");
+      }
+      String id = idsByPath.getOrDefault(path.replace("/file", ""), path);
+      Instant modified = Instant.ofEpochSecond(2000);
+      return path.endsWith("/file")
+          ? new Entry(id + "-file", "file", false, 1, modified)
+          : new Entry(id, path.substring(1), true, 0, modified);
+    }
+
+    @Override
+    public @Nullable String findPath(String id) {
+      return idsByPath.keySet().stream()
+          .filter(path -> id.equals(idsByPath.get(path)))
+          .findAny()
+          .orElse(null);
+    }
+
+    @Override
+    public Page listEntries(String path, @Nullable String cursor, int maxEntryCount) {
+      return new Page(listEntriesFrom(path, 0, maxEntryCount), null);
+    }
+
+    @Override
+    public List<Entry> listEntriesFrom(String path, long offset, int maxEntryCount) {
+      return offset == 0 ? List.of(Objects.requireNonNull(findEntry(path + "/file"))) : List.of();
+    }
+
+    @Override
+    public OpenFile openFile(String path, Entry entry) {
+      return new ServedFile(entry.id().substring(0, 1));
+    }
+
+    @Override
+    public String getSessionToken() {
+      return Integer.toString(idsByPath.size());
+    }
+
+    @Override
+    public long getTotalBytes() {
+      return 0;
+    }
+
+    @Override
+    public boolean isFileChange(RuntimeException failure) {
+      return false;
+    }
+  }
+
   @TempDir Path directory;
 
   @BeforeEach
@@ -117,6 +179,16 @@ class FuseMountTest {
             runScript(source, "stat -c %s $1/a; exec 3<$1/a; stat -Lc '%s %Y' /dev/fd/3; cat <&3"))
         .isEqualTo("3\n13 2000\nnewer content");
     assertThat(source.openCount()).hasValue(1);
+  }
+
+  @Test
+  void workingDirectoryStaysOnItsDirectoryWhenAnotherTakesItsName() throws IOException {
+    String script =
+        """
+        cd $1/daily.0; cat file; stat $1/rotate >/dev/null; sleep 0.2
+        cat file $1/daily.0/file $1/daily.1/file; ls
+        """;
+    assertThat(runScript(new RotatingSource(), script)).isEqualTo("AABAfile\n");
   }
 
   @Test

@@ -1,0 +1,40 @@
+package hometree.mount;
+
+import hometree.mount.MountSource.Entry;
+import hometree.mount.NodeTable.Node;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps the node of a directory on that directory through renames. Thread-safe. */
+public final class DirectoryPaths {
+  private final MountSource source;
+  private final NodeTable nodes;
+
+  public DirectoryPaths(MountSource source, NodeTable nodes) {
+    this.source = source;
+    this.nodes = nodes;
+  }
+
+  /**
+   * Returns the path of {@code directory} in a state of the tree no older than the last lookup, or
+   * null if it was deleted. Sends no request while the tree is unchanged.
+   */
+  public @Nullable String findCurrentPath(Node directory) {
+    String sessionToken = source.getSessionToken();
+    if (directory.getId() == NodeTable.ROOT_ID
+        || (sessionToken != null && sessionToken.equals(directory.sessionToken))) {
+      return directory.getPath();
+    }
+    // The path comes first, because a directory in a virtual folder has several.
+    String path = directory.getPath();
+    Entry entry = source.findEntry(path);
+    if (entry == null || !entry.id().equals(directory.getEntry().id())) {
+      path = source.findPath(directory.getEntry().id());
+      if (path == null) {
+        return null;
+      }
+      nodes.moveDirectory(directory, path);
+    }
+    directory.sessionToken = sessionToken;
+    return path;
+  }
+}
