@@ -60,8 +60,8 @@ class ThumbnailRendererTest {
         vips copy a.png a.webp; vips thumbnail a.png a.avif[effort=0] 480; vips thumbnail a.png a.heic 480
         vips icc_transform a.png p3.jpg p3 --input-profile srgb
         vips icc_transform a.png cmyk.jpg cmyk --input-profile srgb
-        vips black grey.tif 160 120; vips black sensor.jpg 1200 1800; vips thumbnail 1.jpg small.jpg[strip] 480
-        vips black bars.jpg 480 480; cp sensor.jpg embedded.jpg; cp 1.jpg stale.jpg
+        vips black grey.tif 160 120; vips rot 1.jpg turned.jpg d180; vips thumbnail turned.jpg small.jpg[strip] 480
+        vips black bars.jpg 480 480; cp 1.jpg embedded.jpg; cp 1.jpg stale.jpg
         exiftool -Orientation#=2 2.jpg -execute -Orientation#=3 3.jpg -execute -Orientation#=4 4.jpg \\
           -execute -Orientation#=5 5.jpg -execute -Orientation#=6 6.jpg 6.tif -execute -Orientation#=7 7.jpg \\
           -execute -Orientation#=8 8.jpg -execute -Orientation#=8 -Make=Camera grey.tif \\

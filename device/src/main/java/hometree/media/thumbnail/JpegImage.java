@@ -77,19 +77,6 @@ record JpegImage(MediaSource source, int width, int height, int componentCount, 
     return largest == null ? null : largest.trimSource();
   }
 
-  /**
-   * Returns the EXIF preview if it has {@code edgePixels} and the proportions of this image, else
-   * this image. Other proportions indicate black bars, or a crop that left the preview unchanged.
-   */
-  JpegImage selectSmallest(int edgePixels) throws IOException {
-    JpegImage preview = findPreview(source, pixelOffset, edgePixels);
-    return preview != null
-            && preview.getEdgePixels() >= edgePixels
-            && Math.abs((long) preview.width * height / width - preview.height) <= 2
-        ? preview
-        : this;
-  }
-
   int getEdgePixels() {
     return Math.max(width, height);
   }

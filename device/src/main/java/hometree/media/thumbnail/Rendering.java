@@ -51,10 +51,11 @@ final class Rendering {
     }
     return switch (type) {
       case Jpeg -> {
+        // Not its EXIF preview, which editors such as jpegtran leave unchanged.
         JpegImage image = JpegImage.parseHeader(file, 0);
         yield image == null
             ? renderPixels(type)
-            : renderJpeg(image.selectSmallest(edgePixels), file, readOrientation(file, type));
+            : renderJpeg(image, file, readOrientation(file, type));
       }
       // Many raw formats have the signature of a plain TIFF.
       case Tiff, Dng, Arw, Crw, Cr2, Crx, Nef, Orf, Raf, Rw2, GoPro, Kdc, ThreeFR, Pef, Srw ->
