@@ -12,8 +12,10 @@ import hometree.cli.output.ProgressBar;
 import hometree.model.ErrorCode;
 import java.io.File;
 import java.io.IOException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -23,6 +25,7 @@ import java.util.Set;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -75,6 +78,7 @@ final class GetCommand implements Callable<Integer> {
     planDownloads(new Download(Entries.normalizePath(path), entry, target), downloads);
 
     int unavailableCount = 0;
+    int refusedCount = 0;
     int copiedCount = 0;
     try (ProgressBar progress = new ProgressBar(context.getTerminal())) {
       for (Download download : downloads) {
@@ -96,12 +100,28 @@ final class GetCommand implements Callable<Integer> {
           // The files of other devices are still worth copying.
           context.getTerminal().printError(e.getMessage());
           unavailableCount++;
+        } catch (FileSystemException e) {
+          // The destination's file system may refuse only this name, as exFAT refuses a colon.
+          String message =
+              "cannot save %s as %s: %s"
+                  .formatted(
+                      download.path(),
+                      download.target(),
+                      e instanceof NoSuchFileException
+                          ? "its file system refuses that name, or its directory is gone"
+                          : Formats.formatIoFailure(e));
+          if (downloads.size() == 1 || download.equals(downloads.getFirst())) {
+            throw new CommandException(message);
+          }
+          context.getTerminal().printError(message);
+          refusedCount++;
         }
       }
     }
     downloads.stream()
         .map(download -> download.target().resolveSibling("."))
         .distinct()
+        .filter(Files::isDirectory)
         .forEach(directory -> OutputFile.syncDirectory(directory, context.getTerminal()));
     context.printResult(
         Json.createObject()
@@ -114,9 +134,13 @@ final class GetCommand implements Callable<Integer> {
                 Formats.formatCount(copiedCount, "file"),
                 Formats.formatSize(copiedBytes),
                 target,
-                unavailableCount == 0
+                unavailableCount + refusedCount == 0
                     ? ""
-                    : "; could not copy " + Formats.formatCount(unavailableCount, "file")));
+                    : "; could not copy "
+                        + Formats.formatCount(unavailableCount + refusedCount, "file")));
+    if (refusedCount > 0) {
+      return ExitCode.SOFTWARE;
+    }
     return unavailableCount == 0 ? 0 : CommandException.EXIT_CONTENT_UNAVAILABLE;
   }
 
@@ -159,8 +183,8 @@ final class GetCommand implements Callable<Integer> {
 
   private void copyFile(Download download, ProgressBar progress) throws IOException {
     if (!Files.isDirectory(download.target().resolveSibling("."))) {
-      throw new CommandException(
-          download.target().getParent() + " is not a directory: create it first");
+      throw new FileSystemException(
+          null, null, download.target().getParent() + " is not a directory: create it first");
     }
     ApiRequest request =
         ApiRequest.get("/v1/content")

@@ -36,7 +36,8 @@ import org.junit.jupiter.api.io.TempDir;
 /** Runs commands against a mock API, for the responses that a real device rarely gives. */
 class CommandLineTest {
   private static final String FILE_ENTRY =
-      "{\"id\":\"a-1\",\"name\":\"a.txt\",\"type\":\"file\",\"size\":10,\"revision\":\"a-1\"}";
+      "{\"id\":\"a-1\",\"name\":\"a.txt\",\"type\":\"file\",\"size\":10,\"revision\":\"a-1\","
+          + "\"modified\":\"2020-01-01T00:00:00Z\"}";
 
   private record Result(int exitStatus, String output, String errorOutput) {}
 
@@ -149,6 +150,23 @@ class CommandLineTest {
 
     assertFailure(runCommand("get", "/a.txt", destination.toString()), 3, "nas is unreachable");
     assertThat(destination).isEmptyDirectory();
+  }
+
+  @Test
+  void getCopiesTheOtherFilesIfTheDestinationRefusesAName() {
+    String refusedEntry = FILE_ENTRY.replace("a.txt", "n".repeat(256));
+    server.createContext(
+        "/v1/stat", exchange -> sendJson(exchange, 200, "{\"name\":\"d\",\"type\":\"directory\"}"));
+    String page = "{\"entries\":[" + refusedEntry + "," + FILE_ENTRY + "]}";
+    server.createContext("/v1/list", exchange -> sendJson(exchange, 200, page));
+    server.createContext(
+        "/v1/content", exchange -> sendContent(exchange, 200, "\"v1\"", 10, "0123456789"));
+
+    Result result = runCommand("get", "/d", destination.toString());
+
+    assertThat(destination.resolve("d").toFile().list()).containsExactly("a.txt");
+    assertThat(result.exitStatus()).isOne();
+    assertThat(result.errorOutput()).contains("cannot save /d/nnn");
   }
 
   @Test
