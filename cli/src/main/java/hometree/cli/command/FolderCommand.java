@@ -36,9 +36,9 @@ final class FolderCommand {
       @Option(names = "--group-by", paramLabel = "KEYS", description = GROUP_HELP)
           @Nullable String groupBy) {
     ObjectNode definition = Json.createObject().put("rule", rule).put("group_by", groupBy);
-    sendChange(
-        createPutRequest(path, definition).withParameter("exclusive", true), "Created", path);
-    requestRuleWarnings(path);
+    requestRuleWarnings(
+        sendChange(
+            createPutRequest(path, definition).withParameter("exclusive", true), "Created", path));
   }
 
   @Command(
@@ -63,8 +63,7 @@ final class FolderCommand {
     }
     ObjectNode baseRevisions = definition.putObject("base_revisions");
     current.path("attribute_revisions").forEachEntry(baseRevisions::set);
-    sendChange(createPutRequest(path, definition), "Changed", path);
-    requestRuleWarnings(path);
+    requestRuleWarnings(sendChange(createPutRequest(path, definition), "Changed", path));
   }
 
   @Command(name = "move", description = "Move or rename a virtual folder.")
@@ -154,7 +153,10 @@ final class FolderCommand {
   }
 
   /** The client prints them now, because the mount and WebDAV cannot explain an empty folder. */
-  private void requestRuleWarnings(String path) {
+  private void requestRuleWarnings(JsonNode result) {
+    // The device normalizes names, so the requested path may not be that of the folder.
+    ApiRequest request = ApiRequest.get("/v1/stat").withParameter("id", result.path("id").asText());
+    String path = context.getClient().sendRequest(request).path("path").asText();
     context.getClient().sendRequest(Entries.createListRequest(path).withParameter("limit", 1));
   }
 
@@ -194,8 +196,9 @@ final class FolderCommand {
     return ApiRequest.post(endpoint).withBody(body);
   }
 
-  private void sendChange(ApiRequest request, String action, String path) {
-    context.printResult(
-        context.getClient().sendRequest(request), action + " " + Entries.normalizePath(path));
+  private JsonNode sendChange(ApiRequest request, String action, String path) {
+    JsonNode result = context.getClient().sendRequest(request);
+    context.printResult(result, action + " " + Entries.normalizePath(path));
+    return result;
   }
 }

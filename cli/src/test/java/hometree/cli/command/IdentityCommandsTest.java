@@ -42,6 +42,12 @@ class IdentityCommandsTest {
   }
 
   @Test
+  void creationOfAFolderWhoseNameIsStrippedSucceeds() {
+    runCommand("folder", "create", "/ x /y");
+    assertThat(runCommand("ls", "/x")).contains("y");
+  }
+
+  @Test
   void aMissingFileIsListedAttachedDetachedAndDismissed() throws IOException {
     String id = getJson("/v1/stat?path=" + VOLUME + "beach.jpg").path("id").asText();
     Files.delete(root.resolve("pictures/beach.jpg"));
