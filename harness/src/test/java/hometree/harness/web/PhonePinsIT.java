@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.attribute.FileTime;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -56,6 +57,41 @@ class PhonePinsIT extends PairedPhoneFixture {
     browser.waitForText("#readiness", "Not ready yet", "6 B is missing");
     reloadOffline();
     assertPreview(TRIP + "/train.txt", "seat 12A");
+  }
+
+  @Test
+  void subfolderDoesNotCaptureThePinOfAGroup() throws IOException {
+    Files.setLastModifiedTime(
+        disk.resolve("trip/ticket.txt"), FileTime.fromMillis(1_560_000_000_000L));
+    client.rescanVolumes();
+    client.putFolder("/Papers", "ext:txt", "year");
+    pinEntry("/Papers/2019");
+
+    client.putFolder("/Papers/2019/Best", "");
+    browser.getDriver().navigate().refresh();
+
+    browser.waitForText(".pin", "2019~", "1 file");
+    waitUntilReady();
+    assertThat(countFiles()).isOne();
+  }
+
+  @Test
+  void unpinFreesSpaceWhileAnotherPinHasNoTarget() throws IOException {
+    pinEntry(TRIP);
+    writeFile("hotel/booking.txt", "room 7");
+    client.rescanVolumes();
+    pinEntry(VOLUME + "/hotel");
+    Files.createDirectory(disk.resolve("archive"));
+    Files.move(disk.resolve("trip"), disk.resolve("archive/trip"));
+    client.rescanVolumes();
+    browser.waitForText("main", "has no entry");
+
+    selectEntry(VOLUME + "/hotel");
+    browser.clickElement(".details button", "Unpin");
+
+    browser.waitUntil("the deletion of the unpinned file", () -> countFiles() == 1);
+    reloadOffline();
+    assertPreview(VOLUME + "/archive/trip/ticket.txt", "seat 12A");
   }
 
   @Test

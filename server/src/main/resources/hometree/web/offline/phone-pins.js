@@ -30,27 +30,35 @@ export async function syncPins(isOnline) {
 }
 
 /**
- * Deletes the files that no pin needs, but only if the needs of every pin are known.
+ * Deletes the files that no pin needs, but only if the needs of every pin are known. A pin whose
+ * path no longer exists needs the files that were unused when that was first noticed.
  * @param {Manifest} manifest
  */
 async function planPins(manifest) {
   const planner = new PinPlanner(manifest, await readKeys("files"));
   const plans = [];
+  const unresolvedPins = [];
   let isComplete = true;
   for (const pin of (await readValues("pins")).map(createPin)) {
     try {
       plans.push({ pin, downloads: await planner.planDownloads(pin) });
+      delete pin.retainedKeys;
     } catch (error) {
-      plans.push({ pin: { ...pin, problem: formatError(error) }, downloads: [] });
+      pin.problem = formatError(error);
+      plans.push({ pin, downloads: [] });
       // The files of a moved folder still open by their IDs. A limited phone may have lost access.
-      isComplete &&= hasErrorCode(error, "not_found") && manifest.isScoped;
+      if (!hasErrorCode(error, "not_found")) isComplete = false;
+      else if (!manifest.isScoped) unresolvedPins.push(pin);
     }
   }
+  for (const pin of unresolvedPins) pin.retainedKeys ??= planner.listUnusedKeys();
+  const retainedKeys = new Set(unresolvedPins.flatMap((pin) => pin.retainedKeys));
+  const unusedKeys = planner.listUnusedKeys().filter((key) => !retainedKeys.has(key));
   const thumbnailsByPath = new Map(plans.map(({ pin }) => [pin.path, pin.thumbnails]));
   const hasNewPin = (await readValues("pins")).some(
     (pin) => thumbnailsByPath.get(pin.path) !== pin.thumbnails,
   );
-  if (isComplete && !hasNewPin) await deleteValues("files", planner.listUnusedKeys());
+  if (isComplete && !hasNewPin) await deleteValues("files", unusedKeys);
   return plans;
 }
 

@@ -8,6 +8,9 @@ import { updatePin } from "./pin-store.js";
 import { findFileKeys, getFileKey, getKeyPrefix, isFileTruncated } from "./stored-files.js";
 import { findListedEntry, openChildListing, openListing, resolvePath } from "./stored-listing.js";
 
+/** Eight hash digits and the sequence number 1, before the extension or the end of a name. */
+const GROUP_SUFFIX_PATTERN = /~[0-9a-z]{8}1(?=[./]|$)/g;
+
 export class PinPlanner {
   #manifest;
   #storedKeys;
@@ -126,6 +129,19 @@ async function resolveListedPath(manifest, pin) {
 }
 
 /**
+ * A group's ID contains its path, in which a name has a suffix while a subfolder has that name.
+ * @param {StoredListing} listing
+ * @param {string} id
+ */
+async function findPinnedEntry(listing, id) {
+  const match = await listing.findById(id);
+  if (match || !id.includes("/")) return match;
+  const removeSuffixes = (/** @type {string} */ text) => text.replace(GROUP_SUFFIX_PATTERN, "");
+  const groupId = removeSuffixes(id);
+  return listing.findEntry((chunk, index) => removeSuffixes(chunk.getEntryId(index)) === groupId);
+}
+
+/**
  * Replaces each name in `pin.path` whose entry was renamed, and stores the pin under that path.
  * @param {Manifest} manifest
  * @param {Stores["pins"]} pin
@@ -135,7 +151,7 @@ async function followRenames(manifest, pin) {
   const pathIds = [];
   for (const [index, name] of pin.path.split("/").filter(Boolean).entries()) {
     const id = pin.pathIds?.[index];
-    const match = id ? await (await openListing(manifest, path)).findById(id) : null;
+    const match = id ? await findPinnedEntry(await openListing(manifest, path), id) : null;
     /** @type {StoredEntry} */
     const entry = match?.entry ?? (await resolvePath(manifest, joinPath(path, name)));
     path = joinPath(path, entry.name);
