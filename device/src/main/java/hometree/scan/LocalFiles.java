@@ -106,7 +106,7 @@ public interface LocalFiles {
    * Gives those of {@code files} that are still unverified a new content version, as opening them
    * would, but in one commit per volume. A file stays unverified if its scanner has stopped.
    */
-  default void renewVersions(List<UnverifiedFile> files) {}
+  void renewVersions(List<UnverifiedFile> files);
 
   /**
    * Gives {@code file} a new content version, because its bytes differ from {@code contentVersion}.

@@ -161,6 +161,9 @@ final class MemoryVolume implements LocalFiles {
   public void confirmVersions(List<UnverifiedFile> unverifiedFiles) {}
 
   @Override
+  public void renewVersions(List<UnverifiedFile> unverifiedFiles) {}
+
+  @Override
   public synchronized void rejectVersion(Id file, Id contentVersion) {
     if (getFile(file).version().equals(contentVersion)) {
       saveFile(file, getFile(file).bytes());
