@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Two members are <i>adjacent</i> if their stems are equal and one directory holds both, or
  * copies of both. A photo and a video are a pair if each is the other's adjacent file of least ID.
  */
-final class LivePhotos {
+public final class LivePhotos {
   private static final List<String> PHOTO_EXTENSIONS = List.of(".heic", ".heif", ".jpg", ".jpeg");
   private static final List<String> VIDEO_EXTENSIONS = List.of(".mov", ".mp4");
   private static final BinaryOperator<Member> LEAST_ID =
@@ -72,12 +72,16 @@ final class LivePhotos {
     return pair == null ? NONE : pair.videoNameRow();
   }
 
+  /** Returns whether {@code name} can be that of a Live Photo's photo or video. */
+  public static boolean hasPairableExtension(String name) {
+    String extension = Names.foldText(name.substring(Names.findExtensionDot(name)));
+    return PHOTO_EXTENSIONS.contains(extension) || VIDEO_EXTENSIONS.contains(extension);
+  }
+
   private static Set<String> selectStems(String[] names) {
     Set<String> stems = new HashSet<>();
     for (String name : names) {
-      int dot = Names.findExtensionDot(name);
-      String extension = Names.foldText(name.substring(dot));
-      if (PHOTO_EXTENSIONS.contains(extension) || VIDEO_EXTENSIONS.contains(extension)) {
+      if (hasPairableExtension(name)) {
         stems.add(getStem(Names.foldText(name)));
       }
     }

@@ -84,7 +84,12 @@ public final class EntryNames {
             + computeCheckDigits(streamDigits, id.sequence())
             + Long.toString(id.sequence(), RADIX)
             + clean.substring(stemEnd);
-    return truncate(clean.substring(0, stemEnd), MAX_NAME_BYTES - countBytes(ending)) + ending;
+    return joinName(clean.substring(0, stemEnd), ending);
+  }
+
+  /** Concatenates its arguments, and shortens {@code stem} to fit {@link #MAX_NAME_BYTES}. */
+  public static String joinName(String stem, String ending) {
+    return truncate(stem, MAX_NAME_BYTES - countBytes(ending)) + ending;
   }
 
   public static @Nullable Suffix parseSuffix(String name) {

@@ -10,10 +10,7 @@ import hometree.tree.EntryType;
 import hometree.tree.TreeReader;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
-import java.util.Map;
 
 /**
  * The members of one archive, from one snapshot. Closing it releases its share of the heap budget.
@@ -37,7 +34,7 @@ final class ArchivePlan implements AutoCloseable {
   private final BytePool archivePool;
   private final List<BytePool.Reservation> reservations = new ArrayList<>();
   private final List<Member> members = new ArrayList<>();
-  private final Map<String, Integer> rootNameCounts = new HashMap<>();
+  private final ArchiveNames rootNames = new ArchiveNames();
   private long chargedBytes;
   private long reservedBytes;
 
@@ -53,21 +50,23 @@ final class ArchivePlan implements AutoCloseable {
   /** Adds {@code entry} at the root of the archive, and its descendants. Skips symbolic links. */
   void addSubtree(String path, Entry entry) {
     int index = members.size();
-    addMember("", rootNameCounts, path, entry);
+    String sourceDirectory = path.substring(0, path.lastIndexOf('/'));
+    addMember("", rootNames, rootNames.reserveStem(sourceDirectory, entry.name()), path, entry);
     for (; index < members.size(); index++) {
       Member parent = members.get(index);
       if (parent.entry().isDirectory()) {
-        Map<String, Integer> nameCounts = new HashMap<>();
+        ArchiveNames names = new ArchiveNames();
         view.iterate(parent.path(), 0)
             .forEachRemaining(child ->
-                addMember(parent.name(), nameCounts, parent.path() + "/" + child.name(), child));
+                addMember(
+                    parent.name(), names, child.name(), parent.path() + "/" + child.name(), child));
       }
     }
   }
 
   /** Returns {@code name}, with a number if a member at the root of the archive has that name. */
   String reserveRootName(String name) {
-    return reserveName(rootNameCounts, name);
+    return rootNames.reserveName(name);
   }
 
   @Override
@@ -75,13 +74,13 @@ final class ArchivePlan implements AutoCloseable {
     reservations.forEach(BytePool.Reservation::close);
   }
 
-  private void addMember(String prefix, Map<String, Integer> nameCounts, String path, Entry entry) {
+  private void addMember(
+      String prefix, ArchiveNames names, String entryName, String path, Entry entry) {
     if (entry.type() == EntryType.SYMLINK) {
       return;
     }
     // On Windows, a backslash or a drive prefix could make an extractor leave its target directory.
-    String name =
-        prefix + reserveName(nameCounts, entry.name().replaceAll("\\\\|(?<=^\\p{Alpha}):", "_"));
+    String name = prefix + names.reserveName(entryName.replaceAll("\\\\|(?<=^\\p{Alpha}):", "_"));
     chargeBytes(BYTES_PER_MEMBER + Character.BYTES * (name.length() + path.length()));
     members.add(new Member(entry.isDirectory() ? name + "/" : name, path, entry));
   }
@@ -99,16 +98,5 @@ final class ArchivePlan implements AutoCloseable {
       }
     }
     chargedBytes += byteCount;
-  }
-
-  private static String reserveName(Map<String, Integer> nameCounts, String name) {
-    int count = nameCounts.merge(name.toLowerCase(Locale.ROOT), 1, Integer::sum);
-    if (count == 1) {
-      return name;
-    }
-    int stemLength = name.lastIndexOf('.') > 0 ? name.lastIndexOf('.') : name.length();
-    return reserveName(
-        nameCounts,
-        "%s (%d)%s".formatted(name.substring(0, stemLength), count, name.substring(stemLength)));
   }
 }
