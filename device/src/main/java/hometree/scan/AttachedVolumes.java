@@ -112,7 +112,12 @@ final class AttachedVolumes implements VolumeManager {
       Id known = registrar.findKnownVolume();
       Attachment attachment;
       if (known == null) {
+        Id replaced = AttachmentRecords.findOriginalVolume(fileSystem, status);
         attachment = registrar.createVolume(root, options);
+        // Another host may have removed the volume of this disk, under another path.
+        if (replaced != null && listRestorableVolumes().containsKey(replaced)) {
+          VolumeRetirement.retireVolume(replica, replaced, false);
+        }
       } else {
         requireAbsentElsewhere(known, root);
         attachment = registrar.adoptVolume(known, root, options);
@@ -494,11 +499,9 @@ final class AttachedVolumes implements VolumeManager {
   }
 
   private VolumeScanner getScanner(String volume) {
-    Id id =
-        getActiveNames().listMatches(volume).stream()
-            .filter(scanners::containsKey)
-            .findFirst()
-            .orElseGet(() -> resolveVolume(volume));
+    List<Id> attached =
+        getActiveNames().listMatches(volume).stream().filter(scanners::containsKey).toList();
+    Id id = attached.size() == 1 ? attached.getFirst() : resolveVolume(volume);
     VolumeScanner scanner = scanners.get(id);
     if (scanner == null) {
       throw new HometreeException(

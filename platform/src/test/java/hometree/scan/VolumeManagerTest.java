@@ -168,4 +168,36 @@ class VolumeManagerTest extends ScanTestBase {
 
     assertFailure(ErrorCode.LIMIT_EXCEEDED, () -> laptop.addVolume(disk, "disk", false));
   }
+
+  @Test
+  void driveThatAnotherHostAddedAgainCannotBeRestored() throws IOException {
+    writeFile("photo", "photo");
+    laptop.addVolume(disk, "travel", true);
+    laptop.volumes.removeVolume("travel");
+    TestDevice nas = createSyncedDevice("nas");
+
+    nas.addVolume(unplugDisk(), "travel", true);
+
+    assertFailure(ErrorCode.NOT_FOUND, () -> nas.volumes.restoreVolume("travel"));
+  }
+
+  @Test
+  void addingACopyKeepsTheRemovedVolumeRestorable() throws IOException {
+    Id volume = attachFiles("photo").id();
+    laptop.volumes.removeVolume("disk");
+
+    laptop.addVolume(copyDisk("backup"), "backup", false);
+
+    assertThat(laptop.volumes.listRestorableVolumes()).containsOnlyKeys(volume);
+  }
+
+  @Test
+  void acceptRefusesANameThatTwoAttachedVolumesHave() throws IOException {
+    attachFiles("photo");
+    laptop.volumes.removeVolume("disk");
+    laptop.addVolume(Files.createDirectory(disk.resolveSibling("second")), "disk", false);
+    laptop.volumes.restoreVolume("disk");
+
+    assertFailure(ErrorCode.INVALID_REQUEST, () -> laptop.volumes.acceptVolume("disk"));
+  }
 }

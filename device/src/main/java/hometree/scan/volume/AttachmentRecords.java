@@ -10,6 +10,7 @@ import hometree.model.RecordType;
 import hometree.model.Revision;
 import hometree.replica.Replica;
 import hometree.replica.Transaction;
+import hometree.scan.disk.FileStatus;
 import hometree.scan.disk.VolumeFileSystem;
 import hometree.scan.ignore.IgnoreOptions;
 import java.io.IOException;
@@ -39,6 +40,15 @@ public final class AttachmentRecords {
     } catch (IOException e) {
       return false;
     }
+  }
+
+  /** Returns the volume that the marker names, unless it was copied from another {@code root}. */
+  public static @Nullable Id findOriginalVolume(VolumeFileSystem fileSystem, FileStatus root)
+      throws IOException {
+    Marker marker = Marker.readFrom(fileSystem);
+    return marker != null && marker.position().rootIdentity() == root.identity()
+        ? marker.volume()
+        : null;
   }
 
   /** Writes and returns {@code attachment}, locally and as a record. */
