@@ -57,6 +57,12 @@ public record Bundle(
     return vector.countChanges() - base.countChanges();
   }
 
+  /** Returns whether {@code device} is the exporter, or has confirmed {@link #base} to it. */
+  public boolean wasBaseHeldBy(DeviceId device) {
+    return exporter.equals(device)
+        || confirmations.stream().anyMatch(confirmation -> confirmation.device().equals(device));
+  }
+
   /** Throws {@code limit_exceeded} if {@code byteCount} exceeds {@link #MAX_BYTES}. */
   public static void requireSize(long byteCount) {
     if (byteCount > MAX_BYTES) {

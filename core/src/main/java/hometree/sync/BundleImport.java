@@ -58,13 +58,6 @@ final class BundleImport implements PeerLink {
    */
   static CompletableFuture<Void> start(
       SyncEngine engine, Replica replica, Bundle bundle, Runnable onApplied) {
-    ReplicaSnapshot snapshot = replica.getSnapshot();
-    if (!snapshot.covers(bundle.base())) {
-      return CompletableFuture.failedFuture(
-          new HometreeException(
-              ErrorCode.REPLICA_BEHIND,
-              "the bundle continues changes that this device lacks: export a complete one with --all"));
-    }
     BundleImport link = new BundleImport(replica, bundle, onApplied);
     replica.environment.applyExecutor().execute(() -> link.connect(engine));
     return link.result;

@@ -11,6 +11,7 @@ import hometree.replica.Replica;
 import hometree.replica.SalvageScheduler;
 import hometree.store.KeySpace;
 import hometree.store.KeyValueStore;
+import hometree.store.KeyValueStore.Mutation;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -54,12 +55,18 @@ final class Recovery {
   private static final State NEW = new AwaitingPeer(VersionVector.EMPTY, VersionVector.EMPTY);
   private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
   private static final byte[] KEY = KeySpace.SYNC.startKey().writeByte('r').toByteArray();
+  private static final byte[] BUNDLE_BASES_KEY =
+      KeySpace.SYNC.startKey().writeByte('b').toByteArray();
 
   /** Lets members announce changes that were travelling between them. */
   private static final long LOST_TARGET_DELAY_MILLIS = 5000;
 
   private final Replica replica;
   private volatile State state;
+
+  /** The join of the arguments of {@link #handleMissingBase}. */
+  private VersionVector bundleBases;
+
   private boolean isUnsaved;
   private long abandonTargetAtMillis = Long.MAX_VALUE;
   private volatile Set<DeviceId> knownMembers = Set.of();
@@ -67,6 +74,7 @@ final class Recovery {
   Recovery(Replica replica) {
     this.replica = replica;
     state = loadState(replica.getStore());
+    bundleBases = loadBundleBases(replica.getStore());
     if (replica.storage.wasDamagedAtStart()) {
       enterState(new AwaitingPeer(state.target(), state.required()));
     }
@@ -108,6 +116,18 @@ final class Recovery {
   }
 
   /**
+   * Reacts to a bundle whose {@code base} this replica once held and now lacks. A drive presents
+   * the same bundle repeatedly, so each base counts once; otherwise it would undo {@link
+   * #acceptStale}.
+   */
+  void handleMissingBase(VersionVector base) {
+    if (!bundleBases.covers(base)) {
+      bundleBases = bundleBases.join(base);
+      handleRollback(base, base);
+    }
+  }
+
+  /**
    * Replaces the target with what the ready peers hold if no connected peer can supply it. The
    * backlog of a peer that has left was never seen here, except for what is {@code required}.
    */
@@ -139,7 +159,7 @@ final class Recovery {
   }
 
   void acceptStale() {
-    replica.getStore().putDurably(KEY, null);
+    saveState(new Ready());
     state = new Ready();
   }
 
@@ -187,11 +207,34 @@ final class Recovery {
     }
     if (isUnsaved) {
       try {
-        replica.getStore().putDurably(KEY, isRecovering() ? encodeState(state) : null);
+        saveState(state);
         isUnsaved = false;
       } catch (HometreeException e) {
         LOG.debug("cannot save the recovery state yet: {}", e.getMessage());
       }
+    }
+  }
+
+  private void saveState(State saved) {
+    byte[] encodedBases =
+        bundleBases.equals(VersionVector.EMPTY)
+            ? null
+            : new ByteWriter().writeVector(bundleBases).toChecksummedArray();
+    replica
+        .getStore()
+        .write(
+            List.of(
+                new Mutation(KEY, saved instanceof Ready ? null : encodeState(saved)),
+                new Mutation(BUNDLE_BASES_KEY, encodedBases)),
+            true);
+  }
+
+  private static VersionVector loadBundleBases(KeyValueStore store) {
+    try {
+      byte[] saved = store.get(BUNDLE_BASES_KEY);
+      return saved == null ? VersionVector.EMPTY : ByteReader.ofChecksummed(saved).readVector();
+    } catch (MalformedDataException e) {
+      return VersionVector.EMPTY;
     }
   }
 

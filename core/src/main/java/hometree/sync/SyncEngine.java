@@ -2,6 +2,8 @@ package hometree.sync;
 
 import hometree.codec.MalformedDataException;
 import hometree.model.DeviceId;
+import hometree.model.ErrorCode;
+import hometree.model.HometreeException;
 import hometree.model.Id;
 import hometree.model.StreamHeader;
 import hometree.model.VersionVector;
@@ -240,6 +242,9 @@ public final class SyncEngine {
    * waits; completing the future, such as by a timeout, abandons it.
    */
   public CompletableFuture<Void> importBundle(Bundle bundle) {
+    if (!replica.getSnapshot().covers(bundle.base())) {
+      return CompletableFuture.runAsync(() -> refuseBundle(bundle), environment.applyExecutor());
+    }
     return BundleImport.start(
         this,
         replica,
@@ -248,6 +253,17 @@ public final class SyncEngine {
           confirmations.absorbRelayed(bundle.confirmations());
           statusPublisher.markOutdated();
         });
+  }
+
+  private void refuseBundle(Bundle bundle) {
+    if (bundle.wasBaseHeldBy(replica.getDeviceId())
+        && !replica.getSnapshot().covers(bundle.base())) {
+      recovery.handleMissingBase(bundle.base());
+      statusPublisher.markOutdated();
+    }
+    throw new HometreeException(
+        ErrorCode.REPLICA_BEHIND,
+        "the bundle continues changes that this device lacks: export a complete one with --all");
   }
 
   public SyncStatus getStatus() {

@@ -205,8 +205,24 @@ class BundleExchangeTest {
     byte[] partial = exportBundle(home, false);
 
     assertRefused(REPLICA_BEHIND, "--all", () -> importBundle(cabin, partial));
+    assertThat(cabin.getStatus().recovering()).isTrue();
     importBundle(cabin, exportBundle(home, true));
     assertThat(hasMarker(cabin, "confirmed")).isTrue();
+    waitUntil("the recovery has ended", () -> !cabin.getStatus().recovering());
+  }
+
+  @Test
+  void repeatedBundleDoesNotUndoAcceptStale() throws IOException {
+    rollBackCabin();
+    byte[] partial = exportBundle(home, false);
+    assertRefused(REPLICA_BEHIND, "--all", () -> importBundle(cabin, partial));
+    cabin.acceptStale(null);
+    cabin.close();
+    cabin = household.startReady("cabin-backup");
+
+    assertRefused(REPLICA_BEHIND, "--all", () -> importBundle(cabin, partial));
+
+    assertThat(cabin.getStatus().recovering()).isFalse();
   }
 
   @Test
@@ -221,7 +237,7 @@ class BundleExchangeTest {
     home.close();
 
     cabin.getVolumeManager().addVolume(drive, "travel", true, true);
-    cabin.getVolumeManager().rescanAll();
+    assertThat(cabin.getStatus().recovering()).isTrue();
     assertThat(cabin.getStatus().warnings()).anyMatch(line -> line.contains("exporter and back"));
     cabin.close();
     home = household.startReady("home");
@@ -232,7 +248,8 @@ class BundleExchangeTest {
 
     assertThat(hasMarker(cabin, "confirmed")).isTrue();
     assertThat(hasMarker(cabin, "later")).isTrue();
-    assertThat(cabin.getStatus().warnings()).isEmpty();
+    // A bundle may predate a revocation, so only a peer ends the restriction of paired clients.
+    assertThat(cabin.getStatus().warnings()).singleElement().asString().contains("was restored");
   }
 
   @Test
@@ -291,19 +308,8 @@ class BundleExchangeTest {
 
   @Test
   void restoredDeviceKeepsItsOwnBundleUntilItCanImportIt() throws IOException {
-    Path drive = Files.createDirectory(root.resolve("drive"));
-    cabin.getVolumeManager().addVolume(drive, "travel", true, true);
-    cabin.getVolumeManager().rescanAll();
-    cabin.close();
-    household.copyHome("cabin", "cabin-backup");
-    cabin = household.startReady("cabin");
-    writeMarker(home, "confirmed");
-    importBundle(cabin, exportBundle(home, false));
-    writeMarker(cabin, "only-on-drive");
-    cabin.getVolumeManager().rescanAll();
-    cabin.close();
-
-    cabin = household.startReady("cabin-backup");
+    Path drive = rollBackCabinBehindItsDrive();
+    cabin.acceptStale(null);
     writeMarker(cabin, "after-restore");
     cabin.getVolumeManager().rescanAll();
     assertThat(cabin.getStatus().warnings()).anyMatch(line -> line.contains("this device lacks"));
@@ -317,6 +323,15 @@ class BundleExchangeTest {
     assertThat(hasMarker(cabin, "only-on-drive")).isTrue();
     assertThat(listNames(file.getParent())).containsExactly(file.getFileName().toString());
     assertThat(cabin.getStatus().warnings()).isEmpty();
+  }
+
+  @Test
+  void restoredDeviceImportsItsOwnBundleOnceAPeerHasSuppliedTheBase() throws IOException {
+    rollBackCabinBehindItsDrive();
+
+    cabin.setPaused(false);
+
+    waitUntil("the bundle is imported", () -> hasMarker(cabin, "only-on-drive"));
   }
 
   @Test
@@ -343,6 +358,30 @@ class BundleExchangeTest {
     importBundle(home, exportBundle(cabin, false));
     cabin.close();
     cabin = household.startReady("cabin-backup");
+  }
+
+  /** Returns a drive with a bundle of the cabin, whose base the restored cabin lacks. */
+  private Path rollBackCabinBehindItsDrive() throws IOException {
+    Path drive = Files.createDirectory(root.resolve("drive"));
+    cabin.getVolumeManager().addVolume(drive, "travel", true, true);
+    cabin.getVolumeManager().rescanAll();
+    cabin.close();
+    household.copyHome("cabin", "cabin-backup");
+    cabin = household.startReady("cabin");
+    writeMarker(home, "confirmed");
+    importBundle(cabin, exportBundle(home, false));
+    writeMarker(cabin, "only-on-drive");
+    cabin.getVolumeManager().rescanAll();
+    cabin.close();
+
+    cabin = household.start("cabin-backup");
+    waitUntil(
+        "the bundle is refused",
+        () ->
+            cabin.getStatus().warnings().stream()
+                .anyMatch(line -> line.contains("this device lacks")));
+    assertThat(cabin.getStatus().recovering()).isTrue();
+    return drive;
   }
 
   private static List<String> listNames(Path directory) throws IOException {

@@ -127,6 +127,10 @@ public final class BundleService {
     }
   }
 
+  boolean isRecovering() {
+    return engine.isRecovering();
+  }
+
   /** Returns whether this device holds every change of a bundle, whose exporter may be retired. */
   boolean isBundleCovered(InputStream input) throws IOException {
     BundleReader reader = new BundleReader(new BufferedInputStream(input, BUFFER_BYTES));

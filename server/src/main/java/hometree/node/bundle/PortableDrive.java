@@ -56,6 +56,10 @@ final class PortableDrive {
   private final Map<Path, Attempt> attempts = new HashMap<>();
   private final Map<Path, String> problems = new ConcurrentSkipListMap<>();
   private @Nullable Export export;
+
+  /** Whether an import has failed during a recovery, whose end may supply its base. */
+  private boolean wasRecovering;
+
   private long nextExportNanos = System.nanoTime();
 
   PortableDrive(Replica replica, BundleService service, Path root) {
@@ -77,6 +81,15 @@ final class PortableDrive {
     } catch (IOException e) {
       reportProblem(directory.getPath(), "cannot list the bundles (" + e + "): check the drive");
     }
+    // A recovering device does not scan, so nothing else writes its request.
+    if (lacksBase() && (export == null || !export.requestsAll())) {
+      updateBundle(false);
+    }
+  }
+
+  private boolean lacksBase() {
+    return attempts.values().stream()
+        .anyMatch(attempt -> attempt.failure() == ErrorCode.REPLICA_BEHIND);
   }
 
   synchronized void updateBundle(boolean isUrgent) {
@@ -106,7 +119,9 @@ final class PortableDrive {
       }
     }
     // One bundle can supply the base of another, or introduce its exporter.
-    boolean retriesFailures = isUrgent;
+    boolean hasRecovered = wasRecovering && !service.isRecovering();
+    wasRecovering &= !hasRecovered;
+    boolean retriesFailures = isUrgent || hasRecovered;
     do {
       long newChangeCount = 0;
       for (Map.Entry<Path, Stamp> file : stamps.entrySet()) {
@@ -152,6 +167,7 @@ final class PortableDrive {
       return result.newChangeCount();
     } catch (HometreeException e) {
       failure = e.getCode();
+      wasRecovering |= service.isRecovering();
       reportProblem(
           file,
           failure == ErrorCode.REPLICA_BEHIND
@@ -197,9 +213,7 @@ final class PortableDrive {
   private void exportIfOutdated() throws IOException {
     ReplicaSnapshot snapshot = replica.getSnapshot();
     boolean includesAll = attempts.values().stream().anyMatch(Attempt::requestsAll);
-    boolean requestsAll =
-        attempts.values().stream()
-            .anyMatch(attempt -> attempt.failure() == ErrorCode.REPLICA_BEHIND);
+    boolean requestsAll = lacksBase();
     DeviceId self = replica.getDeviceId();
     Path file = directory.getFile(self);
     Attempt previous = attempts.get(file);
