@@ -7,8 +7,8 @@ Likewise if the file had been moved off the removed disk and another had taken i
 
 **Cause.** `ProvisionalEdges` compared the disk with the source's current record, which the scan had just updated, and did not look at the target.
 
-**Fix.** Each half of a provisional edge holds the size and mtime that the other entry had at the match. The edge is withdrawn only if both are unchanged. No clock is involved.
+**Fix.** Each half of a provisional edge holds the size and mtime that the other entry had at the match. The edge is withdrawn only if both are unchanged. No clock is involved. A directory must still have a file of its copy's sample.
 
 **Cost.** After such a save the two files share their annotations until `detach`. A save that changes the copy's ID and keeps its size passes for a move, and that copy still loses them.
 
-**Tests.** `RestoredVolumeTest.copyThatWasSavedKeepsTheTag` and `fileThatLeftTheRemovedVolumeKeepsItsTagIfAnotherHasItsName`.
+**Tests.** `RestoredVolumeTest.copyThatWasSavedKeepsTheTag`, `directoryThatLeftTheRemovedVolumeKeepsItsTagIfAnotherHasItsName` and `fileThatLeftTheRemovedVolumeKeepsItsTagIfAnotherHasItsName`.

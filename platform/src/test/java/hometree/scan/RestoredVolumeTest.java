@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import hometree.model.Body;
 import hometree.model.Fields;
 import hometree.model.Id;
+import hometree.model.RecordKey;
 import hometree.tree.identity.AnnotationWriter;
 import hometree.tree.identity.Component;
 import java.time.Duration;
@@ -139,6 +140,40 @@ class RestoredVolumeTest extends IdentityTestBase {
     restoreBackupVolume();
 
     assertThat(listTaggedPaths(laptop, "kept")).contains("a/renamed");
+  }
+
+  @Test
+  void directoryThatLeftTheRemovedVolumeKeepsItsTagIfAnotherHasItsName() throws Exception {
+    addTag(laptop, "b/trip", "kept");
+    removeBackupVolume();
+    runScript("rm -r b/trip; mkdir b/trip; echo unrelated > b/trip/invoice");
+    restoreBackupVolume();
+
+    assertThat(listTaggedPaths(laptop, "kept")).contains("a/trip");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"work/report", "work"})
+  void adoptingTheVolumeOfARetiredDeviceSeparatesItsFilesFromTheirCopies(String path)
+      throws Exception {
+    runAndScan("mkdir -p c/work; echo annual report > c/work/report; cp -a c/work a");
+    TestDevice desktop = createSyncedDevice("desktop");
+    addVolumes(desktop, "c");
+    addTag(desktop, "c/" + path, "original");
+    scanAndHash(desktop);
+    desktop.close();
+    laptop.receiveFrom(desktop);
+    laptop.replica.write(transaction ->
+        transaction.put(
+            RecordKey.ofHousehold(Fields.RETIRED_PREFIX + desktop.replica.getDeviceId()),
+            Body.ofText("")));
+    scanAndHash(laptop);
+    assertThat(listTaggedPaths(laptop, "original")).contains("a/" + path);
+    TestDevice reinstalled = createSyncedDevice("reinstalled");
+    addVolumes(reinstalled, "c");
+    scanAndHash(reinstalled);
+
+    assertThat(listTaggedPaths(reinstalled, "original")).containsExactly("c/" + path);
   }
 
   private void removeBackupVolume() {

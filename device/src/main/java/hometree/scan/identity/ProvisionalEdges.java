@@ -1,17 +1,21 @@
 package hometree.scan.identity;
 
+import hometree.index.RecordTable;
 import hometree.index.ReplicaSnapshot;
 import hometree.model.Body;
-import hometree.model.Fields;
 import hometree.model.Id;
 import hometree.model.RecordKey;
 import hometree.model.RecordType;
 import hometree.model.Revision;
 import hometree.replica.Transaction;
+import hometree.scan.disk.FileName;
 import hometree.scan.disk.FileStatus;
 import hometree.tree.identity.Component;
+import hometree.tree.identity.DirectorySample;
 import hometree.tree.identity.Edges;
+import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * Withdraws the edges that later evidence refutes: the source is back with its volume, or the
@@ -79,7 +83,6 @@ record ProvisionalEdges(MatchContext context, Consumer<Consumer<Transaction>> ed
     Candidate entry =
         context.roles().isCandidate(snapshot, row) ? Candidate.readFrom(snapshot, row) : null;
     if (entry == null
-        || snapshot.findWinner(new RecordKey(entry.volume(), Fields.RETIRED)) == null
         || entry.history().revisions().stream().anyMatch(revision -> revision.body().deleted())) {
       return false;
     }
@@ -88,8 +91,34 @@ record ProvisionalEdges(MatchContext context, Consumer<Consumer<Transaction>> ed
     return status != null
         && body.type() == status.type()
         && (status.isDirectory()
-            || Edges.readEndpoint(snapshot, source, target)
+            ? hasFileOf(entry, target)
+            : Edges.readEndpoint(snapshot, source, target)
                 .equals(new Edges.Endpoint(source, status.size(), status.modifiedMillis())));
+  }
+
+  /** A new directory that has taken the name of {@code source} has its ID, but not its files. */
+  private boolean hasFileOf(Candidate source, Id target) {
+    ReplicaSnapshot snapshot = context.snapshot();
+    ChildIndex children = new ChildIndex(snapshot);
+    List<DirectorySample.SampledFile> files =
+        Stream.of(
+                DirectorySample.sampleDirectory(snapshot, target),
+                DirectorySample.readStored(snapshot, target))
+            .flatMap(sample -> sample.files().stream())
+            .toList();
+    RecordTable table = snapshot.getTable();
+    return files.isEmpty()
+        || files.stream()
+            .anyMatch(file -> {
+              int row =
+                  children.findDescendant(
+                      source.row(), file.names().stream().map(FileName::new).toList());
+              FileStatus status =
+                  row == RecordTable.NONE
+                      ? null
+                      : context.disks().readStatus(table.getRecordId(table.getRecord(row)));
+              return status != null && status.size() == file.size();
+            });
   }
 
   /** A file that was saved while it had the annotations is their next version, and no copy. */
