@@ -289,6 +289,18 @@ class ContraryEvidenceTest extends IdentityTestBase {
     assertThat(listTaggedPaths(laptop, "kept")).containsExactly("a/photo", "b/photo");
   }
 
+  @Test
+  void detachedPredecessorDoesNotBlockAMoveAfterTheClockWasSetBack() throws Exception {
+    addTag(laptop, "a/trip/photo", "earlier");
+    setRecordAge(Duration.ofHours(-1));
+    runAndScan("true", "cp -p a/trip/photo b; rm a/trip/photo");
+    detachEntry("b/photo");
+    addTag(laptop, "b/photo", "kept");
+    runAndScan("true", "cp -p b/photo a; rm b/photo");
+
+    assertThat(listTaggedPaths(laptop, "kept")).containsExactly("a/photo");
+  }
+
   private void detachEntry(String path) {
     Id id = getId(laptop, path);
     laptop.replica.write(transaction -> {

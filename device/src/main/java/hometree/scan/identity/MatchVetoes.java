@@ -118,9 +118,14 @@ final class MatchVetoes {
     }
     String digest = context.findDigest(copy, anchor.getContentVersion());
     Long deletionMillis = context.roles().findDeletionMillis(context.snapshot(), row);
+    // The other two timestamps may be in the future too, so this one is not limited to the clock.
+    long sourceMillis =
+        Objects.requireNonNullElse(
+            context.roles().findDeletionMillis(context.snapshot(), source.row()),
+            source.deletionMillis());
     return (digest == null || source.digest() == null || digest.equals(source.digest()))
-        && (deletionMillis == null || deletionMillis > source.deletionMillis())
-        && (source.deletionMillis() <= rejection.timestamp()
+        && (deletionMillis == null || deletionMillis > sourceMillis)
+        && (sourceMillis <= rejection.timestamp()
             // While the copy exists, only source is known to have left its path.
             || (deletionMillis != null
                 && isWrittenAfterDeletion(
