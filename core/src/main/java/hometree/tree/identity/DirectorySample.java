@@ -101,6 +101,11 @@ public record DirectorySample(List<SampledFile> files) {
             || !stored.winner().body().equals(encodeBody()));
   }
 
+  /** Returns whether the directory may have more children than this sample shows. */
+  public boolean isFull() {
+    return files.size() == MAX_FILES;
+  }
+
   /** Stores this sample if it {@link #supersedes} that of {@code directory}. */
   public void writeTo(Transaction transaction, Id directory) {
     RecordKey key = new RecordKey(directory, Fields.SAMPLE);

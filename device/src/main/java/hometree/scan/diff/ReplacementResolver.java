@@ -377,7 +377,8 @@ final class ReplacementResolver {
     } else if (isSettledByOtherHost(winner, replacement.entry().status())) {
       recorder.recordEntry(replacement.entry(), winner, replacement.recursive());
       context.batch().commitIfDue();
-    } else if (isReplacedByHardLink(winner, replacement.entry())) {
+    } else if (isReplacedByHardLink(winner, replacement.entry())
+        || NestedDirectoryMoves.isMovedBelow(context, replacement.known(), replacement.entry())) {
       releaseName(replacement);
     } else {
       Baseline baseline = context.baselines().find(replacement.known());

@@ -2,6 +2,7 @@ package hometree.scan.identity;
 
 import static hometree.index.RecordTable.NONE;
 
+import hometree.index.RecordTable;
 import hometree.index.ReplicaSnapshot;
 import hometree.model.Fields;
 import hometree.model.Id;
@@ -20,6 +21,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.roaringbitmap.RoaringBitmap;
 
 /** Finds the directories that hold most of the sample of a deleted one. */
@@ -231,7 +233,9 @@ final class DirectoryMatcher {
       return hasSameName && hasSameTimes;
     }
     if (hasSameName) {
-      return true;
+      return hasSameTimes
+          || recentCount * 2 > files.size()
+          || areSizesDecisive(files, presentCount, candidate);
     }
     if (hasForeignFile || isReplacedAtPath(source)) {
       return false;
@@ -247,8 +251,44 @@ final class DirectoryMatcher {
           && presentCount == candidateCount;
     }
     // One subdirectory may have been moved on its own.
-    return presentCount * 2 > candidateCount
-        && (files.size() > 1 || files.getFirst().names().size() == 1);
+    return (presentCount * 2 > candidateCount
+            && (files.size() > 1 || files.getFirst().names().size() == 1))
+        || hasEarlierSample(source, candidate, candidateCount);
+  }
+
+  /**
+   * Scanners and recorders number their files and give all of them one size. Such files identify a
+   * directory only if it is known to have few others.
+   */
+  private boolean areSizesDecisive(List<SampledFile> files, int presentCount, Candidate candidate) {
+    if (files.stream().anyMatch(file -> file.size() != files.getFirst().size())) {
+      return true;
+    }
+    DirectorySample sample = DirectorySample.sampleDirectory(snapshot, candidate.getId());
+    return !sample.isFull() && presentCount * 2 >= sample.files().size();
+  }
+
+  /**
+   * Returns whether an earlier sample of {@code source} is wholly in {@code candidate}, and more
+   * than half of {@code candidateCount}. A slow move shrinks the sample to the files that left
+   * last.
+   */
+  private boolean hasEarlierSample(Source source, Candidate candidate, int candidateCount) {
+    RecordTable table = snapshot.getTable();
+    return Stream.ofNullable(snapshot.findState(new RecordKey(source.id(), Fields.SAMPLE)))
+        .flatMap(samples -> samples.history().stream())
+        .map(sample -> DirectorySample.decodeSample(sample).files())
+        .filter(files -> files.size() > 1 && files.size() * 2 > candidateCount)
+        .anyMatch(files ->
+            files.stream()
+                .allMatch(file -> {
+                  int row =
+                      children.findDescendant(
+                          candidate.row(), file.names().stream().map(FileName::new).toList());
+                  return row != NONE
+                      && table.getSize(row) == file.size()
+                      && Source.isSameTime(table.getModifiedMillis(row), file.modifiedMillis());
+                }));
   }
 
   /** Returns whether the child {@code name} of {@code directory} has a live previous parent. */
