@@ -8,6 +8,8 @@
 
 **Fix.** Such a name is read again after the commit.
 
+**Open.** The ID and annotations still go to the link (`IdentityLimitsTest.fileInAMovedDirectoryKeepsItsTagBesideANewHardLink`). No fix was tried; the move would have to wait until the pass has listed all directories.
+
 **Cost.** One hash lookup per listed file. Not measured.
 
 **Test.** `ReplacedNameTest.fileWithANewHardLinkIsListedInItsMovedDirectory`.

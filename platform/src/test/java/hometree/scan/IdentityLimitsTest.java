@@ -65,6 +65,19 @@ class IdentityLimitsTest extends IdentityTestBase {
         "a/linked", () -> assertThat(listTaggedPaths(laptop, "linked")).contains("a/linked"));
   }
 
+  /** The link is listed first, while the file is not at its recorded path. */
+  @Test
+  void fileInAMovedDirectoryKeepsItsTagBesideANewHardLink() throws Exception {
+    runScript("mkdir -p a/trip; echo beach > a/trip/photo");
+    addVolumes(laptop, "a");
+    addTag(laptop, "a/trip/photo", "kept");
+    runAndScan("true", "cd a; ln trip/photo link; mkdir archive; mv trip archive");
+
+    expectFailure(
+        "a/archive/trip/photo",
+        () -> assertThat(listTaggedPaths(laptop, "kept")).contains("a/archive/trip/photo"));
+  }
+
   /** A directory without files has only its name, and a move to another volume creates it anew. */
   @Test
   void newDirectoryIsToldFromAMovedOneWithoutFiles() throws Exception {
