@@ -1,13 +1,10 @@
 """The suffixed name of a Live Photo's video later reads another video, although the first one is unchanged.
 
 Promise: a suffixed name resolves to the same entry or to nothing.
-Cause: the video has the suffix of its photo, and ListingNames.findBySuffix resolves it to whichever video is adjacent
-to that photo now (LivePhotos.findVideoNameRow).
+Cause: the video had only the suffix of its photo, which resolved to whichever video was adjacent to that photo.
 --control moves the photo to a directory without a video.
 Found by: the independent test of the core, on bf24f69.
 """
-
-# Expected failure: named phone/IMG_0001.mov, and now returns 200
 
 from core_support import IS_CONTROL, list_entries
 from household import run_case, start_household

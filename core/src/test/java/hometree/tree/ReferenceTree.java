@@ -453,7 +453,9 @@ final class ReferenceTree {
               id,
               nameIds.getOrDefault(id, id),
               name,
-              EntryNames.getUniqueName(name, files.getFirst(), clashes)));
+              files.size() > 1 && (clashes || EntryNames.requiresSuffix(name))
+                  ? EntryNames.appendPairSuffix(name, files.getFirst(), files.getLast())
+                  : EntryNames.getUniqueName(name, id, clashes)));
     });
     return items;
   }

@@ -90,13 +90,20 @@ public final class ListingNames {
         continue;
       }
       int nameRow = listing.getNameRow(row);
-      if (!EntryNames.isSuffixedForm(name, readName(nameRow), id)) {
-        nameRow =
-            new LivePhotos(listing, lookup, takenNames, readName(nameRow))
-                .findVideoNameRow(nameRow);
-      }
-      if (nameRow != NONE && EntryNames.isSuffixedForm(name, readName(nameRow), id)) {
+      String baseName = readName(nameRow);
+      if (EntryNames.isSuffixedForm(name, baseName, id)
+          || (LivePhotos.hasPhotoExtension(baseName)
+              && EntryNames.isPairSuffixedForm(name, baseName, id))) {
         return nameRow;
+      }
+      LivePhotos.Pair pair =
+          new LivePhotos(listing, lookup, takenNames, baseName).findPair(nameRow);
+      if (pair != null) {
+        String videoName =
+            EntryNames.appendPairSuffix(readName(pair.videoNameRow()), id, pair.video());
+        if (Names.foldText(name).equals(Names.foldText(videoName))) {
+          return pair.videoNameRow();
+        }
       }
     }
     return NONE;
@@ -141,10 +148,11 @@ public final class ListingNames {
           clashesWithMember[i]
               || (!takenNames.isEmpty() && takenNames.contains(Names.foldText(name)));
       LivePhotos.Pair pair = livePhotos.findPair(nameRows[i]);
-      names[i] =
-          pair == null
-              ? EntryNames.getUniqueName(name, ids[i], clashes)
-              : EntryNames.getUniqueName(name, pair.photo(), pair.clashes());
+      if (pair == null) {
+        names[i] = EntryNames.getUniqueName(name, ids[i], clashes);
+      } else if (pair.clashes() || EntryNames.requiresSuffix(name)) {
+        names[i] = EntryNames.appendPairSuffix(name, pair.photo(), pair.video());
+      }
     }
     return names;
   }

@@ -1,7 +1,5 @@
 package hometree.tree.listing;
 
-import static hometree.index.RecordTable.NONE;
-
 import hometree.index.RecordTable;
 import hometree.model.Id;
 import hometree.tree.column.Names;
@@ -38,7 +36,7 @@ public final class LivePhotos {
    *
    * @param clashes whether the name of either file is not unique, so that both need a suffix
    */
-  record Pair(Id photo, int videoNameRow, boolean clashes) {}
+  record Pair(Id photo, Id video, int videoNameRow, boolean clashes) {}
 
   private record Member(int nameRow, int entryRow, Id id, String foldedName) {}
 
@@ -66,10 +64,8 @@ public final class LivePhotos {
     return pairsByNameRow.get(nameRow);
   }
 
-  /** Returns the name row of the video that is paired with {@code nameRow}, or NONE. */
-  int findVideoNameRow(int nameRow) {
-    Pair pair = findPair(nameRow);
-    return pair == null ? NONE : pair.videoNameRow();
+  static boolean hasPhotoExtension(String name) {
+    return PHOTO_EXTENSIONS.contains(Names.foldText(name.substring(Names.findExtensionDot(name))));
   }
 
   /** Returns whether {@code name} can be that of a Live Photo's photo or video. */
@@ -127,6 +123,7 @@ public final class LivePhotos {
             Pair pair =
                 new Pair(
                     photo.id(),
+                    video.id(),
                     video.nameRow(),
                     isClash(photo, nameCounts) || isClash(video, nameCounts));
             pairsByNameRow.put(photo.nameRow(), pair);

@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  * <p>The suffix is {@code ~}, 6 digits that hash the stream, 2 check digits and the sequence
  * number, all in base 36. A name that already ends in a well-formed suffix always gets its own too,
  * so it can never capture another entry's name. The check digits make that rare for ordinary names.
+ *
+ * <p>The two files of a Live Photo share a <i>pair suffix</i>: {@code ~}, 6 digits that hash the
+ * video's ID, and the photo's suffix.
  */
 public final class EntryNames {
   public static final int MAX_NAME_BYTES = 255;
@@ -27,6 +30,7 @@ public final class EntryNames {
   private static final char MARK = '~';
   private static final int RADIX = 36;
   private static final int STREAM_DIGITS = 6;
+  private static final int VIDEO_DIGITS = 6;
   private static final int CHECK_DIGITS = 2;
   private static final int MAX_SEQUENCE_DIGITS = 6;
 
@@ -41,7 +45,12 @@ public final class EntryNames {
 
   /** Returns {@code name}, with the suffix of {@code id} if it clashes or cannot stand alone. */
   public static String getUniqueName(String name, Id id, boolean clashes) {
-    return clashes || !isValid(name) || parseSuffix(name) != null ? appendSuffix(name, id) : name;
+    return clashes || requiresSuffix(name) ? appendSuffix(name, id) : name;
+  }
+
+  /** Returns whether {@code name} needs a suffix even without a clash. */
+  public static boolean requiresSuffix(String name) {
+    return !isValid(name) || parseSuffix(name) != null;
   }
 
   /**
@@ -73,13 +82,24 @@ public final class EntryNames {
 
   /** Inserts the suffix before the extension, shortening the stem to keep the name valid. */
   public static String appendSuffix(String name, Id id) {
+    return insertSuffix(name, "", id);
+  }
+
+  /** As {@link #appendSuffix}, with the pair suffix of {@code photo} and {@code video}. */
+  public static String appendPairSuffix(String name, Id photo, Id video) {
+    long videoHash = HashCommon.murmurHash3(video.stream()) + video.sequence();
+    return insertSuffix(name, MARK + encodeHash(videoHash, VIDEO_DIGITS), photo);
+  }
+
+  private static String insertSuffix(String name, String videoPart, Id id) {
     String clean = name.replace('/', '_').replace('\0', '_');
     int dot = Names.findExtensionDot(clean);
     // A mark in the extension would make the position of the suffix ambiguous.
     int stemEnd = clean.indexOf(MARK, dot) < 0 ? dot : clean.length();
     String streamDigits = encodeHash(id.stream(), STREAM_DIGITS);
     String ending =
-        MARK
+        videoPart
+            + MARK
             + streamDigits
             + computeCheckDigits(streamDigits, id.sequence())
             + Long.toString(id.sequence(), RADIX)
@@ -115,6 +135,16 @@ public final class EntryNames {
   /** Returns whether {@code requested} is {@code name} with the suffix of {@code id}. */
   public static boolean isSuffixedForm(String requested, String name, Id id) {
     return Names.foldText(requested).equals(Names.foldText(appendSuffix(name, id)));
+  }
+
+  /** Returns whether {@code requested} is {@code name} with any pair suffix of {@code photo}. */
+  public static boolean isPairSuffixedForm(String requested, String name, Id photo) {
+    int end = requested.lastIndexOf(MARK);
+    int start = end - VIDEO_DIGITS - 1;
+    return start >= 0
+        && requested.charAt(start) == MARK
+        && Names.foldText(requested)
+            .equals(Names.foldText(insertSuffix(name, requested.substring(start, end), photo)));
   }
 
   public static int countBytes(String text) {

@@ -183,14 +183,44 @@ class CopyListingTest extends TreeFixture {
       assertThat(listNames("/Photos"))
           .containsExactlyInAnyOrder(
               "IMG_1.JPG",
-              EntryNames.appendSuffix("IMG_2.HEIC", photo),
-              EntryNames.appendSuffix("IMG_2.MOV", photo),
+              EntryNames.appendPairSuffix("IMG_2.HEIC", photo, video),
+              EntryNames.appendPairSuffix("IMG_2.MOV", photo, video),
               EntryNames.appendSuffix(name, other));
     }
-    for (Id suffix : List.of(photo, video)) {
-      String path = "/Photos/" + EntryNames.appendSuffix("IMG_2.MOV", suffix);
-      assertThat(tree.getView().resolve(path).recordId()).isEqualTo(video);
+    for (String name :
+        List.of(
+            EntryNames.appendPairSuffix("IMG_2.MOV", photo, video),
+            EntryNames.appendSuffix("IMG_2.MOV", video))) {
+      assertThat(tree.getView().resolve("/Photos/" + name).recordId()).isEqualTo(video);
     }
+  }
+
+  @Test
+  void suffixedNamesOfALivePhotoNeverResolveToOtherFiles() {
+    for (String stem : List.of("IMG_2", "n".repeat(250))) {
+      Id photo = createFile(volume, stem + ".JPG");
+      Id video = createFile(volume, stem + ".MOV");
+      Id directory = create(createBody(RecordType.DIRECTORY, volume, stem));
+      createFile(directory, stem + ".MOV");
+      String photoPath = findListedPath(photo);
+      String videoPath = findListedPath(video);
+      assertThat(tree.getView().resolve(videoPath).recordId()).isEqualTo(video);
+
+      put(RecordKey.ofEntity(photo), createFileBody(directory, stem + ".JPG", 7));
+      assertThat(tree.getView().find(videoPath)).isNull();
+      assertThat(tree.getView().resolve(photoPath).recordId()).isEqualTo(photo);
+
+      put(RecordKey.ofEntity(photo), createFileBody(drive, stem + ".MOV", 7));
+      assertThat(tree.getView().find(videoPath)).isNull();
+    }
+  }
+
+  private String findListedPath(Id file) {
+    return listNames("/Photos").stream()
+        .map(name -> "/Photos/" + name)
+        .filter(path -> tree.getView().resolve(path).recordId().equals(file))
+        .findAny()
+        .orElseThrow();
   }
 
   private List<Entry> search(String rule) {
