@@ -96,7 +96,10 @@ public final class StateDirectory implements AutoCloseable {
       }
       StateDirectory directory = lock(home);
       if (isPrevious) {
-        directory.deleteStaleMirror();
+        // Beside an empty file the mirror is current, because earlier programs refuse that.
+        if (!format.isBlank()) {
+          directory.deleteStaleMirror();
+        }
         directory.overwriteFormat(FORMAT + "\n");
         directory.createInitialReserve();
       }

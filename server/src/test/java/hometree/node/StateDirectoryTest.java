@@ -45,6 +45,11 @@ class StateDirectoryTest {
     StateDirectory.open(directory).close();
     assertThat(mirror).exists();
 
+    // An upgrade on a full disk leaves an empty file, and its process can create the mirror later.
+    Files.writeString(directory.resolve("format"), "");
+    StateDirectory.open(directory).close();
+    assertThat(mirror).exists();
+
     Files.writeString(directory.resolve("format"), "hometree state 3\n");
     StateDirectory.open(directory).close();
     assertThat(mirror).doesNotExist();
