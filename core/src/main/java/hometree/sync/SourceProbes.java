@@ -3,7 +3,9 @@ package hometree.sync;
 import hometree.sync.PeerSession.SourceId;
 import hometree.sync.peer.Message.PaddingRequest;
 import hometree.sync.peer.Message.PaddingResponse;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -17,12 +19,28 @@ final class SourceProbes {
   /** The request and TCP's slow start, which say nothing of the link's rate. */
   private static final int START_ROUND_TRIP_COUNT = 2;
 
+  /** Repeated probes take 4% of a link of 224 kbit/s. */
+  private static final long REPEAT_INTERVAL_MILLIS = 30_000;
+
   private final Map<SourceId, Long> requestTimesMillis = new HashMap<>();
   private final Map<SourceId, Long> rates = new HashMap<>();
 
   void sendProbe(PeerSession peer, long nowMillis) {
     requestTimesMillis.put(peer.getSourceId(), nowMillis);
     peer.send(new PaddingRequest());
+  }
+
+  /** Probes {@code candidates} in turn, because a probe can be lost and a link can get faster. */
+  void repeatProbeIfDue(List<PeerSession> candidates, long nowMillis) {
+    if (countProbesSince(nowMillis - REPEAT_INTERVAL_MILLIS) == 0) {
+      candidates.stream()
+          .min(Comparator.comparingLong(this::getRequestMillis))
+          .ifPresent(peer -> sendProbe(peer, nowMillis));
+    }
+  }
+
+  private long getRequestMillis(PeerSession peer) {
+    return requestTimesMillis.getOrDefault(peer.getSourceId(), Long.MIN_VALUE);
   }
 
   void recordResponse(PeerSession peer, long nowMillis) {

@@ -171,6 +171,8 @@ final class TransferSources {
         && probes.countProbesSince(nowMillis - intervalMillis) == 0
         && probes.countProbesSince(Long.MIN_VALUE) < MAX_TRIED_SOURCES) {
       probes.sendProbe(unprobed, nowMillis);
+    } else if (faster == null) {
+      probes.repeatProbeIfDue(candidates, nowMillis);
     }
     return faster;
   }

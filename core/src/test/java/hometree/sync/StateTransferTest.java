@@ -284,13 +284,46 @@ class StateTransferTest {
     other.nanosPerByte = nanosPerByte;
     owner.nanosPerByte = 200_000;
     Device phone = network.start(3);
-    network.connect(phone, owner);
-    network.runFor(3000);
+    Link fromOwner = network.connect(owner, phone);
+    runWithPartialFrames(3000, fromOwner);
 
-    network.connect(phone, other);
-    network.runFor(timeoutMillis);
+    runWithPartialFrames(timeoutMillis, fromOwner, network.connect(other, phone));
 
     assertSameRecords(phone, owner);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void candidateIsProbedAgainAfterASlowOrLostProbe(boolean isProbeLost) {
+    writeCheckpointOfLargeChunks();
+    Device other = startCopy(2, owner);
+    replaceLogByCheckpoint(other);
+    other.nanosPerByte = 200_000;
+    owner.nanosPerByte = 200_000;
+    Device phone = network.start(3);
+    Link fromOwner = network.connect(owner, phone);
+    runWithPartialFrames(3000, fromOwner);
+    Link fromOther = network.connect(other, phone);
+    runWithPartialFrames(2000, fromOwner, fromOther);
+
+    other.nanosPerByte = 400;
+    if (isProbeLost) {
+      fromOther = network.connect(other, phone);
+    }
+    runWithPartialFrames(45_000, fromOwner, fromOther);
+
+    assertSameRecords(phone, owner);
+  }
+
+  /** A real link reports the parts of a long frame, so that a slow peer is not a stalled one. */
+  private void runWithPartialFrames(long durationMillis, Link... links) {
+    for (long elapsedMillis = 0; elapsedMillis < durationMillis; elapsedMillis += 100) {
+      long nowNanos = owner.replica.environment.getMonotonicMillis() * 1_000_000;
+      for (Link link : links) {
+        link.receiverSession.failureDetector.recordFrame(nowNanos);
+      }
+      network.runFor(100);
+    }
   }
 
   @Test
