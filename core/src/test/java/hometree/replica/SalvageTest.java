@@ -125,6 +125,22 @@ class SalvageTest {
   }
 
   @Test
+  void noteWithoutAnAnchorReachesItsFileOnceThatArrives() {
+    RecordKey key = new RecordKey(network.createFiles(author, 1).getFirst(), Fields.NOTE);
+    network.runFor(1000);
+    author.isRunning = false;
+    putBody(author, key, Body.ofText("salvaged"));
+    salvageEdits();
+    reconnectAbsentPeer();
+
+    ReplicaSnapshot snapshot = peer.replica.getSnapshot();
+    assertThat(snapshot.covers(key.subject())).isTrue();
+    KnownIssues.expectFailure(
+        "the file's note",
+        () -> assertThat(snapshot.findWinner(key)).as("the file's note").isNotNull());
+  }
+
+  @Test
   void concurrentEditOfTheDamagedParentStaysAConflict() {
     salvageEditWithDamagedParent(NOTE);
     network.setNote(absent, "note", "concurrent");
