@@ -53,6 +53,23 @@ class ScopeTest extends TreeFixture {
   }
 
   @Test
+  void directoryOfASearchResultOpensByItsPath() {
+    editor.createFolder("/Other", "", List.of());
+    editor.addLinks("/Other", List.of(beach));
+    TreeReader view = openScopedView("/Album");
+    PageRequest request = PageRequest.ofFirst(SortKey.NAME, false, 10);
+    assertThat(view.search("name:day", request).entries())
+        .extracting(Entry::path)
+        .contains(MEDIA + "/Holiday/day");
+
+    assertThat(view.list(MEDIA + "/Holiday/day", request).entries())
+        .extracting(Entry::name)
+        .containsExactly("beach.jpg");
+    assertThat(List.of(MEDIA, MEDIA + "/Holiday/day/passport.jpg", "/Other/beach.jpg"))
+        .allMatch(path -> view.find(path) == null);
+  }
+
+  @Test
   void grantedDirectoryKeepsItsHiddenEntriesBelowALinkedOne() {
     TreeReader view = openScopedView("/Album", MEDIA + "/Holiday/day");
     assertThat(view.resolveId(passport.toString()).name()).isEqualTo("passport.jpg");

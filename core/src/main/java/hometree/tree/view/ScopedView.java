@@ -161,13 +161,21 @@ final class ScopedView extends AbstractView {
 
   private @Nullable Location findLocation(String path) {
     Location location = new Location.OfFolder(state.folders.root);
-    for (String segment : TreePaths.splitPath(path)) {
+    List<String> segments = TreePaths.splitPath(path);
+    boolean isPathShown = true;
+    for (String segment : segments) {
       location = navigator.findChild(location, segment);
-      if (location == null || !scope.showsLocation(location)) {
+      if (location == null) {
         return null;
       }
+      isPathShown &= scope.showsLocation(location);
     }
-    return location;
+    // A search result has its canonical path, whose ancestors can be outside the scope.
+    return isPathShown
+            || (scope.containsLocation(location)
+                && segments.equals(TreePaths.splitPath(CanonicalPaths.getPath(state, location))))
+        ? location
+        : null;
   }
 
   @Override
