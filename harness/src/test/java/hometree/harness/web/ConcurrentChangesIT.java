@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import hometree.harness.client.Edit;
 import hometree.harness.client.PageQuery;
+import hometree.testing.Waiting;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -172,6 +173,25 @@ class ConcurrentChangesIT extends WebPageFixture {
     browser.waitForAbsence(".unsaved");
     assertThat(laptop.getClient().statPath(volume + "/100.txt").at("/attributes/note").asText())
         .isEqualTo("keep this");
+  }
+
+  @Test
+  void aNoteIsReportedAsSavedIfItsFileIsDeletedBeforeTheReload() throws IOException {
+    String volume = addNumberedFiles("reload", 2);
+    browser.openPath(volume);
+    selectEntry("100.txt");
+    delayRequests("stat?id");
+    browser.typeKeys("#note", "saved", Keys.TAB);
+    Waiting.waitUntil(
+        "the note is saved",
+        () -> laptop.getClient().statPath(volume + "/100.txt").path("attributes").has("note"));
+    Files.delete(getDirectory("reload").resolve("100.txt"));
+    nas.getClient().rescanVolumes();
+    household.waitUntilConverged();
+
+    browser.getDriver().executeScript("releaseRequests()");
+
+    browser.waitForText(".toast", "Note saved");
   }
 
   @Test

@@ -68,7 +68,12 @@ export function createAttributeEditor(initialDetails, source) {
         }
       })
       .then(async (isSaved) => {
-        details = scopeDetails(await getJson("stat", { id }), source);
+        try {
+          details = scopeDetails(await getJson("stat", { id }), source);
+        } catch (error) {
+          // The entry may have been deleted since, or the edit took it out of this client's folders.
+          if (!isSaved || !hasErrorCode(error, "not_found")) throw error;
+        }
         return { isSaved, details };
       });
     const finishEdit = () => {
