@@ -5,6 +5,7 @@ import hometree.index.ChangeRows;
 import hometree.index.IndexCompaction;
 import hometree.index.IndexWriter;
 import hometree.index.PageAllocator;
+import hometree.index.RecordTable;
 import hometree.index.ReplicaSnapshot;
 import hometree.index.RowMapping;
 import hometree.model.Change;
@@ -61,12 +62,18 @@ public final class Replica {
   private record WriteRequest<T>(
       Function<Transaction, T> function, CompletableFuture<T> future, boolean isBulk) {
     /** Runs the function and returns the action that reports its outcome after the commit. */
-    Runnable run(Transaction transaction) {
+    Runnable run(Transaction transaction, Replica replica) {
       try {
         T result = transaction.runAtomically(function);
         return () -> future.complete(result);
       } catch (RuntimeException e) {
-        return () -> future.completeExceptionally(e);
+        // The caller cannot diagnose a table that this commit has replaced.
+        RecordTable table = transaction.getSnapshot().getTable();
+        return () ->
+            future.completeExceptionally(
+                e instanceof HometreeException || table.equals(replica.snapshot.getTable())
+                    ? e
+                    : table.diagnoseFailure(e));
       }
     }
   }
@@ -439,7 +446,7 @@ public final class Replica {
       while (transaction.getChanges().size() < maxChanges && !writeRequests.isEmpty()) {
         WriteRequest<?> request = writeRequests.remove();
         requests.add(request);
-        Runnable completion = request.run(transaction);
+        Runnable completion = request.run(transaction, this);
         completions.add(request.isBulk() ? () -> completeBulkWrite(completion) : completion);
       }
       mutations.addAll(transaction.getLocalMutations());

@@ -172,6 +172,24 @@ class IndexDamageTest {
   }
 
   @Test
+  void aFailedWriteIsDiagnosedIfItsCommitReplacesTheIndex() {
+    writeNote();
+    var _ =
+        device.replica.submit(transaction -> {
+          transaction.putConcurrent(NOTE, Body.ofText("concurrent"), List.of());
+          return true;
+        });
+    CompletableFuture<Boolean> failed =
+        device.replica.submit(_ -> {
+          device.allocator.damageText("holiday");
+          throw new IndexOutOfBoundsException();
+        });
+    network.runFor(1);
+
+    assertThat(failed.exceptionNow()).isInstanceOf(DamagedIndexException.class);
+  }
+
+  @Test
   void oneReadFindsDamageThatAnIdleDeviceDoesNotLookFor() {
     Tree tree = new Tree(device.replica);
     writeAndDamageNote();
