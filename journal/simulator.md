@@ -75,3 +75,6 @@ Families still merge for good and transitively. The checker on real processes st
 
 `DISKS` treats a drive's move to a host with another time as a clock jump. Before it did, 3 of 3,000 seeds failed A3 after a move between hosts that were 31 minutes to 3 hours apart.
 `--low-caps` leaves out the caps that are documented to change a verdict, such as 16 matches, and is not part of CI.
+
+`EditsSupersedeWhatTheySaw` expected a salvaged duplicate among an edit's parents only while its superseded counterpart was in the bounded history (`RECORDS` seed 90052941 on `5ebc067d`).
+It now expects it afterwards too, and still requires exactly the expected parents.

@@ -153,17 +153,22 @@ final class Workload {
     }
   }
 
-  /** Returns whether {@code leaf} is a salvaged copy of an edit in the history of {@code state}. */
+  /** Returns whether {@code leaf} and a superseded edit are a salvaged copy and its original. */
   private static boolean repeatsSupersededEdit(
       ReplicaSnapshot seen, RecordState state, Revision leaf) {
     Map<Id, Id> originals = SalvagedEdits.readOriginals(seen, leaf.key().subject());
-    return state.history().stream()
-        .anyMatch(original ->
-            original.timestamp() == leaf.timestamp()
-                && original.body().equals(leaf.body())
-                && (seen.getAuthor(original.id()).equals(seen.getAuthor(leaf.id()))
-                    || original.id().equals(originals.get(leaf.id()))
-                    || leaf.id().equals(originals.get(original.id()))));
+    // A superseded duplicate may have left the bounded history.
+    Predicate<Id> isSuperseded =
+        id -> seen.covers(id) && state.leaves().stream().map(Revision::id).noneMatch(id::equals);
+    return originals.entrySet().stream()
+            .anyMatch(pair ->
+                (pair.getKey().equals(leaf.id()) && isSuperseded.test(pair.getValue()))
+                    || (pair.getValue().equals(leaf.id()) && isSuperseded.test(pair.getKey())))
+        || state.history().stream()
+            .anyMatch(original ->
+                original.timestamp() == leaf.timestamp()
+                    && original.body().equals(leaf.body())
+                    && seen.getAuthor(original.id()).equals(seen.getAuthor(leaf.id())));
   }
 
   private Write makeChange(SimulatedProcess process, Transaction transaction) {
