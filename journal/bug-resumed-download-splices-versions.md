@@ -9,8 +9,7 @@
 **Fix.** Each response without a validator is recorded from its start, as an empty file in `cache/transfers-1`, until it has been sent. A download, which began without `Range`, is remembered without a time limit.
 Once its `User-Agent` starts the new version from byte 0, it is forgotten 10 minutes after its end. A player's ranges are forgotten at once then, and otherwise after 10 minutes. The last 1,024 are kept.
 
-**Still open.** If the connection is lost when the whole response is in the socket buffers, the device sees what it sees of a client that got everything and now wants a range. The same holds for a download that resumes through another device.
-Refusing all those ranges would break plain use. `AbortedTransfersTest.downloadThatWasLostInTheSocketsBuffersIsNotResumed` is an expected failure.
+[A later fix](bug-rclone-splices-files-at-one-path.md) covers other files at the same path, and responses that were sent whole.
 
 **Cost.** One file creation and deletion per response. A player that opens without `Range`, and was closed less than 10 minutes ago, cannot seek within what it had fetched of the replaced version.
 

@@ -1,5 +1,7 @@
 package hometree.content;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import hometree.model.HometreeException;
 import hometree.model.Id;
 import hometree.model.Revision;
@@ -10,6 +12,7 @@ import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
+import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
@@ -18,7 +21,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The responses that have not reached their end. Clients such as curl and rclone request the rest
+ * The unfinished and the recent responses. Clients such as curl and rclone request further ranges
  * without naming a version, and would splice two. Each response has an empty file from its start,
  * whose name describes it, so that it outlasts a crash. Thread-safe.
  */
@@ -29,11 +32,40 @@ public final class AbortedTransfers {
   private static final int MAX_TRANSFER_COUNT = 1024;
   private static final Logger LOG = LoggerFactory.getLogger(AbortedTransfers.class);
 
+  /**
+   * A request that names no version.
+   *
+   * @param target the path or ID in the URL. A path can resolve to another file later
+   * @param revision the revision that the response would have
+   * @param endPosition the position after the last requested byte
+   */
+  public record Request(
+      String userAgent,
+      String target,
+      Revision revision,
+      long startPosition,
+      long endPosition,
+      boolean hasRange) {
+    private Source getSource() {
+      return new Source(
+          userAgent.hashCode(),
+          UUID.nameUUIDFromBytes(target.getBytes(UTF_8)).getMostSignificantBits(),
+          revision.key().subject(),
+          revision.contentVersion());
+    }
+  }
+
+  private record Source(int userAgentHash, long targetHash, Id file, Id version) {
+    boolean isOutdatedBy(Source current) {
+      return userAgentHash == current.userAgentHash
+          && (targetHash == current.targetHash || file.equals(current.file))
+          && !version.equals(current.version);
+    }
+  }
+
   /** One response. Guarded by its table. */
   public static final class Transfer {
-    private final int userAgentHash;
-    private final Id file;
-    private final Id version;
+    private final Source source;
     private final long startPosition;
 
     /** Part of a request for the whole file, which unlike a player may resume at any later time. */
@@ -45,67 +77,71 @@ public final class AbortedTransfers {
     private long updateMillis;
     private boolean isRunning;
 
+    /** Whether the last byte was sent, which does not prove that it was received. */
+    private boolean isFinished;
+
     /** Whether the same program has since requested another version from byte 0. */
     private boolean isSuperseded;
 
-    private Transfer(
-        int userAgentHash, Id file, Id version, long startPosition, boolean isDownload) {
-      this.userAgentHash = userAgentHash;
-      this.file = file;
-      this.version = version;
+    /** Whether a refusal has told the same program that the version is outdated. */
+    private boolean isReported;
+
+    private Transfer(Source source, long startPosition, boolean isDownload) {
+      this.source = source;
       this.startPosition = startPosition;
       this.isDownload = isDownload;
     }
 
     private static Transfer parseFileName(String fileName) {
       String[] parts = fileName.split("_", -1);
-      Transfer transfer =
-          new Transfer(
+      Source source =
+          new Source(
               Integer.parseInt(parts[0]),
-              Id.parse(parts[1]),
+              Long.parseLong(parts[1]),
               Id.parse(parts[2]),
-              Long.parseLong(parts[3]),
-              Boolean.parseBoolean(parts[4]));
-      transfer.endPosition = Long.parseLong(parts[5]);
-      transfer.updateMillis = Long.parseLong(parts[6]);
+              Id.parse(parts[3]));
+      Transfer transfer =
+          new Transfer(source, Long.parseLong(parts[4]), Boolean.parseBoolean(parts[5]));
+      transfer.endPosition = Long.parseLong(parts[6]);
+      transfer.updateMillis = Long.parseLong(parts[7]);
+      transfer.isFinished = Boolean.parseBoolean(parts[8]);
       transfer.fileName = fileName;
       return transfer;
     }
 
     private String formatFileName() {
-      return "%s_%s_%s_%s_%s_%s_%s_%s"
+      return "%s_%s_%s_%s_%s_%s_%s_%s_%s_%s"
           .formatted(
-              userAgentHash,
-              file,
-              version,
+              source.userAgentHash(),
+              source.targetHash(),
+              source.file(),
+              source.version(),
               startPosition,
               isDownload,
               endPosition,
               updateMillis,
+              isFinished,
               nonce);
     }
 
-    private boolean isOutdatedBy(String userAgent, Revision current) {
-      return userAgentHash == userAgent.hashCode()
-          && file.equals(current.key().subject())
-          && !version.equals(current.contentVersion());
-    }
-
     private boolean canResumeAt(long position) {
-      return position > startPosition && position <= endPosition;
+      return !isFinished && position > startPosition && position <= endPosition;
     }
 
-    private boolean isDownloadResumedAt(int otherUserAgentHash, Id otherVersion, long position) {
-      return isDownload
-          && userAgentHash == otherUserAgentHash
-          && version.equals(otherVersion)
-          && canResumeAt(position);
+    private boolean isDownloadResumedAt(Source otherSource, long position) {
+      return isDownload && source.equals(otherSource) && canResumeAt(position);
+    }
+
+    private boolean hasSentFirstByte() {
+      return startPosition == 0 && endPosition > 0;
+    }
+
+    private boolean isRecent(long nowMillis) {
+      return isRunning || Math.abs(nowMillis - updateMillis) <= RETENTION.toMillis();
     }
 
     private boolean isExpired(long nowMillis) {
-      return !isRunning
-          && (!isDownload || isSuperseded)
-          && Math.abs(nowMillis - updateMillis) > RETENTION.toMillis();
+      return (!isDownload || isSuperseded || isFinished) && !isRecent(nowMillis);
     }
   }
 
@@ -125,38 +161,34 @@ public final class AbortedTransfers {
     }
   }
 
-  /** Records a response for {@code revision}, which must later be finished or aborted. */
-  public synchronized Transfer startTransfer(
-      String userAgent, Revision revision, long startPosition, long endPosition, boolean hasRange) {
-    if (startPosition == 0) {
+  /** Records the response to {@code request}, which must later be finished or aborted. */
+  public synchronized Transfer startTransfer(Request request) {
+    Source source = request.getSource();
+    long position = request.startPosition();
+    if (position == 0) {
       // A player opens a file with such a range, and then seeks in the version that it got.
       removeTransfers(
-          each -> each.isOutdatedBy(userAgent, revision) && hasRange && !each.isDownload);
-      transfers.forEach(each -> each.isSuperseded |= each.isOutdatedBy(userAgent, revision));
+          each -> each.source.isOutdatedBy(source) && request.hasRange() && !each.isDownload);
+      transfers.forEach(each -> each.isSuperseded |= each.source.isOutdatedBy(source));
     }
-    int userAgentHash = userAgent.hashCode();
-    Id version = revision.contentVersion();
     boolean isDownload =
-        !hasRange
-            || transfers.stream()
-                .anyMatch(each -> each.isDownloadResumedAt(userAgentHash, version, startPosition));
-    Transfer transfer =
-        new Transfer(userAgentHash, revision.key().subject(), version, startPosition, isDownload);
+        !request.hasRange()
+            || transfers.stream().anyMatch(each -> each.isDownloadResumedAt(source, position));
+    Transfer transfer = new Transfer(source, position, isDownload);
     transfer.isRunning = true;
-    saveTransfer(transfer, endPosition);
+    saveTransfer(transfer, request.endPosition());
     return transfer;
   }
 
-  /**
-   * Forgets {@code transfer}, all of whose bytes were sent, and the downloads that it completed.
-   */
+  /** Records that {@code transfer} was sent whole, and forgets the downloads that it completed. */
   public synchronized void finishTransfer(Transfer transfer, boolean isAtEndOfFile) {
-    removeTransfers(each ->
-        each.equals(transfer)
-            || (isAtEndOfFile
-                && !each.isRunning
-                && each.isDownloadResumedAt(
-                    transfer.userAgentHash, transfer.version, transfer.startPosition)));
+    transfer.isRunning = false;
+    transfer.isFinished = true;
+    saveTransfer(transfer, transfer.endPosition);
+    if (isAtEndOfFile) {
+      removeTransfers(each ->
+          !each.isRunning && each.isDownloadResumedAt(transfer.source, transfer.startPosition));
+    }
   }
 
   /** Records that the client of {@code transfer} has got no byte from {@code endPosition} on. */
@@ -165,12 +197,32 @@ public final class AbortedTransfers {
     saveTransfer(transfer, endPosition);
   }
 
-  /** Returns whether {@code position} is inside an outdated transfer to {@code userAgent}. */
-  public synchronized boolean mayResumeOtherVersion(
-      String userAgent, Revision current, long position) {
-    removeExpiredTransfers();
-    return transfers.stream()
-        .anyMatch(each -> each.isOutdatedBy(userAgent, current) && each.canResumeAt(position));
+  /**
+   * Returns false if the client may combine the response with bytes of another version. A range
+   * inside an unfinished response is refused each time. Any other is refused once, because it can
+   * be either the next part of a download or an unrelated read.
+   */
+  public synchronized boolean tryAdmitRequest(Request request) {
+    long nowMillis = wallClockMillis.getAsLong();
+    removeTransfers(each -> each.isExpired(nowMillis));
+    Source source = request.getSource();
+    List<Transfer> outdated =
+        transfers.stream().filter(each -> each.source.isOutdatedBy(source)).toList();
+    List<Transfer> unreported =
+        outdated.stream()
+            .filter(each -> !each.isReported && !each.isSuperseded && each.isRecent(nowMillis))
+            .toList();
+    // The first part of a parallel download can be the last to arrive.
+    boolean isRestart =
+        request.startPosition() == 0
+            && (request.endPosition() == request.revision().body().size()
+                || unreported.stream().anyMatch(Transfer::hasSentFirstByte));
+    if ((isRestart || unreported.isEmpty())
+        && outdated.stream().noneMatch(each -> each.canResumeAt(request.startPosition()))) {
+      return true;
+    }
+    outdated.forEach(each -> each.isReported = true);
+    return false;
   }
 
   private void loadTransfer(Path path) {
@@ -199,13 +251,13 @@ public final class AbortedTransfers {
       LOG.debug("cannot store the download {}: {}", transfer.fileName, e.toString());
     }
     if (transfers.size() > MAX_TRANSFER_COUNT) {
-      removeTransfers(transfers.getFirst()::equals);
+      Transfer evicted =
+          transfers.stream()
+              .filter(each -> each.isFinished)
+              .findFirst()
+              .orElseGet(transfers::getFirst);
+      removeTransfers(evicted::equals);
     }
-  }
-
-  private void removeExpiredTransfers() {
-    long nowMillis = wallClockMillis.getAsLong();
-    removeTransfers(each -> each.isExpired(nowMillis));
   }
 
   private void removeTransfers(Predicate<Transfer> isRemoved) {

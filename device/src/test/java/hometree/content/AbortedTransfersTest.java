@@ -3,6 +3,7 @@ package hometree.content;
 import static hometree.testing.KnownIssues.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hometree.content.AbortedTransfers.Request;
 import hometree.content.AbortedTransfers.Transfer;
 import hometree.model.Id;
 import hometree.model.Revision;
@@ -37,8 +38,8 @@ class AbortedTransfersTest extends ContentTestBase {
     restartDevice();
 
     assertThat(isRefused(500)).isTrue();
-    assertThat(transfers.mayResumeOtherVersion("other", newRevision, 500)).isFalse();
-    assertThat(transfers.mayResumeOtherVersion("curl", oldRevision, 500)).isFalse();
+    assertThat(isRefused("other", newRevision, 500, FILE_BYTES)).isFalse();
+    assertThat(isRefused("curl", oldRevision, 500, FILE_BYTES)).isFalse();
   }
 
   @Test
@@ -53,9 +54,10 @@ class AbortedTransfersTest extends ContentTestBase {
   }
 
   @Test
-  void finishedDownloadIsForgotten() {
+  void finishedDownloadIsForgottenAfterTheRetention() {
     transfers.abortTransfer(startTransfer(oldRevision, 0, false), 100);
     transfers.finishTransfer(startTransfer(oldRevision, 100, true), true);
+    passRetention();
 
     assertThat(isRefused(50)).isFalse();
     assertThat(directory).isEmptyDirectory();
@@ -80,20 +82,63 @@ class AbortedTransfersTest extends ContentTestBase {
     assertThat(isRefused(500)).isFalse();
   }
 
-  /** The device sees the same events if the client got every byte and now wants a range. */
   @Test
   void downloadThatWasLostInTheSocketsBuffersIsNotResumed() {
     transfers.finishTransfer(startTransfer(oldRevision, 0, false), true);
+    restartDevice();
+
+    assertThat(isRefused(500)).isTrue();
+  }
+
+  @Test
+  void previewOfTheFirstBytesIsRepeatedAfterAChange() {
+    transfers.finishTransfer(
+        transfers.startTransfer(new Request("curl", "/film", oldRevision, 0, 100, true)), false);
+
+    assertThat(isRefused("curl", newRevision, 0, 100)).isFalse();
+  }
+
+  @Test
+  void finishedResponsesEvictNoUnfinishedDownload() {
+    transfers.abortTransfer(startTransfer(oldRevision, 0, false), 500);
+    Request request = new Request("other", "/film", newRevision, 0, FILE_BYTES, false);
+    for (int index = 0; index < 1100; index++) {
+      transfers.finishTransfer(transfers.startTransfer(request), true);
+    }
+
+    assertThat(isRefused(500)).isTrue();
+  }
+
+  /** The device sees the same events if the client got every byte and now wants a range. */
+  @Test
+  void downloadThatWasLostInTheSocketsBuffersIsNotResumedAfterTheRetention() {
+    transfers.finishTransfer(startTransfer(oldRevision, 0, false), true);
+    passRetention();
+
+    expectFailure("to be true", () -> assertThat(isRefused(500)).isTrue());
+  }
+
+  @Test
+  void downloadIsNotResumedThroughAnotherDevice(@TempDir Path otherDirectory) {
+    transfers.abortTransfer(startTransfer(oldRevision, 0, false), 500);
+    transfers = new AbortedTransfers(otherDirectory, () -> nowMillis);
 
     expectFailure("to be true", () -> assertThat(isRefused(500)).isTrue());
   }
 
   private Transfer startTransfer(Revision revision, long position, boolean hasRange) {
-    return transfers.startTransfer("curl", revision, position, FILE_BYTES, hasRange);
+    return transfers.startTransfer(
+        new Request("curl", "/film", revision, position, FILE_BYTES, hasRange));
   }
 
   private boolean isRefused(long position) {
-    return transfers.mayResumeOtherVersion("curl", newRevision, position);
+    return isRefused("curl", newRevision, position, FILE_BYTES);
+  }
+
+  private boolean isRefused(
+      String userAgent, Revision revision, long startPosition, long endPosition) {
+    return !transfers.tryAdmitRequest(
+        new Request(userAgent, "/film", revision, startPosition, endPosition, true));
   }
 
   private void passRetention() {

@@ -3,12 +3,18 @@ package hometree.content;
 import static hometree.content.ContentHousehold.createBytes;
 import static hometree.content.ContentHousehold.readAll;
 import static hometree.testing.KnownIssues.expectFailure;
+import static hometree.testing.Waiting.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hometree.content.cache.ChunkRun;
 import hometree.content.cache.ContentKey;
+import hometree.media.thumbnail.ThumbnailSize;
 import hometree.model.ErrorCode;
 import hometree.model.Id;
+import java.awt.image.BufferedImage;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import javax.imageio.ImageIO;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -76,10 +82,51 @@ class HiddenWriteTest extends ContentTestBase {
   }
 
   @Test
+  void repeatedPinHoldsTheBytesOfAHiddenWrite() {
+    laptop.pins.addPin("/Devices", false);
+    waitUntil("the pin is ready", () -> laptop.pins.createReport().ready());
+    bytes[0]++;
+    laptop.pins.addPin("/Devices", false);
+    household.replicateAll();
+    waitUntil("the pin is ready", () -> laptop.pins.createReport().ready());
+    nas.setConnected(false);
+
+    byte[] result = laptop.readFile(file);
+    expectFailure(
+        "the old bytes",
+        () -> assertThat(result).withFailMessage("the old bytes").isEqualTo(bytes));
+  }
+
+  @Test
+  void thumbnailShowsAHiddenWrite() throws IOException {
+    byte[] diskBytes = createBitmap(0xff0000);
+    Id photo = publishFile("photo.bmp", diskBytes);
+    byte[] oldThumbnail = getThumbnail(photo);
+    System.arraycopy(createBitmap(0x0000ff), 0, diskBytes, 0, diskBytes.length);
+
+    byte[] result = getThumbnail(photo);
+    expectFailure(
+        "the old thumbnail",
+        () -> assertThat(result).withFailMessage("the old thumbnail").isNotEqualTo(oldThumbnail));
+  }
+
+  @Test
   void cachedReadOutlivesTheOwner() {
     ContentHandle handle = laptop.openFile(file);
     nas.setConnected(false);
 
     assertThat(readAll(handle)).isEqualTo(bytes);
+  }
+
+  private byte[] getThumbnail(Id photo) {
+    return laptop.content.getThumbnail(photo, "/photo.bmp", ThumbnailSize.THUMBNAIL).bytes();
+  }
+
+  private static byte[] createBitmap(int color) throws IOException {
+    BufferedImage image = new BufferedImage(1, 1, BufferedImage.TYPE_INT_RGB);
+    image.setRGB(0, 0, color);
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    ImageIO.write(image, "bmp", output);
+    return output.toByteArray();
   }
 }

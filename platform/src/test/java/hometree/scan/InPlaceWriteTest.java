@@ -1,9 +1,11 @@
 package hometree.scan;
 
+import static hometree.testing.KnownIssues.expectFailure;
 import static hometree.testing.Waiting.waitUntil;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import hometree.model.ErrorCode;
@@ -93,6 +95,45 @@ class InPlaceWriteTest extends ScanTestBase {
     }
     laptop.rescan();
     assertThat(laptop.readText(before)).isEqualTo("a");
+  }
+
+  @Test
+  void chmodToTheSameModeKeepsTheReadersOfAFileThatIsOpenForWriting() throws Exception {
+    attachFiles("a");
+    try (FileChannel _ = FileChannel.open(disk.resolve("a"), WRITE);
+        LocalFiles.Reader reader = laptop.open(laptop.findEntry("a"))) {
+      runCommand("sh", "-c", "cd \"$0\" && sleep 0.02 && chmod u+r a", disk.toString());
+
+      expectFailure(
+          "has changed on its disk",
+          () ->
+              assertThatCode(() -> reader.read(ByteBuffer.allocate(1), 0))
+                  .doesNotThrowAnyException());
+    }
+  }
+
+  @Test
+  void manyWritesToOtherWatchedFilesKeepTheVersionAndItsReaders() throws Exception {
+    attachFiles("a", "first.log", "second.log");
+    laptop.readText("first.log");
+    laptop.readText("second.log");
+
+    try (LocalFiles.Reader reader = laptop.open(laptop.findEntry("a"));
+        FileChannel first = FileChannel.open(disk.resolve("first.log"), WRITE);
+        FileChannel second = FileChannel.open(disk.resolve("second.log"), WRITE)) {
+      // The kernel queues 16,384 events by default, and coalesces only consecutive equal ones.
+      for (int index = 0; index < 18_000; index++) {
+        (index % 2 == 0 ? first : second).write(ByteBuffer.allocate(1), 0);
+        if (index % 1000 == 0) {
+          Thread.sleep(50);
+        }
+      }
+      expectFailure(
+          "has changed on its disk",
+          () ->
+              assertThatCode(() -> reader.read(ByteBuffer.allocate(1), 0))
+                  .doesNotThrowAnyException());
+    }
   }
 
   @Test

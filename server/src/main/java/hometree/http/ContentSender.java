@@ -93,6 +93,7 @@ public final class ContentSender {
             exchange.getArrivalNanos());
     try (ContentHandle handle = content.open(request)) {
       authorizer.authorizeVersion(file, handle.getRevision().contentVersion());
+      requirePreconditions(exchange, handle);
       if (revision == null) {
         requireNoSplice(exchange, handle.getRevision(), path);
       }
@@ -113,15 +114,17 @@ public final class ContentSender {
         : range;
   }
 
-  private static long getFirstPosition(Exchange exchange, Revision revision) {
+  private static @Nullable ByteRange findPositions(Exchange exchange, Revision revision) {
     RequestedRange range = findRange(exchange, revision);
-    ByteRange positions = range == null ? null : range.resolvePositions(revision.body().size());
+    return range == null ? null : range.resolvePositions(revision.body().size());
+  }
+
+  private static long getFirstPosition(Exchange exchange, Revision revision) {
+    ByteRange positions = findPositions(exchange, revision);
     return positions == null ? 0 : positions.first();
   }
 
-  private void sendRevision(
-      Exchange exchange, ContentHandle handle, String name, boolean isAttachment)
-      throws IOException {
+  private static void requirePreconditions(Exchange exchange, ContentHandle handle) {
     String entityTag = formatEntityTag(handle.getRevision().contentVersion());
     String ifMatch = exchange.findListHeader("If-Match");
     if (ifMatch != null && !containsEntityTag(ifMatch, entityTag)) {
@@ -132,6 +135,12 @@ public final class ContentSender {
     if (ifMatch == null) {
       requireUnmodified(exchange.findHeader("If-Unmodified-Since"), handle);
     }
+  }
+
+  private void sendRevision(
+      Exchange exchange, ContentHandle handle, String name, boolean isAttachment)
+      throws IOException {
+    String entityTag = formatEntityTag(handle.getRevision().contentVersion());
     String type = MediaTypes.getUserContentType(name);
     HttpFields.Mutable headers = exchange.getResponseHeaders();
     headers.put(HttpHeader.ETAG, entityTag);
@@ -195,11 +204,8 @@ public final class ContentSender {
       return;
     }
     AbortedTransfers transfers = content.getAbortedTransfers();
-    Revision revision = handle.getRevision();
-    boolean hasRange = findRange(exchange, revision) != null;
     AbortedTransfers.Transfer transfer =
-        transfers.startTransfer(
-            getUserAgent(exchange), revision, position, position + length, hasRange);
+        transfers.startTransfer(describeRequest(exchange, handle.getRevision()));
     CountingOutputStream output = new CountingOutputStream(body);
     try {
       handle.transferTo(position, length, output);
@@ -231,10 +237,7 @@ public final class ContentSender {
 
   private void requireNoSplice(Exchange exchange, Revision revision, String path) {
     if (!namesVersion(exchange)
-        && content
-            .getAbortedTransfers()
-            .mayResumeOtherVersion(
-                getUserAgent(exchange), revision, getFirstPosition(exchange, revision))) {
+        && !content.getAbortedTransfers().tryAdmitRequest(describeRequest(exchange, revision))) {
       throw new HometreeException(
           ErrorCode.REVISION_CHANGED,
           "cannot resume %s: it changed during a download; read it from the start, or send If-Range"
@@ -242,8 +245,16 @@ public final class ContentSender {
     }
   }
 
-  private static String getUserAgent(Exchange exchange) {
-    return String.valueOf(exchange.findHeader("User-Agent"));
+  private static AbortedTransfers.Request describeRequest(Exchange exchange, Revision revision) {
+    Query query = exchange.getQuery();
+    ByteRange positions = findPositions(exchange, revision);
+    return new AbortedTransfers.Request(
+        String.valueOf(exchange.findHeader("User-Agent")),
+        query.getString("id", query.getString("path", exchange.getPath())),
+        revision,
+        positions == null ? 0 : positions.first(),
+        positions == null ? revision.body().size() : positions.last() + 1,
+        /* hasRange= */ positions != null);
   }
 
   /** A client that resumes with this header would otherwise splice two versions. */

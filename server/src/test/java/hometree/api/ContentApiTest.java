@@ -1,5 +1,6 @@
 package hometree.api;
 
+import static hometree.testing.Waiting.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -44,6 +45,8 @@ class ContentApiTest {
     setLength("shrinking", LARGE_SIZE);
     setLength("rewritten", LARGE_SIZE);
     setLength("played", LARGE_SIZE);
+    setLength("recreated", LARGE_SIZE);
+    setLength("segmented", 1000);
     device = TestDevice.createHousehold(directory.resolve("home"), "laptop");
     device.addVolume(disk, "disk");
     client = device.getClient();
@@ -149,6 +152,33 @@ class ContentApiTest {
     resuming.get(target).assertProblem(409, "revision_changed");
     assertThat(client.withHeader("Range", "bytes=0-").get(target).getStatus()).isEqualTo(206);
     resuming.get(target).assertProblem(409, "revision_changed");
+  }
+
+  @Test
+  void rangeWithoutValidatorDoesNotResumeIntoARecreatedFile() throws IOException {
+    String target = CONTENT + "recreated";
+    try (InputStream body = client.openStream(target).body()) {
+      assertThat(body.readNBytes(1000)).hasSize(1000);
+    }
+    Files.delete(disk.resolve("recreated"));
+    waitUntil("the file is deleted", () -> getHeadStatus(target) == 404);
+    setLength("recreated", 2000);
+    waitUntil("the new file is listed", () -> getHeadStatus(target) == 200);
+
+    client.withHeader("Range", "bytes=1000-").get(target).assertProblem(409, "revision_changed");
+  }
+
+  @Test
+  void partsOfAParallelDownloadAreOfOneVersion() throws IOException {
+    String target = CONTENT + "segmented";
+    TestClient first = client.withHeader("Range", "bytes=0-499");
+    TestClient second = client.withHeader("Range", "bytes=500-999");
+    assertThat(second.get(target).getStatus()).isEqualTo(206);
+    setLength("segmented", 1001);
+
+    first.get(target).assertProblem(409, "revision_changed");
+    assertThat(first.get(target).getStatus()).isEqualTo(206);
+    assertThat(second.get(target).getStatus()).isEqualTo(206);
   }
 
   @Test
@@ -265,6 +295,10 @@ class ContentApiTest {
       Reply reply = client.get(prefix + path);
       assertThat(reply.getStatus()).as(prefix + path).isIn(400, 404);
     }
+  }
+
+  private static int getHeadStatus(String target) {
+    return client.send("HEAD", target, "").getStatus();
   }
 
   private static void setLength(String name, long length) throws IOException {
