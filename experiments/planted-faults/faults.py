@@ -112,7 +112,7 @@ IDENTITY_FAULTS = {
         "platform/disk/InodeAttributes.java", "if (!isDirectory && (birthNanos == 0 || !hasStableInode))",
         "if (!isDirectory) { identity = combine(inode, 1); } if (false)", SIMULATE_FILES),
     "count-hard-links-as-copies": Fault(
-        "tree/copies/GroupWriter.java", "indexesByKey.getOrDefault(fingerprint.inodeHash(), index)", "index",
+        "tree/copies/GroupWriter.java", "indexesByKey.putIfAbsent(inodeKey, storageIndex);", "",
         SIMULATE_FILES),
     "read-changed-file": Fault(
         "scan/read/VerifiedFiles.java", "status.isUnchangedIn(file.readStatus())", "true", SIMULATE_FILES),
