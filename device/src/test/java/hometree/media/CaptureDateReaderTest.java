@@ -122,6 +122,11 @@ class CaptureDateReaderTest {
           Screenshot 2019-12-31 at 9.30.05\u202fPM.png | 2019-12-31T21:30:05
           WhatsApp Image 2019-12-31 at 12.30.05 AM (1).jpeg | 2019-12-31T00:30:05
           Bildschirmfoto 2019-12-31 um 23.30.05.png | 2019-12-31T23:30:05
+          스크린샷 2019-12-31 오후 11.30.05.png | 2019-12-31T23:30:05
+          스크린샷 2019-12-31 오전 12.30.05.png | 2019-12-31T00:30:05
+          截屏2019-12-31 下午11.30.05.png | 2019-12-31T23:30:05
+          Captura de pantalla 2019-12-31 a las 11.30.05 p. m..png | 2019-12-31T23:30:05
+          Captura de Pantalla 2019-12-31 a la(s) 11.30.05 p.m..png | 2019-12-31T23:30:05
           signal-2019-12-31-23-30-05-123.jpg | 2019-12-31T23:30:05
           photo_2019-12-31_23-30-05.jpg | 2019-12-31T23:30:05
           1985.06.01 wedding.jpg | 1985-06-01T00:00
@@ -161,6 +166,24 @@ class CaptureDateReaderTest {
             .getBytes(UTF_8);
     assertThat(Sidecars.isSidecarName(sidecarName)).isTrue();
     assertThat(readDate(name, "plain.jpg", Map.of(sidecarName, json))).isEqualTo(DATE + " sidecar");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "comment.mp4, ''",
+    "comment.mov, ''",
+    "keys.mp4, -movflags use_metadata_tags",
+    "comment.avi, -metadata date=2019-12-31T23:30:05"
+  })
+  void dateInFreeTextIsIgnored(String name, String options) throws IOException {
+    runScript(
+        directory,
+        """
+        ffmpeg -v error -f lavfi -i testsrc=s=176x144:d=0.2 -metadata creation_time=2020-01-01T07:30:05Z \\
+          -metadata 'comment=converted 2023-01-02 10:11:12' -metadata 'title=2022-01-02 10:11' %s %s
+        """
+            .formatted(options, name));
+    assertThat(readDate(name, name, Map.of())).isEqualTo(DATE + " metadata");
   }
 
   @Test

@@ -55,6 +55,14 @@ public final class CaptureDateReader {
     return isMtimeMorePrecise(zone, date, modifiedMillis) ? null : date;
   }
 
+  /** Returns the date that the sidecar {@code name} holds for other files, or null. */
+  public @Nullable CaptureDate readSidecarDate(String name, MediaSource source) throws IOException {
+    DateCollector dates = new DateCollector(zone);
+    byte[] sidecar = source.readBytes(0, Sidecars.MAX_BYTES);
+    parseLeniently(() -> Sidecars.collectDates(name, sidecar, dates));
+    return dates.findBest();
+  }
+
   /** Returns whether {@code name} has the day of {@code modifiedMillis}, and no time. */
   public static boolean hasDayOfMtime(HouseholdZone zone, String name, long modifiedMillis) {
     DateCollector dates = new DateCollector(zone);

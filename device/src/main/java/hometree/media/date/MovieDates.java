@@ -48,7 +48,8 @@ final class MovieDates {
               packet.getBytes(ISO_8859_1), ORIGINAL_TIME, DIGITIZED_TIME, dates);
         }
         // The other dates in XMP are those of edits.
-        VideoDates.collectTextDates(MediaMetadata.removeXmpPacket(text), dates);
+        VideoDates.collectTextDates(
+            MediaMetadata.removeXmpPacket(FreeTextTags.eraseMovieTags(text)), dates);
       }
       default -> {}
     }

@@ -1,6 +1,8 @@
 package hometree.media.date;
 
+import java.text.Normalizer;
 import java.util.List;
+import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -15,10 +17,14 @@ final class NameDates {
       Pattern.compile(
           "(?<![\\p{L}\\d])\\p{L}*+(?<year>(?:19|20)\\d\\d)(?<separator>[-_. ]?)(?<month>\\d\\d)"
               + "\\k<separator>(?<day>\\d\\d)"
-              + "(?:(?:[-_T ,]{0,3}|(?: \\p{L}{1,5}\\.?){1,2} )"
+              + "(?:(?<infix>[-_T ,]{0,3}|(?: \\p{L}{1,5}(?:\\.|\\(s\\))?){1,2} | (?:[上下]午|午[前後]))"
               + "(?<hour>[01]\\d|2[0-3]|\\d(?=[-.:]))[-_.:h ]?(?<minute>[0-5]\\d)[-_.:m ]?"
-              + "(?<second>[0-5]\\d)\\d{0,3}(?!\\d)(?:\\h?(?<meridiem>[AaPp])\\.?[Mm](?!\\p{Alnum}))?"
+              + "(?<second>[0-5]\\d)\\d{0,3}(?!\\d)(?:\\h?(?<meridiem>[AaPp])(?:\\.\\h?)?[Mm](?!\\p{Alnum}))?"
               + "|(?![\\p{L}\\d]))");
+
+  /** Korean, Chinese and Japanese put AM and PM before the time. */
+  private static final Map<String, Integer> OFFSET_HOURS_BY_MERIDIEM =
+      Map.of("오전", 0, "오후", 12, "上午", 0, "下午", 12, "午前", 0, "午後", 12);
 
   private static final String MONTH_NAME =
       "(?=(?:jan(?:uary)?|feb(?:ruary)?|mar(?:ch)?|apr(?:il)?|may|june?|july?|aug(?:ust)?"
@@ -58,6 +64,11 @@ final class NameDates {
       String meridiem = date.group("meridiem");
       if (meridiem != null) {
         hour = hour % 12 + (meridiem.equalsIgnoreCase("p") ? 12 : 0);
+      } else if (date.group("infix") != null) {
+        Integer offsetHours =
+            OFFSET_HOURS_BY_MERIDIEM.get(
+                Normalizer.normalize(date.group("infix").strip(), Normalizer.Form.NFC));
+        hour = offsetHours == null ? hour : hour % 12 + offsetHours;
       }
       boolean hasTime = date.group("hour") != null;
       Evidence evidence = hasTime ? Evidence.NAME_TIME : Evidence.NAME_DAY;

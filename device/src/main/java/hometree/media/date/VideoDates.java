@@ -55,7 +55,7 @@ final class VideoDates {
     }
     String header = source.readLatin1(0, HEADER_BYTES);
     if (header.startsWith("RIFF")) {
-      collectTextDates(header, dates);
+      collectTextDates(FreeTextTags.eraseRiffTags(header), dates);
     }
     long nanos = readLong(MATROSKA_DATE, header);
     if (nanos != 0) {

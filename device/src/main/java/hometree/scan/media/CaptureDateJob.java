@@ -18,8 +18,8 @@ import hometree.scan.record.Records;
 import hometree.tree.column.Kind;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -34,11 +34,17 @@ import org.slf4j.LoggerFactory;
 final class CaptureDateJob {
   private static final Logger logger = LoggerFactory.getLogger(CaptureDateJob.class);
 
-  /** A date, or null if the file has none; and the status that the file had after the read. */
-  record Reading(FileStatus status, @Nullable CaptureDate date) {}
+  /**
+   * A date, or null if the file has none; and the status that the file had after the read. {@code
+   * sidecarSeconds} is the date that a sidecar holds for other files.
+   */
+  record Reading(FileStatus status, @Nullable CaptureDate date, long sidecarSeconds) {}
 
   /** What was read for {@code revision} in {@code directory}; null if the read failed. */
   record Result(Revision revision, VolumePath directory, @Nullable Reading reading) {}
+
+  /** A sidecar's date that no longer applies to {@code file}. */
+  record Withdrawal(Id file, long takenSeconds) {}
 
   final List<Result> results = new ArrayList<>();
 
@@ -47,6 +53,11 @@ final class CaptureDateJob {
 
   /** The photos and videos that the sidecars among the job's files describe. */
   final List<Id> describedFiles = new ArrayList<>();
+
+  final List<Withdrawal> withdrawals = new ArrayList<>();
+
+  /** The states of the sidecars among the job's files. */
+  final Map<Id, SidecarState> sidecars = new LinkedHashMap<>();
 
   /** Whether the worker has returned the job. Only the scanner's thread uses this. */
   boolean isFinished;
@@ -73,27 +84,86 @@ final class CaptureDateJob {
       }
     }
     byDirectory.forEach((directory, revisions) -> {
-      collectDescribedFiles(snapshot, directory, revisions);
+      Map<String, List<Id>> filesBySidecar = collectDescribedFiles(snapshot, directory, revisions);
+      int firstIndex = results.size();
       readDirectory(directory, revisions);
+      collectSidecarStates(results.subList(firstIndex, results.size()), filesBySidecar);
     });
+    collectWithdrawals(snapshot);
   }
 
-  private void collectDescribedFiles(
+  private Map<String, List<Id>> collectDescribedFiles(
       ReplicaSnapshot snapshot, Id directory, List<Revision> revisions) {
     Set<String> sidecarNames = new HashSet<>();
     revisions.forEach(revision -> sidecarNames.add(revision.body().decodeText()));
     sidecarNames.removeIf(name -> !Sidecars.isSidecarName(name));
     if (sidecarNames.isEmpty()) {
-      return;
+      return Map.of();
     }
     hasSidecarsByDirectory.put(directory, true);
+    Map<String, List<Id>> filesBySidecar = findDescribedFiles(snapshot, directory, sidecarNames);
+    filesBySidecar.values().forEach(describedFiles::addAll);
+    return filesBySidecar;
+  }
+
+  /** Returns the photos and videos in {@code directory} for each of {@code sidecarNames}. */
+  private static Map<String, List<Id>> findDescribedFiles(
+      ReplicaSnapshot snapshot, Id directory, Iterable<String> sidecarNames) {
+    Map<String, List<Id>> filesBySidecar = new LinkedHashMap<>();
+    sidecarNames.forEach(name -> filesBySidecar.put(name, new ArrayList<>()));
     for (int row : Records.listChildRows(snapshot, directory)) {
       String name = new FileName(snapshot.getTable().readData(row)).toString();
-      if (Kind.isMediaFile(name, snapshot.getTable().getSize(row))
-          && !Collections.disjoint(sidecarNames, Sidecars.listNames(name))) {
-        describedFiles.add(Records.getId(snapshot.getTable(), row));
+      if (Kind.isMediaFile(name, snapshot.getTable().getSize(row))) {
+        for (String sidecarName : Sidecars.listNames(name)) {
+          List<Id> files = filesBySidecar.get(sidecarName);
+          if (files != null) {
+            files.add(Records.getId(snapshot.getTable(), row));
+          }
+        }
       }
     }
+    return filesBySidecar;
+  }
+
+  private void collectSidecarStates(
+      List<Result> directoryResults, Map<String, List<Id>> filesBySidecar) {
+    for (Result result : directoryResults) {
+      Body body = result.revision().body();
+      List<Id> files = filesBySidecar.get(body.decodeText());
+      Reading reading = result.reading();
+      if (files != null && reading != null) {
+        sidecars.put(
+            result.revision().key().subject(),
+            new SidecarState(body.parent(), body.decodeText(), reading.sidecarSeconds(), files));
+      }
+    }
+  }
+
+  /** Compares {@link #sidecars} with the stored states, listing each former directory once. */
+  private void collectWithdrawals(ReplicaSnapshot snapshot) {
+    record Change(SidecarState previous, SidecarState next) {}
+    Map<Id, List<Change>> byDirectory = new LinkedHashMap<>();
+    sidecars.forEach((sidecar, next) -> {
+      byte[] stored =
+          context.replica().getStore().get(SidecarState.getKey(context.volume(), sidecar));
+      SidecarState previous = stored == null ? next : SidecarState.decodeState(stored);
+      if (!previous.equals(next)) {
+        byDirectory
+            .computeIfAbsent(previous.directory(), _ -> new ArrayList<>())
+            .add(new Change(previous, next));
+      }
+    });
+    byDirectory.forEach((directory, changes) -> {
+      List<String> names = changes.stream().map(change -> change.previous().name()).toList();
+      Map<String, List<Id>> filesBySidecar = findDescribedFiles(snapshot, directory, names);
+      for (Change change : changes) {
+        for (Id file : filesBySidecar.getOrDefault(change.previous().name(), List.of())) {
+          if (change.previous().withdrawsDate(change.next(), file)) {
+            withdrawals.add(new Withdrawal(file, change.previous().takenSeconds()));
+          }
+        }
+      }
+    });
   }
 
   private void readDirectory(Id id, List<Revision> revisions) {
@@ -134,13 +204,18 @@ final class CaptureDateJob {
         return null;
       }
       String text = name.toString();
-      if (status.placeholder() || !Kind.isMediaFile(text, status.size())) {
-        return new Reading(status, null);
+      if (status.placeholder() || !CaptureDatePass.mayHoldDate(text, status.size())) {
+        return new Reading(status, null, Body.NO_DATE);
       }
       try (OpenFile file = directory.openFile(name)) {
-        CaptureDate date =
-            reader.readDate(text, body.modifiedMillis(), createSource(file, body.size()));
-        return new Reading(file.readStatus(), date);
+        MediaSource source = createSource(file, body.size());
+        if (!Kind.isMediaFile(text, status.size())) {
+          CaptureDate date = reader.readSidecarDate(text, source);
+          long seconds = date == null ? Body.NO_DATE : date.time().toEpochSecond(ZoneOffset.UTC);
+          return new Reading(file.readStatus(), null, seconds);
+        }
+        CaptureDate date = reader.readDate(text, body.modifiedMillis(), source);
+        return new Reading(file.readStatus(), date, Body.NO_DATE);
       }
     } catch (IOException e) {
       logger.debug("cannot read the capture date of {}", name, e);

@@ -17,11 +17,13 @@ import hometree.scan.baseline.Baseline;
 import hometree.scan.media.CaptureDateJob.Reading;
 import hometree.scan.media.CaptureDateJob.Result;
 import hometree.scan.record.Records;
+import hometree.store.KeyValueStore.Mutation;
 import hometree.tree.column.Kind;
 import hometree.tree.column.TakenSources;
 import java.time.Duration;
 import java.time.ZoneOffset;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -142,9 +144,33 @@ public final class CaptureDatePass implements AutoCloseable {
       }
       recordResult(file, result);
     }
+    job.withdrawals.forEach(this::withdrawDate);
     job.describedFiles.forEach(this::requestDate);
     if (!job.describedFiles.isEmpty()) {
       context.batch().commit();
+    }
+    if (!job.sidecars.isEmpty()) {
+      List<Mutation> states = new ArrayList<>();
+      job.sidecars.forEach((sidecar, state) ->
+          states.add(
+              new Mutation(SidecarState.getKey(context.volume(), sidecar), state.encodeState())));
+      context.replica().getStore().write(states, false);
+    }
+  }
+
+  /** Removes the source of a withdrawn date, so that the file's next reading replaces the date. */
+  private void withdrawDate(CaptureDateJob.Withdrawal withdrawal) {
+    Id file = withdrawal.file();
+    if (context.batch().isPending(file)) {
+      context.batch().commit();
+    }
+    Revision winner = Records.findLiveWinner(context.getSnapshot(), file);
+    String source = TakenSources.findExternalSource(context.getSnapshot(), file);
+    if (winner != null
+        && winner.body().takenSeconds() == withdrawal.takenSeconds()
+        && Evidence.XMP_SIDECAR.getSourceName().equals(source)) {
+      context.batch().putResolved(TakenSources.getKey(file), Body.ofTombstone(RecordType.PROPERTY));
+      requestDate(file);
     }
   }
 

@@ -9,7 +9,6 @@ import hometree.scan.disk.FileName;
 import hometree.scan.record.Records;
 import hometree.store.KeySpace;
 import hometree.store.KeyValueStore.Mutation;
-import hometree.tree.column.Kind;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -21,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** Remembers the reader version and the time zone with which one volume's dates were read. */
 final class CaptureDateVersion {
   /** Increment this when the reader finds a different date in an unchanged file. */
-  private static final int READER_VERSION = 4;
+  private static final int READER_VERSION = 5;
 
   private final DateContext context;
   private final byte[] key;
@@ -47,7 +46,10 @@ final class CaptureDateVersion {
     return KeySpace.SCAN.startKey().writeByte('d').writeId(volume).toByteArray();
   }
 
-  /** Passes every photo and video to {@code requestDate} if the version or zone has changed. */
+  /**
+   * Passes every photo, video and sidecar to {@code requestDate} if the version or zone has
+   * changed.
+   */
   void requestOutdatedDates(Consumer<Id> requestDate) {
     HouseholdZone zone = context.getSnapshot().getHousehold().timeZone();
     if (zone.equals(checkedZone)) {
@@ -74,7 +76,8 @@ final class CaptureDateVersion {
         if (table.getType(row) == RecordType.DIRECTORY) {
           directories.push(Records.getId(table, row));
         } else if (table.getType(row) == RecordType.FILE
-            && Kind.isMediaFile(new FileName(table.readData(row)).toString(), table.getSize(row))) {
+            && CaptureDatePass.mayHoldDate(
+                new FileName(table.readData(row)).toString(), table.getSize(row))) {
           action.accept(Records.getId(table, row));
         }
       }

@@ -100,6 +100,67 @@ class CaptureDateTest extends ScanTestBase {
   }
 
   @Test
+  void sidecarThatFollowsItsPhotoWithdrawsItsDateFromTheSuccessor() throws IOException {
+    writeXmpSidecar("001.xmp", "1999-01-01T10:00:00");
+    Files.write(disk.resolve("new.jpg"), createJpeg(EXIF_DATE));
+    attachFiles("001.jpg", "001.dng");
+    Files.move(disk.resolve("001.jpg"), disk.resolve("002.jpg"));
+    Files.move(disk.resolve("new.jpg"), disk.resolve("001.jpg"));
+    laptop.rescan();
+    assertThat(getSource("001.jpg")).isEqualTo("sidecar");
+
+    laptop.close();
+    Files.move(disk.resolve("001.xmp"), disk.resolve("002.xmp"));
+    laptop.start();
+    laptop.rescan();
+
+    assertThat(laptop.findEntry("001.jpg").body().takenSeconds()).isEqualTo(SECONDS);
+    assertThat(getSource("002.jpg")).isEqualTo("sidecar");
+    assertThat(getSource("001.dng")).isEqualTo("sidecar");
+  }
+
+  @Test
+  void dateThatIsRemovedFromASidecarIsWithdrawn() throws IOException {
+    writeXmpSidecar("a.xmp", "1999-01-01T10:00:00");
+    Files.write(disk.resolve("a.jpg"), createJpeg(EXIF_DATE));
+    attachFiles();
+    assertThat(getSource("a.jpg")).isEqualTo("sidecar");
+
+    writeXmpSidecar("a.xmp", "");
+    laptop.rescan();
+
+    assertThat(laptop.findEntry("a.jpg").body().takenSeconds()).isEqualTo(SECONDS);
+    assertThat(getSource("a.jpg")).isEqualTo("metadata");
+  }
+
+  @Test
+  void dateSurvivesASidecarThatIsDeletedOrArchived() throws IOException {
+    String json = "{\"photoTakenTime\": {\"timestamp\": \"" + SECONDS + "\"}}";
+    Files.writeString(disk.resolve("a.jpg.json"), json);
+    Files.writeString(disk.resolve("b.jpg.json"), json);
+    attachFiles("a.jpg", "b.jpg");
+
+    Files.delete(disk.resolve("a.jpg.json"));
+    writeXmpSidecar("a.xmp", "");
+    Path archive = Files.createDirectory(disk.resolve("json"));
+    Files.move(disk.resolve("b.jpg.json"), archive.resolve("b.jpg.json"));
+    laptop.rescan();
+
+    assertThat(laptop.findEntry("a.jpg").body().takenSeconds()).isEqualTo(SECONDS);
+    assertThat(laptop.findEntry("b.jpg").body().takenSeconds()).isEqualTo(SECONDS);
+  }
+
+  private void writeXmpSidecar(String name, String date) throws IOException {
+    Files.writeString(
+        disk.resolve(name),
+        "<x:xmpmeta xmlns:x='adobe:ns:meta/'>"
+            + "<rdf:RDF xmlns:rdf='http://www.w3.org/1999/02/22-rdf-syntax-ns#'>"
+            + "<rdf:Description xmlns:exif='http://ns.adobe.com/exif/1.0/' exif:DateTimeOriginal='"
+            + date
+            + "'/></rdf:RDF></x:xmpmeta>");
+  }
+
+  @Test
   void nameThatIsCorrectedToTheDayOfTheMtimeSelectsTheMtime() throws IOException {
     Path path = Files.writeString(disk.resolve("2018-06-14 party.jpg"), "photo");
     Files.setLastModifiedTime(path, FileTime.from(Instant.parse("2019-06-14T12:00:00Z")));
