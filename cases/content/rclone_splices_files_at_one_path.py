@@ -69,7 +69,9 @@ class ProxyHandler(http.server.BaseHTTPRequestHandler):
     do_GET = do_PROPFIND = forward_request
 
 
-def copy_with_fault(device, directory, replace_file, file_bytes, stream_count, fault, fault_position):
+def copy_with_fault(
+    device, directory, replace_file, file_bytes, stream_count, fault, fault_position, ignores_times=True
+):
     """Returns the byte values in rclone's copy of a new file in directory."""
     directory.mkdir()
     path, other_path, output_path = directory / "film.bin", directory / "other.bin", directory.parents[1] / "copy.bin"
@@ -90,7 +92,7 @@ def copy_with_fault(device, directory, replace_file, file_bytes, stream_count, f
             output_path,
             "--config=/dev/null",
             # Otherwise rclone 1.60 keeps the file of any failed attempt that has written the last range.
-            "--ignore-times",
+            f"--ignore-times={ignores_times}",
             f"--webdav-url=http://127.0.0.1:{proxy.server_port}/dav/",
             f"--webdav-bearer-token={device.api['token']}",
             "--multi-thread-cutoff=1M",
@@ -123,4 +125,5 @@ def find_violation():
         return spliced and f"rclone's copy has bytes of two files in {len(spliced)} scenarios: {spliced}"
 
 
-run_case(find_violation)
+if __name__ == "__main__":
+    run_case(find_violation)
