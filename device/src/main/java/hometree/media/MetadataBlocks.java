@@ -160,6 +160,9 @@ final class MetadataBlocks {
             ExifDirectoryBase.TAG_DATETIME_ORIGINAL,
             ExifDirectoryBase.TAG_DATETIME_DIGITIZED,
             ExifDirectoryBase.TAG_ORIENTATION,
+            ExifDirectoryBase.TAG_IMAGE_WIDTH,
+            ExifDirectoryBase.TAG_IMAGE_HEIGHT,
+            ExifDirectoryBase.TAG_PHOTOMETRIC_INTERPRETATION,
             ExifDirectoryBase.TAG_MAKE -> {
           return byteCount > MAX_TAG_BYTES;
         }

@@ -68,6 +68,8 @@ class ThumbnailRendererTest {
           -execute '-ThumbnailImage<=small.jpg' embedded.jpg -execute '-ThumbnailImage<=bars.jpg' stale.jpg \\
           -common_args -q -overwrite_original
         vips copy a.png maker.tif[compression=jpeg]; exiftool -q -Make=Scanner maker.tif
+        vips copy a.png edited.tif; exiftool -q -Make=Camera edited.tif
+        vips thumbnail a.png tiny.jpg[strip] 160; cat tiny.jpg >>edited.tif
         vips copy 8.jpg preview.jpg[strip]; cat grey.tif preview.jpg a.bmp >a.nef
         for format in png tif; do vips colourspace a.png scan.$format b-w; done
         ffmpeg -v error -i a.png -pix_fmt gray16be scan16.png -pix_fmt ya8 scan-alpha.png
@@ -99,6 +101,7 @@ class ThumbnailRendererTest {
         "unterminated.jpg",
         "6.tif",
         "maker.tif",
+        "edited.tif",
         "a.nef",
         "a.png",
         "a.bmp",

@@ -22,6 +22,9 @@ final class Rendering {
   private static final byte[] ICC_PREAMBLE = "ICC_PROFILE\0".getBytes(StandardCharsets.US_ASCII);
   private static final int ICC_HEADER_BYTES = ICC_PREAMBLE.length + 2;
 
+  /** The PhotometricInterpretation of a colour filter array; that of linear raw data is higher. */
+  private static final int MIN_RAW_PHOTOMETRIC = 32803;
+
   private final ProgramRunner runner;
   private final ProgramDecoder decoder;
   private final MediaSource file;
@@ -73,7 +76,10 @@ final class Rendering {
         type == FileType.Tiff && (tags == null || !tags.containsTag(ExifIFD0Directory.TAG_MAKE));
     JpegImage preview =
         isPlainTiff ? null : JpegImage.findPreview(file, file.getSize(), edgePixels);
-    if (preview == null) {
+    if (preview == null
+        || (type == FileType.Tiff
+            && tags != null
+            && preview.getEdgePixels() < Math.min(edgePixels, getDecodableEdgePixels(tags)))) {
       return renderPixels(type);
     }
     int orientation = getOrientation(metadata);
@@ -89,6 +95,19 @@ final class Rendering {
       return renderPixels(
           type); // A scanner names its maker too, and its strips lack the JPEG tables.
     }
+  }
+
+  /** Returns the longer edge of the TIFF image that {@code tags} describe, or 0 for sensor data. */
+  private static int getDecodableEdgePixels(ExifIFD0Directory tags) {
+    Integer colorSpace = tags.getInteger(ExifIFD0Directory.TAG_PHOTOMETRIC_INTERPRETATION);
+    Integer width = tags.getInteger(ExifIFD0Directory.TAG_IMAGE_WIDTH);
+    Integer height = tags.getInteger(ExifIFD0Directory.TAG_IMAGE_HEIGHT);
+    return colorSpace == null
+            || colorSpace >= MIN_RAW_PHOTOMETRIC
+            || width == null
+            || height == null
+        ? 0
+        : Math.max(width, height);
   }
 
   /** Renders {@code image}, whose colours follow the ICC profile of {@code profileSource}. */
