@@ -14,10 +14,12 @@ import hometree.scan.LocalFiles.UnverifiedFile;
 import hometree.scan.baseline.Baseline;
 import hometree.scan.commit.EditBatch.Content;
 import hometree.scan.disk.FileStatus;
+import hometree.scan.disk.VolumePath;
 import hometree.scan.media.CaptureDatePass;
 import hometree.scan.record.Directory;
 import hometree.scan.record.DiskEntry;
 import hometree.scan.record.Records;
+import hometree.tree.column.Digests;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
@@ -31,12 +33,14 @@ public final class EntryRecorder {
   private final ScanContext context;
   private final Findings findings;
   private final boolean acceptsDisk;
+  private final boolean isFullPass;
 
   /** With {@code acceptsDisk}, a directory that looks unmounted is scanned like any other. */
-  EntryRecorder(ScanContext context, Findings findings, boolean acceptsDisk) {
+  EntryRecorder(ScanContext context, Findings findings, boolean acceptsDisk, boolean isFullPass) {
     this.context = context;
     this.findings = findings;
     this.acceptsDisk = acceptsDisk;
+    this.isFullPass = isFullPass;
   }
 
   /** Returns whether {@code winner} is live and has the directory and name of {@code entry}. */
@@ -184,6 +188,9 @@ public final class EntryRecorder {
         || isComparedFileReplaced(entry, id, baseline)) {
       if (body.modifiedMillis() != status.modifiedMillis()) {
         context.recheckHardLinks(id);
+      } else if (!isFullPass
+          && Digests.findDigest(context.getSnapshot(), id, winner.contentVersion()) != null) {
+        recheckLinksWithOtherStamp(id, status);
       }
       int dateFlag = getCaptureDateFlag(entry);
       // The old capture date stays until the second pass, so that an edited photo does not jump.
@@ -199,6 +206,20 @@ public final class EntryRecorder {
       Content content =
           new Content(body.modifiedMillis(), body.takenSeconds(), winner.contentVersion());
       context.batch().updateEntry(id, entry, content, observed);
+    }
+  }
+
+  /** Queues the other links of {@code file}, whose digests a write with an equal mtime outdates. */
+  private void recheckLinksWithOtherStamp(Id file, FileStatus status) {
+    for (Id link : context.baselines().findByIdentity(status.identity())) {
+      Baseline baseline = link.equals(file) ? null : context.baselines().find(link);
+      VolumePath path =
+          baseline == null || baseline.changeStamp() == status.changeStamp()
+              ? null
+              : context.findPath(link);
+      if (path != null) {
+        context.dirtyPaths().onEntryChanged(path);
+      }
     }
   }
 

@@ -123,7 +123,7 @@ public final class Pass {
     firstChangeNanos = context.environment().getMonotonicNanos();
     state = new PassState.Searching(firstChangeNanos);
     context.clockHistory().recordReading(context.environment());
-    EntryRecorder recorder = new EntryRecorder(context, findings, kind == Kind.ACCEPTING);
+    EntryRecorder recorder = new EntryRecorder(context, findings, kind == Kind.ACCEPTING, isFull);
     links = new UnindexedLinks(context);
     MoveDetector moves = new MoveDetector(context, links);
     matcher = new EntryMatcher(context, findings, recorder, moves, links);
