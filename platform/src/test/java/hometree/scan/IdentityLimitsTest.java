@@ -3,6 +3,7 @@ package hometree.scan;
 import static hometree.testing.KnownIssues.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hometree.model.Id;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -89,6 +90,44 @@ class IdentityLimitsTest extends IdentityTestBase {
 
     assertThat(listTaggedPaths(laptop, "moved")).containsExactly("b/moved");
     expectFailure("b/deleted", () -> assertThat(listTaggedPaths(laptop, "deleted")).isEmpty());
+  }
+
+  /** A sample holds no digests. */
+  @Test
+  void smallNamesakeDirectoryIsToldFromACopyWithoutMtimes() throws Exception {
+    runScript("mkdir -p a/scans; echo old > a/scans/1; touch -d 2019-07-01 a/scans/1");
+    addVolumes(laptop, "a", "b");
+    addTag(laptop, "a/scans", "deleted");
+    runAndScan("true", "rm -r a/scans", "mkdir b/scans; echo new > b/scans/1");
+
+    expectFailure("b/scans", () -> assertThat(listTaggedPaths(laptop, "deleted")).isEmpty());
+  }
+
+  @Test
+  void unannotatedDirectoryKeepsItsIdBelowANewOneOfItsOldName() throws Exception {
+    runScript("mkdir -p a/trip; echo beach > a/trip/photo");
+    addVolumes(laptop, "a");
+    Id directory = getId(laptop, "a/trip");
+    runAndScan("cd a; mv trip moved; mkdir trip; mv moved trip");
+
+    expectFailure(
+        directory.toString(), () -> assertThat(getId(laptop, "a/trip/moved")).isEqualTo(directory));
+  }
+
+  @Test
+  void restoringAVolumeSeparatesAFileThatWasOnceInTheTrashFromItsCopy() throws Exception {
+    runScript("mkdir a b; echo beach > a/photo; cp -p a/photo b");
+    addVolumes(laptop, "a", "b");
+    runAndScan("mv a/photo trash", "mv trash a/photo");
+    addTag(laptop, "a/photo", "kept");
+    scanAndHash(laptop);
+    laptop.volumes.removeVolume("a");
+    scanAndHash(laptop);
+    laptop.volumes.restoreVolume("a");
+    scanAndHash(laptop);
+
+    expectFailure(
+        "b/photo", () -> assertThat(listTaggedPaths(laptop, "kept")).containsExactly("a/photo"));
   }
 
   /** An hour between the two records is either the age of the copy or the skew of the clocks. */
