@@ -7,7 +7,9 @@ Found by: the review of the mount's repeated opens.
 """
 
 # Expected failure: an open of a growing file gives ESTALE
+# Attempts: 5
 
+import concurrent.futures
 import errno
 import os
 import subprocess
@@ -17,8 +19,9 @@ import time
 from client_support import IS_CONTROL, mount_tree
 from household import run_case, start_household
 
+READER_COUNT = 8
 TIMEOUT_S = 5 if IS_CONTROL else 60
-APPEND_SCRIPT = "import os, time\nwhile os.write(1, b'line\\n'): time.sleep(0.002)"
+APPEND_SCRIPT = "import os, time\nwhile os.write(1, b'line\\n'): time.sleep(0.03)"
 
 
 def find_refused_open(mounted_path, mount_log_path):
@@ -33,6 +36,12 @@ def find_refused_open(mounted_path, mount_log_path):
                 return f"an open of a growing file gives {errno.errorcode[error.errno]}"
 
 
+def run_readers(mounted_path, mount_log_path):
+    with concurrent.futures.ThreadPoolExecutor(READER_COUNT) as executor:
+        readers = [executor.submit(find_refused_open, mounted_path, mount_log_path) for _ in range(READER_COUNT)]
+        return next(filter(None, [reader.result() for reader in readers]), None)
+
+
 def find_violation():
     with start_household("nas") as (root, nas):
         log_path = root / "media/log.txt"
@@ -44,7 +53,7 @@ def find_violation():
             with subprocess.Popen([sys.executable, "-c", APPEND_SCRIPT], stdout=log) as writer:
                 try:
                     mount_log_path = nas.log_path.with_suffix(".mount.log")
-                    return find_refused_open(mount_point / "Devices/nas/media/log.txt", mount_log_path)
+                    return run_readers(mount_point / "Devices/nas/media/log.txt", mount_log_path)
                 finally:
                     writer.kill()
 
