@@ -177,7 +177,7 @@ class ConcurrentChangesIT extends WebPageFixture {
 
   @Test
   void aNoteIsReportedAsSavedIfItsFileIsDeletedBeforeTheReload() throws IOException {
-    String volume = addNumberedFiles("reload", 2);
+    String volume = addNumberedFiles("deleted-before-reload", 2);
     browser.openPath(volume);
     selectEntry("100.txt");
     delayRequests("stat?id");
@@ -185,7 +185,7 @@ class ConcurrentChangesIT extends WebPageFixture {
     Waiting.waitUntil(
         "the note is saved",
         () -> laptop.getClient().statPath(volume + "/100.txt").path("attributes").has("note"));
-    Files.delete(getDirectory("reload").resolve("100.txt"));
+    Files.delete(getDirectory("deleted-before-reload").resolve("100.txt"));
     nas.getClient().rescanVolumes();
     household.waitUntilConverged();
 
