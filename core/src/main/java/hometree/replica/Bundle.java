@@ -63,6 +63,16 @@ public record Bundle(
         || confirmations.stream().anyMatch(confirmation -> confirmation.device().equals(device));
   }
 
+  /** Returns the changes that this bundle proves {@code device} to have held. */
+  public VersionVector computeHeldVector(DeviceId device) {
+    return exporter.equals(device)
+        ? vector
+        : confirmations.stream()
+            .filter(confirmation -> confirmation.device().equals(device))
+            .map(confirmation -> confirmation.vector().join(base))
+            .reduce(VersionVector.EMPTY, VersionVector::join);
+  }
+
   /** Throws {@code limit_exceeded} if {@code byteCount} exceeds {@link #MAX_BYTES}. */
   public static void requireSize(long byteCount) {
     if (byteCount > MAX_BYTES) {

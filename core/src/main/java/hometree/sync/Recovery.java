@@ -64,7 +64,7 @@ final class Recovery {
   private final Replica replica;
   private volatile State state;
 
-  /** The join of the arguments of {@link #handleMissingBase}. */
+  /** The join of the bases passed to {@link #handleMissingBase}. */
   private VersionVector bundleBases;
 
   private boolean isUnsaved;
@@ -119,11 +119,13 @@ final class Recovery {
    * Reacts to a bundle whose {@code base} this replica once held and now lacks. A drive presents
    * the same bundle repeatedly, so each base counts once; otherwise it would undo {@link
    * #acceptStale}.
+   *
+   * @param held all that the bundle proves this replica to have held; it covers {@code base}
    */
-  void handleMissingBase(VersionVector base) {
-    if (!bundleBases.covers(base)) {
+  void handleMissingBase(VersionVector base, VersionVector held) {
+    if (!bundleBases.covers(base) || (isRecovering() && !state.required().covers(held))) {
       bundleBases = bundleBases.join(base);
-      handleRollback(base, base);
+      handleRollback(held, held);
     }
   }
 

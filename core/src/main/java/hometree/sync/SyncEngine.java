@@ -258,7 +258,7 @@ public final class SyncEngine {
   private void refuseBundle(Bundle bundle) {
     if (bundle.wasBaseHeldBy(replica.getDeviceId())
         && !replica.getSnapshot().covers(bundle.base())) {
-      recovery.handleMissingBase(bundle.base());
+      recovery.handleMissingBase(bundle.base(), bundle.computeHeldVector(replica.getDeviceId()));
       statusPublisher.markOutdated();
     }
     throw new HometreeException(

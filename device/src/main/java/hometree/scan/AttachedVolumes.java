@@ -137,6 +137,13 @@ final class AttachedVolumes implements VolumeManager {
   }
 
   @Override
+  public void recoverFromDrive(Path path) {
+    if (isRecovering.getAsBoolean()) {
+      bundles.importBundles(resolveLinks(path));
+    }
+  }
+
+  @Override
   public synchronized VolumeStatus updateOptions(
       String volume, UnaryOperator<IgnoreOptions> update) {
     reconcileAttachments();

@@ -55,6 +55,9 @@ public interface VolumeManager extends AutoCloseable {
     return addVolume(path, name, portable, new IgnoreOptions(!defaultIgnores, !defaultIgnores));
   }
 
+  /** During a recovery, imports the bundles at {@code path}, which need not be attached. */
+  void recoverFromDrive(Path path);
+
   /** Changes what {@code volume} leaves out, and starts scanning it in the background. */
   VolumeStatus updateOptions(String volume, UnaryOperator<IgnoreOptions> update);
 

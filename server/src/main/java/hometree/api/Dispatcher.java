@@ -83,7 +83,7 @@ final class Dispatcher extends Handler.Abstract {
       }
       Query query = new Query(request.getHttpURI().getQuery(), route.parameters());
       boolean allowStale = query.getBoolean(Query.ALLOW_STALE);
-      if (route.checksSession()) {
+      if (route.checksSession() && !route.defersSessionCheck()) {
         sessions.awaitReadable(requestToken, allowStale);
       }
       try (Exchange exchange =

@@ -10,6 +10,7 @@ import java.util.List;
  * @param path an exact path, or a prefix followed by {@code /*}, which also matches the prefix
  * @param parameters the query parameters that it accepts besides {@code allow_stale}
  * @param checksSession whether it answers only from a state that covers the client's session
+ * @param defersSessionCheck whether {@code handler} makes that check instead of the dispatcher
  */
 public record Route(
     String method,
@@ -17,7 +18,8 @@ public record Route(
     Handler handler,
     List<String> parameters,
     Role requiredRole,
-    boolean checksSession) {
+    boolean checksSession,
+    boolean defersSessionCheck) {
 
   /** Answers a request. It may block, and must send a response or throw. */
   @FunctionalInterface
@@ -38,19 +40,24 @@ public record Route(
   }
 
   public static Route of(String method, String path, Handler handler) {
-    return new Route(method, path, handler, List.of(), Role.GUEST, true);
+    return new Route(method, path, handler, List.of(), Role.GUEST, true, false);
   }
 
   public Route withParameters(String... names) {
-    return new Route(method, path, handler, List.of(names), requiredRole, checksSession);
+    return new Route(
+        method, path, handler, List.of(names), requiredRole, checksSession, defersSessionCheck);
   }
 
   public Route withRequiredRole(Role role) {
-    return new Route(method, path, handler, parameters, role, checksSession);
+    return new Route(method, path, handler, parameters, role, checksSession, defersSessionCheck);
   }
 
   /** Returns a route that also answers while the replica is recovering or behind the session. */
   public Route withoutSessionCheck() {
-    return new Route(method, path, handler, parameters, requiredRole, false);
+    return new Route(method, path, handler, parameters, requiredRole, false, false);
+  }
+
+  public Route withDeferredSessionCheck() {
+    return new Route(method, path, handler, parameters, requiredRole, true, true);
   }
 }

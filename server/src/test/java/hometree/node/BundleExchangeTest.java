@@ -212,6 +212,28 @@ class BundleExchangeTest {
   }
 
   @Test
+  void recoveryAwaitsTheEditsOfARefusedOwnBundle() throws IOException {
+    cabin.close();
+    household.copyHome("cabin", "cabin-backup");
+    cabin = household.startReady("cabin");
+    writeMarker(home, "confirmed");
+    importBundle(cabin, exportBundle(home, false));
+    writeMarker(cabin, "only-in-bundle");
+    byte[] own = exportBundle(cabin, false);
+    cabin.close();
+    cabin = household.startReady("cabin-backup");
+    assertRefused(REPLICA_BEHIND, "--all", () -> importBundle(cabin, own));
+
+    importBundle(cabin, exportBundle(home, true));
+    // The export runs on the apply thread after the reaction to the import.
+    exportBundle(cabin, false);
+    assertThat(cabin.getStatus().recovering()).isTrue();
+
+    importBundle(cabin, own);
+    waitUntil("the recovery has ended", () -> !cabin.getStatus().recovering());
+  }
+
+  @Test
   void repeatedBundleDoesNotUndoAcceptStale() throws IOException {
     rollBackCabin();
     byte[] partial = exportBundle(home, false);

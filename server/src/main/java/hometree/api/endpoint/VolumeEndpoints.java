@@ -5,6 +5,7 @@ import hometree.http.Endpoints;
 import hometree.http.Exchange;
 import hometree.http.Json;
 import hometree.http.JsonObject;
+import hometree.http.Query;
 import hometree.http.Route;
 import hometree.http.Timestamps;
 import hometree.index.Household;
@@ -14,12 +15,14 @@ import hometree.model.Id;
 import hometree.model.Member;
 import hometree.model.Volume;
 import hometree.node.Node;
+import hometree.node.SessionGate;
 import hometree.scan.RescanInterval;
 import hometree.scan.ScanProgress;
 import hometree.scan.VolumeManager;
 import hometree.scan.VolumeStatus;
 import hometree.scan.ignore.IgnoreOptions;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -43,7 +46,9 @@ public final class VolumeEndpoints implements Endpoints {
         Route.of("GET", "/v1/volumes", this::sendVolumes)
             .withParameters("volume")
             .withoutSessionCheck(),
-        Route.of("POST", "/v1/volumes", this::addVolume).withRequiredRole(Route.Role.OWNER),
+        Route.of("POST", "/v1/volumes", this::addVolume)
+            .withRequiredRole(Route.Role.OWNER)
+            .withDeferredSessionCheck(),
         Route.of("DELETE", "/v1/volumes", this::removeVolume)
             .withParameters("volume")
             .withRequiredRole(Route.Role.OWNER),
@@ -128,9 +133,15 @@ public final class VolumeEndpoints implements Endpoints {
             "include_clutter",
             "include_credentials");
     boolean includesAll = !body.getBoolean("default_ignores", true);
+    Path path = LocalDirectoryEndpoints.parseAbsolutePath(body.requireString("path"));
+    volumes.recoverFromDrive(path);
+    node.getSessionGate()
+        .awaitReadable(
+            exchange.findHeader(SessionGate.HEADER),
+            exchange.getQuery().getBoolean(Query.ALLOW_STALE));
     VolumeStatus volume =
         volumes.addVolume(
-            LocalDirectoryEndpoints.parseAbsolutePath(body.requireString("path")),
+            path,
             body.requireString("name"),
             body.getBoolean("portable", false),
             readOptions(body, new IgnoreOptions(includesAll, includesAll)));

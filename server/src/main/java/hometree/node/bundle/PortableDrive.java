@@ -57,8 +57,8 @@ final class PortableDrive {
   private final Map<Path, String> problems = new ConcurrentSkipListMap<>();
   private @Nullable Export export;
 
-  /** Whether an import has failed during a recovery, whose end may supply its base. */
-  private boolean wasRecovering;
+  /** The replica's vector before a recovery first lacked a base, which any change may supply. */
+  private @Nullable VersionVector insufficientVector;
 
   private long nextExportNanos = System.nanoTime();
 
@@ -119,9 +119,12 @@ final class PortableDrive {
       }
     }
     // One bundle can supply the base of another, or introduce its exporter.
-    boolean hasRecovered = wasRecovering && !service.isRecovering();
-    wasRecovering &= !hasRecovered;
-    boolean retriesFailures = isUrgent || hasRecovered;
+    boolean retriesFailures = isUrgent;
+    if (insufficientVector != null
+        && !insufficientVector.equals(replica.getSnapshot().getVector())) {
+      insufficientVector = null;
+      retriesFailures = true;
+    }
     do {
       long newChangeCount = 0;
       for (Map.Entry<Path, Stamp> file : stamps.entrySet()) {
@@ -146,6 +149,7 @@ final class PortableDrive {
   private long importFile(Path file, Stamp stamp) {
     DeviceId exporter = BundleDirectory.parseExporter(file);
     boolean isOwn = exporter.equals(replica.getDeviceId());
+    VersionVector vector = replica.getSnapshot().getVector();
     ErrorCode failure;
     try (InputStream input = directory.openFile(file)) {
       if (isRetired(exporter)) {
@@ -167,7 +171,11 @@ final class PortableDrive {
       return result.newChangeCount();
     } catch (HometreeException e) {
       failure = e.getCode();
-      wasRecovering |= service.isRecovering();
+      if (failure == ErrorCode.REPLICA_BEHIND
+          && insufficientVector == null
+          && service.isRecovering()) {
+        insufficientVector = vector;
+      }
       reportProblem(
           file,
           failure == ErrorCode.REPLICA_BEHIND
