@@ -113,7 +113,8 @@ final class GroupWriter {
         if (member.holder().isActive() && selectPass(member) == pass) {
           int sameDiskIndex = indexes[registerLineage(members, index, origins)];
           indexes[index] =
-              registerStorage(member, index, sameDiskIndex, lastPass == NETWORK_PASS, indexesByKey);
+              registerStorage(
+                  members, index, sameDiskIndex, lastPass == NETWORK_PASS, indexesByKey);
         }
       }
     }
@@ -151,27 +152,27 @@ final class GroupWriter {
   }
 
   /**
-   * Returns the index of an earlier member with the storage of {@code member}, or its own.
+   * Returns the index of an earlier member with the storage of that at {@code index}, or {@code
+   * index}.
    *
    * @param sameDiskIndex the result unless it is {@code index}
    */
   private int registerStorage(
-      GroupMember member,
+      List<GroupMember> members,
       int index,
       int sameDiskIndex,
       boolean hasNetworkMount,
       Long2IntMap indexesByKey) {
+    GroupMember member = members.get(index);
     Fingerprint fingerprint = member.fingerprint();
     GroupingContext.Lineage lineage = member.holder().lineage();
     long inodeKey = fingerprint.inodeHash();
-    if (lineage != null && lineage.evidence() == InodeEvidence.INEXACT_WHOLE_DISK) {
+    int firstIndex = indexesByKey.getOrDefault(inodeKey, index);
+    if (lineage != null && lineage.isSeparateFrom(members.get(firstIndex).holder().lineage())) {
       inodeKey |= (lineage.volume().hashCode() & (long) Integer.MAX_VALUE) << Integer.SIZE;
     }
     int storageIndex =
-        sameDiskIndex != index
-            ? sameDiskIndex
-            : indexesByKey.getOrDefault(
-                fingerprint.inodeHash(), indexesByKey.getOrDefault(inodeKey, index));
+        sameDiskIndex != index ? sameDiskIndex : indexesByKey.getOrDefault(inodeKey, index);
     if (hasNetworkMount) {
       int exporter = indexesByKey.putIfAbsent(hashExportedFile(member), storageIndex);
       if (exporter != NONE && storageIndex == index && fingerprint.isOnNetworkMount()) {

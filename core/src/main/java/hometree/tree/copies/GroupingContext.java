@@ -3,6 +3,7 @@ package hometree.tree.copies;
 import hometree.codec.ByteWriter;
 import hometree.index.Household;
 import hometree.index.ReplicaSnapshot;
+import hometree.model.DeviceId;
 import hometree.model.Fields;
 import hometree.model.Id;
 import hometree.model.RecordKey;
@@ -37,7 +38,15 @@ public final class GroupingContext {
   record Holder(Object device, boolean isActive, @Nullable Lineage lineage) {}
 
   /** One of the volumes that share {@code origin}, a value of {@link Fields#ORIGIN}. */
-  record Lineage(String origin, Id volume, InodeEvidence evidence) {}
+  record Lineage(String origin, Id volume, InodeEvidence evidence, @Nullable DeviceId observer) {
+    /** Returns whether one device has had both volumes mounted at once, as whole disks. */
+    boolean isSeparateFrom(@Nullable Lineage other) {
+      return other != null
+          && observer != null
+          && observer.equals(other.observer)
+          && !volume.equals(other.volume);
+    }
+  }
 
   final ReplicaSnapshot snapshot;
   private final UnaryOperator<int[]> findVolumes;
@@ -74,12 +83,13 @@ public final class GroupingContext {
         if (origin == null && evidence != InodeEvidence.EXACT) {
           origin = entry.getKey().toString();
         }
+        DeviceId observer = InodeEvidence.findObserver(snapshot, entry.getKey());
         holdersByVolume.put(
             snapshot.getTable().findRecord(entry.getKey()),
             new Holder(
                 volume.portable() ? entry.getKey() : volume.host(),
                 !household.retiredDevices().contains(volume.host()),
-                origin == null ? null : new Lineage(origin, entry.getKey(), evidence)));
+                origin == null ? null : new Lineage(origin, entry.getKey(), evidence, observer)));
       }
     }
   }

@@ -1,10 +1,12 @@
 package hometree.tree.copies;
 
 import hometree.index.ReplicaSnapshot;
+import hometree.model.DeviceId;
 import hometree.model.Fields;
 import hometree.model.Id;
 import hometree.model.RecordKey;
 import hometree.model.Revision;
+import org.jspecify.annotations.Nullable;
 
 /** What the inode hashes of a volume prove about its files and those of another volume. */
 public enum InodeEvidence {
@@ -14,8 +16,19 @@ public enum InodeEvidence {
   /** One file can have another hash in a volume of the same origin, as under another driver. */
   INEXACT,
 
-  /** As {@link #INEXACT}, on a whole disk: an equal hash on another such disk is a coincidence. */
+  /**
+   * As {@link #INEXACT}, on a whole disk that was mounted beside every earlier such disk of its
+   * {@linkplain #findObserver observer}: an equal hash on one of those is a coincidence.
+   */
   INEXACT_WHOLE_DISK;
+
+  /** Returns the device that recorded {@link #INEXACT_WHOLE_DISK} for {@code volume}, or null. */
+  public static @Nullable DeviceId findObserver(ReplicaSnapshot snapshot, Id volume) {
+    Revision property = snapshot.findWinner(new RecordKey(volume, Fields.INODE_EVIDENCE));
+    return property != null && findRecorded(snapshot, volume) == INEXACT_WHOLE_DISK
+        ? snapshot.getAuthor(property.id())
+        : null;
+  }
 
   /** Returns the value of {@link Fields#INODE_EVIDENCE}. An unknown one is {@link #INEXACT}. */
   public static InodeEvidence findRecorded(ReplicaSnapshot snapshot, Id volume) {

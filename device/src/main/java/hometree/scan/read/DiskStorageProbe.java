@@ -11,6 +11,7 @@ import hometree.scan.disk.VolumeFileSystem.OpenDirectory;
 import hometree.scan.disk.VolumeMount;
 import hometree.scan.disk.VolumePath;
 import hometree.scan.record.Records;
+import hometree.scan.volume.AttachmentRecords;
 import hometree.scan.volume.VolumeOrigins;
 import java.io.IOException;
 import java.util.HashMap;
@@ -58,7 +59,12 @@ final class DiskStorageProbe implements LocalFiles.StorageProbe {
       Map.Entry<Id, VolumePath> parent = Map.entry(location.volume(), path.getParent());
       if (stored != null && !stored.hasUniqueIdentity() && !examinedDirectories.contains(parent)) {
         VolumeOrigins.recordMarkers(
-            replica, location.volume(), scanner.getFileSystem(), path.getParent(), stored);
+            replica,
+            location.volume(),
+            scanner.getFileSystem(),
+            path.getParent(),
+            stored,
+            this::isMounted);
         if (!stored.hasChangeTime() && !comparedVolumes.contains(location.volume())) {
           VolumeOrigins.recordUnmarkedVolumes(replica, location.volume(), scanner.getFileSystem());
           comparedVolumes.add(location.volume());
@@ -72,6 +78,11 @@ final class DiskStorageProbe implements LocalFiles.StorageProbe {
           ErrorCode.OWNER_UNREACHABLE,
           "cannot read the status of \"" + path + "\": " + ScanStoppedException.describeFailure(e));
     }
+  }
+
+  private boolean isMounted(Id volume) {
+    ScannedVolume scanner = scanners.get(volume);
+    return scanner != null && AttachmentRecords.hasMarker(scanner.getFileSystem(), volume);
   }
 
   private static VolumeMount.Kind findMountKind(

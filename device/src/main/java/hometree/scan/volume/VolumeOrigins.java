@@ -17,6 +17,8 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** Records which volumes may share a disk whose inode numbers cannot show that. */
 public final class VolumeOrigins {
@@ -25,23 +27,41 @@ public final class VolumeOrigins {
   /**
    * Records what encloses {@code directory}, whose file with {@code status} has no unique identity.
    * It must precede the fingerprints of that directory's files.
+   *
+   * @param isMounted tests whether another volume's root has that volume's marker now
    */
   public static void recordMarkers(
       Replica replica,
       Id volume,
       VolumeFileSystem fileSystem,
       VolumePath directory,
-      FileStatus status)
+      FileStatus status,
+      Predicate<Id> isMounted)
       throws IOException {
     Set<String> origins = listMarkedVolumes(fileSystem, directory);
     if (status.hasChangeTime()) {
-      boolean isWholeDisk = origins.contains(volume.toString()) && fileSystem.isWholeDisk();
+      boolean isWholeDisk =
+          origins.contains(volume.toString())
+              && fileSystem.isWholeDisk()
+              && isSeparateDisk(replica, volume, isMounted);
       recordEvidence(
           replica, volume, isWholeDisk ? InodeEvidence.INEXACT_WHOLE_DISK : InodeEvidence.INEXACT);
     } else if (origins.isEmpty()) {
       origins.add(Id.NONE.toString());
     }
     addOrigins(replica, volume, origins);
+  }
+
+  /** A whole disk that is absent may be that of {@code volume}, whose marker was deleted. */
+  private static boolean isSeparateDisk(Replica replica, Id volume, Predicate<Id> isMounted) {
+    ReplicaSnapshot snapshot = replica.getSnapshot();
+    return InodeEvidence.findObserver(snapshot, volume) != null
+        || Stream.concat(
+                VolumeRegistrar.listActiveVolumes(snapshot.getHousehold()).keySet().stream(),
+                VolumeRetirement.listRestorableVolumes(snapshot).keySet().stream())
+            .filter(
+                other -> replica.getDeviceId().equals(InodeEvidence.findObserver(snapshot, other)))
+            .allMatch(isMounted);
   }
 
   /**
