@@ -11,6 +11,6 @@ branches refuses deletions in a directory that is on one branch and still has it
 
 **Still open.** In a container, a directory that has changed since it was first seen, or is on several branches, is not protected: `cases/identity/damaged_modified_pool_directory_deletes_entries.py`.
 
-**Cost.** One lookup for each branch and deleted name.
+**Cost.** One lookup for each branch and deleted name. In a container, a real deletion that leaves the recorded mtime, as by `rsync -a --delete`, needs `volume accept`: `cases/identity/pool_deletion_with_restored_mtime_stays_listed.py`.
 
 **Test.** `MountsTest`: `lookupFailureOnBranchDeletesNothing`, and `cases/identity/damaged_pool_directory_in_container_deletes_entries.py`.

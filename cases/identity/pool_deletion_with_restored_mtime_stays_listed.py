@@ -1,0 +1,34 @@
+"""A file that is deleted from a mergerfs pool leaves the tree, also if its directory's mtime is set back, as by rsync.
+
+Cause: without access to the branches, MissingEntries.requireModifiedIfHidden takes that for a damaged directory.
+--control leaves the new mtime.
+Found by: the review of the fixes for copies.
+"""
+
+# Expected failure: the deleted file is still listed
+
+import os
+
+from disk_support import IS_CONTROL, create_drive, enter_mount_namespace, run_case, start_household, write_file
+from pool_support import mount_pool, start_in_container
+
+
+def find_violation():
+    with start_household("nas") as (root, nas), create_drive(root / "disks/1") as disk, mount_pool(root / "pool", disk):
+        album = root / "pool/photos/album"
+        for name in ("kept", "deleted"):
+            write_file(album / name)
+        os.utime(album, (1_000_000, 1_000_000))
+        nas.add_volume(album.parent)
+        nas.stop_process()
+        (album / "deleted").unlink()
+        if not IS_CONTROL:
+            os.utime(album, (1_000_000, 1_000_000))
+        start_in_container(nas, root, root / "disks")
+        nas.rescan_volumes()
+        if nas.list_names("/Devices/nas/photos/album") != ["kept"]:
+            return "the deleted file is still listed"
+
+
+enter_mount_namespace()
+run_case(find_violation)
