@@ -8,6 +8,6 @@
 
 **Fix.** On the recorded root of the volume's host, an outdated marker is replaced if every recorded entry is present, each file with its size and mtime. If a file differs, the state remains `old_copy`.
 
-**Cost.** One status read of each entry. A rollback of that root which undoes only deletions looks the same, and those files return.
+**Cost.** One status read of each entry. A rollback of that root is [told apart by the marker's inode](bug-old-clone-replaces-current-disk.md).
 
 **Test.** `OldCopyTest.restoredMarkerOnTheCurrentDiskIsReplaced`, `diskThatWasRolledBackIsAnOldCopyUntilItsFilesReturn`, `cases/identity/restored_marker_makes_disk_an_old_copy.py`.

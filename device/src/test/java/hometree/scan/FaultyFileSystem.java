@@ -165,6 +165,11 @@ public class FaultyFileSystem implements VolumeFileSystem {
   }
 
   @Override
+  public boolean isMarkerRestored() throws IOException {
+    return disk.isMarkerRestored();
+  }
+
+  @Override
   public List<String> listMarkerTags() throws IOException {
     return disk.listMarkerTags();
   }

@@ -3,11 +3,13 @@ package hometree.scan;
 import static hometree.testing.KnownIssues.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hometree.model.ErrorCode;
 import hometree.scan.VolumeStatus.State;
 import hometree.scan.volume.VolumeRegistrar;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import org.junit.jupiter.api.Test;
 
 /** Old copies of a disk whose marker is absent, restored or no evidence. */
@@ -31,6 +33,36 @@ class OldCopyTest extends ScanTestBase {
 
     Files.move(moved, disk.resolve("new"));
     assertThat(laptop.rescan().state()).isEqualTo(State.IDLE);
+  }
+
+  /** Hard links preserve the inodes and birth times, as a block-level clone does. */
+  @Test
+  void cloneFromBeforeADeletionIsAnOldCopy() throws IOException {
+    attachFiles("kept", "deleted");
+    Path marker = disk.resolve(VolumeRegistrar.MARKER_FILE);
+    Path oldMarker = Files.createLink(temporary.resolve("marker"), marker);
+    Path deleted = Files.move(disk.resolve("deleted"), temporary.resolve("deleted"));
+    laptop.rescan();
+    laptop.close();
+    Files.move(deleted, disk.resolve("deleted"));
+    Files.move(oldMarker, marker, StandardCopyOption.REPLACE_EXISTING);
+    laptop.start();
+
+    assertThat(laptop.rescan().state()).isEqualTo(State.OLD_COPY);
+    assertThat(laptop.listEntries()).containsOnlyKeys("kept");
+  }
+
+  @Test
+  void currentCopyOfAPortableDriveIsRefusedUnderAnotherName() throws IOException {
+    writeFile("photo", "photo");
+    laptop.addVolume(disk, "travel", true);
+    TestDevice nas = createSyncedDevice("nas");
+    Path copy = copyDisk("backup");
+
+    assertFailure(ErrorCode.ALREADY_EXISTS, () -> nas.addVolume(copy, "backup", false));
+
+    Files.delete(copy.resolve(VolumeRegistrar.MARKER_FILE));
+    assertThat(nas.addVolume(copy, "backup", false).id()).isNotEqualTo(laptop.rescan().id());
   }
 
   @Test

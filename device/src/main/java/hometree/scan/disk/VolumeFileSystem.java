@@ -180,6 +180,14 @@ public interface VolumeFileSystem {
     return false;
   }
 
+  /**
+   * Returns whether the marker is evidently not the file that {@link #writeMarker} created. A
+   * backup program replaces or overwrites that file; a snapshot or a block-level clone keeps it.
+   */
+  default boolean isMarkerRestored() throws IOException {
+    return false;
+  }
+
   /** Returns the names that {@link #writeMarkerTag} wrote here, or in a source of a copy. */
   default List<String> listMarkerTags() throws IOException {
     return List.of();

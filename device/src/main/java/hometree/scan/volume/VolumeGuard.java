@@ -397,11 +397,20 @@ public final class VolumeGuard {
     if (!volume.host().equals(replica.getDeviceId())
         || !isRecordedRoot(latest, root)
         || !fileSystem.canReplaceMarker()
+        || !isMarkerRestored()
         || (mismatch != null && mismatch.isUnresolved(snapshot, fileSystem))) {
       return false;
     }
     mismatch = RecordedFiles.findMismatch(snapshot, attachment.volume(), fileSystem);
     return mismatch == null;
+  }
+
+  private boolean isMarkerRestored() {
+    try {
+      return fileSystem.isMarkerRestored();
+    } catch (IOException e) {
+      throw createReadFailure(e);
+    }
   }
 
   private static @Nullable Volume findVolumeWithRoot(ReplicaSnapshot snapshot, FileStatus root) {

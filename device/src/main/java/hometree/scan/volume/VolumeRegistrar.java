@@ -93,6 +93,7 @@ public final class VolumeRegistrar {
       Volume marked = volumes.get(marker.volume());
       if (marked != null && (isTransferable(marked) || isOwnRoot(marker.volume(), marked))) {
         requireCurrentOrSameName(marker, marked);
+        requireOriginalOrSameName(marker, marked);
         return marker.volume();
       }
     }
@@ -188,9 +189,7 @@ public final class VolumeRegistrar {
    */
   private @Nullable Body findOrigin() throws IOException {
     Marker marker = Marker.readFrom(fileSystem);
-    if (marker == null
-        || !VolumeOrigins.listMarkedVolumes(fileSystem, VolumePath.ROOT)
-            .contains(marker.volume().toString())) {
+    if (marker == null || hasCopiedInodeNumber(marker)) {
       return null;
     }
     Revision inherited = snapshot.findWinner(new RecordKey(marker.volume(), Fields.ORIGIN));
@@ -227,6 +226,30 @@ public final class VolumeRegistrar {
                   + " volume, or add it under that name and run `hometree volume accept`")
               .formatted(volume.name(), MARKER_FILE));
     }
+  }
+
+  /** A backup would otherwise rename a portable volume, and make its drive an old copy. */
+  private void requireOriginalOrSameName(Marker marker, Volume volume) throws IOException {
+    if (volume.portable() && !isSameName(volume.name(), requested.name()) && isCopy(marker)) {
+      throw new HometreeException(
+          ALREADY_EXISTS,
+          ("the directory is a copy of volume \"%s\"; delete its file %s to add it as a new"
+                  + " volume, or add it under that name to replace the drive")
+              .formatted(volume.name(), MARKER_FILE));
+    }
+  }
+
+  /** Returns whether {@code marker} was evidently written to another root. */
+  private boolean isCopy(Marker marker) throws IOException {
+    return hasCopiedInodeNumber(marker)
+        || (root.hasUniqueIdentity()
+            && !isSameRoot(marker.position())
+            && !fileSystem.isMarkerOnSameDisk(root));
+  }
+
+  private boolean hasCopiedInodeNumber(Marker marker) throws IOException {
+    return !VolumeOrigins.listMarkedVolumes(fileSystem, VolumePath.ROOT)
+        .contains(marker.volume().toString());
   }
 
   /** An unknown volume in this device's own marker is lost only if a peer lacks it too. */

@@ -26,8 +26,10 @@ import org.jspecify.annotations.Nullable;
 public abstract class DirectoryFileSystem implements VolumeFileSystem {
   private static final int MAX_MARKER_BYTES = 4096;
   private static final String MARKER_NAME = "volume";
+  private static final String TEMPORARY_NAME = "volume.new";
   private static final String TAG_PREFIX = "volume-";
   private static final String INODE_KEY = "directory_inode=";
+  private static final String IDENTITY_KEY = "file_identity=";
 
   /** Precedes {@link #INODE_KEY} if the driver may invent inode numbers. */
   private static final String UNSTABLE_PREFIX = "unstable_";
@@ -104,6 +106,19 @@ public abstract class DirectoryFileSystem implements VolumeFileSystem {
         && new String(content, StandardCharsets.ISO_8859_1).contains(expected);
   }
 
+  @Override
+  public final boolean isMarkerRestored() throws IOException {
+    byte[] content = readMarker();
+    String text = content == null ? "" : new String(content, StandardCharsets.ISO_8859_1);
+    return text.contains(IDENTITY_KEY) && !text.contains(formatIdentityLine(MARKER_NAME));
+  }
+
+  /** Returns the marker's line with the identity of its own file, or "" if that is not unique. */
+  private String formatIdentityLine(String fileName) throws IOException {
+    FileStatus file = readStatus(VolumePath.parse(MARKER_DIRECTORY + "/" + fileName));
+    return file != null && file.hasUniqueIdentity() ? IDENTITY_KEY + file.identity() + "\n" : "";
+  }
+
   private static boolean isCopiedMarker(Path markerDirectory, byte[] content) throws IOException {
     String text = new String(content, StandardCharsets.ISO_8859_1);
     return text.contains("\n" + INODE_KEY) && !text.contains(formatInodeLine(markerDirectory));
@@ -147,14 +162,15 @@ public abstract class DirectoryFileSystem implements VolumeFileSystem {
     FileStatus directory = readStatus(VolumePath.parse(MARKER_DIRECTORY));
     String inodeText = formatInodeLine(markerDirectory);
     boolean isStable = inodeText.isEmpty() || (directory != null && directory.hasChangeTime());
-    byte[] inodeLine =
-        ((isStable ? "" : UNSTABLE_PREFIX) + inodeText).getBytes(StandardCharsets.US_ASCII);
-    Path temporary = markerDirectory.resolve("volume.new");
+    String inodeLine = (isStable ? "" : UNSTABLE_PREFIX) + inodeText;
+    Path temporary = markerDirectory.resolve(TEMPORARY_NAME);
     Files.deleteIfExists(temporary);
     try (FileChannel channel =
         FileChannel.open(temporary, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
+      byte[] suffix =
+          (inodeLine + formatIdentityLine(TEMPORARY_NAME)).getBytes(StandardCharsets.US_ASCII);
       ByteBuffer buffer =
-          ByteBuffer.allocate(content.length + inodeLine.length).put(content).put(inodeLine).flip();
+          ByteBuffer.allocate(content.length + suffix.length).put(content).put(suffix).flip();
       while (buffer.hasRemaining()) {
         channel.write(buffer);
       }
