@@ -4,9 +4,9 @@
 
 **How it showed.** After the changelog's step the phone still ran the old page, which overwrote a concurrent note.
 
-**Cause.** The step said to close the tab. Chromium [checks for a new page](bug-phone-keeps-page-of-earlier-release.md) only after a navigation to another site.
+**Cause.** The step said to close the tab. Chromium [checks for a new page](bug-phone-keeps-page-of-earlier-release.md) only once the tab has left the page.
 
-**Fix.** The step names the navigation. Later pages request the check themselves.
+**Fix.** The step opens `/v1/status`, which updated the page in 3 of 3 runs. A navigation to another site, tried first, did in only 1 of 3. Later pages request the check themselves.
 
 **Cost.** None.
 

@@ -111,3 +111,40 @@ A core runs about 13,000 `FILES` seeds an hour. Each explained failure has a `bu
 | `d1ff9c5b` | 28,000 from 70,070,000 | 7 |
 
 One still fails: [70045558](bug-undecidable-moves.md).
+
+## Open seeds
+
+These failed on `5ebc067d`, and replay only there. Most are unexamined, and have no expected-failure test.
+
+| Scenario | Invariant | Seeds |
+|---|---|---|
+| `FILES` | `AnnotationsFollowEntries` | 90002959, 90007745, 90010441, 90010547, 90021223, 90026362, 90031111, 90033586, 90033588, 90065416 |
+| `FILES` | `AnnotationsSurvive` | 90014031, 90034489, 90064840, 90072046 |
+| `FILES` | `TreeMatchesDisks` | 90018852, 90019464, 90037172, 90056148 |
+| `DISKS` | `AnnotationsFollowEntries` | 90000489, 90006466, 90016481, 90026436, 90031814, 90046227, 90048586, 90048785, 90055095, 90059315, 90059405, 90059559, 90059737, 90060475, 90068357 |
+| `DISKS` | `AnnotationsSurvive` | 90012690, 90032576, 90060050, 90066716 |
+| `DISKS` | `CopiesAreSeparateAndEqual` | 90005191, 90019918, 90020538, 90020745, 90037101, 90043152, 90043338, 90051398, 90064926, 90067370 |
+| `DISKS` | `DamagedIndexIsRepaired` | 90012253, 90039010 |
+| `DISKS` | `IdsAreStable` | 90004400, 90017786, 90025173, 90025402, 90026309, 90028628, 90055261, 90067755 |
+| `DISKS` | `RequestsComplete` | 90062324 |
+| `DISKS` | `TreeMatchesDisks` | 90023856, 90030783, 90031240, 90037319, 90045267, 90049342, 90052152, 90054596, 90072470 |
+
+- 90005191 and 90020538 were a rewritten hard link that counted as a copy, which is fixed.
+- In 90014031 nothing is lost: after a crash, a device shows the acknowledged edit that superseded the expected note. Why that edit was absent at the earlier convergence is not known.
+- In 90018852 an ignored directory is listed again, and in 90019464 a problem outlives its directory.
+
+Two oracles excuse too much. `TravelDrive` accepts a refused import at any time after a full disk, and `DISKS` takes any clock difference between hosts for a jump.
+
+## Earlier sweeps
+
+| Scenario | Commit | Seeds | Result |
+|---|---|---|---|
+| `FILES` | `298e23a` | 100,000 from 1,000,000 | 34 failed: 27 on A3 (16 on an unrelated entry), 2 on A1, 1 on A2, none on A4. In 4 more, a tree was stale, a scanner ended, or grouping copies never returned |
+| `FILES` | `9150183` | 20,000 from 1,100,000 | 4 failed, all on A3 (1 on an unrelated entry). They pass with the later fixes |
+| `FILES` | `b21fe93` | 6,000 from 1,203,000 | 1 failed, on A3 (on an unrelated entry, after a swap and a rotation) |
+| `FILES` | `12dfa341` | 2,500 from 53,000,000 | None failed |
+| Both | `d0cda543` | 2,000 each, from 61,000,000 | 1 of `FILES` failed, on A3 (on an unrelated entry, after a swap with a hard link) |
+| `FILES` | `d1ff9c5b` | About 28,000 from 70,070,000 | 7 failed: 3 on A3 (1 on an unrelated entry), 3 on an outdated problem of a volume, 1 on a file that was not listed. 5 pass with the later fixes |
+| `RECORDS` | `298e23a`, `eb50bef`, `d0b9654` | 2,000 each, from 1,000,000 | 2 failed, because the oracle lacked a rule for salvaged edits. They pass with it |
+| `RECORDS` | `7d986fa0` to `e2ca90a5` | 36,000 in four ranges, from 80,000,000 | 4 failed, all with a damaged index: a false conflict, an exit of the process, and two gaps in the oracle. All four are fixed |
+| `FILES`, `DISKS` | `3823776e` | 1,000 each, from 81,000,000 | 1 of `DISKS` failed: a hard link's ID changed with the drive's host. It passes with the later fix |

@@ -287,8 +287,8 @@ class UpgradeScenario:
         phone.proxy.set_connected(True)
         phone.load_page()
         time.sleep(QUIET_PERIOD_S)
-        # Closing the tab does not make Chromium check for a new service worker.
-        phone.call_session("POST", "url", {"url": "data:text/html,another site"})
+        # Chromium checks for a new service worker only after loading a URL that opens no event stream.
+        phone.load_page("v1/status")
         time.sleep(10)
         self.check_phone_offline("the pinned file before the first sync of the new page")
         has_new_page = phone.run_script("return Boolean(await caches.match('offline/outbox-store.js'))")
