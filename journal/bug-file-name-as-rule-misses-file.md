@@ -6,10 +6,11 @@
 
 **Cause.** `PastedName` recognized a name only by an extension of at most 7 characters that starts with a letter. Otherwise a dash negates the next word.
 
-**Fix.** Text with a longer extension, or one of three digits, also matches the files of exactly that name. A name such as `Budget -final`, with no extension or another numeric one, is still read as a rule: a known issue.
+**Fix.** Text with a longer extension, or one of three digits, also matches the files of exactly that name.
+A search with a negation and no keyed term also matches the entry whose whole name is its text, such as `Budget -final`. Only `Rule.parseSearch` adds that name, so a folder's rule still needs quotes.
 
 **Rejected.** Adding the exact name to every rule with a negation: `a -b` and `-b a` would become different rules, which splits merged folders.
 
 **Cost.** None measured.
 
-**Test.** `SearchTest.pastedNameFindsItsFile`, and the expected failure `nameWithANegationAndNoExtensionMissesItsFile`.
+**Test.** `SearchTest.pastedNameFindsItsFile`, `nameWithANegationAndNoExtensionFindsItsFile` and `nameWithANegationFindsItsDirectory`.

@@ -10,7 +10,6 @@ import hometree.model.Id;
 import hometree.model.Presence;
 import hometree.model.RecordKey;
 import hometree.model.RecordType;
-import hometree.testing.KnownIssues;
 import hometree.tree.column.Names;
 import java.time.LocalDate;
 import java.util.List;
@@ -195,12 +194,19 @@ class SearchTest extends TreeFixture {
         .containsExactlyInAnyOrder("Budget.txt", "-final.markdown");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"Budget -final", "Budget -v1.2", "Budget NOT final"})
+  void nameWithANegationAndNoExtensionFindsItsFile(String name) {
+    createPath(name);
+    createPath(name + " 2");
+    createPath("Budget.txt");
+    assertThat(searchPaths(name)).containsExactlyInAnyOrder(name, "Budget.txt");
+  }
+
   @Test
-  void nameWithANegationAndNoExtensionMissesItsFile() {
-    createPath("Budget -final");
-    KnownIssues.expectFailure(
-        "Budget -final",
-        () -> assertThat(searchPaths("Budget -final")).containsExactly("Budget -final"));
+  void nameWithANegationFindsItsDirectory() {
+    createPath("Budget -final/sheet.ods");
+    assertThat(searchPaths("Budget -final")).containsExactly("Budget -final");
   }
 
   @Test

@@ -19,6 +19,8 @@ final class PastedName {
   private static final Pattern UNCOMMON_FILE_NAME =
       compilePattern("[^*\"/\\p{Cntrl}]{1,255}\\.(?:[a-z][a-z0-9]{7,}|\\d{3})");
 
+  private static final Pattern ANY_NAME = compilePattern("[^*\"/\\p{Cntrl}]{1,255}");
+
   /** As in "Note: call back.txt", which is no term. */
   private static final Pattern HEADING = Pattern.compile("\\p{Lu}\\p{Ll}+: ");
 
@@ -52,8 +54,18 @@ final class PastedName {
    * {@code term}, or else null.
    */
   static @Nullable Expression createExactExpression(String text, Pattern term) {
+    return createNameTerm(text, UNCOMMON_FILE_NAME, term);
+  }
+
+  /** As {@link #createExactExpression}, for a name with any extension or none. */
+  static @Nullable Expression createAnyNameExpression(String text, Pattern term) {
+    return createNameTerm(text, ANY_NAME, term);
+  }
+
+  private static @Nullable Expression createNameTerm(
+      String text, Pattern namePattern, Pattern term) {
     String name = text.strip();
-    return UNCOMMON_FILE_NAME.matcher(name).matches() && !containsTerm(name, term)
+    return namePattern.matcher(name).matches() && !containsTerm(name, term)
         ? new Expression.Pattern(Key.NAME, Glob.normalizePattern(Glob.escapeText(name)))
         : null;
   }

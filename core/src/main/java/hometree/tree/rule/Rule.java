@@ -29,15 +29,24 @@ public final class Rule {
       Set.of(Key.KIND, Key.EXT, Key.SIZE, Key.MODIFIED, Key.TAKEN, Key.COPIES);
 
   private final Expression expression;
+
+  /** {@link #expression} without the name that {@link #parseSearch} adds. */
+  private final Expression typedExpression;
+
   private final boolean listsDirectories;
   private final boolean excludesByCopies;
   private final String canonicalText;
 
   private Rule(Expression expression, boolean listsDirectories) {
-    this(expression, listsDirectories, true);
+    this(expression, expression, listsDirectories, true);
   }
 
-  private Rule(Expression expression, boolean listsDirectories, boolean excludesByCopies) {
+  private Rule(
+      Expression expression,
+      Expression typedExpression,
+      boolean listsDirectories,
+      boolean excludesByCopies) {
+    this.typedExpression = typedExpression;
     this.excludesByCopies = excludesByCopies;
     this.listsDirectories = listsDirectories;
     this.expression = expression;
@@ -56,7 +65,7 @@ public final class Rule {
 
   /**
    * As {@link #parse}, but a rule that tests text and nothing that only files have matches
-   * directories too.
+   * directories too, and no negation excludes an entry whose whole name is {@code text}.
    */
   public static Rule parseSearch(String text) {
     Rule rule = parse(text);
@@ -64,7 +73,8 @@ public final class Rule {
         !rule.matchesExactly()
             && rule.expression.containsPositiveTerm(term -> DIRECTORY_KEYS.contains(term.key()))
             && !rule.expression.containsTerm(term -> FILE_KEYS.contains(term.key()));
-    return listsDirectories ? new Rule(rule.expression, true) : rule;
+    return new Rule(
+        RuleParser.addExactName(rule.expression, text), rule.expression, listsDirectories, true);
   }
 
   /**
@@ -121,7 +131,7 @@ public final class Rule {
    * Returns this rule, except that the annotations and mtimes of its copies do not exclude a file.
    */
   public Rule withoutCopyAnnotations() {
-    return new Rule(expression, listsDirectories, false);
+    return new Rule(expression, typedExpression, listsDirectories, false);
   }
 
   /**
@@ -159,6 +169,10 @@ public final class Rule {
 
   private boolean hasKey(Key key) {
     return expression.containsTerm(term -> term.key() == key);
+  }
+
+  Expression getTypedExpression() {
+    return typedExpression;
   }
 
   Expression getExpression() {

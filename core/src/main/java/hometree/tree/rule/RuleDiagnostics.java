@@ -37,7 +37,7 @@ public record RuleDiagnostics(
 
   /** Returns one line per term of {@code rule} that is stricter than it may look. */
   public static List<String> explainEmptyResult(Rule rule) {
-    Expression expression = rule.getExpression();
+    Expression expression = rule.getTypedExpression();
     return expression
         .streamTerms()
         .distinct()

@@ -112,6 +112,13 @@ final class RuleParser {
     }
   }
 
+  /** Makes {@code parsed} also match the name {@code text}, which its negation would exclude. */
+  static Expression addExactName(Expression parsed, String text) {
+    Expression exactName =
+        parsed.containsNegation() ? PastedName.createAnyNameExpression(text, KEYED_TERM) : null;
+    return exactName == null ? parsed : CanonicalForm.createOr(List.of(parsed, exactName));
+  }
+
   /** Parses {@code text} by the grammar alone. */
   static Expression parseLiteralRule(String text) {
     return new RuleParser(text, false).parseRule();
