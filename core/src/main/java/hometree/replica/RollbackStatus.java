@@ -7,6 +7,7 @@ public final class RollbackStatus {
   private final AtomicLong reportCount = new AtomicLong();
   private volatile boolean isKnown;
   private volatile boolean isSuspected;
+  private volatile boolean isProven;
 
   RollbackStatus() {}
 
@@ -21,6 +22,15 @@ public final class RollbackStatus {
    */
   public boolean isSuspected() {
     return isSuspected && !isKnown;
+  }
+
+  /** Returns whether a peer or a bundle has shown this process that its store was rolled back. */
+  public boolean isProven() {
+    return isProven;
+  }
+
+  public void markProven() {
+    isProven = true;
   }
 
   /** Returns how often a peer has revealed lost changes. */

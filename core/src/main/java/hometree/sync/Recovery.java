@@ -110,6 +110,7 @@ final class Recovery {
    * Reacts to a peer with {@code peerVector} that shows that this replica once held {@code lost}.
    */
   void handleRollback(VersionVector lost, VersionVector peerVector) {
+    replica.getRollbackStatus().markProven();
     setTarget(state.target().join(peerVector).join(lost), state.required().join(lost));
     update();
     replica.getRollbackStatus().addReport();

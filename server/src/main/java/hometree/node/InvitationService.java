@@ -25,6 +25,7 @@ import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -82,6 +83,11 @@ final class InvitationService {
    */
   private final Map<String, Long> deadlineMillis = new HashMap<>();
 
+  /** The hexadecimal keys of the invitations of earlier runs, whose use a rollback can undo. */
+  private final Set<String> loadedKeys;
+
+  private final boolean wasRollbackSuspectedAtStart;
+
   InvitationService(
       Replica replica,
       Identity identity,
@@ -103,10 +109,8 @@ final class InvitationService {
               startDeadline(key, Grant.decode(value));
               return true;
             });
-    if (replica.getRollbackStatus().isSuspected()) {
-      // They may have been used since the backup, which no peer can tell.
-      deadlineMillis.replaceAll((_, _) -> Long.MIN_VALUE);
-    }
+    loadedKeys = Set.copyOf(deadlineMillis.keySet());
+    wasRollbackSuspectedAtStart = replica.getRollbackStatus().isSuspected();
   }
 
   synchronized String createInvitation(Duration lifetime) {
@@ -165,10 +169,17 @@ final class InvitationService {
     }
   }
 
+  /** Such an invitation may have been used since the backup, which no peer can tell. */
+  private boolean isFromBackup(byte[] key) {
+    return (wasRollbackSuspectedAtStart || replica.getRollbackStatus().isProven())
+        && loadedKeys.contains(HexFormat.of().formatHex(key));
+  }
+
   /** Tests both clocks: the monotonic one stops during sleep, and the other can be set back. */
   private boolean isExpired(byte[] key, Grant grant) {
     Instant now = clock.instant();
-    return now.isBefore(grant.start())
+    return isFromBackup(key)
+        || now.isBefore(grant.start())
         || !now.isBefore(grant.expiry())
         || replica.environment.getMonotonicMillis()
             >= deadlineMillis.getOrDefault(HexFormat.of().formatHex(key), Long.MIN_VALUE);
@@ -180,9 +191,11 @@ final class InvitationService {
    */
   synchronized JoinMessages.Response admitDevice(byte[] publicKey, JoinMessages.Request request) {
     byte[] key = createKey(request.secret());
-    Grant grant = readUsableGrant(key, DeviceId.fromPublicKey(publicKey));
+    readUsableGrant(key, DeviceId.fromPublicKey(publicKey));
     Member member = Enroller.createMember(publicKey, DeviceNames.normalizeName(request.name()));
     requireReadyInviter();
+    // A peer may have revealed a rollback during that wait.
+    Grant grant = readUsableGrant(key, member.id());
     Household household = replica.getSnapshot().getHousehold();
     if (household.getActiveMembers().size() >= MAX_MEMBER_COUNT) {
       throw new HometreeException(

@@ -174,13 +174,41 @@ class RestoredAccessTest extends PairedClientFixture {
     TestClient tablet = pairTablet(CHILD_FOLDERS);
     Path backup = createBackup();
     revokeTablet();
-    device.close();
-    // A rollback keeps each inode, so that this file stays consistent with its own.
-    Files.delete(backup.resolve("inode"));
-    restoreInPlace(backup);
+    rollBackSnapshot(backup);
 
     int status = tablet.get("/v1/list").getStatus();
     expectFailure("200", () -> assertThat(status).isIn(401, 503));
+  }
+
+  @Test
+  void rollbackThatAPeerRevealsRevivesNeitherAPhoneNorAnInvitation() throws IOException {
+    TestClient tablet = pairTablet(CHILD_FOLDERS);
+    String code = device.node().createInvitation(Node.DEFAULT_INVITATION_LIFETIME);
+    try (TestDevice laptop = device.enrolDevice(temporary.resolve("laptop"), "laptop")) {
+      Path backup = createBackup();
+      Node.join(temporary.resolve("desktop"), code, "desktop");
+      revokeTablet();
+      var vector = device.node().getReplica().getSnapshot().getVector();
+      waitUntil(
+          "the laptop has synced", () -> laptop.node().getReplica().getSnapshot().covers(vector));
+      rollBackSnapshot(backup);
+      waitUntil(
+          "the device has caught up",
+          () ->
+              device.node().getReplica().getSnapshot().covers(vector)
+                  && !device.node().getStatus().recovering());
+      // Applying a revocation aborts all connections, which must precede the test's requests.
+      owner.get("/v1/lan").requireJson();
+    }
+
+    tablet.get("/v1/list").assertProblem(401, "unauthorized");
+    assertThatThrownBy(() -> Node.join(temporary.resolve("other"), code, "other"))
+        .hasMessageContaining("restored");
+    String newCode = device.node().createInvitation(Node.DEFAULT_INVITATION_LIFETIME);
+    restartDevice();
+    assertThatThrownBy(() -> Node.join(temporary.resolve("other"), code, "other"))
+        .hasMessageContaining("restored");
+    Node.join(temporary.resolve("other"), newCode, "other");
   }
 
   @Test
@@ -300,6 +328,12 @@ class RestoredAccessTest extends PairedClientFixture {
     copyFiles(device.home(), backup);
     restartDevice();
     return backup;
+  }
+
+  private void rollBackSnapshot(Path backup) throws IOException {
+    // A rollback keeps each inode, so that this file stays consistent with its own.
+    Files.delete(backup.resolve("inode"));
+    restoreInPlace(backup);
   }
 
   /** Overwrites the top-level files, which keep their inodes, and replaces the directories. */
