@@ -7,23 +7,11 @@ It then deletes the reserve, whose 64 KB are less than XFS needs to create `api.
 --control uses ext4.
 Found by: the independent test of the store.
 """
-import contextlib
-import os
 import subprocess
 
-from core_support import create_volume, stop_process
+from core_support import create_volume, fill_disk, stop_process
 from household import wait_until
 from network_support import IS_CONTROL, run_case
-
-
-def fill_disk(mount_point):
-    """Appends to one file until even a small write fails, as a runaway log does."""
-    with open(mount_point / "filler", "wb", buffering=0) as filler:
-        for chunk_size in (1 << 20, 4096):
-            with contextlib.suppress(OSError):
-                while True:
-                    filler.write(bytes(chunk_size))
-            os.fsync(filler.fileno())
 
 
 def find_violation(fixture):

@@ -110,6 +110,16 @@ def stop_process(device):
     device.process.wait()
 
 
+def fill_disk(mount_point):
+    """Appends to one file until even a small write fails, as a runaway log does."""
+    with open(mount_point / "filler", "ab", buffering=0) as filler:
+        for chunk_size in (1 << 20, 4096):
+            with contextlib.suppress(OSError):
+                while True:
+                    filler.write(bytes(chunk_size))
+            os.fsync(filler.fileno())
+
+
 def flip_bit(path, offset):
     with open(path, "r+b") as file:
         file.seek(offset)

@@ -366,6 +366,7 @@ public final class Node implements AutoCloseable {
         Scheduler.POLL_INTERVAL,
         () -> {
           directory.restoreReserve();
+          pause.createMissingFile();
           comparer.signal();
           transport.refresh();
           presence.publishIfChanged(transport.getAddresses());
