@@ -109,6 +109,9 @@ public final class Compactor {
 
   public void tick(long nowMillis) {
     recentChangeCount = 0;
+    if (replica.isReopenRequested()) {
+      return;
+    }
     if (!isRunning && replica.getSnapshot().getTable().isDamaged()) {
       rebuildIndex();
     }
@@ -206,19 +209,9 @@ public final class Compactor {
     }
   }
 
-  /**
-   * If the store cannot supply the index either, ends the process, whose next start salvages the
-   * store.
-   */
   private void rebuildIndex() {
     compaction = null;
-    runJob(
-        "rebuilding the index",
-        replica::prepareRebuiltIndex,
-        () -> {
-          throw new IllegalStateException(
-              "the index is damaged and cannot be rebuilt from the store");
-        });
+    runJob("rebuilding the index", replica::prepareRebuiltIndex, replica::requestReopen);
   }
 
   private boolean isQuiet() {

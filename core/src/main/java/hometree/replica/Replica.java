@@ -112,6 +112,7 @@ public final class Replica {
   private final List<Consumer<ReplicaSnapshot>> listeners = new CopyOnWriteArrayList<>();
   private final Queue<WriteRequest<?>> writeRequests = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean isCommitScheduled = new AtomicBoolean();
+  private final CompletableFuture<Boolean> reopenRequest = new CompletableFuture<>();
 
   /** Deletes the batches of failed writes, which may otherwise appear after a restart. */
   private final List<Mutation> failedWriteCleanup = new ArrayList<>();
@@ -161,6 +162,14 @@ public final class Replica {
 
   public RollbackStatus getRollbackStatus() {
     return rollbackStatus;
+  }
+
+  /**
+   * Returns a future that completes if the index is unusable and the store cannot supply another.
+   * This replica then refuses all changes. Opening the store again repairs or salvages it.
+   */
+  public CompletableFuture<?> getReopenRequest() {
+    return reopenRequest.copy();
   }
 
   public DeviceId getDeviceId() {
@@ -275,6 +284,9 @@ public final class Replica {
 
   /** Stores the index for the next start, if that saves time, and stops storing it. */
   public void closeIndexImage() {
+    if (isReopenRequested()) {
+      storage.images.discardImage();
+    }
     storage.images.close(this::getSnapshot);
   }
 
@@ -327,10 +339,10 @@ public final class Replica {
    * Merges a finished state transfer, makes it durable and publishes it in one step.
    *
    * @param preloaded a new index of exactly the transfer's records, or null
-   * @throws RuntimeException if that fails; the replica is then unchanged
-   * @throws IllegalStateException if the merge cannot be undone; the replica is then unusable
+   * @throws RuntimeException if that fails; the published snapshot is then unchanged
    */
   public void install(Installation transfer, @Nullable IndexWriter preloaded) {
+    requireUsableIndex();
     pipeline.discardNextGroup();
     if (preloaded != null && tryCatchUp(preloaded)) {
       storage.checkpoints.save(transfer, List.of());
@@ -371,8 +383,24 @@ public final class Replica {
     try {
       index = storage.loadUpTo(state);
     } catch (HometreeException e) {
-      // Callers retry after a HometreeException, and the next commit would publish that index.
-      throw new IllegalStateException("cannot replace an unusable index", e);
+      LOG.error("cannot rebuild the index from the store", e);
+      requestReopen();
+      throw new UnusableIndexException();
+    }
+  }
+
+  /** See {@link #getReopenRequest}. */
+  void requestReopen() {
+    reopenRequest.complete(true);
+  }
+
+  boolean isReopenRequested() {
+    return reopenRequest.isDone();
+  }
+
+  private void requireUsableIndex() {
+    if (isReopenRequested()) {
+      throw new UnusableIndexException();
     }
   }
 
@@ -434,10 +462,23 @@ public final class Replica {
 
   private void commit() {
     isCommitScheduled.set(false);
+    List<WriteRequest<?>> requests = new ArrayList<>();
+    try {
+      requireUsableIndex();
+      commitRequests(requests);
+    } catch (UnusableIndexException e) {
+      while (!writeRequests.isEmpty()) {
+        requests.add(writeRequests.remove());
+      }
+      requests.forEach(request -> request.future().completeExceptionally(e));
+    }
+  }
+
+  /** Adds to {@code requests} each one that it takes from the queue. */
+  private void commitRequests(List<WriteRequest<?>> requests) {
     int maxChanges = environment.limits().commitChanges();
     Map<Batch, ChangeRows> batches = new LinkedHashMap<>();
     List<Mutation> mutations = new ArrayList<>(failedWriteCleanup);
-    List<WriteRequest<?>> requests = new ArrayList<>();
     List<Runnable> completions = new ArrayList<>();
     if (!writeRequests.isEmpty()) {
       StreamHeader stream = getOwnStream();
@@ -560,6 +601,7 @@ public final class Replica {
   }
 
   private void publish(List<Batch> local, List<Batch> received) {
+    requireUsableIndex();
     ReplicaSnapshot published = createReadableSnapshot();
     snapshot = published;
     memoryReleaser.scheduleRelease();

@@ -3,7 +3,6 @@ package hometree.replica;
 import static hometree.testing.KnownIssues.expectFailure;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import hometree.codec.BodyCodec;
@@ -238,9 +237,14 @@ class IndexDamageTest {
             });
     device.replica.recordRead();
 
-    expectFailure(
-        "cannot be rebuilt from the store",
-        () -> assertThatCode(() -> network.runFor(1200)).doesNotThrowAnyException());
+    network.runFor(1200);
+
+    assertThat(device.replica.getReopenRequest()).isDone();
+    var write =
+        device.replica.submit(
+            transaction -> transaction.put(RecordKey.ofHousehold("other"), Body.ofText("refused")));
+    network.runFor(1);
+    assertThat(write.exceptionNow()).hasMessageContaining("the index and the store are damaged");
   }
 
   @Test

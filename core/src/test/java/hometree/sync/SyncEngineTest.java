@@ -4,9 +4,9 @@ import static hometree.sync.TestNetwork.countBytes;
 import static hometree.sync.TestNetwork.countFiles;
 import static hometree.sync.TestNetwork.createFileWriter;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
 import hometree.codec.BodyCodec;
+import hometree.model.Body;
 import hometree.model.ErrorCode;
 import hometree.model.Fields;
 import hometree.model.HometreeException;
@@ -288,8 +288,16 @@ class SyncEngineTest {
     Device receiver = network.start(2, new UnreadableAfterFirstChunkStore());
     network.connect(receiver, holder);
 
-    // If it kept running, its next commit would publish the first chunk alone.
-    assertThatIllegalStateException().isThrownBy(() -> network.runFor(3000));
+    network.runFor(3000);
+
+    assertThat(receiver.replica.getReopenRequest()).isDone();
+    // A commit would publish the first chunk alone.
+    var write =
+        receiver.replica.submit(
+            transaction -> transaction.put(RecordKey.ofHousehold("other"), Body.ofText("refused")));
+    network.runFor(1);
+    assertThat(write.exceptionNow()).hasMessageContaining("the index and the store are damaged");
+    network.runFor(60_000);
     assertThat(receiver.replica.getSnapshot().getFileCount()).isZero();
   }
 

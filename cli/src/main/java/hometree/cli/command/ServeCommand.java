@@ -57,6 +57,7 @@ final class ServeCommand implements Callable<Integer> {
   boolean verbose;
 
   private final CommandContext context;
+  private boolean hasRestarted;
 
   ServeCommand(CommandContext context) {
     this.context = context;
@@ -70,9 +71,23 @@ final class ServeCommand implements Callable<Integer> {
     Address api = apiAddress == null ? null : Address.parse(apiAddress);
     Path home = context.getHome();
     ApiServer.prepareStart();
-    try (ShutdownSignal shutdownSignal = new ShutdownSignal();
-        Node node = Node.start(home, options)) {
-      runDespiteFullDisk("open the log files", () -> Logging.logToFiles(home));
+    try (ShutdownSignal shutdownSignal = new ShutdownSignal()) {
+      while (!runDevice(home, options, api, shutdownSignal)) {
+        LoggerFactory.getLogger(ServeCommand.class)
+            .warn("the store could not supply a new index, so the device restarts to repair it");
+        hasRestarted = true;
+      }
+    }
+    return 0;
+  }
+
+  /** Returns true after a signal, and false if the store must be opened again. */
+  private boolean runDevice(
+      Path home, TransportOptions options, @Nullable Address api, ShutdownSignal shutdownSignal) {
+    try (Node node = Node.start(home, options)) {
+      if (!hasRestarted) {
+        runDespiteFullDisk("open the log files", () -> Logging.logToFiles(home));
+      }
       InetSocketAddress address = api == null ? selectApiAddress(home) : api.resolve();
       try (ApiServer server = ApiServer.start(node, address)) {
         String url = server.getUrl();
@@ -90,10 +105,9 @@ final class ServeCommand implements Callable<Integer> {
                         node.getStatus().name(),
                         url,
                         String.join(", ", node.getStatus().addresses())));
-        shutdownSignal.awaitSignal();
+        return shutdownSignal.awaitSignal(node.getReplica().getReopenRequest());
       }
     }
-    return 0;
   }
 
   private static void runDespiteFullDisk(String description, FileOperation operation) {

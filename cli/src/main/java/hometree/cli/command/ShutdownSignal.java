@@ -30,6 +30,12 @@ final class ShutdownSignal implements AutoCloseable {
         .join();
   }
 
+  /** Waits for a signal or for {@code event}, and returns whether a signal has arrived. */
+  boolean awaitSignal(CompletableFuture<?> event) {
+    CompletableFuture.anyOf(signalled, event).join();
+    return signalled.isDone();
+  }
+
   private void delayExit() {
     signalled.complete(true);
     closed.completeOnTimeout(false, CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS).join();
