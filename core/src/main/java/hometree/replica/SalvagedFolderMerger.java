@@ -2,7 +2,6 @@ package hometree.replica;
 
 import static java.util.Objects.requireNonNull;
 
-import hometree.codec.BodyCodec;
 import hometree.index.RecordTable;
 import hometree.index.ReplicaSnapshot;
 import hometree.index.SalvagedEdits;
@@ -123,9 +122,10 @@ final class SalvagedFolderMerger {
 
   private void deleteCopy(Id copy) {
     RecordKey key = RecordKey.ofEntity(copy);
-    transaction.putResolved(
+    VectorProperties.writeVector(
+        transaction,
         new RecordKey(copy, Fields.DELETED_EDITS),
-        BodyCodec.encodeVector(VersionVector.of(equivalentRevisions.keySet())));
+        VersionVector.of(equivalentRevisions.keySet()));
     transaction.putResolved(key, requireNonNull(snapshot.findWinner(key)).body().asDeleted());
     transaction.putResolved(
         SalvagedEdits.createKey(Id.NONE, copy), Body.ofTombstone(RecordType.PROPERTY));

@@ -35,7 +35,7 @@ import org.slf4j.LoggerFactory;
  * new change. An edit of a record that the replica lacks is <i>deferred</i> to a later pass. Disk
  * entries are left to the scanner, which observes them again under new IDs. The annotations of an
  * entry that this device had recorded go to a deleted <i>substitute</i>, which the scanner then
- * matches like any missing file.
+ * matches like any missing file, or else {@link SubstituteMerger} merges.
  */
 public final class Salvager {
   private static final Logger LOG = LoggerFactory.getLogger(Salvager.class);
@@ -85,11 +85,17 @@ public final class Salvager {
             .toList();
   }
 
-  /** Merges each salvaged folder into its original, if {@code replica} has received that. */
+  /** Merges each substitute and salvaged folder into its original, if {@code replica} has that. */
   public static void mergeSalvagedFolders(Replica replica) {
     DeviceId device = replica.getDeviceId();
     ReplicaSnapshot snapshot = replica.getSnapshot();
-    if (!SalvagedFolderMerger.findMergeableFolders(snapshot, device).isEmpty()) {
+    // Substitutes come first, because their links may be into salvaged folders.
+    if (!SubstituteMerger.findMergeableSubstitutes(snapshot, device).isEmpty()) {
+      int maxChanges = (int) (MemoryLimits.MAX_COMMIT_BYTES / Body.MAX_DATA_BYTES);
+      var _ =
+          replica.submit(
+              transaction -> SubstituteMerger.mergeSubstitutes(transaction, device, maxChanges));
+    } else if (!SalvagedFolderMerger.findMergeableFolders(snapshot, device).isEmpty()) {
       var _ =
           replica.submit(
               transaction -> new SalvagedFolderMerger(transaction, device).mergeFolders());
@@ -146,6 +152,7 @@ public final class Salvager {
     private final Map<Id, Map<Id, Id>> originalsBySubject = new LinkedHashMap<>();
 
     private final Map<Id, Id> originalFolders = new LinkedHashMap<>();
+    private final Map<Id, Id> originalsBySubstitute = new LinkedHashMap<>();
     private final Set<RecordKey> supersededKeys = new LinkedHashSet<>();
     private final Set<Id> annotatedEntries = new LinkedHashSet<>();
     private long dataByteCount;
@@ -214,7 +221,9 @@ public final class Salvager {
           && isMissing(translate(subject))) {
         RecordType type =
             sampledDirectories.contains(subject) ? RecordType.DIRECTORY : RecordType.FILE;
-        newIds.put(translate(subject), transaction.create(Body.ofTombstone(type)));
+        Id substitute = transaction.create(Body.ofTombstone(type));
+        newIds.put(translate(subject), substitute);
+        originalsBySubstitute.put(substitute, subject);
       }
     }
 
@@ -241,6 +250,7 @@ public final class Salvager {
     void writeProvenance() {
       originalFolders.forEach((copy, original) ->
           SalvagedEdits.writeProvenance(Id.NONE, Map.of(copy, original), transaction::put));
+      SalvagedEdits.writeProvenance(Id.NONE, originalsBySubstitute, transaction::put);
       originalsBySubject.forEach((subject, originals) ->
           SalvagedEdits.writeProvenance(subject, originals, transaction::put));
       supersededKeys.forEach(key -> transaction.put(key, Body.ofText("")));
@@ -337,7 +347,8 @@ public final class Salvager {
       VersionVector seen = BodyCodec.decodeVector(body);
       List<Id> replaced =
           replacements.keySet().stream().filter(seen::covers).map(replacements::get).toList();
-      return BodyCodec.encodeVector(seen.join(VersionVector.of(replaced)));
+      return VectorProperties.encodePart(
+          seen.join(VersionVector.of(replaced)), body.size(), Id.NONE);
     }
     return new Body(
         body.type(),

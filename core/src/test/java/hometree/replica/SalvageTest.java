@@ -133,11 +133,55 @@ class SalvageTest {
     salvageEdits();
     reconnectAbsentPeer();
 
-    ReplicaSnapshot snapshot = peer.replica.getSnapshot();
-    assertThat(snapshot.covers(key.subject())).isTrue();
-    KnownIssues.expectFailure(
-        "the file's note",
-        () -> assertThat(snapshot.findWinner(key)).as("the file's note").isNotNull());
+    assertThat(readFileNotes(key.subject())).containsExactly("salvaged");
+    assertThat(new Tree(peer.replica).getView().listMissing(null, 10, null).entries()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void noteWithoutAnAnchorSupersedesOnlyWhatItsAuthorHadSeen(boolean hasConcurrentEdit) {
+    RecordKey key = new RecordKey(network.createFiles(author, 1).getFirst(), Fields.NOTE);
+    Id first = putBody(author, key, Body.ofText("first"));
+    network.runFor(1000);
+    author.isRunning = false;
+    putBody(author, key, Body.ofText("second"));
+    putBody(author, key, Body.ofText("third"));
+    damageBatch(author.replica.getStore(), first);
+    salvageEdits();
+    if (hasConcurrentEdit) {
+      putBody(absent, key, Body.ofText("concurrent"));
+    }
+    reconnectAbsentPeer();
+
+    assertThat(readFileNotes(key.subject()))
+        .isEqualTo(hasConcurrentEdit ? List.of("concurrent", "third") : List.of("third"));
+  }
+
+  @Test
+  void noteWithoutAnAnchorDoesNotReturnAfterItsOriginalWasSuperseded() {
+    RecordKey key = new RecordKey(network.createFiles(author, 1).getFirst(), Fields.NOTE);
+    putBody(author, key, Body.ofText("superseded"));
+    salvageEdits();
+    putBody(absent, key, Body.ofText("current"));
+    reconnectAbsentPeer();
+
+    assertThat(readFileNotes(key.subject())).containsExactly("current");
+    assertThat(new Tree(peer.replica).getView().listMissing(null, 10, null).entries()).isEmpty();
+  }
+
+  @Test
+  void removalWithoutAnAnchorReachesItsFileOnceThatArrives() {
+    RecordKey key = new RecordKey(network.createFiles(author, 1).getFirst(), Fields.NOTE);
+    Id first = putBody(author, key, Body.ofText("removed"));
+    network.runFor(1000);
+    author.isRunning = false;
+    putBody(author, key, Body.ofTombstone(RecordType.PROPERTY));
+    damageBatch(author.replica.getStore(), first);
+    salvageEdits();
+    reconnectAbsentPeer();
+
+    assertThat(peer.replica.getSnapshot().covers(first)).isTrue();
+    assertThat(Component.of(peer.replica.getSnapshot(), key.subject()).isAnnotated()).isFalse();
   }
 
   @Test
@@ -388,10 +432,21 @@ class SalvageTest {
     network.runFor(1000);
     author.isRunning = false;
     KeyValueStore store = TestNetwork.copyStore(author.replica.getStore());
-    store.putDurably(ChangeLog.createDeletion(damagedChange).key(), new byte[] {1, 2, 3, 4, 5});
+    damageBatch(store, damagedChange);
     author = network.start(1, store);
     network.connect(author, peer);
     network.runFor(3000);
+  }
+
+  private static void damageBatch(KeyValueStore store, Id lastChange) {
+    store.putDurably(ChangeLog.createDeletion(lastChange).key(), new byte[] {1, 2, 3, 4, 5});
+  }
+
+  private List<String> readFileNotes(Id file) {
+    return Component.of(peer.replica.getSnapshot(), file).readAnnotations().values().stream()
+        .flatMap(annotation -> annotation.leaves().stream())
+        .map(leaf -> leaf.body().decodeText())
+        .toList();
   }
 
   private void reconnectAbsentPeer() {

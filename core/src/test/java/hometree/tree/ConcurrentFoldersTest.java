@@ -2,7 +2,6 @@ package hometree.tree;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import hometree.codec.BodyCodec;
@@ -17,7 +16,6 @@ import hometree.replica.Replica;
 import hometree.replica.Transaction;
 import hometree.store.MemoryKeyValueStore;
 import hometree.store.log.Batch;
-import hometree.testing.KnownIssues;
 import hometree.tree.identity.Side;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -423,22 +421,23 @@ class ConcurrentFoldersTest {
         .containsExactly("Best", "Rest", "first.jpg", "late.jpg", "second.jpg");
   }
 
-  @Test
-  void albumWithLinksFromThousandsOfStreamsIsDeletableOnlyAfterUnlinking() {
+  @ParameterizedTest
+  @ValueSource(strings = {"/Album", "/Album/Best"})
+  void albumWithLinksFromThousandsOfStreamsIsDeletableAndRestorable(String linkedFolder) {
     List<Id> files =
         IntStream.range(0, 3700).mapToObj(index -> createFile(index + ".jpg")).toList();
     for (Id file : files) {
       desktop.replica.endStream();
-      desktop.editor.addLinks("/Album", List.of(file));
+      desktop.editor.addLinks(linkedFolder, List.of(file));
     }
 
-    KnownIssues.expectFailure(
-        "bytes; the limit is",
-        () ->
-            assertThatCode(() -> desktop.editor.deleteFolder("/Album")).doesNotThrowAnyException());
-    desktop.editor.removeLinks("/Album", files);
-    desktop.editor.deleteFolder("/Album");
+    Id album = desktop.editor.deleteFolder("/Album");
     assertThat(desktop.listFolders("")).isEmpty();
+    desktop.editor.restoreFolder(album);
+    assertThat(desktop.listNames("/Album")).contains("Best", "Rest");
+    desktop.editor.deleteFolder("/Album");
+    syncDevices();
+    assertThat(laptop.listFolders("")).isEmpty();
   }
 
   @Test

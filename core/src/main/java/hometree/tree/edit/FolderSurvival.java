@@ -1,6 +1,5 @@
 package hometree.tree.edit;
 
-import hometree.codec.BodyCodec;
 import hometree.model.Body;
 import hometree.model.Fields;
 import hometree.model.Id;
@@ -8,6 +7,7 @@ import hometree.model.RecordKey;
 import hometree.model.Revision;
 import hometree.model.VersionVector;
 import hometree.replica.Transaction;
+import hometree.replica.VectorProperties;
 import hometree.tree.listing.TreeState;
 import hometree.tree.structure.FolderRecord;
 import hometree.tree.structure.FolderTree;
@@ -80,7 +80,7 @@ final class FolderSurvival {
       VersionVector edits =
           FolderRecord.joinVectors(transaction.findState(key))
               .join(VersionVector.of(List.of(lastEdit)));
-      transaction.putResolved(key, BodyCodec.encodeVector(edits));
+      VectorProperties.writeVector(transaction, key, edits);
     });
   }
 

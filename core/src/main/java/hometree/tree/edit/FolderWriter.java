@@ -13,6 +13,7 @@ import hometree.model.RecordType;
 import hometree.model.Revision;
 import hometree.model.VersionVector;
 import hometree.replica.Transaction;
+import hometree.replica.VectorProperties;
 import hometree.tree.FolderEdit;
 import hometree.tree.column.Names;
 import hometree.tree.identity.AnnotationWriter;
@@ -207,10 +208,11 @@ final class FolderWriter {
 
   /** Lets {@code deletion} be undone without undoing the one that made {@code id} a placeholder. */
   private void writePlaceholderEdits(Id id, Id deletion) {
-    byte[] edits = BodyCodec.encodeVector(state.openStoredFolders().computeDeletedEdits(id)).data();
-    transaction.putResolved(
+    VectorProperties.writeVector(
+        transaction,
         new RecordKey(id, Fields.PLACEHOLDER_EDITS),
-        new Body(RecordType.PROPERTY, false, Id.NONE, edits, 0, 0, Body.NO_DATE, deletion));
+        state.openStoredFolders().computeDeletedEdits(id),
+        deletion);
   }
 
   /** Returns null unless the folder {@code id} was a placeholder until its last deletion. */
@@ -221,7 +223,7 @@ final class FolderWriter {
         .map(Revision::body)
         .filter(body -> body.contentVersion().equals(deletion))
         .map(BodyCodec::decodeVector)
-        .findFirst()
+        .reduce(VersionVector::join)
         .orElse(null);
   }
 
@@ -499,7 +501,7 @@ final class FolderWriter {
   }
 
   private void writeDeletedEdits(Id id, VersionVector edits) {
-    transaction.putResolved(new RecordKey(id, Fields.DELETED_EDITS), BodyCodec.encodeVector(edits));
+    VectorProperties.writeVector(transaction, new RecordKey(id, Fields.DELETED_EDITS), edits);
   }
 
   private void writeLocation(Id id, Id parent, String name, boolean isDeleted) {

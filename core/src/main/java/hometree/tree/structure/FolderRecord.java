@@ -12,6 +12,7 @@ import hometree.model.RecordState;
 import hometree.model.RecordType;
 import hometree.model.Revision;
 import hometree.model.VersionVector;
+import hometree.replica.VectorProperties;
 import hometree.tree.rule.Rule;
 import java.util.List;
 import java.util.Map;
@@ -177,12 +178,7 @@ public record FolderRecord(
 
   /** Returns the union of the vectors in the leaves of {@code state}. */
   public static VersionVector joinVectors(@Nullable RecordState state) {
-    return listVectors(state).stream().reduce(VersionVector.EMPTY, VersionVector::join);
-  }
-
-  static List<VersionVector> listVectors(@Nullable RecordState state) {
-    return state == null
-        ? List.of()
-        : state.leaves().stream().map(leaf -> BodyCodec.decodeVector(leaf.body())).toList();
+    return VectorProperties.listVectors(state).stream()
+        .reduce(VersionVector.EMPTY, VersionVector::join);
   }
 }

@@ -11,6 +11,7 @@ import hometree.model.RecordKey;
 import hometree.model.RecordState;
 import hometree.model.Revision;
 import hometree.model.VersionVector;
+import hometree.replica.VectorProperties;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
@@ -139,7 +140,7 @@ public final class StoredFolders {
     deletions.removeIf(deletion -> !hasSeenInParent(deletion, folder));
     if (!folder.deletedEdits().getEntries().isEmpty()) {
       deletions.addAll(
-          FolderRecord.listVectors(
+          VectorProperties.listVectors(
               snapshot.findState(new RecordKey(folder.id(), Fields.DELETED_EDITS))));
     }
     VersionVector seen = joinVectors(deletions);
