@@ -27,6 +27,12 @@ def find_violation(fixture):
         result = nas.run_cli("sync", "resume", check=False)
         if result.returncode != 0:
             return f"resume {round_number + 1} fails: {result.stderr.strip()}"
+    nas.run_cli("sync", "pause")
+    stop_process(nas)
+    (file_system.mount_point / "filler").unlink()
+    nas.start_process()
+    if not nas.get_status()["paused"]:
+        return "the restart ended the pause"
 
 
 run_case(find_violation)
