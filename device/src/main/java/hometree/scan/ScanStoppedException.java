@@ -18,6 +18,12 @@ public final class ScanStoppedException extends HometreeException {
     this.state = state;
   }
 
+  /** The volume is unavailable because reading its root or its ignore file threw {@code cause}. */
+  public ScanStoppedException(String message, IOException cause) {
+    super(ErrorCode.OWNER_UNREACHABLE, message, cause);
+    this.state = VolumeStatus.State.UNAVAILABLE;
+  }
+
   public static ScanStoppedException ofUnavailable(String message) {
     return new ScanStoppedException(VolumeStatus.State.UNAVAILABLE, message);
   }

@@ -16,6 +16,7 @@ import hometree.scan.diff.EntryRecorder;
 import hometree.scan.diff.Pass;
 import hometree.scan.diff.PassScheduler;
 import hometree.scan.diff.ScanContext;
+import hometree.scan.diff.UnscannedCopies;
 import hometree.scan.diff.WallClockHistory;
 import hometree.scan.disk.VolumeFileSystem;
 import hometree.scan.disk.VolumePath;
@@ -101,6 +102,7 @@ final class VolumeScanner implements ScannedVolume, ScannerLoop.Handler, AutoClo
             batch,
             dirtyPaths,
             new HashSet<>(),
+            new UnscannedCopies(),
             new VolumeWatcher(fileSystem, dirtyPaths),
             new ScanReport());
     lister = new DirectoryLister(context, loop::post);
@@ -232,6 +234,7 @@ final class VolumeScanner implements ScannedVolume, ScannerLoop.Handler, AutoClo
   CompletableFuture<Boolean> rescan(boolean acceptsDisk) {
     return loop.submit(() -> {
       context.guard().allowClaims();
+      context.unscannedCopies().clearPauses();
       if (acceptsDisk) {
         context.guard().acceptDisk();
       }
@@ -337,6 +340,9 @@ final class VolumeScanner implements ScannedVolume, ScannerLoop.Handler, AutoClo
       stop(new Activity(e.getState(), e.getMessage()));
       if (e.getState() == State.UNAVAILABLE) {
         onUnavailable.run();
+      }
+      if (e.getCause() instanceof IOException) {
+        context.unscannedCopies().checkRoot(context);
       }
       if (e.getState() == State.UNAVAILABLE && context.guard().pollForeignScans()) {
         AbsentDriveRepair.repairRecords(context);

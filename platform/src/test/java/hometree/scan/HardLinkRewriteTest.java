@@ -7,6 +7,8 @@ import hometree.model.RecordKey;
 import hometree.scan.disk.VolumePath;
 import hometree.testing.Waiting;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A write is notified only under the name that it used. */
 class HardLinkRewriteTest extends IdentityTestBase {
@@ -24,6 +26,34 @@ class HardLinkRewriteTest extends IdentityTestBase {
 
     Waiting.waitUntil(
         "the link has a new content version", () -> !getContentVersion("a/link").equals(version));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "a/photo, ln a/photo b/link, true",
+    "b/photo, ln b/photo b/link, rm b/link",
+    "b/photo, ln b/photo b/link, mv b/link b/renamed",
+    "a/photo, ln a/photo b/link, rm b/link",
+    "b/photo, true, true",
+    "a/photo, true, true",
+  })
+  void writeThroughALinkThatIsElsewhereRemovedOrNewRenewsTheHashedFile(
+      String hashedPath, String scriptBeforeScan, String scriptAfterWrite) throws Exception {
+    runScript("mkdir a b; echo beach > %1$s; touch -d 2019-07-01 %1$s".formatted(hashedPath));
+    runScript(scriptBeforeScan);
+    laptop.faults.reportsWatched = true;
+    addVolumes(laptop, "a");
+    addVolumes(laptop, "b");
+    addTag(laptop, hashedPath, "hashed");
+    scanAndHash(laptop);
+    Id version = getContentVersion(hashedPath);
+
+    runScript("test -e b/link || ln %s b/link".formatted(hashedPath));
+    runScript("echo hotel > b/link; touch -d 2019-07-01 b/link; " + scriptAfterWrite);
+    requireNonNull(laptop.faults.listener).onDirectoryOverflow(VolumePath.ROOT);
+
+    Waiting.waitUntil(
+        "the file has a new content version", () -> !getContentVersion(hashedPath).equals(version));
   }
 
   private Id getContentVersion(String path) {

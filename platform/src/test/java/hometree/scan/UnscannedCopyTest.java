@@ -1,6 +1,5 @@
 package hometree.scan;
 
-import static hometree.testing.KnownIssues.expectFailure;
 import static hometree.testing.Waiting.waitUntil;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -35,14 +34,14 @@ class UnscannedCopyTest extends ScanTestBase {
     assertThat(rescanAndCountCopies()).isEqualTo(2);
 
     writeFile(BACKUP_PATH, "");
-    expectFalseCopy();
+    assertThat(rescanAndCountCopies()).isOne();
   }
 
   @Test
   void fileInAPrivateDirectoryIsNoCopyUntilItIsReadable() {
     Id version = laptop.findEntry(BACKUP_PATH).contentVersion();
     failBackupDirectory(new AccessDeniedException("backup"));
-    expectFalseCopy();
+    assertThat(rescanAndCountCopies()).isOne();
 
     laptop.faults.beforeListing = _ -> {};
     laptop.faults.beforeReadingStatus = _ -> {};
@@ -59,9 +58,31 @@ class UnscannedCopyTest extends ScanTestBase {
     assertThat(rescanAndCountCopies()).isEqualTo(2);
   }
 
-  private void expectFalseCopy() {
-    long copyCount = rescanAndCountCopies();
-    expectFailure("but was: 2L", () -> assertThat(copyCount).isOne());
+  @Test
+  void fileThatIsDeletedBelowAnUnusableIgnoreFileIsNoCopy() throws IOException {
+    Files.writeString(disk.resolve("backup/.hometreeignore"), "Café", ISO_8859_1);
+    Files.delete(disk.resolve(BACKUP_PATH));
+
+    assertThat(rescanAndCountCopies()).isOne();
+  }
+
+  @Test
+  void fileBelowAnUnusableIgnoreFileOfTheRootIsACopyUntilItChanges() throws IOException {
+    Files.writeString(disk.resolve(".hometreeignore"), "Café", ISO_8859_1);
+    assertThat(rescanAndCountCopies()).isEqualTo(2);
+
+    writeFile(BACKUP_PATH, "");
+    waitUntil("the changed file is no copy", () -> rescanAndCountCopies() == 1);
+  }
+
+  @Test
+  void filesBelowAPrivateRootAreNoCopies() {
+    laptop.faults.beforeReadingStatus =
+        path -> {
+          throw new AccessDeniedException(path.toString());
+        };
+
+    waitUntil("the files are no copies", () -> rescanAndCountCopies() == 1);
   }
 
   private void failBackupDirectory(IOException failure) {

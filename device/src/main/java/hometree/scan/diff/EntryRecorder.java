@@ -14,12 +14,10 @@ import hometree.scan.LocalFiles.UnverifiedFile;
 import hometree.scan.baseline.Baseline;
 import hometree.scan.commit.EditBatch.Content;
 import hometree.scan.disk.FileStatus;
-import hometree.scan.disk.VolumePath;
 import hometree.scan.media.CaptureDatePass;
 import hometree.scan.record.Directory;
 import hometree.scan.record.DiskEntry;
 import hometree.scan.record.Records;
-import hometree.tree.column.Digests;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
@@ -140,6 +138,9 @@ public final class EntryRecorder {
       findings.listings.push(new Findings.Listing(directory, true));
     } else {
       context.batch().createEntry(entry, Baseline.of(status, getCaptureDateFlag(entry)), null);
+      if (!isFullPass) {
+        context.recheckLinksOnAllVolumes(status.identity(), Id.NONE);
+      }
     }
   }
 
@@ -186,12 +187,7 @@ public final class EntryRecorder {
     if (hasNewBytes(entry, winner, baseline)
         || isSavedByRename(entry, winner, baseline)
         || isComparedFileReplaced(entry, id, baseline)) {
-      if (body.modifiedMillis() != status.modifiedMillis()) {
-        context.recheckHardLinks(id);
-      } else if (!isFullPass
-          && Digests.findDigest(context.getSnapshot(), id, winner.contentVersion()) != null) {
-        recheckLinksWithOtherStamp(id, status);
-      }
+      context.recheckHardLinks(id);
       int dateFlag = getCaptureDateFlag(entry);
       // The old capture date stays until the second pass, so that an edited photo does not jump.
       long taken = dateFlag != 0 && !body.deleted() ? body.takenSeconds() : Body.NO_DATE;
@@ -203,23 +199,10 @@ public final class EntryRecorder {
     if (isAt(winner, entry)) {
       context.batch().putBaseline(id, observed.bindTo(winner.id()));
     } else {
+      context.recheckHardLinks(id);
       Content content =
           new Content(body.modifiedMillis(), body.takenSeconds(), winner.contentVersion());
       context.batch().updateEntry(id, entry, content, observed);
-    }
-  }
-
-  /** Queues the other links of {@code file}, whose digests a write with an equal mtime outdates. */
-  private void recheckLinksWithOtherStamp(Id file, FileStatus status) {
-    for (Id link : context.baselines().findByIdentity(status.identity())) {
-      Baseline baseline = link.equals(file) ? null : context.baselines().find(link);
-      VolumePath path =
-          baseline == null || baseline.changeStamp() == status.changeStamp()
-              ? null
-              : context.findPath(link);
-      if (path != null) {
-        context.dirtyPaths().onEntryChanged(path);
-      }
     }
   }
 

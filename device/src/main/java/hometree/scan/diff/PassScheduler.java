@@ -105,6 +105,7 @@ public final class PassScheduler implements Pass.PendingChanges {
     for (int i = passes.size() - 1; i >= 0; i--) {
       Pass pass = passes.get(i);
       Pass.Progress progress = pass.advance(this);
+      context.unscannedCopies().checkQueuedPaths(context);
       if (progress == Pass.Progress.FINISHED) {
         finishPass(pass);
         passes.remove(i);

@@ -23,6 +23,8 @@ import hometree.scan.record.Records;
 import hometree.scan.volume.VolumeGuard;
 import hometree.scan.watch.DirtyPaths;
 import hometree.scan.watch.VolumeWatcher;
+import hometree.tree.column.Digests;
+import hometree.tree.copies.Fingerprint;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.List;
@@ -49,6 +51,7 @@ public record ScanContext(
     EditBatch batch,
     DirtyPaths dirtyPaths,
     Set<Id> unlistedDirectories,
+    UnscannedCopies unscannedCopies,
     VolumeWatcher watcher,
     ScanReport report) {
 
@@ -132,9 +135,14 @@ public record ScanContext(
   public void recheckHardLinks(Id file) {
     Baseline baseline = baselines.find(file);
     if (baseline != null) {
-      recheckHardLinks(baseline.identity(), file);
-      identities.recheckOtherVolumes(volume, baseline.identity());
+      recheckLinksOnAllVolumes(baseline.identity(), file);
     }
+  }
+
+  /** As {@link #recheckHardLinks(long, Id)}, for every volume of this device. */
+  void recheckLinksOnAllVolumes(long identity, Id file) {
+    recheckHardLinks(identity, file);
+    identities.recheckOtherVolumes(volume, identity);
   }
 
   /** Queues this volume's outdated links to the inode {@code identity}, except {@code file}. */
@@ -143,18 +151,32 @@ public record ScanContext(
       VolumePath path = link.equals(file) ? null : findPath(link);
       Revision winner = path == null ? null : Records.findLiveWinner(getSnapshot(), link);
       FileStatus status = path == null || winner == null ? null : tryReadStatus(path);
-      if (path != null
-          && winner != null
-          && status != null
-          && (status.size() != winner.body().size()
-              || status.modifiedMillis() != winner.body().modifiedMillis())
-          && !status.isDirectory()) {
+      if (path == null || winner == null || status == null || status.isDirectory()) {
+        continue;
+      }
+      if (status.size() != winner.body().size()
+          || status.modifiedMillis() != winner.body().modifiedMillis()) {
         dirtyPaths.onFileWritten(path);
+      } else if (mayHaveOutdatedHash(winner, status)) {
+        dirtyPaths.onEntryChanged(path);
       }
     }
   }
 
+  /** A write that keeps the size and mtime shows only in the ctime. */
+  private boolean mayHaveOutdatedHash(Revision file, FileStatus status) {
+    ReplicaSnapshot snapshot = getSnapshot();
+    Id id = file.key().subject();
+    Baseline baseline = baselines.find(id);
+    return baseline != null
+        && status.hasChangeTime()
+        && baseline.changeStamp() != status.changeStamp()
+        && (Digests.findDigest(snapshot, id, file.contentVersion()) != null
+            || Fingerprint.findCurrent(snapshot, Records.findRow(snapshot, id)) != null);
+  }
+
   public void reportUnreadable(VolumePath path, IOException failure) {
+    unscannedCopies.queuePath(path);
     report.addProblem(
         path,
         "cannot read it: %s; its entries stay listed until it is readable again"

@@ -89,7 +89,7 @@ public final class IgnoreRules {
     try {
       rootPatterns = loadScope(VolumePath.ROOT).listOwnPatterns();
     } catch (IOException e) {
-      throw ScanStoppedException.ofUnavailable(describeFailure(e));
+      throw new ScanStoppedException(describeFailure(e), e);
     }
   }
 

@@ -486,8 +486,9 @@ public final class VolumeGuard {
   }
 
   private ScanStoppedException createReadFailure(IOException failure) {
-    return ofUnavailable(
+    return new ScanStoppedException(
         "cannot read %s: %s; check the drive and its permissions"
-            .formatted(attachment.root(), describeFailure(failure)));
+            .formatted(attachment.root(), describeFailure(failure)),
+        failure);
   }
 }

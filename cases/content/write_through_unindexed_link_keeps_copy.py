@@ -1,0 +1,30 @@
+"""A file is no confirmed copy after a write through a hard link that is in no volume.
+
+Cause: Linux notifies a write only to the directory of the name that was used, so only the next full scan sees it.
+--control writes through the name in the volume.
+Found by: the developer of the fixes for copies, by reading the code.
+"""
+
+# Expected failure: is still a confirmed copy
+
+import shutil
+
+from client_support import require
+from disk_support import IS_CONTROL, run_case, start_household, write_file
+from household import wait_until
+
+
+def find_violation():
+    with start_household("nas") as (root, nas):
+        write_file(root / "disk/photos/beach.raw", 5000, mtime=1_000_000)
+        shutil.copytree(root / "disk/photos", root / "disk/backup")
+        backup, link = root / "disk/backup/beach.raw", root / "link"
+        link.hardlink_to(backup)
+        nas.add_volume(root / "disk")
+        require(wait_until(lambda: nas.call_api("GET", "duplicates")["groups"]), "the files were not compared")
+        write_file(backup if IS_CONTROL else link, 5000, mtime=1_000_000)
+        if not wait_until(lambda: not nas.call_api("GET", "duplicates")["groups"], 3):
+            return "the rewritten backup is still a confirmed copy"
+
+
+run_case(find_violation)
