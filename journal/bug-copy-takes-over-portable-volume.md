@@ -6,8 +6,8 @@
 
 **Cause.** Only an outdated marker was refused under another name.
 
-**Fix.** A marker that was evidently written to another root is refused too, with the same remedies. A copy from FAT to a disk without birth times, or a block-level clone, gives no such evidence and is still adopted.
+**Fix.** The marker of a portable volume is refused under any other name. Requiring evidence of a copy was not enough: a block-level clone gives none.
 
-**Cost.** A drive whose root has another identity on a new host must be added there under its present name.
+**Cost.** A portable drive must be added on a new host under its present name, which the refusal states.
 
-**Test.** `OldCopyTest.currentCopyOfAPortableDriveIsRefusedUnderAnotherName`.
+**Test.** `OldCopyTest.currentCopyOfAPortableDriveIsRefusedUnderAnotherName` and `cloneOfAPortableDriveIsRefusedUnderAnotherName`.

@@ -8,8 +8,10 @@
 
 **Fix.** Each volume has an `InodeEvidence`. In volumes with a common origin, equal files are separate only if neither volume is inexact. So that a backup with a copied marker still counts, the marker records its directory's inode number, and one with another number is no origin.
 
-**Still open.** An overlay with `xino=on` beside its lower directory, and an NTFS disk between Windows and macOS, are not covered. Neither has a test.
+An overlay with `xino=on` changes inode numbers too. Its files take the inode of the file on the layer, if the mount options name that by an absolute path which the device can access.
 
-**Cost.** Markers of 0.2.0 and of Windows have no inode number. A backup that includes one, on a file system with ctimes and without birth times, counts as no copy.
+Windows and macOS share no inode numbers, so the marker also holds its directory's birth time, which decides if only one side has an inode number. This was tested on the marker alone, without either system.
 
-**Test.** `ReportTest.countsADiskUnderTwoDriversOnce`. The kernel's driver and fuse2fs were run by hand, in both orders.
+**Cost.** Markers of 0.2.0 and of Windows have no inode number. A backup that includes one, on a file system with ctimes and without birth times, counts as no copy. So does a copy between Windows and another system that keeps the marker and its birth time.
+
+**Test.** `ReportTest.countsADiskUnderTwoDriversOnce`, `WindowsMarkerTest` and `cases/content/overlay_beside_lower_directory_counts_twice.py`. The kernel's driver and fuse2fs were run by hand, in both orders.

@@ -8,8 +8,8 @@
 
 **Fix.** Only [exact inodes](bug-disk-under-two-drivers-counts-twice.md) separate files of volumes with a common origin. The guard gives a pool the volumes on its branches as origins, and marks its inodes as inexact.
 
-**Still open.** One volume that holds both the pool and its disks is not covered. This was read in the code and has no test.
+If one volume holds both the pool and a branch, the pool's files are fingerprinted as those of a network mount, so that an equal name and mtime join them too. A fingerprint from before this fix lacks that flag until its file is hashed again.
 
 **Cost.** A copy on a disk of the pool that only the pool's volume lists is not counted beside one that a disk's volume lists.
 
-**Test.** `cases/content/pool_beside_its_disk_counts_twice.py`.
+**Test.** `cases/content/pool_beside_its_disk_counts_twice.py` and `volume_with_pool_and_disks_counts_twice.py`.

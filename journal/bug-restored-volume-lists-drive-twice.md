@@ -8,6 +8,6 @@
 
 **Fix.** It also makes the removal final of the volume that the disk's marker names, if the marker was written to this root.
 
-**Cost.** Roots on FAT have no unique identity, so adding a copy of a removed FAT drive with its marker can end the restorability of the original.
+**Cost.** Roots on FAT have no unique identity, so adding a copy of a removed FAT drive makes the removal final too, as a clone does. The original keeps its marker, and can be restored on a device that has it attached.
 
-**Test.** `VolumeManagerTest.driveThatAnotherHostAddedAgainCannotBeRestored`.
+**Test.** `VolumeManagerTest.driveThatAnotherHostAddedAgainCannotBeRestored` and `removedFatVolumeIsRestorableAfterItsCopyIsAdded`.

@@ -7,10 +7,12 @@
 **Cause.** mergerfs turns a failed lookup into `ENOENT`.
 
 **Fix.** Before a deletion in a pool, the name is looked up on each accessible branch, and a failure is reported as unreadable. A device that cannot access the
-branches refuses deletions in a directory that is on one branch and still has its recorded mtime.
+branches refuses deletions in a directory whose listing lacks even ".", which mergerfs passes on from each branch that it can read. It also refuses them in a directory on one branch that has its recorded mtime and no ctime after its record.
+Without the ctime, a deletion by `rsync -a --delete` stayed listed: `cases/identity/pool_deletion_with_restored_mtime_stays_listed.py`.
 
-**Still open.** In a container, a directory that has changed since it was first seen, or is on several branches, is not protected: `cases/identity/damaged_modified_pool_directory_deletes_entries.py`.
+**Still open.** In a container, a directory that is also on an intact branch is not protected: `cases/identity/damaged_pool_directory_on_two_disks_deletes_entries.py`. Nor is one that lost only a later block, if its ctime has changed since it was recorded.
+The pool then gives the same listing, status and attributes as after a deletion.
 
-**Cost.** One lookup for each branch and deleted name. In a container, a real deletion that leaves the recorded mtime, as by `rsync -a --delete`, needs `volume accept`: `cases/identity/pool_deletion_with_restored_mtime_stays_listed.py`.
+**Cost.** One lookup for each branch and deleted name.
 
-**Test.** `MountsTest`: `lookupFailureOnBranchDeletesNothing`, and `cases/identity/damaged_pool_directory_in_container_deletes_entries.py`.
+**Test.** `MountsTest`: `lookupFailureOnBranchDeletesNothing`, `cases/identity/damaged_modified_pool_directory_deletes_entries.py` and `cases/identity/damaged_pool_directory_in_container_deletes_entries.py`.

@@ -6,10 +6,12 @@
 
 **Cause.** exFAT has no inode numbers, and the first host could write no marker, so nothing connected the volumes.
 
-**Fix.** A volume without inode numbers shares the origin of the unmarked ones if it has a sampled file of one of them, with its path, size and mtime.
+**Fix.** Before it fingerprints a file without an inode number, `UnmarkedDiskMatcher` connects its volume with each unmarked one that has a record of that size and mtime at the same path of the disk.
+The recorded roots align the paths, since either host may have added a subdirectory.
 
-**Still open.** The volumes need the same root directory, and the second host must know the first one's origin when it fingerprints a file. This was read in the code and has no test.
+**Still open.** If both hosts hash the file before they sync, it counts twice until either sees the card again: `cases/content/locked_exfat_card_before_sync_counts_twice.py`.
+Joining by name and mtime in the groups would cover that, but would count no FAT backup of a locked card. Groups cannot compare paths, because a renamed directory does not rebuild them.
 
-**Cost.** A real copy of a locked card at the root of a FAT volume counts as no copy. Each batch of fingerprints on FAT reads up to 256 statuses for each unmarked volume.
+**Cost.** A real copy of a locked card at the root of a FAT volume, or in a directory with the name of the card's mount point, counts as no copy.
 
-**Test.** `cases/content/write_protected_exfat_disk_counts_twice.py`.
+**Test.** `cases/content/write_protected_exfat_disk_counts_twice.py` and `locked_exfat_card_from_other_directory_counts_twice.py`.

@@ -6,8 +6,6 @@ The directory has changed since it was first seen, so its mtime does not rule ou
 Found by: the developer of the volume guard, by reading the code.
 """
 
-# Expected failure: of the unreadable directory's 5 files were deleted
-
 import contextlib
 import os
 import shutil

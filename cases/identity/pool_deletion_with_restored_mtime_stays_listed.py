@@ -1,11 +1,9 @@
 """A file that is deleted from a mergerfs pool leaves the tree, also if its directory's mtime is set back, as by rsync.
 
-Cause: without access to the branches, MissingEntries.requireModifiedIfHidden takes that for a damaged directory.
+Cause: without access to the branches, MissingEntries.requireModifiedIfHidden took that for a damaged directory.
 --control leaves the new mtime.
 Found by: the review of the fixes for copies.
 """
-
-# Expected failure: the deleted file is still listed
 
 import os
 

@@ -241,7 +241,16 @@ final class AttachedVolumes implements VolumeManager {
 
   @Override
   public Map<Id, Volume> listRestorableVolumes() {
-    return VolumeRetirement.listRestorableVolumes(replica.getSnapshot());
+    ReplicaSnapshot snapshot = replica.getSnapshot();
+    Map<Id, Volume> volumes = VolumeRetirement.listRestorableVolumes(snapshot);
+    for (Id id : snapshot.getHousehold().retiredVolumes()) {
+      VolumeScanner scanner = volumes.containsKey(id) ? null : scanners.get(id);
+      // An addition replaces the marker, so the one that made the removal final was of a copy.
+      if (scanner != null && AttachmentRecords.hasMarker(scanner.getFileSystem(), id)) {
+        volumes.computeIfAbsent(id, snapshot.getHousehold().volumes()::get);
+      }
+    }
+    return volumes;
   }
 
   @Override

@@ -53,7 +53,8 @@ public interface LocalFiles {
    * Where the bytes of a file are.
    *
    * @param inodeIdentity equal for hard links and snapshots; 0 without stable inodes
-   * @param isOnNetworkMount also true in a pool that does not name the branch of the file
+   * @param isOnNetworkMount also true in a pool that does not name the branch of the file, or that
+   *     has a branch in its own volume
    * @param isPlaceholder whether opening the file may make a cloud service download it
    */
   record Storage(long inodeIdentity, boolean isOnNetworkMount, boolean isPlaceholder) {}

@@ -31,15 +31,16 @@ class HardLinkRewriteTest extends IdentityTestBase {
   @ParameterizedTest
   @CsvSource({
     "a/photo, ln a/photo b/link, true",
-    "b/photo, ln b/photo b/link, rm b/link",
-    "b/photo, ln b/photo b/link, mv b/link b/renamed",
+    "b/2019/photo, ln b/2019/photo b/link, rm b/link",
+    "b/2019/photo, ln b/2019/photo b/link, mv b/link b/renamed",
     "a/photo, ln a/photo b/link, rm b/link",
-    "b/photo, true, true",
+    "b/2019/photo, true, true",
     "a/photo, true, true",
   })
   void writeThroughALinkThatIsElsewhereRemovedOrNewRenewsTheHashedFile(
       String hashedPath, String scriptBeforeScan, String scriptAfterWrite) throws Exception {
-    runScript("mkdir a b; echo beach > %1$s; touch -d 2019-07-01 %1$s".formatted(hashedPath));
+    runScript(
+        "mkdir a b b/2019; echo beach > %1$s; touch -d 2019-07-01 %1$s".formatted(hashedPath));
     runScript(scriptBeforeScan);
     laptop.faults.reportsWatched = true;
     addVolumes(laptop, "a");

@@ -432,9 +432,11 @@ class MountsTest extends ScanTestBase {
     assertThat(attachFiles().message()).isNull();
 
     LocalFiles.StorageProbe probe = laptop.volumes.getLocalFiles().createStorageProbe();
+    LocalFiles.Storage branchStorage = probe.readStorage(laptop.getId("branch/photo"));
+    assertThat(branchStorage).isNotEqualTo(probe.readStorage(laptop.getId("backup/photo")));
+    assertThat(branchStorage.isOnNetworkMount()).isFalse();
     assertThat(probe.readStorage(laptop.getId("pool/photo")))
-        .isEqualTo(probe.readStorage(laptop.getId("branch/photo")))
-        .isNotEqualTo(probe.readStorage(laptop.getId("backup/photo")));
+        .isEqualTo(new LocalFiles.Storage(branchStorage.inodeIdentity(), true, false));
     assertThat(probe.readStorage(laptop.getId("other pool/photo")).isOnNetworkMount()).isTrue();
   }
 

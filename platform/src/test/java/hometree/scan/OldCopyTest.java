@@ -65,6 +65,19 @@ class OldCopyTest extends ScanTestBase {
     assertThat(nas.addVolume(copy, "backup", false).id()).isNotEqualTo(laptop.rescan().id());
   }
 
+  /** The moved directory has the drive's inodes and birth times, as a block-level clone does. */
+  @Test
+  void cloneOfAPortableDriveIsRefusedUnderAnotherName() throws IOException {
+    writeFile("photo", "photo");
+    VolumeStatus original = laptop.addVolume(disk, "travel", true);
+    TestDevice nas = createSyncedDevice("nas");
+    Path clone = unplugDisk();
+
+    assertFailure(ErrorCode.ALREADY_EXISTS, () -> nas.addVolume(clone, "backup", false));
+
+    assertThat(nas.addVolume(clone, "travel", true).id()).isEqualTo(original.id());
+  }
+
   @Test
   void laterCopyOfAReadOnlyVolumeIsScanned() throws IOException {
     laptop.faults.isReadOnly = true;

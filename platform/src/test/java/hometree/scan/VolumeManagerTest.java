@@ -192,6 +192,20 @@ class VolumeManagerTest extends ScanTestBase {
   }
 
   @Test
+  void removedFatVolumeIsRestorableAfterItsCopyIsAdded() throws IOException {
+    laptop.faults.statusFilter = SwappedDiskTest::removeDirectoryIdentity;
+    Id volume = attachFiles("photo").id();
+    laptop.volumes.removeVolume("disk");
+    laptop.addVolume(copyDisk("backup"), "backup", false);
+
+    laptop.volumes.restoreVolume("disk");
+
+    assertThat(laptop.volumes.rescanVolume("disk"))
+        .extracting(VolumeStatus::id, VolumeStatus::state)
+        .containsExactly(volume, VolumeStatus.State.IDLE);
+  }
+
+  @Test
   void acceptRefusesANameThatTwoAttachedVolumesHave() throws IOException {
     attachFiles("photo");
     laptop.volumes.removeVolume("disk");

@@ -183,17 +183,22 @@ final class MissingEntries {
   }
 
   /**
-   * A pool omits what it cannot read. If its only branch with the directory is inaccessible, the
-   * one sign is that entries have vanished while the directory has kept its recorded mtime.
+   * A pool omits what it cannot read. If the branches are inaccessible, the signs are a listing
+   * without ".", or entries that have vanished from an unmodified directory on a single branch.
    */
   private void requireModifiedIfHidden(Id directoryId, VolumePath path, List<Revision> winners)
       throws IOException {
     Revision directory = Records.findLiveWinner(context.getSnapshot(), directoryId);
     FileStatus status = context.fileSystem().readStatus(path);
-    if (path.isRoot()
-        || directory == null
-        || status == null
-        || status.modifiedMillis() != directory.body().modifiedMillis()) {
+    if (path.isRoot() || directory == null || status == null || !status.isDirectory()) {
+      return;
+    }
+    boolean isTruncated = context.fileSystem().isListingTruncated(path);
+    // A program that sets the mtime back, such as rsync, cannot set the ctime.
+    boolean isModified =
+        status.modifiedMillis() != directory.body().modifiedMillis()
+            || status.changedMillis() > directory.timestamp();
+    if (isModified && !isTruncated) {
       return;
     }
     List<Branch> branches = context.fileSystem().listPoolBranches(path);
@@ -201,14 +206,14 @@ final class MissingEntries {
         branches == null
             ? List.of()
             : branches.stream().filter(branch -> !branch.isEmpty()).map(Branch::identity).toList();
-    if (!identities.equals(List.of(Branch.UNKNOWN_IDENTITY))) {
+    if (!identities.contains(Branch.UNKNOWN_IDENTITY) || (identities.size() > 1 && !isTruncated)) {
       return;
     }
     for (Revision winner : winners) {
       FileName name = new FileName(winner.body().data());
       if (name.isValid() && context.fileSystem().readStatus(path.resolve(name)) == null) {
         throw new IOException(
-            "the pool omits entries of an unmodified directory; check its disk, or run"
+            "the pool omits entries of a directory that seems damaged; check its disk, or run"
                 + " `hometree volume accept` if they are really gone");
       }
     }

@@ -238,6 +238,19 @@ public interface VolumeFileSystem {
     return List.of();
   }
 
+  /** Returns whether the listing of {@code directory} has no entry at all, not even ".". */
+  default boolean isListingTruncated(VolumePath directory) throws IOException {
+    return false;
+  }
+
+  /**
+   * Returns a file system rooted at {@code directory} for each accessible layer of the overlay that
+   * holds it, topmost first. The list is empty for any other mount.
+   */
+  default List<VolumeFileSystem> openOnLayers(VolumePath directory) {
+    return List.of();
+  }
+
   /** Returns the status of a pool's file on the branch that stores it, or null if unknown. */
   default @Nullable FileStatus readBranchStatus(VolumePath path) throws IOException {
     return null;

@@ -42,6 +42,15 @@ public final class VolumePath {
     return new VolumePath(this, childName);
   }
 
+  /** Returns the path that consists of {@code names} from {@code startIndex} on. */
+  public static VolumePath ofSuffix(List<FileName> names, int startIndex) {
+    VolumePath path = ROOT;
+    for (FileName childName : names.subList(startIndex, names.size())) {
+      path = path.resolve(childName);
+    }
+    return path;
+  }
+
   public boolean isRoot() {
     return parent == null;
   }

@@ -7,15 +7,19 @@ import hometree.replica.Replica;
 import hometree.scan.LocalFiles;
 import hometree.scan.ScanStoppedException;
 import hometree.scan.disk.FileStatus;
+import hometree.scan.disk.VolumeFileSystem;
 import hometree.scan.disk.VolumeFileSystem.OpenDirectory;
 import hometree.scan.disk.VolumeMount;
 import hometree.scan.disk.VolumePath;
 import hometree.scan.record.Records;
 import hometree.scan.volume.AttachmentRecords;
+import hometree.scan.volume.UnmarkedDiskMatcher;
 import hometree.scan.volume.VolumeOrigins;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
@@ -25,7 +29,10 @@ final class DiskStorageProbe implements LocalFiles.StorageProbe {
   private final Map<Id, ? extends ScannedVolume> scanners;
   private final Map<Id, Map<VolumePath, VolumeMount>> mountsByVolume = new HashMap<>();
   private final Set<Map.Entry<Id, VolumePath>> examinedDirectories = new HashSet<>();
-  private final Set<Id> comparedVolumes = new HashSet<>();
+  private final Map<Map.Entry<Id, VolumePath>, List<VolumeFileSystem>> layersByMountPoint =
+      new HashMap<>();
+  private final Map<Map.Entry<Id, VolumePath>, Boolean> branchOverlapsByPool = new HashMap<>();
+  private final Map<Id, UnmarkedDiskMatcher> matchersByVolume = new HashMap<>();
 
   DiskStorageProbe(Replica replica, Map<Id, ? extends ScannedVolume> scanners) {
     this.replica = replica;
@@ -49,9 +56,11 @@ final class DiskStorageProbe implements LocalFiles.StorageProbe {
       Map<VolumePath, VolumeMount> mounts =
           mountsByVolume.computeIfAbsent(
               location.volume(), _ -> scanner.getFileSystem().listMounts());
+      VolumePath mountPoint = findMountPoint(mounts, path.getParent());
+      VolumeMount.Kind kind = findMountKind(mounts, path);
       FileStatus stored =
-          switch (findMountKind(mounts, path)) {
-            case LOCAL, AUTOMOUNT -> status;
+          switch (kind) {
+            case LOCAL, AUTOMOUNT -> readLayerStatus(scanner, mountPoint, path, status);
             case POOL -> scanner.getFileSystem().readBranchStatus(path);
             case FOREIGN, HOMETREE -> null;
           };
@@ -65,14 +74,19 @@ final class DiskStorageProbe implements LocalFiles.StorageProbe {
             path.getParent(),
             stored,
             this::isMounted);
-        if (!stored.hasChangeTime() && !comparedVolumes.contains(location.volume())) {
-          VolumeOrigins.recordUnmarkedVolumes(replica, location.volume(), scanner.getFileSystem());
-          comparedVolumes.add(location.volume());
-        }
         examinedDirectories.add(parent);
       }
+      if (stored != null && !stored.hasChangeTime()) {
+        matchersByVolume
+            .computeIfAbsent(
+                location.volume(), _ -> new UnmarkedDiskMatcher(replica, scanner.getAttachment()))
+            .recordOrigins(path, stored);
+      }
+      boolean mayBeAlias =
+          stored == null
+              || (kind == VolumeMount.Kind.POOL && hasBranchInVolume(scanner, mountPoint));
       return new LocalFiles.Storage(
-          inode.hasChangeTime() ? inode.identity() : 0, stored == null, status.placeholder());
+          inode.hasChangeTime() ? inode.identity() : 0, mayBeAlias, status.placeholder());
     } catch (IOException e) {
       throw new HometreeException(
           ErrorCode.OWNER_UNREACHABLE,
@@ -80,18 +94,54 @@ final class DiskStorageProbe implements LocalFiles.StorageProbe {
     }
   }
 
+  /** Returns {@code status}, or that of the file behind it: an overlay changes inode numbers. */
+  private FileStatus readLayerStatus(
+      ScannedVolume scanner, VolumePath mountPoint, VolumePath path, FileStatus status) {
+    List<VolumeFileSystem> layers =
+        layersByMountPoint.computeIfAbsent(
+            Map.entry(scanner.getAttachment().volume(), mountPoint),
+            _ -> scanner.getFileSystem().openOnLayers(mountPoint));
+    VolumePath relativePath = VolumePath.ofSuffix(path.getNames(), mountPoint.getNames().size());
+    for (VolumeFileSystem layer : layers) {
+      FileStatus stored = layer.tryReadStatus(relativePath);
+      if (stored != null && stored.changedMillis() == status.changedMillis()) {
+        return stored;
+      }
+    }
+    return status;
+  }
+
+  /** A file changes its branch, and so its inode, without a notification from the pool. */
+  private boolean hasBranchInVolume(ScannedVolume scanner, VolumePath pool) throws IOException {
+    Map.Entry<Id, VolumePath> key = Map.entry(scanner.getAttachment().volume(), pool);
+    Boolean hasBranch = branchOverlapsByPool.get(key);
+    if (hasBranch == null) {
+      List<VolumeMount.Branch> branches = scanner.getFileSystem().listPoolBranches(pool);
+      Path root = scanner.getAttachment().root();
+      hasBranch =
+          branches != null
+              && branches.stream().anyMatch(branch -> VolumeOrigins.overlapsBranch(root, branch));
+      branchOverlapsByPool.put(key, hasBranch);
+    }
+    return hasBranch;
+  }
+
   private boolean isMounted(Id volume) {
     ScannedVolume scanner = scanners.get(volume);
     return scanner != null && AttachmentRecords.hasMarker(scanner.getFileSystem(), volume);
   }
 
-  private static VolumeMount.Kind findMountKind(
-      Map<VolumePath, VolumeMount> mounts, VolumePath path) {
+  private static VolumePath findMountPoint(Map<VolumePath, VolumeMount> mounts, VolumePath path) {
     VolumePath mountPoint = path;
     while (!mountPoint.isRoot() && !mounts.containsKey(mountPoint)) {
       mountPoint = mountPoint.getParent();
     }
-    VolumeMount mount = mounts.get(mountPoint);
+    return mountPoint;
+  }
+
+  private static VolumeMount.Kind findMountKind(
+      Map<VolumePath, VolumeMount> mounts, VolumePath path) {
+    VolumeMount mount = mounts.get(findMountPoint(mounts, path));
     return mount == null ? VolumeMount.Kind.LOCAL : mount.kind();
   }
 

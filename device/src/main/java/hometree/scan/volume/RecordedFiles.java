@@ -91,11 +91,6 @@ public final class RecordedFiles {
     return countMatches(sample, fileSystem) * 2 > sample.size();
   }
 
-  /** Returns whether the disk has any of a sample of the files of {@code volume}. */
-  static boolean hasAnyFile(ReplicaSnapshot snapshot, Id volume, VolumeFileSystem fileSystem) {
-    return countMatches(sampleFiles(snapshot, volume, VolumePath.ROOT), fileSystem) > 0;
-  }
-
   /** Returns whether {@link #matchesDisk} has any file to compare. */
   public static boolean hasFiles(ReplicaSnapshot snapshot, Id directory) {
     return !sampleFiles(snapshot, directory, VolumePath.ROOT).isEmpty();
@@ -139,7 +134,7 @@ public final class RecordedFiles {
   }
 
   /** A copy may round mtimes to seconds, and FAT stores them in local time. */
-  private static boolean matchesFile(Body file, FileStatus status) {
+  static boolean matchesFile(Body file, FileStatus status) {
     long shiftMillis = Math.abs(file.modifiedMillis() - status.modifiedMillis());
     if (!status.hasChangeTime() && shiftMillis <= MAX_ZONE_SHIFT_MILLIS) {
       shiftMillis %= ZONE_STEP_MILLIS;

@@ -64,23 +64,7 @@ public final class VolumeOrigins {
             .allMatch(isMounted);
   }
 
-  /**
-   * Connects {@code volume}, which has no inode numbers, with each such volume that could not be
-   * marked and whose files it has at their paths. That may be this disk while it was read-only.
-   */
-  public static void recordUnmarkedVolumes(
-      Replica replica, Id volume, VolumeFileSystem fileSystem) {
-    ReplicaSnapshot snapshot = replica.getSnapshot();
-    String unmarkedOrigin = Id.NONE.toString();
-    if (!listOrigins(snapshot, volume).contains(unmarkedOrigin)
-        && VolumeRegistrar.listActiveVolumes(snapshot.getHousehold()).keySet().stream()
-            .filter(other -> listOrigins(snapshot, other).contains(unmarkedOrigin))
-            .anyMatch(other -> RecordedFiles.hasAnyFile(snapshot, other, fileSystem))) {
-      addOrigins(replica, volume, new TreeSet<>(Set.of(unmarkedOrigin)));
-    }
-  }
-
-  private static List<String> listOrigins(ReplicaSnapshot snapshot, Id volume) {
+  static List<String> listOrigins(ReplicaSnapshot snapshot, Id volume) {
     Revision property = snapshot.findWinner(new RecordKey(volume, Fields.ORIGIN));
     return property == null ? List.of() : List.of(property.body().decodeText().split(" ", -1));
   }
@@ -128,13 +112,13 @@ public final class VolumeOrigins {
     }
   }
 
-  private static boolean overlapsBranch(Path root, Branch branch) {
+  public static boolean overlapsBranch(Path root, Branch branch) {
     String rootPrefix = root.getParent() == null ? "/" : root + "/";
     String branchPrefix = branch.path() + "/";
     return rootPrefix.startsWith(branchPrefix) || branchPrefix.startsWith(rootPrefix);
   }
 
-  private static void addOrigins(Replica replica, Id volume, Set<String> origins) {
+  static void addOrigins(Replica replica, Id volume, Set<String> origins) {
     origins.remove(volume.toString());
     RecordKey key = new RecordKey(volume, Fields.ORIGIN);
     List<String> recorded = listOrigins(replica.getSnapshot(), volume);

@@ -93,7 +93,7 @@ public final class VolumeRegistrar {
       Volume marked = volumes.get(marker.volume());
       if (marked != null && (isTransferable(marked) || isOwnRoot(marker.volume(), marked))) {
         requireCurrentOrSameName(marker, marked);
-        requireOriginalOrSameName(marker, marked);
+        requireOriginalOrSameName(marked);
         return marker.volume();
       }
     }
@@ -228,23 +228,18 @@ public final class VolumeRegistrar {
     }
   }
 
-  /** A backup would otherwise rename a portable volume, and make its drive an old copy. */
-  private void requireOriginalOrSameName(Marker marker, Volume volume) throws IOException {
-    if (volume.portable() && !isSameName(volume.name(), requested.name()) && isCopy(marker)) {
+  /**
+   * A backup would otherwise rename a portable volume, and make its drive an old copy. Only the
+   * name shows the intent: a block-level clone equals the drive.
+   */
+  private void requireOriginalOrSameName(Volume volume) {
+    if (volume.portable() && !isSameName(volume.name(), requested.name())) {
       throw new HometreeException(
           ALREADY_EXISTS,
-          ("the directory is a copy of volume \"%s\"; delete its file %s to add it as a new"
-                  + " volume, or add it under that name to replace the drive")
+          ("the directory holds portable volume \"%s\" or a copy of it; add it under that name, or"
+                  + " delete the file %s from a copy to add that as a new volume")
               .formatted(volume.name(), MARKER_FILE));
     }
-  }
-
-  /** Returns whether {@code marker} was evidently written to another root. */
-  private boolean isCopy(Marker marker) throws IOException {
-    return hasCopiedInodeNumber(marker)
-        || (root.hasUniqueIdentity()
-            && !isSameRoot(marker.position())
-            && !fileSystem.isMarkerOnSameDisk(root));
   }
 
   private boolean hasCopiedInodeNumber(Marker marker) throws IOException {

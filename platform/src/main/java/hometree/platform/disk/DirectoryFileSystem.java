@@ -17,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -30,6 +31,7 @@ public abstract class DirectoryFileSystem implements VolumeFileSystem {
   private static final String TAG_PREFIX = "volume-";
   private static final String INODE_KEY = "directory_inode=";
   private static final String IDENTITY_KEY = "file_identity=";
+  private static final String BIRTH_TIME_KEY = "directory_birth_millis=";
 
   /** Precedes {@link #INODE_KEY} if the driver may invent inode numbers. */
   private static final String UNSTABLE_PREFIX = "unstable_";
@@ -98,12 +100,24 @@ public abstract class DirectoryFileSystem implements VolumeFileSystem {
   @Override
   public final boolean isMarkerOnSameDisk(FileStatus rootStatus) throws IOException {
     byte[] content = readMarker();
-    String inodeLine = content == null ? "" : formatInodeLine(markerDirectory);
+    if (content == null) {
+      return false;
+    }
+    String text = new String(content, StandardCharsets.ISO_8859_1);
+    String inodeLine = formatInodeLine(markerDirectory);
+    if (inodeLine.isEmpty() == text.contains(INODE_KEY)) {
+      // Windows and another system agree on birth times, but not on inode numbers.
+      return text.contains(formatBirthTimeLine());
+    }
     // With birth times on both sides, the files' identities tell more.
     String expected = (rootStatus.hasUniqueIdentity() ? UNSTABLE_PREFIX : "") + inodeLine;
-    return content != null
-        && !inodeLine.isEmpty()
-        && new String(content, StandardCharsets.ISO_8859_1).contains(expected);
+    return !inodeLine.isEmpty() && text.contains(expected);
+  }
+
+  private String formatBirthTimeLine() throws IOException {
+    BasicFileAttributes attributes =
+        Files.readAttributes(markerDirectory, BasicFileAttributes.class, NOFOLLOW_LINKS);
+    return BIRTH_TIME_KEY + attributes.creationTime().toMillis() + "\n";
   }
 
   @Override
@@ -168,7 +182,8 @@ public abstract class DirectoryFileSystem implements VolumeFileSystem {
     try (FileChannel channel =
         FileChannel.open(temporary, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
       byte[] suffix =
-          (inodeLine + formatIdentityLine(TEMPORARY_NAME)).getBytes(StandardCharsets.US_ASCII);
+          (inodeLine + formatIdentityLine(TEMPORARY_NAME) + formatBirthTimeLine())
+              .getBytes(StandardCharsets.US_ASCII);
       ByteBuffer buffer =
           ByteBuffer.allocate(content.length + suffix.length).put(content).put(suffix).flip();
       while (buffer.hasRemaining()) {

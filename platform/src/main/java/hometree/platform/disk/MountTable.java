@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -19,6 +20,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** The mounts of this process at one moment. Reading it touches no mounted file system. */
 public final class MountTable {
@@ -42,6 +44,9 @@ public final class MountTable {
   /** The mount points that show the root of a file system, unlike a bind mount of a directory. */
   private final Set<List<FileName>> fileSystemRoots = new HashSet<>();
 
+  /** The directories that each overlay's mount point shows, topmost first. */
+  private final Map<List<FileName>, List<Path>> layersByMountPoint = new HashMap<>();
+
   public MountTable() {}
 
   /** Parses the format of proc_pid_mountinfo(5), with one character for each byte. */
@@ -56,6 +61,11 @@ public final class MountTable {
                 Long.parseLong(fields.getFirst()), classifyType(fields.get(separator + 1))));
         if (fields.get(ROOT_FIELD).equals("/")) {
           fileSystemRoots.add(splitNames(decodeEscapes(fields.get(MOUNT_POINT_FIELD))));
+        }
+        if (fields.get(separator + 1).equals("overlay")) {
+          layersByMountPoint.put(
+              splitNames(decodeEscapes(fields.get(MOUNT_POINT_FIELD))),
+              parseLayers(fields.getLast(), fields.get(ROOT_FIELD)));
         }
       }
     }
@@ -76,6 +86,27 @@ public final class MountTable {
   public void addMount(String mountPoint, VolumeMount mount) {
     mounts.put(splitNames(mountPoint), mount);
     fileSystemRoots.remove(splitNames(mountPoint));
+    layersByMountPoint.remove(splitNames(mountPoint));
+  }
+
+  /** Returns {@code path} on each layer of the overlay that holds it, or an empty list. */
+  List<Path> listLayerPaths(Path path) {
+    List<FileName> names = splitNames(path);
+    List<FileName> mountPoint = findEnclosingNames(names);
+    return layersByMountPoint.getOrDefault(mountPoint, List.of()).stream()
+        .map(layer -> NativePaths.resolve(layer, names.subList(mountPoint.size(), names.size())))
+        .toList();
+  }
+
+  private static List<Path> parseLayers(String options, String mountRoot) {
+    return Stream.of("upperdir=", "lowerdir=", "lowerdir+=")
+        .flatMap(key ->
+            Stream.of(options.split(",", -1))
+                .filter(option -> option.startsWith(key))
+                .flatMap(option -> Stream.of(option.substring(key.length()).split(":", -1))))
+        .filter(layer -> layer.startsWith("/"))
+        .map(layer -> parsePath(decodeEscapes(layer + mountRoot)))
+        .toList();
   }
 
   /** Returns whether {@code root} is that of a local file system without nested mounts. */

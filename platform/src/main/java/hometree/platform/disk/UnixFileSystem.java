@@ -5,6 +5,7 @@ import hometree.scan.disk.VolumeFileSystem;
 import hometree.scan.disk.VolumeMount;
 import hometree.scan.disk.VolumePath;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -50,6 +51,15 @@ public abstract class UnixFileSystem extends DirectoryFileSystem {
     Path absolute = NativePaths.resolve(rootPath, directory.getNames());
     return MergerfsPool.openOnBranches(
         readMountTable().findMountPoint(absolute), absolute, this::openOther);
+  }
+
+  @Override
+  public final List<VolumeFileSystem> openOnLayers(VolumePath directory) {
+    Path absolute = NativePaths.resolve(rootPath, directory.getNames());
+    return readMountTable().listLayerPaths(absolute).stream()
+        .filter(Files::isDirectory)
+        .map(this::openOther)
+        .toList();
   }
 
   @Override

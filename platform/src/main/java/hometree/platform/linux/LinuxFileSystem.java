@@ -165,6 +165,17 @@ public final class LinuxFileSystem extends UnixFileSystem {
     failures.requireNone();
   }
 
+  @Override
+  public boolean isListingTruncated(VolumePath directory) throws IOException {
+    int descriptor = requireSuccess(openPath(directory, O_DIRECTORY), directory);
+    try (NativeBuffer buffer = NativeBuffer.allocate(LISTING_BYTES)) {
+      long length = Syscall.GETDENTS64.invoke(descriptor, buffer.address(), LISTING_BYTES, 0, 0);
+      return requireSuccess(length, directory) == 0;
+    } finally {
+      closeDescriptor(descriptor);
+    }
+  }
+
   private void listNames(VolumePath directory, Consumer<FileName> visitor) throws IOException {
     visitEntries(directory, (_, _, _, name) -> visitor.accept(name));
   }
