@@ -25,7 +25,7 @@ Each has a hand-made history in `HistoryCheckTest` that the previous rules accep
 
 ## Runs
 
-Other work kept the host's load average between 30 and 200. Steal time was at most 1%. The runs with 7 devices had three phones, all 3 million files and the same kinds of fault.
+In runs 1 to 4, other work kept the host's load average between 30 and 200, and steal time was at most 1%. Run 5 had the host to itself, with 2% steal time. The runs with 7 devices had three phones, all 3 million files and the same kinds of fault.
 
 | Run | Devices | Fixes | Files equal the disks | Last change | Longest connected wait before a failure | Slowest listing request |
 |---|---|---|---|---|---|---|
@@ -33,11 +33,16 @@ Other work kept the host's load average between 30 and 200. Steal time was at mo
 | 2 | 7 | None | **No** | 43.6 s | **10.6 s** | **10.7 s** |
 | 3 | 7 | [Scanners](bug-read-waits-for-first-view.md), [comparer](bug-comparer-writes-after-deadline.md), [clutter](bug-listing-waits-for-clutter.md) | **No** | 43.3 s | Under 3 s | **6.0 s**, all after a start |
 | 4 | 14 | Also [emptied directories](bug-emptied-directory-keeps-entries-after-reinstall.md) | Yes | 41.0 s | **15.0 s** | **14.2 s** |
+| 5 | 14 | `d89e075a` | Yes | 50.9 s | **4.0 s** | **10.1 s** |
 
 No run lost a write, returned a wrong byte or went back. A busy host completes fewer writes (10,155 in run 4, against 17,874 on separate machines), which shortens a phone's recovery.
 
 In run 4 the 20 shared cores were saturated: a computer's threads ran for 1.3 s per second and waited for a core for 8 s. The long waits were for computers' scanners in the 20 s after a start.
-Their thread dumps show progress, with several commits per pass, and no lock. Run 3 had no such wait, but **no run on an idle host has confirmed that contention is the whole cause.**
+Their thread dumps show progress, with several commits per pass, and no lock. Run 3 had no such wait.
 One phone's last read in run 4 began after the others had exited.
+
+Run 5 had 29 violations, all of deadlines: 27 of 25,199 listings, and 2 reads. The check saturates the host by itself: during each slow listing, the device's threads ran for about 2 s per second and waited for a core for 5 to 12 s.
+Of those listings, 24 were whole directories of the mount, which [fetched too much](bug-slow-mount-listing-refetches-entries.md), and 24 began within 20 s of a start. One read waited 4.0 s for a connected phone, which then lost power.
+The other got its first byte 3.1 s after the request, while its owner was down. The phones read up to 16 GB each from their disks, because their index does not fit their page cache.
 
 The first listings of 5 to 39 s in the final check were partly the checker's: its first listing has pages of 20 entries, with a pause of 10 ms each.

@@ -25,6 +25,9 @@ public final class DirectoryHandle {
 
   private static final int PAGE_SIZE = 1_000;
 
+  /** Covers the C library's buffer of 32 KiB. */
+  private static final int MIN_REFRESH_PAGE_SIZE = 250;
+
   /** A slow reader of a directory that fits in these pages needs no cursor, which can expire. */
   private static final int READ_AHEAD_PAGE_COUNT = 20;
 
@@ -44,6 +47,7 @@ public final class DirectoryHandle {
   private @Nullable Map<String, Entry> currentEntries;
 
   private long currentIndex;
+  private int currentPageSize;
 
   /** When the attributes were last known to be current. */
   private long validationNanos;
@@ -93,15 +97,22 @@ public final class DirectoryHandle {
    */
   public synchronized void refreshAttributes(long index) {
     boolean isCovered =
-        currentEntries == null || (index >= currentIndex && index < currentIndex + PAGE_SIZE / 2);
-    if (isCovered
-        && System.nanoTime() - validationNanos <= PathLookups.MAX_PREFETCH_AGE.toNanos()) {
+        currentEntries == null
+            || (index >= currentIndex && index < currentIndex + currentPageSize / 2);
+    boolean isExpired =
+        System.nanoTime() - validationNanos > PathLookups.MAX_PREFETCH_AGE.toNanos();
+    if (isCovered && !isExpired) {
       return;
     }
     if (currentEntries != null || hasTreeChanged()) {
+      // The part of a page that the reader does not reach before it expires is fetched again.
+      currentPageSize =
+          isExpired && currentEntries != null && index > currentIndex
+              ? Math.clamp((index - currentIndex) * 5 / 4, MIN_REFRESH_PAGE_SIZE, PAGE_SIZE)
+              : PAGE_SIZE;
       Map<String, Entry> entriesByName = new HashMap<>();
       source
-          .listEntriesFrom(path, index, PAGE_SIZE)
+          .listEntriesFrom(path, index, currentPageSize)
           .forEach(entry -> entriesByName.put(entry.name(), entry));
       currentEntries = entriesByName;
       currentIndex = index;
