@@ -81,10 +81,21 @@ public final class ContentProvider {
     }
   }
 
-  /** Returns the SHA-256 digest of {@code key}, after recording it for the household. */
+  /**
+   * Returns the SHA-256 digest of {@code key}, after recording it for the household. A file that
+   * may hide writes is read, unless its reads are still checked against hashed bytes.
+   */
   public byte[] computeDigest(ContentKey key) {
     byte[] recorded = Digests.findDigest(replica.getSnapshot(), key.file(), key.version());
-    return recorded != null ? recorded : verifyDigest(key);
+    return recorded != null && (checksums.isHashed(key) || !mayHideWrites(key))
+        ? recorded
+        : verifyDigest(key);
+  }
+
+  private boolean mayHideWrites(ContentKey key) {
+    try (ChunkReader reader = openAttached(key).reader()) {
+      return reader.mayHideWrites();
+    }
   }
 
   /**
@@ -105,6 +116,7 @@ public final class ContentProvider {
         localFiles.rejectVersion(key.file(), key.version());
         throw createChangeFailure(key);
       }
+      checksums.markHashed(key);
       if (Digests.findDigest(snapshot, key.file(), key.version()) != null) {
         return value;
       }

@@ -82,26 +82,37 @@ final class CopyFallback {
 
   /**
    * Opens {@code file}, or a copy under the revision of {@code file}. As for a cached file, a
-   * reachable owner confirms that revision before a copy on this device is read. If its file may
-   * hide writes, that confirms no copy, and the file itself is read.
+   * reachable owner confirms that revision before a copy on this device is read. If the file or the
+   * copy may hide writes, that proves no equality, and the file itself is read.
    *
    * @param hasher returns the SHA-256 of a file on an attached volume
    */
   OpenedFile openFile(
       ListedFile file, ReadDeadline deadline, Opener opener, Function<ContentKey, byte[]> hasher) {
-    Function<ListedFile, OpenedFile> copyOpener =
-        copy -> adoptCopy(file, copy, opener.openFile(copy, true), hasher, deadline);
     List<Copy> localCopies = listLocalCopies(file);
     OpenedFile original;
     try {
       original = opener.openFile(file, localCopies.isEmpty());
     } catch (HometreeException failure) {
-      return readCopy(file.getKey(), copyOpener, failure, deadline);
+      return readCopy(
+          file.getKey(),
+          copy -> adoptCopy(file, copy, opener.openFile(copy, true), hasher, deadline),
+          failure,
+          deadline);
     }
     OpenedFile local =
         ContentKey.of(original.revision()).equals(file.getKey())
                 && !original.reader().mayHideWrites()
-            ? tryCopies(localCopies, copyOpener, deadline)
+            ? tryCopies(
+                localCopies,
+                copy ->
+                    adoptCopy(
+                        file,
+                        copy,
+                        requireVisibleWrites(opener.openFile(copy, true)),
+                        hasher,
+                        deadline),
+                deadline)
             : null;
     if (local == null) {
       return original;
@@ -187,6 +198,16 @@ final class CopyFallback {
         || !pool.createRefusalTimeout(copy.file().volume().host(), deadline).isExceeded();
   }
 
+  /** Returns {@code copy}; closes it and fails if only its digest can show that it is unchanged. */
+  private static OpenedFile requireVisibleWrites(OpenedFile copy) {
+    if (copy.reader().mayHideWrites()) {
+      copy.reader().close();
+      throw new HometreeException(
+          ErrorCode.REVISION_CHANGED, "the copy may have changed since it was compared");
+    }
+    return copy;
+  }
+
   /** Returns {@code opened} under the revision of {@code file}; closes it if its bytes differ. */
   private OpenedFile adoptCopy(
       ListedFile file,
@@ -195,8 +216,10 @@ final class CopyFallback {
       Function<ContentKey, byte[]> hasher,
       ReadDeadline deadline) {
     try {
-      if (!ContentKey.of(opened.revision()).equals(copy.getKey())
-          && !hasSameContent(file, copy, opened.revision(), hasher, deadline)) {
+      boolean isUnchanged =
+          ContentKey.of(opened.revision()).equals(copy.getKey())
+              && !opened.reader().mayHideWrites();
+      if (!isUnchanged && !hasSameContent(file, copy, opened.revision(), hasher, deadline)) {
         throw new HometreeException(
             ErrorCode.REVISION_CHANGED, "the copy has changed since it was compared");
       }

@@ -3,8 +3,11 @@ package hometree.content;
 import hometree.content.cache.ChunkRun;
 import hometree.content.cache.ContentKey;
 import hometree.model.Id;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.SequencedMap;
+import java.util.Set;
 
 /**
  * The chunk checksums of the content that this process has read last from its volumes. They reveal
@@ -22,6 +25,9 @@ final class ServedChecksums {
 
   /** Least recently used first. A chunk that has not been read has 0. */
   private final SequencedMap<BlockKey, int[]> blocks = new LinkedHashMap<>();
+
+  /** The versions that were hashed, and have lost no block since. */
+  private final Set<Id> hashedVersions = new HashSet<>();
 
   private long usedBytes;
 
@@ -41,9 +47,22 @@ final class ServedChecksums {
       block[offset] = checksum;
     }
     while (usedBytes > capacityBytes) {
-      usedBytes -= countBytes(blocks.pollFirstEntry().getValue());
+      Map.Entry<BlockKey, int[]> evicted = blocks.pollFirstEntry();
+      usedBytes -= countBytes(evicted.getValue());
+      hashedVersions.remove(evicted.getKey().version());
     }
     return true;
+  }
+
+  /** Records that the checksums of {@code key} are those of the bytes that have its digest. */
+  synchronized void markHashed(ContentKey key) {
+    if (blocks.containsKey(new BlockKey(key.version(), 0))) { // It is the first to be evicted.
+      hashedVersions.add(key.version());
+    }
+  }
+
+  synchronized boolean isHashed(ContentKey key) {
+    return hashedVersions.contains(key.version());
   }
 
   private int[] getBlock(ContentKey key, int blockIndex) {

@@ -1,7 +1,9 @@
 package hometree.content;
 
 import static hometree.content.ContentHousehold.createBytes;
+import static hometree.testing.KnownIssues.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import hometree.content.cache.ContentKey;
 import hometree.index.ReplicaSnapshot;
@@ -96,6 +98,58 @@ class CopyFallbackTest extends CopyTestBase {
   }
 
   @Test
+  void readsFromTheOwnerIfItsOwnCopyMayHideWrites() {
+    byte[] copyBytes = createBytes(2, 1000);
+    Id database = createCopyThatHidesWrites(copyBytes);
+    nas.setConnected(true);
+    copyBytes[0]++;
+    assertThat(laptop.readFile(database)).isEqualTo(createBytes(2, 1000));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesACopyAfterAHiddenWrite(boolean isLocal) {
+    byte[] copyBytes = createBytes(2, 1000);
+    Id database = createCopyThatHidesWrites(copyBytes);
+    copyBytes[0]++;
+    assertFailure(
+        () -> (isLocal ? laptop : phone).readFile(database),
+        ErrorCode.OWNER_UNREACHABLE,
+        "device \"nas\"");
+  }
+
+  @Test
+  void hashesACopyThatMayHideWritesOnceAndThenChecksItsChunks() {
+    byte[] copyBytes = createBytes(2, 1000);
+    Id database = createCopyThatHidesWrites(copyBytes);
+    assertThat(phone.readFile(database)).isEqualTo(copyBytes);
+
+    laptop.volume.readByteCount.set(0);
+    assertThat(laptop.readFile(database)).isEqualTo(copyBytes);
+    assertThat(laptop.volume.readByteCount).hasValue(copyBytes.length);
+
+    copyBytes[0]++;
+    assertFailure(() -> laptop.readFile(database), ErrorCode.OWNER_UNREACHABLE, "device \"nas\"");
+  }
+
+  @Test
+  void refusesACopyThatWasCachedAfterAHiddenWrite() {
+    byte[] copyBytes = createBytes(2, 1000);
+    Id database = nas.volume.createFile("database", copyBytes.clone());
+    Id databaseCopy = laptop.volume.createFile("database", copyBytes);
+    laptop.volume.mayHideWrites = true;
+    runRound();
+    copyBytes[0]++;
+    phone.readFile(databaseCopy);
+    laptop.setConnected(false);
+
+    Throwable failure = catchThrowable(() -> phone.readFile(database));
+    expectFailure(
+        "the edited copy was served",
+        () -> assertThat(failure).withFailMessage("the edited copy was served").isNotNull());
+  }
+
+  @Test
   void readsAnUnchangedCopyThatGetsANewContentVersion() {
     Id photo = nas.volume.createFile("a.jpg", createBytes(2, 1000));
     Id photoCopy = laptop.volume.createFile("a.jpg", createBytes(2, 1000));
@@ -148,6 +202,15 @@ class CopyFallbackTest extends CopyTestBase {
 
     runRound();
     assertThat(phone.readFile(photo)).isEqualTo(content);
+  }
+
+  /** Returns a file of the NAS, whose confirmed copy on the laptop shares {@code copyBytes}. */
+  private Id createCopyThatHidesWrites(byte[] copyBytes) {
+    laptop.volume.mayHideWrites = true;
+    Id file = nas.volume.createFile("database", copyBytes.clone());
+    laptop.volume.createFile("database", copyBytes);
+    runRound();
+    return file;
   }
 
   private void putFingerprint(Id file, Fingerprint fingerprint) {

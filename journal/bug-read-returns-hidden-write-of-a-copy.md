@@ -1,0 +1,15 @@
+# A read returned the edited bytes of a copy
+
+**Found by** the independent test of the clients.
+
+**Symptom.** A laptop's confirmed copy on tmpfs was edited through a mapping. A read of the NAS's unchanged original then returned the edited bytes, also while the NAS was connected.
+
+**Cause.** `CopyFallback` asked only whether the original may hide writes. It trusted a copy whose content version was unchanged.
+
+**Fix.** Such a copy is no longer preferred to a reachable owner. Without the owner, the copy's device hashes it first. Later reads are compared with the chunk checksums of that pass, for as long as `ServedChecksums` holds them.
+
+**Cost.** On tmpfs, overlayfs, FAT, Windows and macOS, a local copy saves no transfer, and the first read through a copy after a start waits for its digest. A file that exceeds the checksums' capacity (8 GB at 256 MB) is hashed at every request.
+
+**Still open.** If another device caches the copy itself after the hidden write, and both owners then leave, that cache entry serves the original. No reachable device knows that its bytes were never compared.
+
+**Test.** `CopyFallbackTest`: `readsFromTheOwnerIfItsOwnCopyMayHideWrites` and `refusesACopyAfterAHiddenWrite`; `refusesACopyThatWasCachedAfterAHiddenWrite` is an expected failure.
