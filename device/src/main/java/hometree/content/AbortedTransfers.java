@@ -9,13 +9,17 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.SequencedSet;
 import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -155,7 +159,10 @@ public final class AbortedTransfers {
     this.directory = directory;
     this.wallClockMillis = wallClockMillis;
     try (Stream<Path> paths = Files.list(Files.createDirectories(directory))) {
-      paths.forEach(this::loadTransfer);
+      paths
+          .flatMap(AbortedTransfers::loadTransfer)
+          .sorted(Comparator.comparingLong(each -> each.updateMillis))
+          .forEach(transfers::add);
     } catch (IOException e) {
       LOG.warn("cannot list the unfinished downloads in {}: {}", directory, e.toString());
     }
@@ -225,11 +232,12 @@ public final class AbortedTransfers {
     return false;
   }
 
-  private void loadTransfer(Path path) {
+  private static Stream<Transfer> loadTransfer(Path path) {
     try {
-      transfers.add(Transfer.parseFileName(path.getFileName().toString()));
+      return Stream.of(Transfer.parseFileName(path.getFileName().toString()));
     } catch (HometreeException | IllegalArgumentException | IndexOutOfBoundsException e) {
       LOG.warn("ignoring {}, whose name describes no download", path);
+      return Stream.empty();
     }
   }
 
@@ -251,13 +259,20 @@ public final class AbortedTransfers {
       LOG.debug("cannot store the download {}: {}", transfer.fileName, e.toString());
     }
     if (transfers.size() > MAX_TRANSFER_COUNT) {
-      Transfer evicted =
-          transfers.stream()
-              .filter(each -> each.isFinished)
-              .findFirst()
-              .orElseGet(transfers::getFirst);
-      removeTransfers(evicted::equals);
+      removeTransfers(selectEvictedTransfer()::equals);
     }
+  }
+
+  /** Returns the oldest of the most frequent category, so that no category displaces another. */
+  private Transfer selectEvictedTransfer() {
+    record Category(int userAgentHash, boolean isDownload, boolean isFinished) {}
+    Map<Category, List<Transfer>> transfersByCategory =
+        transfers.stream()
+            .collect(
+                Collectors.groupingBy(each ->
+                    new Category(each.source.userAgentHash(), each.isDownload, each.isFinished)));
+    return Collections.max(transfersByCategory.values(), Comparator.comparingInt(List::size))
+        .getFirst();
   }
 
   private void removeTransfers(Predicate<Transfer> isRemoved) {

@@ -12,6 +12,8 @@ import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class AbortedTransfersTest extends ContentTestBase {
   private static final int FILE_BYTES = 1000;
@@ -109,10 +111,40 @@ class AbortedTransfersTest extends ContentTestBase {
     assertThat(isRefused(500)).isTrue();
   }
 
+  @ParameterizedTest
+  @CsvSource({"curl, true", "thumbnailer, false"})
+  void abortedResponsesOfAnotherKindOrProgramEvictNoDownload(String userAgent, boolean hasRange) {
+    transfers.abortTransfer(startTransfer(oldRevision, 0, false), 500);
+    abortResponses(userAgent, hasRange, 1100);
+
+    assertThat(isRefused(500)).isTrue();
+    assertThat(isRefused(500)).isTrue();
+  }
+
+  @Test
+  void oldestDownloadsAreEvictedFirstAfterARestart() {
+    abortResponses("curl", false, 1023);
+    transfers.abortTransfer(startTransfer(oldRevision, 0, false), 500);
+    restartDevice();
+    abortResponses("curl", false, 1023);
+    passRetention();
+
+    assertThat(isRefused(500)).isTrue();
+  }
+
   /** The device sees the same events if the client got every byte and now wants a range. */
   @Test
   void downloadThatWasLostInTheSocketsBuffersIsNotResumedAfterTheRetention() {
     transfers.finishTransfer(startTransfer(oldRevision, 0, false), true);
+    passRetention();
+
+    expectFailure("to be true", () -> assertThat(isRefused(500)).isTrue());
+  }
+
+  @Test
+  void downloadIsNotResumedAfterMoreUnfinishedDownloadsThanAreRemembered() {
+    transfers.abortTransfer(startTransfer(oldRevision, 0, false), 500);
+    abortResponses("curl", false, 1024);
     passRetention();
 
     expectFailure("to be true", () -> assertThat(isRefused(500)).isTrue());
@@ -124,6 +156,14 @@ class AbortedTransfersTest extends ContentTestBase {
     transfers = new AbortedTransfers(otherDirectory, () -> nowMillis);
 
     expectFailure("to be true", () -> assertThat(isRefused(500)).isTrue());
+  }
+
+  private void abortResponses(String userAgent, boolean hasRange, int count) {
+    Request request = new Request(userAgent, "/film", oldRevision, 0, FILE_BYTES, hasRange);
+    for (int index = 0; index < count; index++) {
+      transfers.abortTransfer(transfers.startTransfer(request), 1);
+      nowMillis++;
+    }
   }
 
   private Transfer startTransfer(Revision revision, long position, boolean hasRange) {
