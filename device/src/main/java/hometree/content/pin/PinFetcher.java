@@ -7,6 +7,8 @@ import hometree.content.pin.PinPlan.PlannedFile;
 import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
 import hometree.replica.Futures;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
@@ -81,10 +83,20 @@ final class PinFetcher {
    */
   void applyPlan(PinPlan plan, BooleanSupplier isCancelled) {
     releaseUnneeded(plan);
-    Queue<PlannedFile> queue = selectMissing(plan);
-    if (queue.isEmpty()) {
+    List<PlannedFile> missing = selectMissing(plan);
+    if (missing.isEmpty()) {
       return;
     }
+    // On a full disk a download evicts cached files, whose owners may be unreachable.
+    Map<Boolean, List<PlannedFile>> filesByIsCached =
+        missing.stream().collect(Collectors.partitioningBy(file -> file.getMissingBytes() == 0));
+    fetchFiles(plan, filesByIsCached.getOrDefault(true, List.of()), isCancelled);
+    fetchFiles(plan, filesByIsCached.getOrDefault(false, List.of()), isCancelled);
+    releaseUnneeded(plan);
+  }
+
+  private void fetchFiles(PinPlan plan, List<PlannedFile> files, BooleanSupplier isCancelled) {
+    Queue<PlannedFile> queue = new ConcurrentLinkedQueue<>(files);
     Map<String, Outage> outages = new ConcurrentHashMap<>();
     Runnable worker = () -> fetchQueued(plan, queue, outages, isCancelled);
     Futures.awaitResult(
@@ -92,7 +104,6 @@ final class PinFetcher {
             Stream.generate(() -> CompletableFuture.runAsync(worker, executor))
                 .limit(Math.min(THREAD_COUNT, queue.size()))
                 .toArray(CompletableFuture<?>[]::new)));
-    releaseUnneeded(plan);
   }
 
   private void releaseUnneeded(PinPlan plan) {
@@ -113,12 +124,12 @@ final class PinFetcher {
             .collect(Collectors.toSet()));
   }
 
-  private Queue<PlannedFile> selectMissing(PinPlan plan) {
+  private List<PlannedFile> selectMissing(PinPlan plan) {
     long remainingBytes = content.getSettings().pinBudgetBytes();
     for (PlannedFile file : plan.getFiles()) {
       remainingBytes -= file.isPinned() ? file.getTotalBytes() : 0;
     }
-    Queue<PlannedFile> queue = new ConcurrentLinkedQueue<>();
+    List<PlannedFile> queue = new ArrayList<>();
     for (PlannedFile file : plan.getFiles()) {
       if (file.isPinned()) {
         if (file.lacksThumbnail()
