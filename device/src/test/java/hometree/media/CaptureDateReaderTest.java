@@ -127,6 +127,10 @@ class CaptureDateReaderTest {
           截屏2019-12-31 下午11.30.05.png | 2019-12-31T23:30:05
           Captura de pantalla 2019-12-31 a las 11.30.05 p. m..png | 2019-12-31T23:30:05
           Captura de Pantalla 2019-12-31 a la(s) 11.30.05 p.m..png | 2019-12-31T23:30:05
+          IMG_20191231_153005 am alten Hafen.jpg | 2019-12-31T15:30:05
+          IMG_20191231_123005 am Strand.jpg | 2019-12-31T12:30:05
+          2019-12-31 12.30.05 Amélie.jpg | 2019-12-31T12:30:05
+          Screenshot 2019-12-31 at 12.30.05 am copy.png | 2019-12-31T00:30:05
           signal-2019-12-31-23-30-05-123.jpg | 2019-12-31T23:30:05
           photo_2019-12-31_23-30-05.jpg | 2019-12-31T23:30:05
           1985.06.01 wedding.jpg | 1985-06-01T00:00
@@ -173,6 +177,8 @@ class CaptureDateReaderTest {
     "comment.mp4, ''",
     "comment.mov, ''",
     "keys.mp4, -movflags use_metadata_tags",
+    "genre.mp4, -metadata genre=2021-01-02T10:11 -metadata show=2021-01-02T10:11",
+    "author.mp4, -movflags use_metadata_tags -metadata author=2021-01-02T10:11",
     "comment.avi, -metadata date=2019-12-31T23:30:05"
   })
   void dateInFreeTextIsIgnored(String name, String options) throws IOException {
@@ -184,6 +190,20 @@ class CaptureDateReaderTest {
         """
             .formatted(options, name));
     assertThat(readDate(name, name, Map.of())).isEqualTo(DATE + " metadata");
+  }
+
+  @Test
+  void datesInCoverArtAndChapterTitlesAreIgnored() throws IOException {
+    runScript(
+        directory,
+        """
+        ffmpeg -v error -f lavfi -i testsrc2=s=1920x1080 -frames 1 -q 1 cover.jpg
+        exiftool -q -overwrite_original '-AllDates=2010:01:01 10:00:00' cover.jpg
+        printf '%s\\n' ';FFMETADATA1' '[CHAPTER]' TIMEBASE=1/10 START=0 END=1 'title=2022-02-02 12:00' > chapters
+        ffmpeg -v error -f lavfi -i testsrc=s=176x144:d=0.2 -i cover.jpg -i chapters -map 0 -map 1 -map_chapters 2 \\
+          -c:v:1 copy -disposition:v:1 attached_pic -metadata creation_time=2020-01-01T07:30:05Z cover.mp4
+        """);
+    assertThat(readDate("cover.mp4", "cover.mp4", Map.of())).isEqualTo(DATE + " metadata");
   }
 
   @Test

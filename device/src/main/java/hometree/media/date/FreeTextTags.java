@@ -9,10 +9,13 @@ import java.util.StringJoiner;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** Erases a video's title, comment and similar tags, whose dates are not capture dates. */
+/**
+ * Erases a video's title, comment, cover art and similar tags, whose dates are not capture dates.
+ */
 final class FreeTextTags {
   private static final String MOVIE_TYPES =
-      "\\xa9(?:cmt|nam|des|inf|alb|ART|lyr|cpy|too|swr|enc)|desc|ldes|titl|dscp|cprt|keyw";
+      "\\xa9(?:cmt|nam|des|inf|alb|ART|lyr|cpy|too|swr|enc|gen|wrt|com|grp|aut|key)"
+          + "|desc|ldes|titl|dscp|cprt|keyw|aART|tvsh|tven|tvnn|auth|gnre|albm|perf|chpl|covr";
 
   /** An entry of QuickTime's {@code keys} box. Its 1-based index is the type of its value's box. */
   private static final Pattern MOVIE_KEY =
@@ -21,7 +24,8 @@ final class FreeTextTags {
   private static final Pattern FREE_TEXT_KEY =
       Pattern.compile(
           "(?i)(?:comment|title|description|synopsis|information|displayname|album|artist"
-              + "|copyright|keywords|software|encoder)$");
+              + "|copyright|keywords|software|encoder|author|genre|composer|grouping|lyrics|show"
+              + "|episode_id|network)$");
 
   private static final int MAX_KEY_COUNT = 255;
 
@@ -32,7 +36,8 @@ final class FreeTextTags {
 
   /** Returns {@code boxes}, the Latin-1 bytes of an MP4 metadata box, with those tags zeroed. */
   static String eraseMovieTags(String boxes) {
-    StringJoiner types = new StringJoiner("|", "(?<size>\\x00\\x00..)(?:", ")").add(MOVIE_TYPES);
+    StringJoiner types =
+        new StringJoiner("|", "(?<size>\\x00\\x00..|\\x00...(?=covr))(?:", ")").add(MOVIE_TYPES);
     Matcher key = MOVIE_KEY.matcher(boxes);
     for (int index = 1; index <= MAX_KEY_COUNT && key.find(); index++) {
       if (FREE_TEXT_KEY.matcher(key.group("name")).find()) {

@@ -19,7 +19,9 @@ final class NameDates {
               + "\\k<separator>(?<day>\\d\\d)"
               + "(?:(?<infix>[-_T ,]{0,3}|(?: \\p{L}{1,5}(?:\\.|\\(s\\))?){1,2} | (?:[上下]午|午[前後]))"
               + "(?<hour>[01]\\d|2[0-3]|\\d(?=[-.:]))[-_.:h ]?(?<minute>[0-5]\\d)[-_.:m ]?"
-              + "(?<second>[0-5]\\d)\\d{0,3}(?!\\d)(?:\\h?(?<meridiem>[AaPp])(?:\\.\\h?)?[Mm](?!\\p{Alnum}))?"
+              + "(?<second>[0-5]\\d)\\d{0,3}(?!\\d)"
+              // Before a capital letter, "am" is the German preposition.
+              + "(?:(?! am \\p{Lu})\\h?(?<meridiem>[AaPp])(?:\\.\\h?)?[Mm](?![\\p{IsLatin}\\d]))?"
               + "|(?![\\p{L}\\d]))");
 
   /** Korean, Chinese and Japanese put AM and PM before the time. */
@@ -62,7 +64,7 @@ final class NameDates {
     while (date.find()) {
       int hour = DateCollector.parseField(date, "hour", 0);
       String meridiem = date.group("meridiem");
-      if (meridiem != null) {
+      if (meridiem != null && hour <= 12) {
         hour = hour % 12 + (meridiem.equalsIgnoreCase("p") ? 12 : 0);
       } else if (date.group("infix") != null) {
         Integer offsetHours =

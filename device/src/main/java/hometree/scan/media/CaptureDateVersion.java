@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** Remembers the reader version and the time zone with which one volume's dates were read. */
 final class CaptureDateVersion {
   /** Increment this when the reader finds a different date in an unchanged file. */
-  private static final int READER_VERSION = 5;
+  private static final int READER_VERSION = 6;
 
   private final DateContext context;
   private final byte[] key;
