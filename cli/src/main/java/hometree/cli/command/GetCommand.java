@@ -52,6 +52,7 @@ final class GetCommand implements Callable<Integer> {
   @Nullable String revision;
 
   private final Set<Path> plannedTargets = new HashSet<>();
+  private int unavailableCount;
   private long totalBytes;
   private long copiedBytes;
 
@@ -77,7 +78,6 @@ final class GetCommand implements Callable<Integer> {
     List<Download> downloads = new ArrayList<>();
     planDownloads(new Download(Entries.normalizePath(path), entry, target), downloads);
 
-    int unavailableCount = 0;
     int refusedCount = 0;
     int copiedCount = 0;
     try (ProgressBar progress = new ProgressBar(context.getTerminal())) {
@@ -98,8 +98,7 @@ final class GetCommand implements Callable<Integer> {
             throw e;
           }
           // The files of other devices are still worth copying.
-          context.getTerminal().printError(e.getMessage());
-          unavailableCount++;
+          reportUnavailable(e);
         } catch (FileSystemException e) {
           // The destination's file system may refuse only this name, as exFAT refuses a colon.
           String message =
@@ -169,7 +168,17 @@ final class GetCommand implements Callable<Integer> {
           "--revision applies to one file, but " + path + " is a directory");
     }
     List<JsonNode> children = new ArrayList<>();
-    context.getClient().forEachEntry(Entries.createListRequest(download.path()), children::add);
+    try {
+      context.getClient().forEachEntry(Entries.createListRequest(download.path()), children::add);
+    } catch (CommandException e) {
+      // A subdirectory can be deleted or moved between its parent's listing and its own.
+      if (!e.hasCode(ErrorCode.NOT_FOUND) || downloads.size() == 1) {
+        throw e;
+      }
+      downloads.removeLast();
+      reportUnavailable(e);
+      return;
+    }
     for (JsonNode child : children) {
       String childPath = Entries.joinPath(download.path(), child);
       if (child.path("type").asText().equals("symlink")) {
@@ -179,6 +188,11 @@ final class GetCommand implements Callable<Integer> {
             new Download(childPath, child, resolveChild(download.target(), child)), downloads);
       }
     }
+  }
+
+  private void reportUnavailable(CommandException failure) {
+    context.getTerminal().printError(failure.getMessage());
+    unavailableCount++;
   }
 
   private void copyFile(Download download, ProgressBar progress) throws IOException {

@@ -68,7 +68,12 @@ public final class OutputFile implements Closeable {
   }
 
   public void setModified(Instant modified) throws IOException {
-    Files.setLastModifiedTime(temporary, FileTime.from(modified));
+    // On Unix, the JDK replaces a time before 1970 that has a fraction of a second with the epoch.
+    Instant time =
+        modified.isBefore(Instant.EPOCH)
+            ? Instant.ofEpochSecond(modified.getEpochSecond())
+            : modified;
+    Files.setLastModifiedTime(temporary, FileTime.from(time));
   }
 
   /** Syncs the bytes and renames the file. The caller then syncs its directory. */

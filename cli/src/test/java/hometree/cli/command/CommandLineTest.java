@@ -170,6 +170,49 @@ class CommandLineTest {
   }
 
   @Test
+  void getCopiesTheOtherFilesIfADirectoryIsDeletedBeforeItsListing() {
+    String directoryEntry = "{\"name\":\"d\",\"type\":\"directory\"}";
+    server.createContext("/v1/stat", exchange -> sendJson(exchange, 200, directoryEntry));
+    String page =
+        "{\"entries\":[{\"name\":\"deleted\",\"type\":\"directory\"}," + FILE_ENTRY + "]}";
+    server.createContext(
+        "/v1/list",
+        exchange -> {
+          if (exchange.getRequestURI().getQuery().contains("deleted")) {
+            sendJson(
+                exchange, 404, "{\"code\":\"not_found\",\"detail\":\"no entry named deleted\"}");
+          } else {
+            sendJson(exchange, 200, page);
+          }
+        });
+    server.createContext(
+        "/v1/content", exchange -> sendContent(exchange, 200, "\"v1\"", 10, "0123456789"));
+
+    Result result = runCommand("get", "/d", destination.toString());
+
+    assertThat(destination.resolve("d").toFile().list()).containsExactly("a.txt");
+    assertThat(result.exitStatus()).isEqualTo(3);
+    assertThat(result.errorOutput()).contains("no entry named deleted");
+  }
+
+  @Test
+  void getKeepsTheSecondOfAnMtimeBefore1970() throws IOException {
+    String entry = FILE_ENTRY.replace("2020-01-01T00:00:00Z", "1965-01-01T00:00:00.500Z");
+    server.createContext("/v1/stat", exchange -> sendJson(exchange, 200, entry));
+    server.createContext(
+        "/v1/content",
+        exchange -> {
+          exchange.getResponseHeaders().set("Hometree-Modified", "Fri, 01 Jan 1965 00:00:00 GMT");
+          sendContent(exchange, 200, "\"v1\"", 10, "0123456789");
+        });
+
+    runCommand("get", "/a.txt", destination.toString());
+
+    assertThat(Files.getLastModifiedTime(destination.resolve("a.txt")).toString())
+        .startsWith("1965-01-01T00:00:00");
+  }
+
+  @Test
   void getRefusesANameThatLeavesTheDestination() {
     server.createContext(
         "/v1/stat", exchange -> sendJson(exchange, 200, FILE_ENTRY.replace("a.txt", "../a.txt")));
