@@ -62,6 +62,8 @@ class ReportTest extends TreeFixture {
         .containsExactly(tuple("a.jpg", new Total(100, 1)), tuple("old", new Total(37, 2)));
     assertThat(DiskUsage.measurePath(tree.getView(), MEDIA + "/b.pdf", 1).total())
         .isEqualTo(new Total(30, 1));
+    assertThat(DiskUsage.measurePath(tree.getView(), MEDIA + "/old/link", 1).total())
+        .isEqualTo(new Total(0, 0));
   }
 
   @Test

@@ -5,6 +5,7 @@ import static hometree.index.RecordTable.NONE;
 import hometree.index.RecordTable;
 import hometree.model.RecordType;
 import hometree.tree.Entry;
+import hometree.tree.EntryType;
 import hometree.tree.RowAccess;
 import hometree.tree.TreeView;
 import hometree.tree.copies.CopyGroups;
@@ -33,7 +34,8 @@ public record DiskUsage(Total total, int childCount, List<Child> children) {
   public static DiskUsage measurePath(TreeView view, String path, int limit) {
     Entry entry = view.resolve(path);
     if (!entry.isDirectory()) {
-      return new DiskUsage(new Total(entry.size(), 1), 0, List.of());
+      Total total = entry.type() == EntryType.FILE ? new Total(entry.size(), 1) : new Total(0, 0);
+      return new DiskUsage(total, 0, List.of());
     }
     RecordTable table = view.getSnapshot().getTable();
     CopyGroups groups = view.getCopyGroups();
