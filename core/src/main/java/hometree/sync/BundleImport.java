@@ -7,6 +7,8 @@ import hometree.model.Id;
 import hometree.model.VersionVector;
 import hometree.replica.Bundle;
 import hometree.replica.Replica;
+import hometree.store.KeySpace;
+import hometree.store.KeyValueStore.Mutation;
 import hometree.store.log.Batch;
 import hometree.store.log.Manifest;
 import hometree.sync.peer.Message;
@@ -39,6 +41,9 @@ import org.jspecify.annotations.Nullable;
  * same path as any others, and the importer learns what the exporter holds.
  */
 final class BundleImport implements PeerLink {
+  /** Has no value in the store, so deleting it only tests the disk. */
+  private static final byte[] PROBE_KEY = KeySpace.NODE.startKey().toByteArray();
+
   private final Replica replica;
   private final Bundle bundle;
   private final Runnable onApplied;
@@ -59,8 +64,28 @@ final class BundleImport implements PeerLink {
   static CompletableFuture<Void> start(
       SyncEngine engine, Replica replica, Bundle bundle, Runnable onApplied) {
     BundleImport link = new BundleImport(replica, bundle, onApplied);
-    replica.environment.applyExecutor().execute(() -> link.connect(engine));
+    var _ =
+        probeStore(replica)
+            .whenComplete((_, failure) -> {
+              if (failure == null) {
+                replica.environment.applyExecutor().execute(() -> link.connect(engine));
+              } else {
+                link.result.completeExceptionally(failure);
+              }
+            });
     return link.result;
+  }
+
+  /**
+   * The storage error is that of the latest commit, so another commit tests whether it persists.
+   */
+  private static CompletableFuture<Boolean> probeStore(Replica replica) {
+    return replica.getStorageError() == null
+        ? CompletableFuture.completedFuture(true)
+        : replica.submit(transaction -> {
+          transaction.putLocal(new Mutation(PROBE_KEY, null));
+          return true;
+        });
   }
 
   @Override

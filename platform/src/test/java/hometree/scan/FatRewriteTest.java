@@ -108,6 +108,7 @@ class FatRewriteTest extends ScanTestBase {
     writeFile(FILE.toString(), "new");
     laptop.rescan();
 
+    assertThat(laptop.readText(FILE.toString())).isEqualTo("new");
     try (LocalFiles.Reader reader = laptop.open(original)) {
       assertThat(reader.mayHideWrites()).isTrue();
     }

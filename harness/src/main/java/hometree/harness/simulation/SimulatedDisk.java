@@ -30,7 +30,7 @@ final class SimulatedDisk implements KeyValueStore {
   private int writesUntilPowerLoss = -1;
   private Runnable beforeChunkWrite = () -> {};
   private boolean isFull;
-  private boolean hasRefusedWrite;
+  private long refusedWriteCount;
   private boolean hasLostPower;
 
   /** {@code batchObserver} sees every batch that is written to the log, durably or not. */
@@ -44,8 +44,8 @@ final class SimulatedDisk implements KeyValueStore {
     beforeChunkWrite = action;
   }
 
-  boolean hasRefusedWrite() {
-    return hasRefusedWrite;
+  long getRefusedWriteCount() {
+    return refusedWriteCount;
   }
 
   void setFull(boolean full) {
@@ -130,7 +130,7 @@ final class SimulatedDisk implements KeyValueStore {
       unsyncedWrites.add(List.copyOf(mutations));
     }
     if (isFull) {
-      hasRefusedWrite = true;
+      refusedWriteCount++;
       throw new HometreeException(ErrorCode.STORAGE_FAILURE, "the simulated disk is full");
     }
     if (writesUntilPowerLoss >= 0 && writesUntilPowerLoss-- == 0) {

@@ -7,11 +7,13 @@ import hometree.replica.Bundle;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
 
 /** Carries bundles between machines, whatever the network: late, repeatedly and out of order. */
 final class TravelDrive {
-  private record Import(SimulatedProcess process, CompletableFuture<Void> result) {}
+  private record Import(
+      SimulatedProcess process,
+      CompletableFuture<Void> result,
+      CompletableFuture<Boolean> isValid) {}
 
   private final World world;
   private final List<Import> imports = new ArrayList<>();
@@ -25,13 +27,20 @@ final class TravelDrive {
   void attachTo(SimulatedProcess process) {
     if (!bundles.isEmpty()) {
       Bundle bundle = Bundle.decodeParts(bundles.get(world.random.nextInt(bundles.size())));
+      SimulatedDisk disk = process.machine.disk;
+      long refusedWriteCount = disk.getRefusedWriteCount();
       var imported = process.engine.importBundle(bundle);
       var _ =
           imported.thenRun(() ->
               world.counters.increment(
                   bundle.checkpoint() == null ? "bundles of batches" : "bundles of a checkpoint"));
       if (process.replica.getSnapshot().covers(bundle.base())) {
-        imports.add(new Import(process, imported));
+        CompletableFuture<Boolean> isValid =
+            imported.handle((_, failure) ->
+                failure == null
+                    || (isStorageFailure(imported.exceptionNow())
+                        && disk.getRefusedWriteCount() > refusedWriteCount));
+        imports.add(new Import(process, imported, isValid));
       }
     }
     var _ =
@@ -43,23 +52,19 @@ final class TravelDrive {
 
   /**
    * Requires every import whose base was held to have succeeded, unless its process has died or its
-   * disk was full.
+   * disk refused a write during that import.
    */
   void requireImportsDone() {
     for (Import entry : imports) {
-      if (entry.process().isAlive()
-          && entry.result().state() != Future.State.SUCCESS
-          && !isRefusedByFullDisk(entry)) {
+      if (entry.process().isAlive() && !entry.isValid().getNow(false)) {
         throw new InvariantViolation(
             "BundlesAreImported", entry.process().machine + ": " + entry.result());
       }
     }
   }
 
-  private static boolean isRefusedByFullDisk(Import entry) {
-    return entry.result().isCompletedExceptionally()
-        && entry.result().exceptionNow() instanceof HometreeException refusal
-        && refusal.getCode() == ErrorCode.STORAGE_FAILURE
-        && entry.process().machine.disk.hasRefusedWrite();
+  private static boolean isStorageFailure(Throwable failure) {
+    return failure instanceof HometreeException refusal
+        && refusal.getCode() == ErrorCode.STORAGE_FAILURE;
   }
 }

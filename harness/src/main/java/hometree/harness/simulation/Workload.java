@@ -23,11 +23,11 @@ import hometree.replica.Transaction;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -154,21 +154,23 @@ final class Workload {
   }
 
   /** Returns whether {@code leaf} and a superseded edit are a salvaged copy and its original. */
-  private static boolean repeatsSupersededEdit(
-      ReplicaSnapshot seen, RecordState state, Revision leaf) {
-    Map<Id, Id> originals = SalvagedEdits.readOriginals(seen, leaf.key().subject());
-    // A superseded duplicate may have left the bounded history.
-    Predicate<Id> isSuperseded =
-        id -> seen.covers(id) && state.leaves().stream().map(Revision::id).noneMatch(id::equals);
-    return originals.entrySet().stream()
-            .anyMatch(pair ->
-                (pair.getKey().equals(leaf.id()) && isSuperseded.test(pair.getValue()))
-                    || (pair.getValue().equals(leaf.id()) && isSuperseded.test(pair.getKey())))
-        || state.history().stream()
-            .anyMatch(original ->
-                original.timestamp() == leaf.timestamp()
-                    && original.body().equals(leaf.body())
-                    && seen.getAuthor(original.id()).equals(seen.getAuthor(leaf.id())));
+  private boolean repeatsSupersededEdit(ReplicaSnapshot seen, RecordState state, Revision leaf) {
+    // A superseded duplicate may have left the bounded history, but the model retains it.
+    Stream<Revision> namedDuplicates =
+        SalvagedEdits.readOriginals(seen, leaf.key().subject()).entrySet().stream()
+            .filter(pair -> pair.getKey().equals(leaf.id()) || pair.getValue().equals(leaf.id()))
+            .map(pair -> pair.getKey().equals(leaf.id()) ? pair.getValue() : pair.getKey())
+            .filter(seen::covers)
+            .map(id -> world.model.getChange(id).revision())
+            .filter(duplicate -> !state.leaves().contains(duplicate));
+    Stream<Revision> sameAuthorHistory =
+        state.history().stream()
+            .filter(other -> seen.getAuthor(other.id()).equals(seen.getAuthor(leaf.id())));
+    return Stream.concat(namedDuplicates, sameAuthorHistory)
+        .anyMatch(other ->
+            other.key().equals(leaf.key())
+                && other.timestamp() == leaf.timestamp()
+                && other.body().equals(leaf.body()));
   }
 
   private Write makeChange(SimulatedProcess process, Transaction transaction) {

@@ -9,8 +9,6 @@ import hometree.model.HometreeException;
 import hometree.model.VersionVector;
 import hometree.replica.Bundle;
 import hometree.replica.Replica;
-import hometree.store.KeySpace;
-import hometree.store.KeyValueStore.Mutation;
 import hometree.sync.SyncEngine;
 import hometree.transport.membership.AdmissionChain;
 import hometree.transport.membership.Membership;
@@ -44,9 +42,6 @@ public final class BundleService {
   private static final Duration OPERATION_TIMEOUT = Duration.ofMinutes(10);
   private static final Duration LOCK_TIMEOUT = Duration.ofMinutes(1);
   private static final int BUFFER_BYTES = 256 << 10;
-
-  /** Has no value in the store, so deleting it only tests the disk. */
-  private static final byte[] PROBE_KEY = KeySpace.NODE.startKey().toByteArray();
 
   /**
    * The outcome of an import.
@@ -115,7 +110,6 @@ public final class BundleService {
       requireImportable(header, acceptsRetired);
       ExporterPolicy.requireAcceptableChanges(bundle, membership.get(), replica.getSnapshot());
       VersionVector held = bundle.vector().intersect(replica.getSnapshot().getFullVector());
-      requireWritableStore();
       awaitResult(engine.importBundle(bundle));
       return new ImportResult(
           bundle.exporter(),
@@ -210,18 +204,6 @@ public final class BundleService {
               .formatted(getRecords().getDeviceName(header.getExporter())));
     }
     Bundle.requireSize(header.payloadBytes());
-  }
-
-  /**
-   * The storage error is that of the latest commit, so another commit tests whether it persists.
-   */
-  private void requireWritableStore() {
-    if (replica.getStorageError() != null) {
-      replica.write(transaction -> {
-        transaction.putLocal(new Mutation(PROBE_KEY, null));
-        return true;
-      });
-    }
   }
 
   private static Bundle decodeBundle(BundleHeader header, List<byte[]> parts) {
