@@ -6,6 +6,7 @@ import hometree.scan.disk.VolumeFileSystem;
 import hometree.scan.disk.VolumeMount;
 import hometree.scan.disk.VolumePath;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.FileSystemException;
 import java.nio.file.Path;
@@ -28,6 +29,7 @@ public class FaultyFileSystem implements VolumeFileSystem {
   /** Shared by all volumes of a device, and kept across its restarts. */
   public static final class Faults {
     volatile Hook beforeListing = _ -> {};
+    volatile Hook beforeWatching = _ -> {};
     volatile Hook afterListing = _ -> {};
     public volatile Hook beforeOpening = _ -> {};
     public volatile Hook beforeReadingStatus = _ -> {};
@@ -211,6 +213,11 @@ public class FaultyFileSystem implements VolumeFileSystem {
     return new Watcher() {
       @Override
       public boolean watchDirectory(VolumePath directory) {
+        try {
+          faults.beforeWatching.run(directory);
+        } catch (IOException e) {
+          throw new UncheckedIOException(e);
+        }
         return faults.reportsWatched;
       }
 

@@ -250,7 +250,13 @@ public final class EditBatch {
     awaitCommit();
     guard.requireRecovered();
     List<Edit> edits = filling.edits;
-    ScanPosition position = advancesPosition ? advanceMarker() : null;
+    ScanPosition position = null;
+    if (advancesPosition) {
+      position = advanceMarker();
+    } else if (isPositionBehind && !isDiskAbsent) {
+      // Entries are read by path, at which another disk may have been mounted since the last check.
+      guard.checkVolume();
+    }
     if (position != null) {
       edits.add(new Edit.PositionUpdate(position));
     }

@@ -135,7 +135,7 @@ final class DirectoryComparison implements EditBatch.CommitListener {
           absentNames.add(name);
         }
         if (presentType != RecordType.DIRECTORY) {
-          context.report().removeProblem(directory.getPath().resolve(name));
+          context.report().removeProblemsWithin(directory.getPath().resolve(name));
         }
         for (RecordType type : ENTRY_TYPES) {
           int row = type == presentType ? NONE : records.claimRow(name, type);

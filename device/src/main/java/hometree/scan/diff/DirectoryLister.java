@@ -111,6 +111,7 @@ public final class DirectoryLister implements AutoCloseable {
       if (!context.watcher().watchDirectory(directory)) {
         context.report().addUnwatchedDirectory();
       }
+      requireSameDirectory();
       try {
         context.fileSystem().listDirectory(directory.getPath(), this::addEntry);
       } catch (UnreadableEntriesException e) {
@@ -165,15 +166,20 @@ public final class DirectoryLister implements AutoCloseable {
       return names;
     }
 
-    private void deliverChunk(boolean isLast) {
-      IgnoreScope loaded = loadScope(isLast);
-      chunk.removeIf(entry -> reportIfIgnored(entry.name(), entry.findIgnoreReason(loaded)));
+    /** Runs before and after a reading, during which a disk can leave its path or return to it. */
+    private void requireSameDirectory() {
       FileStatus status = context.tryReadStatus(directory.getPath());
       if (pass.isDone()
           || status == null
           || status.identity() != directory.getStatus().identity()) {
         throw new CancellationException("another directory is now at " + directory.getPath());
       }
+    }
+
+    private void deliverChunk(boolean isLast) {
+      IgnoreScope loaded = loadScope(isLast);
+      chunk.removeIf(entry -> reportIfIgnored(entry.name(), entry.findIgnoreReason(loaded)));
+      requireSameDirectory();
       // Records are created in this order, and sorted names compress a quarter better.
       chunk.sort(
           (first, second) -> Arrays.compareUnsigned(first.name().bytes(), second.name().bytes()));

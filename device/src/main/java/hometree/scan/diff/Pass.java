@@ -128,7 +128,7 @@ public final class Pass {
     MoveDetector moves = new MoveDetector(context, links);
     matcher = new EntryMatcher(context, findings, recorder, moves, links);
     checker = new NameChecker(context, findings, matcher, rules);
-    resolver = new ReplacementResolver(context, findings, moves, recorder);
+    resolver = new ReplacementResolver(context, findings, moves, recorder, rules);
     missingEntries =
         new MissingEntries(
             context,

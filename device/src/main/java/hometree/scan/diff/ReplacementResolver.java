@@ -13,6 +13,7 @@ import hometree.scan.disk.FileStatus;
 import hometree.scan.disk.VolumePath;
 import hometree.scan.identity.BackupNames;
 import hometree.scan.identity.EntryHistory;
+import hometree.scan.ignore.IgnoreRules;
 import hometree.scan.record.Directory;
 import hometree.scan.record.DiskEntry;
 import hometree.scan.record.KnownEntries;
@@ -47,17 +48,23 @@ final class ReplacementResolver {
   private final Findings findings;
   private final MoveDetector moves;
   private final EntryRecorder recorder;
+  private final IgnoreRules rules;
   private final long passStartMillis;
 
   /** How many replacements {@link #resolveExcessReplacements} has examined and left pending. */
   private int retainedCount;
 
   ReplacementResolver(
-      ScanContext context, Findings findings, MoveDetector moves, EntryRecorder recorder) {
+      ScanContext context,
+      Findings findings,
+      MoveDetector moves,
+      EntryRecorder recorder,
+      IgnoreRules rules) {
     this.context = context;
     this.findings = findings;
     this.moves = moves;
     this.recorder = recorder;
+    this.rules = rules;
     passStartMillis = context.environment().getWallClockMillis();
   }
 
@@ -244,6 +251,11 @@ final class ReplacementResolver {
         continue;
       }
       int row = known.claimRow(entry.name(), status.type());
+      // Another pass may have deleted the record because the name has become ignored.
+      if (row == RecordTable.NONE
+          && rules.isIgnored(entry.directory().getPath(), entry.name(), status.isDirectory())) {
+        continue;
+      }
       current.add(
           new Replacement(
               new DiskEntry(entry.directory(), entry.name(), status),

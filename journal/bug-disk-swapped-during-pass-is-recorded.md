@@ -1,0 +1,18 @@
+# A disk that was swapped during a pass put its files into the volume
+
+**Found by** the simulator: `DISKS` seeds 90023856, 90030783, 90031240, 90037319, 90049342, 90052152, 90054596 and 90072470 on `5ebc067d`.
+
+**Symptom.** Every device listed a file of the other disk until the right one returned. In 90049342 a file kept the other disk's mtime for good.
+
+**Cause.** Entries are read by path, in three places without a sufficient check of the disk.
+
+| Reading | Was checked | Fix |
+|---|---|---|
+| Single names | Before the pass, and before a commit with a scan position | Every commit of entries checks the disk first |
+| A listing | Only afterwards, when the right disk could be back | The directory's identity is compared before it too |
+
+A disk that is swapped and swapped back between a check and the next commit, at most 2 s later, can still leave an entry until the next scan of its directory.
+
+**Cost.** One `stat` for each listed directory, and one read of the marker for each commit. Not measured.
+
+**Test.** `OutdatedObservationTest`. The added system calls change a seed's random draws, so the seeds prove nothing.
