@@ -8,6 +8,6 @@
 
 **Fix.** Nothing is kept for such a caller. Its node is retired, and the kernel's repetition opens the file again.
 
-**Cost.** There, an open fails with `ESTALE` if the file changes again between its two attempts. The repetition cannot be told from a new open, which must not get the first attempt's version.
+**Cost.** There, an open [failed with `ESTALE`](bug-mount-in-pid-namespace-refuses-growing-file.md) if the file changed again between its two attempts.
 
 **Test.** `cases/content/mount_in_pid_namespace_opens_replaced_version.py`.

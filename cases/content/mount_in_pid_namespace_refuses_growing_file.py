@@ -6,9 +6,6 @@ the mount cannot keep the first attempt's version for the repetition.
 Found by: the review of the mount's repeated opens.
 """
 
-# Expected failure: an open of a growing file gives ESTALE
-# Attempts: 5
-
 import concurrent.futures
 import errno
 import os

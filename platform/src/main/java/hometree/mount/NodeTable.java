@@ -135,6 +135,15 @@ public final class NodeTable {
     return node;
   }
 
+  /** Counts a lookup of a new node with {@code file}, which no other lookup returns. */
+  public synchronized Node addExclusiveLookup(String path, Entry opened, OpenFile file) {
+    Node node = createNode(path, opened);
+    retireNode(node);
+    node.lookupCount++;
+    tryAttachFile(node, opened, file);
+    return node;
+  }
+
   public synchronized void forgetLookups(long id, long count) {
     Node node = nodesById.get(id);
     if (node != null && id != ROOT_ID) {

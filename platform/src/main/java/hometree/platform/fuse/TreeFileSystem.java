@@ -100,6 +100,12 @@ final class TreeFileSystem {
   /** The opens of files that kept changing, until the kernel has repeated them. */
   private final Set<Opener> refusedOpeners = ConcurrentHashMap.newKeySet();
 
+  /** By path, the recent opens that the kernel may repeat for an anonymous caller. */
+  private final Map<String, Integer> anonymousReopenCounts = new ConcurrentHashMap<>();
+
+  /** The files that {@link #preopenFile} has attached to their nodes, until they are opened. */
+  private final Map<Node, OpenFile> preopenedFiles = new ConcurrentHashMap<>();
+
   TreeFileSystem(MountSource source, Libfuse library) {
     this.source = source;
     this.library = library;
@@ -126,6 +132,7 @@ final class TreeFileSystem {
         (index, handler) -> operations[index] = Libfuse.createUpcall(createOperation(handler)));
     operations[FORGET] =
         Libfuse.createUpcall((request, nodeId, count, _, _) -> {
+          closePreopenedFile(nodes.findNode(nodeId));
           nodes.forgetLookups(nodeId, count);
           library.callFunction("fuse_reply_none", request);
         });
@@ -160,16 +167,48 @@ final class TreeFileSystem {
     }
     String path = child.path();
     Entry entry = child.entry();
-    Node node = nodes.addPendingLookup(new Opener(readThreadId(request), path));
+    Opener opener = new Opener(readThreadId(request), path);
+    EntryParameters parameters = new EntryParameters(request.arena());
+    Node node = nodes.addPendingLookup(opener);
+    if (opener.isAnonymous() && !entry.directory() && anonymousReopenCounts.containsKey(path)) {
+      node = preopenFile(opener, entry);
+      parameters.setTimeout(0); // Every other caller then needs a lookup of its own.
+    }
     if (node == null) {
       node = nodes.addLookup(path, openedAttributes.resolveEntry(entry));
     }
-    EntryParameters parameters = new EntryParameters(request.arena());
     parameters.writeNode(node, node.getEntry());
     if (!sendReply("fuse_reply_entry", request, parameters.getAddress())) {
       nodes.forgetLookups(node.getId(), 1);
     }
     return 0;
+  }
+
+  /**
+   * Opens the newest version for the open that may follow a lookup, so that the file cannot change
+   * between the two. Returns its node, or null after a failure, which that open reports.
+   */
+  private @Nullable Node preopenFile(Opener opener, Entry entry) {
+    OpenFile file;
+    try {
+      file = openWithRetry(opener, entry);
+    } catch (RuntimeException e) {
+      logger.warn("{}: {}", opener.path(), e.getMessage());
+      return null;
+    }
+    Entry opened = openedAttributes.recordOpen(entry, file.getSize(), file.getModified());
+    Node node = nodes.addExclusiveLookup(opener.path(), opened, file);
+    preopenedFiles.put(node, file);
+    runAfterReopenTimeout(() -> closePreopenedFile(node));
+    return node;
+  }
+
+  private void closePreopenedFile(@Nullable Node node) {
+    OpenFile file = node == null ? null : preopenedFiles.remove(node);
+    if (node != null && file != null) {
+      nodes.detachFile(node);
+      file.close();
+    }
   }
 
   /** A file's node never changes: the kernel finds its successor when the name expires. */
@@ -301,8 +340,11 @@ final class TreeFileSystem {
     Node node = request.node();
     Opener opener = new Opener(readThreadId(request), node.getPath());
     PendingFile pending = nodes.takePendingFile(opener);
+    OpenFile preopened = opener.isAnonymous() ? preopenedFiles.remove(node) : null;
     OpenFile file;
-    if (pending != null) {
+    if (preopened != null) {
+      file = preopened;
+    } else if (pending != null) {
       file = pending.file();
       if (!pending.node().equals(node)) {
         // An open through /proc/PID/fd is repeated without a lookup.
@@ -315,7 +357,8 @@ final class TreeFileSystem {
     } else {
       Entry entry = source.findEntry(node.getPath());
       if (entry == null) {
-        return ENOENT;
+        // An ancestor may have been renamed. The repeated lookup follows it, or gives ENOENT.
+        return ESTALE;
       }
       file = openWithRetry(opener, entry);
       Entry opened = openedAttributes.recordOpen(entry, file.getSize(), file.getModified());
@@ -324,6 +367,10 @@ final class TreeFileSystem {
           // Its repetition looks like a later open, which must not get this version.
           nodes.retireNode(node);
           file.close();
+          anonymousReopenCounts.merge(opener.path(), 1, Integer::sum);
+          runAfterReopenTimeout(() ->
+              anonymousReopenCounts.computeIfPresent(
+                  opener.path(), (_, count) -> count == 1 ? null : count - 1));
         } else {
           keepForReopen(opener, opened, file);
         }

@@ -117,6 +117,12 @@ class FuseMountTest {
       if (path.equals("/rotate")) {
         idsByPath = Map.of("/daily.1", "A", "/daily.0", "B");
       }
+      if (path.equals("/rename")) {
+        idsByPath = Map.of("/daily.1", "A", "/daily.2", "B");
+      }
+      if (path.startsWith("/daily.0") && !idsByPath.containsKey("/daily.0")) {
+        return null;
+      }
       String id = idsByPath.getOrDefault(path.replace("/file", ""), path);
       Instant modified = Instant.ofEpochSecond(2000);
       return path.endsWith("/file")
@@ -189,6 +195,13 @@ class FuseMountTest {
         cat file $1/daily.0/file $1/daily.1/file; ls
         """;
     assertThat(runScript(new RotatingSource(), script)).isEqualTo("AABAfile\n");
+  }
+
+  @Test
+  void fileOpensJustAfterItsWorkingDirectoryIsRenamed() throws IOException {
+    // Builtins, so that the second open precedes the expiry of the kernel's entry for the file.
+    String script = "cd $1/daily.0; read <file; test -e $1/rename; read text <file; echo $text";
+    assertThat(runScript(new RotatingSource(), script)).isEqualTo("A\n");
   }
 
   @Test
