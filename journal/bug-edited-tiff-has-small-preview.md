@@ -8,6 +8,6 @@
 
 **Fix.** If that JPEG is too small, and the TIFF's image is larger and not sensor data, the image is decoded.
 
-**Cost.** Such a file takes a full decoding. Thumbnails that are already cached stay small.
+**Cost.** Such a file takes a full decoding. A cached rendering of a TIFF that is smaller than its size is loaded again once per process, and is served if that fails.
 
-**Test.** `ThumbnailRendererTest`, sample `edited.tif`.
+**Test.** `ThumbnailRendererTest`, sample `edited.tif`, and `DerivedDataTest.smallCachedThumbnailOfATiffIsReplacedOnceItsOwnerIsReachable`.

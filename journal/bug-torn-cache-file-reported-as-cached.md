@@ -6,6 +6,8 @@
 
 **Cause.** An unpinned entry is renamed to `.complete` without a sync, and its checksums are verified only by a read.
 
-**Status.** Open; no fix was tried. A sync before the rename would delay the last chunk of each read. A sync in the background also needs the unsynced entries to be verified at the next start.
+**Fix.** An entry stays `.partial` until a background job has synced it, a second after it is complete. A start verifies the complete entries that are not synced, and the job those with chunks of an earlier process. A sync before the last chunk of each read would delay that read.
 
-**Test.** `PinResumptionTest.tornCacheFileIsNotReportedAsCached`, an expected failure.
+**Cost.** One background `fdatasync` per cached file or thumbnail. A start reads the files that were completed just before the stop.
+
+**Tests.** `PinResumptionTest.tornCacheFileIsNotReportedAsCached` and `ContentCacheTest.tornEntryThatIsCompletedAfterARestartIsVerifiedBeforeItsSync`.

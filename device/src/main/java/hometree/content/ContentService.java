@@ -18,11 +18,15 @@ import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
 import hometree.model.Id;
 import hometree.replica.Replica;
+import hometree.runtime.Job;
+import hometree.runtime.Scheduler;
+import hometree.runtime.WorkClass;
 import hometree.scan.LocalFiles;
 import hometree.scan.ScanProgress;
 import hometree.tree.Entry;
 import hometree.tree.Tree;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -41,6 +45,8 @@ import org.jspecify.annotations.Nullable;
  * OWNER_UNREACHABLE}.
  */
 public final class ContentService implements AutoCloseable {
+  private static final Duration CACHE_SYNC_DELAY = Duration.ofSeconds(1);
+
   private final Replica replica;
   private final LocalFiles localFiles;
   private final ContentCache cache;
@@ -73,7 +79,7 @@ public final class ContentService implements AutoCloseable {
     abortedTransfers =
         new AbortedTransfers(cacheDirectory.resolve("transfers-1"), System::currentTimeMillis);
     renderer = new ThumbnailRenderer(programRunner, cacheDirectory.resolve("rendering"));
-    thumbnails = new ThumbnailCache(cacheDirectory, renderer);
+    thumbnails = new ThumbnailCache(cacheDirectory, renderer, replica);
     ContentThrottle throttle = new ContentThrottle(peers, System::nanoTime);
     pool = new ConnectionPool(peers, throttle);
     reachability = new Reachability(replica, localFiles, peers, pool);
@@ -115,6 +121,19 @@ public final class ContentService implements AutoCloseable {
    */
   public ContentHandle open(ReadRequest request) {
     return opener.openHandle(request);
+  }
+
+  /** Starts the job that syncs the cache files once they are complete, so that no read waits. */
+  public Job startCacheSync(Scheduler scheduler) {
+    List<ContentCache> caches =
+        List.of(cache, getThumbnailCache(), thumbnails.getCache(ThumbnailSize.PREVIEW));
+    Job job =
+        scheduler.createSlicedJob(
+            "syncing the cache",
+            WorkClass.BLOCKING,
+            _ -> caches.stream().anyMatch(ContentCache::syncNextEntry));
+    caches.forEach(each -> each.setSyncListener(() -> job.signalAfter(CACHE_SYNC_DELAY)));
+    return job;
   }
 
   /** Returns the availability of {@code entry}; virtual folders are local. Never blocks. */

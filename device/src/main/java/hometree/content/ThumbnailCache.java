@@ -11,32 +11,45 @@ import hometree.media.thumbnail.ThumbnailSize;
 import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
 import hometree.model.Id;
+import hometree.model.RecordKey;
 import hometree.model.Revision;
+import hometree.replica.Replica;
 import hometree.store.DirectoryTrees;
 import hometree.tree.column.Kind;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /** Thumbnails by content version, in one cache per size so that no download displaces them. */
 public final class ThumbnailCache {
   private static final long CAPACITY_BYTES = 1L << 30;
+  private static final Pattern TIFF_EXTENSION = Pattern.compile("(?i)\\.tiff?$");
 
   /** The length of an entry that records a pinned file without a thumbnail. */
   public static final int ABSENCE_BYTES = 1;
 
   private final Map<ThumbnailSize, ContentCache> caches;
   private final ThumbnailRenderer renderer;
+  private final Replica replica;
+
+  /** The small renderings of TIFFs that this process has loaded, by size and content version. */
+  private final Set<Map.Entry<ThumbnailSize, Id>> confirmedRenderings =
+      ConcurrentHashMap.newKeySet();
 
   /** The directory names carry a version, which changes when earlier renderings were wrong. */
-  ThumbnailCache(Path cacheDirectory, ThumbnailRenderer renderer) {
+  ThumbnailCache(Path cacheDirectory, ThumbnailRenderer renderer, Replica replica) {
+    this.replica = replica;
     this.renderer = renderer;
     try {
       DirectoryTrees.deleteRecursively(cacheDirectory.resolve("thumbnails-1"));
@@ -55,10 +68,34 @@ public final class ThumbnailCache {
   byte[] getThumbnail(ContentKey source, ThumbnailSize size, Supplier<byte[]> loader) {
     ContentCache cache = getCache(size);
     byte[] cached = findThumbnail(cache, source);
-    if (cached != null && cached.length > ABSENCE_BYTES) {
+    byte[] jpeg;
+    if (cached == null || cached.length <= ABSENCE_BYTES) {
+      jpeg = loader.get();
+    } else if (mayBeOutdated(source, size, cached)) {
+      try {
+        jpeg = loader.get();
+      } catch (HometreeException _) {
+        return cached; // It still shows this content version, also while the owner is unreachable.
+      }
+    } else {
       return cached;
     }
-    byte[] jpeg = loader.get();
+    if (mayBeOutdated(source, size, jpeg)) {
+      if (confirmedRenderings.size() >= ContentCache.MAX_ENTRY_COUNT) {
+        confirmedRenderings.clear();
+      }
+      confirmedRenderings.add(Map.entry(size, source.version()));
+    }
+    ContentKey previous = cache.findComplete(source.version());
+    if (cached != null
+        && cached.length > ABSENCE_BYTES
+        && previous != null
+        && cache.isPinned(previous)) {
+      if (!Arrays.equals(cached, jpeg)) {
+        pinThumbnail(source.file(), new DerivedData(source.version(), jpeg));
+      }
+      return jpeg;
+    }
     CacheLease lease =
         cache.acquireLease(new ContentKey(source.file(), source.version(), jpeg.length));
     if (lease != null) {
@@ -67,6 +104,15 @@ public final class ThumbnailCache {
       }
     }
     return jpeg;
+  }
+
+  /** Version 0.2.0 rendered some TIFFs from their small embedded JPEG. */
+  private boolean mayBeOutdated(ContentKey source, ThumbnailSize size, byte[] jpeg) {
+    Revision file = replica.getSnapshot().findWinner(RecordKey.ofEntity(source.file()));
+    return file != null
+        && TIFF_EXTENSION.matcher(file.body().decodeText()).find()
+        && !size.isFilledBy(jpeg)
+        && !confirmedRenderings.contains(Map.entry(size, source.version()));
   }
 
   ContentCache getCache(ThumbnailSize size) {

@@ -4,8 +4,12 @@ import static hometree.content.ContentHousehold.createBytes;
 import static hometree.testing.Waiting.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hometree.content.cache.CacheLease;
+import hometree.content.cache.ChunkRun;
+import hometree.content.cache.ContentKey;
 import hometree.media.thumbnail.ThumbnailSize;
 import hometree.model.ErrorCode;
+import hometree.model.HometreeException;
 import hometree.model.Id;
 import hometree.model.Sha256;
 import java.awt.image.BufferedImage;
@@ -15,6 +19,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.Objects;
 import javax.imageio.ImageIO;
 import org.junit.jupiter.api.Test;
 
@@ -97,6 +102,28 @@ class DerivedDataTest extends ContentTestBase {
     waitUntil(
         "the thumbnails are released",
         () -> laptop.content.getThumbnailCache().listUnevictable().isEmpty());
+  }
+
+  @Test
+  void smallCachedThumbnailOfATiffIsReplacedOnceItsOwnerIsReachable() throws IOException {
+    Id file = publishFile("a.TIF", encodeImage("tiff", BufferedImage.TYPE_INT_RGB, 640, 480));
+    byte[] small = encodeImage("jpg", BufferedImage.TYPE_INT_RGB, 160, 120);
+    ContentKey key = new ContentKey(file, file, small.length);
+    try (CacheLease lease =
+        Objects.requireNonNull(laptop.content.getThumbnailCache().acquireLease(key))) {
+      lease.write(ChunkRun.of(file, 0, small));
+    }
+    nas.volume.beforeOpen =
+        () -> {
+          throw new HometreeException(ErrorCode.OWNER_UNREACHABLE, "its disk does not answer");
+        };
+    assertThat(loadThumbnail(file).getWidth()).isEqualTo(160);
+
+    nas.volume.beforeOpen = () -> {};
+    laptop.restart(); // Forgets the refusal.
+    assertThat(loadThumbnail(file).getWidth()).isEqualTo(320);
+    nas.setConnected(false);
+    assertThat(loadThumbnail(file).getWidth()).isEqualTo(320);
   }
 
   @Test

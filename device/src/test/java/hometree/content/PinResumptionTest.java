@@ -10,7 +10,6 @@ import hometree.content.pin.PinReport;
 import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
 import hometree.model.Id;
-import hometree.testing.KnownIssues;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -77,8 +76,7 @@ class PinResumptionTest extends CopyTestBase {
     damageCacheFile(laptop);
     laptop.restart();
 
-    KnownIssues.expectFailure(
-        "CACHED", () -> assertThat(laptop.getAvailability(file)).isEqualTo(Availability.OFFLINE));
+    assertThat(laptop.getAvailability(file)).isEqualTo(Availability.OFFLINE);
   }
 
   private void failFirstDownload() {

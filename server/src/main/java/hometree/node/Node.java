@@ -169,6 +169,7 @@ public final class Node implements AutoCloseable {
                 transport,
                 cacheDirectory,
                 Platform.detectPlatform().getProgramRunner()));
+    registerForClose(content.startCacheSync(scheduler));
     pins =
         registerForClose(
             PinManager.start(

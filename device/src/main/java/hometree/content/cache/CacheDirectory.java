@@ -3,11 +3,13 @@ package hometree.content.cache;
 import hometree.store.DirectorySync;
 import java.io.File;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileTime;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -59,6 +61,12 @@ final class CacheDirectory {
       Files.move(getPath(entry), target, StandardCopyOption.ATOMIC_MOVE);
     } else {
       entry.openFile.renameFile(getPath(entry), target);
+    }
+  }
+
+  void syncFile(CacheEntry entry) throws IOException {
+    try (FileChannel file = FileChannel.open(getPath(entry), StandardOpenOption.WRITE)) {
+      file.force(false);
     }
   }
 
@@ -114,7 +122,11 @@ final class CacheDirectory {
       return true;
     }
     try (ChunkFile file = openFile(entry)) {
+      if (file.isComplete()) {
+        file.verifyChunks(); // A power loss may have torn it.
+      }
       entry.complete = file.isComplete();
+      entry.mayBeTorn = !entry.complete;
       entry.storedBytes = file.getStoredBytes();
       return true;
     } catch (IOException e) {

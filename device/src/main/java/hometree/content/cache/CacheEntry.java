@@ -12,7 +12,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class CacheEntry {
   enum State {
+    /** Incomplete, or not yet synced. */
     PARTIAL,
+    /** Complete and synced. */
     COMPLETE,
     /** Exempt from eviction, but not yet known to be complete and durable. */
     PINNING,
@@ -28,10 +30,10 @@ final class CacheEntry {
     }
 
     State withCompleteness(boolean complete) {
-      if (isEvictable()) {
-        return complete ? COMPLETE : PARTIAL;
+      if (complete) {
+        return this;
       }
-      return complete ? this : PINNING;
+      return isEvictable() ? PARTIAL : PINNING;
     }
   }
 
@@ -45,6 +47,9 @@ final class CacheEntry {
 
   /** While {@code PINNING}: the position up to which the chunks were verified in this process. */
   volatile long verifiedPosition;
+
+  /** Whether it has chunks of an earlier process that were neither synced nor verified. */
+  volatile boolean mayBeTorn;
 
   int leaseCount;
   @Nullable ChunkFile openFile;

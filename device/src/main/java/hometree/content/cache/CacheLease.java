@@ -84,6 +84,11 @@ public final class CacheLease implements AutoCloseable {
     }
   }
 
+  void verifyChunks() throws IOException {
+    file.verifyChunks();
+    cache.updateProgress(entry, file);
+  }
+
   /** Exempts the entry from eviction and from the capacity, also after a restart. */
   public void startPin() throws IOException {
     cache.startPin(entry);

@@ -124,6 +124,14 @@ final class ChunkFile implements Closeable {
     return null;
   }
 
+  /** Reads chunks until one is absent, or is damaged and so becomes absent. */
+  void verifyChunks() throws IOException {
+    ChunkRun run = read(0, key.size());
+    while (run != null) {
+      run = read(run.position() + run.data().length, key.size());
+    }
+  }
+
   synchronized void write(ChunkRun run) throws IOException {
     int first = ChunkRun.countChunks(run.position());
     file.seek(getDataOffset(run.position()));

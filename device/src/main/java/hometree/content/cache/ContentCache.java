@@ -33,6 +33,8 @@ public final class ContentCache {
   private final CacheDirectory directory;
   private final Map<Id, CacheEntry> entriesByVersion = new ConcurrentHashMap<>();
   private final SequencedSet<CacheEntry> evictionOrder = new LinkedHashSet<>();
+  private final SequencedSet<CacheEntry> unsyncedEntries = new LinkedHashSet<>();
+  private Runnable syncListener = () -> {};
   private volatile long capacityBytes;
   private long evictableBytes;
   private long reservedBytes;
@@ -43,6 +45,7 @@ public final class ContentCache {
     for (CacheEntry entry : directory.loadEntries()) {
       if (entriesByVersion.putIfAbsent(entry.key.version(), entry) == null) {
         addToEvictionOrder(entry);
+        requestSync(entry);
       } else {
         directory.deleteFile(entry);
       }
@@ -53,6 +56,36 @@ public final class ContentCache {
   public synchronized void setCapacityBytes(long bytes) {
     capacityBytes = bytes;
     evictUntilFree(0, 0);
+  }
+
+  /** Runs {@code listener} now, and whenever {@link #syncNextEntry} gets new work. */
+  public synchronized void setSyncListener(Runnable listener) {
+    syncListener = listener;
+    listener.run();
+  }
+
+  /**
+   * Syncs one complete entry, which a start then need not verify. Returns false if none was left.
+   */
+  public boolean syncNextEntry() {
+    CacheEntry entry;
+    synchronized (this) {
+      if (unsyncedEntries.isEmpty()) {
+        return false;
+      }
+      entry = unsyncedEntries.removeFirst();
+    }
+    try {
+      if (entry.mayBeTorn) {
+        verifyEntry(entry);
+      }
+      directory.syncFile(entry);
+      markSynced(entry);
+    } catch (IOException e) {
+      // It may have been evicted or pinned meanwhile. Otherwise the next start verifies it.
+      LOG.debug("cannot sync {} in the cache: {}", entry.key, e.toString());
+    }
+    return true;
   }
 
   /** Returns the bytes that count toward the capacity. */
@@ -177,7 +210,8 @@ public final class ContentCache {
   public synchronized void unpin(ContentKey key) {
     CacheEntry entry = entriesByVersion.get(key.version());
     if (entry != null && !entry.state.isEvictable()) {
-      changeStateOrLog(entry, entry.complete ? State.COMPLETE : State.PARTIAL);
+      changeStateOrLog(entry, entry.state == State.PINNED ? State.COMPLETE : State.PARTIAL);
+      requestSync(entry);
       evictUntilFree(0, 0);
     }
   }
@@ -232,6 +266,7 @@ public final class ContentCache {
     entry.complete = file.isComplete();
     addToEvictionOrder(entry);
     changeStateOrLog(entry, entry.state.withCompleteness(entry.complete));
+    requestSync(entry);
   }
 
   synchronized void releaseEntry(CacheEntry entry, ChunkFile file) {
@@ -245,10 +280,36 @@ public final class ContentCache {
     } catch (IOException e) {
       LOG.warn("cannot close {} in the cache: {}", entry.key, e.toString());
     }
-    if (entry.state == State.PARTIAL && entry.storedBytes == 0) {
+    if (entry.state == State.PARTIAL && entry.storedBytes == 0 && !entry.complete) {
       removeEntry(entry);
     }
     evictUntilFree(0, 0);
+  }
+
+  private void requestSync(CacheEntry entry) {
+    if (entry.state == State.PARTIAL && entry.complete && unsyncedEntries.add(entry)) {
+      syncListener.run();
+    }
+  }
+
+  private void verifyEntry(CacheEntry entry) throws IOException {
+    try (CacheLease lease = acquireCompleteLease(entry.key)) {
+      if (lease == null) {
+        throw new IOException("the cache file is incomplete or cannot be opened");
+      }
+      lease.verifyChunks();
+      entry.mayBeTorn = false;
+    }
+  }
+
+  /** An entry that is queued again may have been written since its sync. */
+  private synchronized void markSynced(CacheEntry entry) throws IOException {
+    if (entry.state == State.PARTIAL
+        && entry.complete
+        && evictionOrder.contains(entry)
+        && !unsyncedEntries.contains(entry)) {
+      changeState(entry, State.COMPLETE);
+    }
   }
 
   private boolean evictUntilFree(long byteCount, int entryCount) {
@@ -272,6 +333,7 @@ public final class ContentCache {
 
   private void removeEntry(CacheEntry entry) {
     entriesByVersion.remove(entry.key.version());
+    unsyncedEntries.remove(entry);
     removeFromEvictionOrder(entry);
     directory.deleteFile(entry);
   }

@@ -87,6 +87,28 @@ class ContentCacheTest {
     }
   }
 
+  @Test
+  void tornEntryThatIsCompletedAfterARestartIsVerifiedBeforeItsSync() throws IOException {
+    ContentKey key = createKey(1, 2L * ChunkRun.CHUNK_BYTES);
+    byte[] chunk = createBytes(ChunkRun.CHUNK_BYTES);
+    try (CacheLease lease = acquireLease(new ContentCache(directory, ENTRY_BYTES), key)) {
+      lease.write(ChunkRun.of(key.version(), 0, chunk));
+    }
+    CacheEntry.State state = CacheEntry.State.PARTIAL;
+    Path path = directory.resolve(new CacheEntry(key, state).formatFileName(state));
+    try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
+      file.setLength(chunk.length / 2);
+    }
+
+    ContentCache cache = new ContentCache(directory, ENTRY_BYTES);
+    try (CacheLease lease = acquireLease(cache, key)) {
+      lease.write(ChunkRun.of(key.version(), chunk.length, chunk));
+    }
+
+    assertThat(cache.syncNextEntry()).isTrue();
+    assertThat(cache.isComplete(key)).isFalse();
+  }
+
   private Path getCompletePath(int number) {
     CacheEntry.State state = CacheEntry.State.COMPLETE;
     return directory.resolve(
@@ -97,6 +119,7 @@ class ContentCacheTest {
     ContentKey key = createKey(number, FILE_BYTES);
     CacheLease lease = acquireLease(cache, key);
     lease.write(ChunkRun.of(key.version(), 0, createBytes(FILE_BYTES)));
+    assertThat(cache.syncNextEntry()).isTrue();
     return lease;
   }
 
