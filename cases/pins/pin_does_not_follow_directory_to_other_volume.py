@@ -5,8 +5,6 @@ Cause: nothing connects the old and the new ID of an unannotated directory, so P
 Found by: the developer of the pins, by reading the code.
 """
 
-# Expected failure: the pin did not follow
-
 import shutil
 
 from client_support import wait_for_ready_pins

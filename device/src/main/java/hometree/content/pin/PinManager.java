@@ -4,6 +4,10 @@ import hometree.content.ContentService;
 import hometree.content.pin.PinPlan.PlannedFile;
 import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
+import hometree.model.Id;
+import hometree.model.RecordKey;
+import hometree.model.RecordType;
+import hometree.model.Revision;
 import hometree.replica.Replica;
 import hometree.runtime.Scheduler;
 import hometree.runtime.WorkClass;
@@ -11,6 +15,7 @@ import hometree.store.KeyValueStore;
 import hometree.tree.Entry;
 import hometree.tree.EntryType;
 import hometree.tree.TreeView;
+import hometree.tree.identity.PinnedDirectories;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -26,6 +31,7 @@ public final class PinManager implements AutoCloseable {
 
   private static final Logger LOG = LoggerFactory.getLogger(PinManager.class);
 
+  private final Replica replica;
   private final KeyValueStore store;
   private final Supplier<TreeView> views;
   private final ContentService content;
@@ -38,6 +44,7 @@ public final class PinManager implements AutoCloseable {
       Supplier<TreeView> views,
       ContentService content,
       BooleanSupplier isRecovering) {
+    this.replica = replica;
     this.store = replica.getStore();
     this.views = views;
     this.content = content;
@@ -52,7 +59,10 @@ public final class PinManager implements AutoCloseable {
             fetcher,
             Pin.loadAll(store, views),
             isRecovering,
-            this::updateTargets);
+            () -> {
+              updateTargets();
+              markDirectories();
+            });
   }
 
   /**
@@ -101,6 +111,7 @@ public final class PinManager implements AutoCloseable {
       throw new HometreeException(ErrorCode.LIMIT_EXCEEDED, "cannot pin " + path + ": " + excess);
     }
     savePins(pins);
+    markDirectories();
   }
 
   /** Removes the pin of {@code path}, whose content becomes ordinary, evictable cache content. */
@@ -149,6 +160,25 @@ public final class PinManager implements AutoCloseable {
         LOG.warn("cannot save the new targets of the pins: {}", e.getMessage());
       }
       worker.setPins(pins);
+    }
+  }
+
+  /** Asks the scanners to follow the pinned directories to other volumes. */
+  private synchronized void markDirectories() {
+    TreeView view = views.get();
+    for (Pin pin : worker.getPins()) {
+      Entry entry = pin.findEntry(view);
+      Id id = entry == null ? Id.NONE : entry.recordId();
+      Revision winner = view.getSnapshot().findWinner(RecordKey.ofEntity(id));
+      if (winner != null
+          && winner.body().type() == RecordType.DIRECTORY
+          && !PinnedDirectories.hasMarker(replica.getSnapshot(), id)) {
+        try {
+          var _ = replica.write(transaction -> PinnedDirectories.writeMarker(transaction, id));
+        } catch (HometreeException e) {
+          LOG.debug("cannot mark {} as pinned: {}", pin.path(), e.getMessage());
+        }
+      }
     }
   }
 

@@ -14,6 +14,7 @@ import hometree.tree.identity.Anchor;
 import hometree.tree.identity.Component;
 import hometree.tree.identity.DirectorySample;
 import hometree.tree.identity.Edges;
+import hometree.tree.identity.PinnedDirectories;
 import it.unimi.dsi.fastutil.longs.LongRBTreeSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
@@ -67,8 +68,10 @@ final class MatchRound {
             .forEach(visitedRecords::add);
         if (component.isAnnotated()) {
           component.streamMemberRows().sorted().forEach(this::examineMember);
-        } else if (!component.readAnnotations().isEmpty()) {
-          // The history of the removed values follows a move too.
+        } else if (!component.readAnnotations().isEmpty()
+            || component.listMembers().stream()
+                .anyMatch(id -> PinnedDirectories.hasMarker(snapshot, id))) {
+          // A pin, or the history of the removed values, follows a move too.
           component
               .streamMemberRows()
               .sorted()

@@ -13,6 +13,7 @@ import hometree.scan.disk.FileStatus;
 import hometree.scan.identity.Matches.Evidence;
 import hometree.tree.identity.Anchor;
 import hometree.tree.identity.Component;
+import hometree.tree.identity.PinnedDirectories;
 import java.util.Objects;
 
 /** Rules out the matches between entries that a person's edits have told apart. */
@@ -27,7 +28,12 @@ final class MatchVetoes {
       Candidate candidate,
       Evidence evidence) {
     boolean hasCoexisted = source.hasCoexistedWith(candidate);
-    if (!component.isAnnotated() && (hasCoexisted || evidence.compareTo(Evidence.CONTENT) > 0)) {
+    // A directory that moved before its owner learned of its pin has no sample.
+    boolean isMove =
+        evidence.compareTo(Evidence.CONTENT) <= 0
+            || (evidence == Evidence.NAME
+                && PinnedDirectories.hasMarker(context.snapshot(), source.id()));
+    if (!component.isAnnotated() && (hasCoexisted || !isMove)) {
       // Only a history is left, which follows a move but does not pass to a copy or a namesake.
       return true;
     }

@@ -3,6 +3,7 @@ package hometree.scan.identity;
 import hometree.index.RecordTable;
 import hometree.index.ReplicaSnapshot;
 import hometree.model.Fields;
+import hometree.tree.identity.PinnedDirectories;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 
@@ -10,7 +11,7 @@ import it.unimi.dsi.fastutil.ints.IntList;
 public final class Members {
   private Members() {}
 
-  /** Returns whether the entry {@code record} has, or had, an annotation or an edge. */
+  /** Returns whether the entry {@code record} has, or had, an annotation, an edge or a pin. */
   public static boolean isMember(ReplicaSnapshot snapshot, int record) {
     RecordTable table = snapshot.getTable();
     IntList rows = new IntArrayList();
@@ -23,6 +24,8 @@ public final class Members {
   }
 
   static boolean isMembershipField(String field) {
-    return Fields.isAnnotation(field) || field.startsWith(Fields.EDGE_PREFIX);
+    return Fields.isAnnotation(field)
+        || field.startsWith(Fields.EDGE_PREFIX)
+        || field.equals(PinnedDirectories.FIELD);
   }
 }
