@@ -128,11 +128,7 @@ class InPlaceWriteTest extends ScanTestBase {
           Thread.sleep(50);
         }
       }
-      expectFailure(
-          "has changed on its disk",
-          () ->
-              assertThatCode(() -> reader.read(ByteBuffer.allocate(1), 0))
-                  .doesNotThrowAnyException());
+      assertThat(reader.read(ByteBuffer.allocate(1), 0)).isOne();
     }
   }
 

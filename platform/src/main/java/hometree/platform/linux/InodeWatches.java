@@ -4,15 +4,19 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import hometree.platform.disk.NativeBuffer;
 import hometree.platform.disk.Syscall;
+import hometree.scan.disk.VolumePath;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /**
  * Corrects the ctimes of recently opened files, so that they change exactly when the bytes do.
@@ -40,6 +44,9 @@ final class InodeWatches {
   private static final int EVENT_BYTES = 16;
 
   private static final int BUFFER_BYTES = 64 * EVENT_BYTES;
+
+  /** Lets the kernel coalesce the writes to a busy file. Its queue holds 16,384 events. */
+  private static final Duration DRAIN_INTERVAL = Duration.ofMillis(5);
 
   /** Identifies an inode while its file system is mounted. */
   record InodeKey(long device, long inode) {}
@@ -108,7 +115,22 @@ final class InodeWatches {
   /** Least recently opened first. */
   private final SequencedMap<Integer, Watch> watchesByDescriptor = new LinkedHashMap<>();
 
-  private InodeWatches() {}
+  private InodeWatches() {
+    try {
+      // Without a reader, the writes to other watched files would overflow the kernel's queue.
+      new PolledDescriptor(Syscall.requireSuccess(inotify, VolumePath.ROOT))
+          .startPolling(this::drainQueue, () -> {});
+    } catch (IOException e) {
+      LoggerFactory.getLogger(InodeWatches.class).debug("cannot poll inotify: {}", e.toString());
+    }
+  }
+
+  private void drainQueue() {
+    synchronized (this) {
+      readEvents();
+    }
+    LockSupport.parkNanos(DRAIN_INTERVAL.toNanos());
+  }
 
   /** Watches the file that is open as {@code descriptor}, unless the kernel has no watch left. */
   void watchFile(int descriptor, InodeKey key, boolean reportsAllWrites, Sampler sampler)
