@@ -6,8 +6,10 @@ Found by the independent test of phones and access.
 
 **Cause.** A result that is newer than the stored tree waits for a sync, whose export needs disk space.
 
-**Fix.** After a failed sync the page searches its stored names. A rule still shows the storage failure: showing the device's result would let the tree go back later.
+**Fix.** `ChunkStore` keeps the chunks that the disk refuses on the heap, so the sync succeeds. After a failed sync the page searches its stored names: showing the device's result would let the tree go back later.
 
-**Cost.** None.
+**Still open.** The sync fails once those chunks exceed a sixteenth of the heap, which is 16 MB of 256 MB.
 
-**Test.** `PhoneTreeIT.searchesStoredNamesWhileTheDeviceCannotExport`.
+**Cost.** That much heap.
+
+**Tests.** `cases/phone/phone_rule_search_fails_on_full_device_disk.py`, `PhoneTreeIT.searchesStoredNamesWhileTheDeviceCannotExport` and `ChunkStoreTest`, whose `refusedChunksMayExceedTheHeapLimit` is expected to fail.

@@ -5,7 +5,6 @@ and the stored tree can answer only searches of names. --control does not fill t
 Found by: the author of the fallback to the stored names.
 """
 
-# Expected failure: the rule search shows
 from client_support import enter_mount_namespace, fill_disk, move_state_to_small_disk
 from household import start_household, wait_until
 from phone_support import IS_CONTROL, run_phone_case, start_phone, write_files

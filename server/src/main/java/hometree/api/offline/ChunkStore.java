@@ -6,20 +6,23 @@ import hometree.model.Sha256;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.LongBuffer;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.HexFormat;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.zip.GZIPOutputStream;
 
 /**
  * Compressed chunks on disk, named by the digest of their content. Writes are not synced, so only
- * those of this process are trusted. Thread-safe.
+ * those of this process are trusted. Files that the disk refuses stay on the heap, up to a limit.
+ * Thread-safe.
  */
 final class ChunkStore {
   private static final int HASH_BYTES = 16;
@@ -29,8 +32,12 @@ final class ChunkStore {
   private final Path directory;
   private final Set<String> storedHashes = ConcurrentHashMap.newKeySet();
 
-  ChunkStore(Path directory) {
+  private final long maxHeapBytes;
+  private final Map<String, byte[]> heapFilesByName = new ConcurrentHashMap<>();
+
+  ChunkStore(Path directory, long maxHeapBytes) {
     this.directory = directory;
+    this.maxHeapBytes = maxHeapBytes;
   }
 
   /** Returns the hash of {@code content}. */
@@ -38,8 +45,7 @@ final class ChunkStore {
     String hash = HexFormat.of().formatHex(Sha256.computeDigest(content), 0, HASH_BYTES);
     if (!storedHashes.contains(hash)) {
       try {
-        Files.write(
-            Files.createDirectories(directory).resolve(hash + SUFFIX), compressBytes(content));
+        writeFile(hash + SUFFIX, compressBytes(content));
       } catch (IOException e) {
         throw createError(e);
       }
@@ -60,13 +66,26 @@ final class ChunkStore {
   void putFingerprints(String hash, long[] fingerprints) {
     ByteBuffer buffer = ByteBuffer.allocate(fingerprints.length * Long.BYTES);
     buffer.asLongBuffer().put(fingerprints);
-    try {
-      // Without truncation, because another thread may be reading the same content.
-      Files.write(
-          directory.resolve(hash + FINGERPRINTS_SUFFIX), buffer.array(), StandardOpenOption.CREATE);
+    writeFile(hash + FINGERPRINTS_SUFFIX, buffer.array());
+  }
+
+  private void writeFile(String name, byte[] bytes) {
+    // Without truncation, because another thread may be reading the same content.
+    try (RandomAccessFile file =
+        new RandomAccessFile(Files.createDirectories(directory).resolve(name).toFile(), "rw")) {
+      file.write(bytes);
+      file.setLength(bytes.length);
     } catch (IOException e) {
-      throw createError(e);
+      putHeapFile(name, bytes, e);
     }
+  }
+
+  private synchronized void putHeapFile(String name, byte[] bytes, IOException writeFailure) {
+    long heapBytes = heapFilesByName.values().stream().mapToLong(file -> file.length).sum();
+    if (!heapFilesByName.containsKey(name) && heapBytes + bytes.length > maxHeapBytes) {
+      throw createError(writeFailure);
+    }
+    heapFilesByName.put(name, bytes);
   }
 
   LongBuffer readFingerprints(String hash) {
@@ -82,6 +101,10 @@ final class ChunkStore {
   }
 
   private byte[] readFile(String name) {
+    byte[] heapFile = heapFilesByName.get(name);
+    if (heapFile != null) {
+      return heapFile;
+    }
     try {
       return Files.readAllBytes(directory.resolve(name));
     } catch (IOException e) {
@@ -93,15 +116,22 @@ final class ChunkStore {
   /** Deletes all other chunks. Must not overlap with {@link #putChunk}. */
   void retainChunks(Set<String> hashes) {
     storedHashes.retainAll(hashes);
+    heapFilesByName.keySet().removeIf(name -> !hashes.contains(parseHash(name)));
     try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, "*" + SUFFIX)) {
       for (Path file : files) {
-        if (!hashes.contains(file.getFileName().toString().split("\\.", 2)[0])) {
+        if (!hashes.contains(parseHash(file.getFileName().toString()))) {
           Files.delete(file);
         }
       }
+    } catch (NoSuchFileException _) {
+      // A full disk refused the directory, or another program is deleting it.
     } catch (IOException e) {
       throw createError(e);
     }
+  }
+
+  private static String parseHash(String fileName) {
+    return fileName.split("\\.", 2)[0];
   }
 
   private static HometreeException createError(IOException cause) {

@@ -7,6 +7,8 @@ import hometree.http.Route;
 import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
 import hometree.node.Node;
+import hometree.runtime.HeapShare;
+import hometree.runtime.ResourceBudget;
 import hometree.tree.Tree;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -25,7 +27,10 @@ public final class ExportEndpoints implements Endpoints {
 
   public ExportEndpoints(Node node) {
     tree = node.getTree();
-    store = new ChunkStore(node.getStateDirectory().getPath().resolve(DIRECTORY_NAME));
+    store =
+        new ChunkStore(
+            node.getStateDirectory().getPath().resolve(DIRECTORY_NAME),
+            ResourceBudget.PROCESS.getShareBytes(HeapShare.JOBS) / 4);
     cache = new ExportCache(store, node.getScheduler());
     node.getReplica().addListener(cache::releaseReplacedTable);
   }
