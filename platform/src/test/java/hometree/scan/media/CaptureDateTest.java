@@ -15,6 +15,7 @@ import hometree.model.RecordKey;
 import hometree.model.Revision;
 import hometree.scan.ScanTestBase;
 import hometree.store.KeyValueStore.Mutation;
+import hometree.testing.KnownIssues;
 import hometree.tree.column.TakenSources;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -131,6 +132,21 @@ class CaptureDateTest extends ScanTestBase {
 
     assertThat(laptop.findEntry("a.jpg").body().takenSeconds()).isEqualTo(SECONDS);
     assertThat(getSource("a.jpg")).isEqualTo("metadata");
+  }
+
+  @Test
+  void dateThatWasRemovedBeforeSidecarStatesExistedIsWithdrawn() throws IOException {
+    writeXmpSidecar("a.xmp", "1999-01-01T10:00:00");
+    Files.write(disk.resolve("a.jpg"), createJpeg(EXIF_DATE));
+    Id volume = attachFiles().id();
+    byte[] key = SidecarState.getKey(volume, laptop.findEntry("a.xmp").key().subject());
+    laptop.replica.getStore().write(List.of(new Mutation(key, null)), true);
+
+    writeXmpSidecar("a.xmp", "");
+    laptop.rescan();
+
+    KnownIssues.expectFailure(
+        "sidecar", () -> assertThat(getSource("a.jpg")).isEqualTo("metadata"));
   }
 
   @Test
