@@ -6,7 +6,7 @@
 
 **Cause.** A result has its canonical path, but a path resolved only if the client could see each ancestor.
 
-**Fix.** The exact canonical path of an entry in the scope resolves. Its ancestors, and its paths through other folders, still do not.
+**Fix.** The exact canonical path of an entry in the scope resolves. Its ancestors, and its paths through other folders, still do not. Since [disk paths are withheld](bug-limited-phone-reads-disk-paths.md), a result has its path through the album instead.
 
 **Cost.** None.
 

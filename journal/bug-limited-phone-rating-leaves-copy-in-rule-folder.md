@@ -1,7 +1,8 @@
-# A limited phone's lower rating leaves a copy's old rating listed (open)
+# A limited phone's lower rating leaves a copy's old rating listed
 
 - **Found by** the review of the rating of shown copies.
 - **Symptom.** Two copies are rated 5. After 2 stars on a phone that is limited to a folder with the rule `rating:5`, the folder lists the other copy. The rating is saved on the first.
 - **Cause.** A scope holds only the listed member of a group of copies.
-- **Not built.** Repeating the rating would let the phone change files outside its scope.
-- **Test.** `cases/phone/limited_phone_rating_leaves_copy_in_rule_folder.py`, expected to fail.
+- **Fix.** The device repeats a delivered rating, or the removal of a tag, on the copies that have the same value and that a rule of the phone's folders matches. Other copies stay unchanged.
+- **Cost.** None. `/v1/edits`, which the page uses only while it has no stored tree, edits exactly the entries that it names.
+- **Tests.** `ScopeTest.omittedCopyIsEditableOnlyIfTheRuleMatchesIt` and `cases/phone/limited_phone_rating_leaves_copy_in_rule_folder.py`.

@@ -9,8 +9,6 @@ ID.
 Found by: the independent test of the page.
 """
 
-# Expected failure: lacks the note
-
 import shutil
 
 from household import start_household

@@ -7,8 +7,6 @@ Cause: a scope holds only the listed member of a group of copies, so the phone n
 Found by: the review of the rating of shown copies.
 """
 
-# Expected failure: after rating it 2
-
 import shutil
 
 from core_support import list_names

@@ -16,6 +16,11 @@ import org.jspecify.annotations.Nullable;
  * NOT_A_DIRECTORY}, {@code INVALID_RULE} or {@code CURSOR_EXPIRED}.
  */
 public interface TreeReader {
+  /**
+   * The file {@code id}, whose annotation {@code revision} has the value of {@code shownRevision}.
+   */
+  record OmittedCopy(Id id, Id revision, Id shownRevision) {}
+
   ReplicaSnapshot getSnapshot();
 
   /** Returns the entry at {@code path}, or null if there is none. */
@@ -57,6 +62,15 @@ public interface TreeReader {
 
   /** Throws unless this reader's client may annotate or link the entry {@code id}. */
   void authorizeEdit(Id id);
+
+  /** Returns whether this reader lacks the file {@code id} only because a rule lists its copy. */
+  boolean isOmittedCopy(Id id);
+
+  /**
+   * Returns the {@linkplain #isOmittedCopy omitted copies} of {@code id} with its value of {@code
+   * field}.
+   */
+  List<OmittedCopy> listOmittedCopies(Id id, String field);
 
   /**
    * Returns the current content of those of the entries {@code ids} that share their annotations

@@ -15,6 +15,16 @@ public interface TreeView extends TreeReader {
   default void authorizeEdit(Id id) {}
 
   @Override
+  default boolean isOmittedCopy(Id id) {
+    return false;
+  }
+
+  @Override
+  default List<OmittedCopy> listOmittedCopies(Id id, String field) {
+    return List.of();
+  }
+
+  @Override
   default List<ContentBinding> listBindings(List<Id> ids) {
     return List.of();
   }

@@ -10,7 +10,6 @@ import hometree.model.Fields;
 import hometree.model.Id;
 import hometree.model.RecordKey;
 import hometree.model.RecordType;
-import hometree.testing.KnownIssues;
 import hometree.tree.column.Digests;
 import hometree.tree.copies.Fingerprint;
 import hometree.tree.identity.Side;
@@ -60,12 +59,18 @@ class ScopeTest extends TreeFixture {
     PageRequest request = PageRequest.ofFirst(SortKey.NAME, false, 10);
     assertThat(view.search("name:day", request).entries())
         .extracting(Entry::path)
-        .contains(MEDIA + "/Holiday/day");
+        .contains("/Album/Holiday/day");
 
-    assertThat(view.list(MEDIA + "/Holiday/day", request).entries())
+    assertThat(view.list("/Album/Holiday/day", request).entries())
         .extracting(Entry::name)
         .containsExactly("beach.jpg");
-    assertThat(List.of(MEDIA, MEDIA + "/Holiday/day/passport.jpg", "/Other/beach.jpg"))
+    assertThat(
+            List.of(
+                MEDIA,
+                MEDIA + "/Holiday/day/passport.jpg",
+                MEDIA + "/Holiday/day",
+                "/Album/Holiday/day/passport.jpg",
+                "/Other/beach.jpg"))
         .allMatch(path -> view.find(path) == null);
   }
 
@@ -258,11 +263,70 @@ class ScopeTest extends TreeFixture {
 
   @Test
   void pathOfALinkedFileOmitsDirectoriesOutsideTheScope() {
-    editor.addLinks("/Album", List.of(createPath("Divorce/cat.jpg")));
+    Id cat = createPath("Divorce/cat.jpg");
+    editor.addLinks("/Album", List.of(cat));
+    setField(cat, "display_name", "pet.jpg");
+    TreeReader view = openScopedView("/Album");
 
-    String path = openScopedView("/Album").stat("/Album/cat.jpg").path();
+    assertThat(view.stat("/Album/pet.jpg").toString()).doesNotContain("Divorce");
+    assertThat(view.statById(cat.toString()).path()).isEqualTo("/Album/pet.jpg");
+    assertThat(view.resolveId(cat.toString()).path()).isEqualTo("/Album/pet.jpg");
+    assertThat(searchPaths(view, "ext:jpg"))
+        .containsExactly("/Album/Holiday/day/beach.jpg", "/Album/pet.jpg");
+    List<Id> containers =
+        List.of(volume, resolveId("/Divorce"), resolveId("/Holiday/day"), Id.NONE);
+    assertThat(view.createWalker().findContainerPaths(containers)).isEmpty();
 
-    KnownIssues.expectFailure("Divorce", () -> assertThat(path).doesNotContain("Divorce"));
+    TreeReader widerView = openScopedView("/Album", MEDIA + "/Divorce");
+    assertThat(widerView.stat("/Album/pet.jpg").path()).isEqualTo(MEDIA + "/Divorce/cat.jpg");
+    assertThat(widerView.createWalker().findContainerPaths(containers))
+        .containsValue(MEDIA + "/Divorce");
+  }
+
+  @Test
+  void searchTestsOnlyTheNamesOfDirectoriesInTheScope() {
+    createPath("Divorce/Pets/cat.jpg");
+    editor.addLinks("/Album", List.of(resolveId("/Divorce/Pets")));
+    TreeReader view = openScopedView("/Album");
+
+    for (String rule :
+        List.of(
+            "divorce",
+            "path:Div",
+            "under:" + MEDIA + "/Divorce",
+            "under:" + MEDIA + "/Divorce/Pets",
+            "a1 OR a2 OR a3 OR a4 OR a5 OR a6 OR divorce")) {
+      assertThat(searchPaths(tree.getView(), rule)).as(rule).isNotEmpty();
+      assertThat(searchPaths(view, rule)).as(rule).isEmpty();
+    }
+    for (String rule : List.of("pets ext:jpg", "path:Pets/cat", "name:cat.jpg -path:Divorce")) {
+      assertThat(searchPaths(view, rule)).as(rule).containsExactly("/Album/Pets/cat.jpg");
+    }
+  }
+
+  private static List<String> searchPaths(TreeReader view, String rule) {
+    return view.search(rule, PageRequest.ofFirst(SortKey.NAME, false, 10)).entries().stream()
+        .map(entry -> String.valueOf(entry.path()))
+        .toList();
+  }
+
+  @Test
+  void omittedCopyIsEditableOnlyIfTheRuleMatchesIt() {
+    Id first = createComparedFile(volume, "first.pdf", "same");
+    Id second = createComparedFile(volume, "second.pdf", "same");
+    Id unmatched = createComparedFile(volume, "private.bak", "same");
+    List.of(first, second, unmatched).forEach(id -> setField(id, "rating", "5"));
+    editor.createFolder("/Best", "ext:pdf rating:5", List.of());
+    TreeReader view = openScopedView("/Best");
+    Id listed = view.iterate("/Best", 0).next().recordId();
+    Id omitted = listed.equals(first) ? second : first;
+
+    assertThatCode(() -> view.authorizeEdit(omitted)).doesNotThrowAnyException();
+    assertRefused(ErrorCode.NOT_FOUND, "no entry", () -> view.statById(omitted.toString()));
+    assertRefused(ErrorCode.NOT_FOUND, "no entry", () -> view.authorizeEdit(unmatched));
+    assertThat(view.listOmittedCopies(listed, Fields.RATING))
+        .extracting(TreeReader.OmittedCopy::id)
+        .containsExactly(omitted);
   }
 
   @Test

@@ -98,6 +98,8 @@ public final class ContentSender {
         requireNoSplice(exchange, handle.getRevision(), path);
       }
       sendRevision(exchange, handle, file.name(), isAttachment);
+    } catch (HometreeException e) {
+      throw exchange.getGrant().redactReadFailure(file, path, e);
     }
   }
 

@@ -1,5 +1,7 @@
 package hometree.http;
 
+import hometree.model.HometreeException;
+import hometree.tree.Entry;
 import java.util.List;
 
 /**
@@ -13,5 +15,23 @@ public record Grant(List<String> folderIds, boolean isReadOnly) {
 
   public boolean isScoped() {
     return !folderIds.isEmpty();
+  }
+
+  /**
+   * Returns what this client may learn of the {@code failure} to read {@code file} at {@code path}.
+   * The messages of the read path can name the file's disk path, or that of a copy.
+   */
+  public HometreeException redactReadFailure(Entry file, String path, HometreeException failure) {
+    String reason =
+        switch (failure.getCode()) {
+          case OWNER_UNREACHABLE ->
+              "device \"" + file.device() + "\" is unreachable, or cannot read it";
+          case REVISION_CHANGED -> "it has changed; read it again from the start";
+          case NOT_FOUND, NOT_A_FILE -> "it is no longer a file in this client's folders";
+          default -> null;
+        };
+    return isScoped() && reason != null
+        ? new HometreeException(failure.getCode(), "cannot read " + path + ": " + reason, failure)
+        : failure;
   }
 }

@@ -40,7 +40,26 @@ class OfflineApiTest extends PairedClientFixture {
     assertThat(readChunks(owner)).contains("secret-return.jpg", "secret-gifts", "secret-note");
     assertThat(readChunks(tablet))
         .contains("story.txt", "cat.jpg", "song.mp3", "bedtime")
-        .doesNotContain("secret");
+        .doesNotContain("secret", "music");
+  }
+
+  @Test
+  void failedReadOfALimitedClientOmitsTheDiskPath() throws IOException {
+    TestClient tablet = pairTablet(CHILD_FOLDERS);
+    // An invalid ignore file stops the reads of its directory, and keeps the entries.
+    Files.write(disk.resolve("music/.hometreeignore"), new byte[300 << 10]);
+    String song = "/v1/content?path=/Shared/Songs/song.mp3";
+    assertThat(owner.get(song).getText()).contains("music");
+
+    for (String request :
+        List.of(
+            song,
+            song.replace("content", "thumbnail"),
+            "/v1/archive?path=/Shared/Songs&skip_unavailable=true")) {
+      assertThat(tablet.get(request).getText())
+          .contains("cannot read /Shared/Songs/song.mp3")
+          .doesNotContain("music");
+    }
   }
 
   @Test

@@ -71,6 +71,7 @@ public final class TreeWalker {
   private final TreeReader reader;
   private final Function<Location, @Nullable Contents> findContents;
   private final IntPredicate isRowVisible;
+  private final IntPredicate isContainerPathVisible;
   private final boolean visitsLinkedDirectories;
   final RoaringBitmap annotatedRows = new RoaringBitmap();
 
@@ -83,9 +84,11 @@ public final class TreeWalker {
       TreeReader reader,
       Function<Location, @Nullable Contents> findContents,
       IntPredicate isRowVisible,
+      IntPredicate isContainerPathVisible,
       boolean visitsLinkedDirectories) {
     this.visitsLinkedDirectories = visitsLinkedDirectories;
     this.isRowVisible = isRowVisible;
+    this.isContainerPathVisible = isContainerPathVisible;
     this.state = state;
     this.reader = reader;
     this.findContents = findContents;
@@ -192,7 +195,7 @@ public final class TreeWalker {
     return container == DiskLayout.LOST ? Id.NONE : state.table.getRecordId(container);
   }
 
-  /** Returns the canonical paths of those of the containers {@code ids} that the tree shows. */
+  /** Returns the canonical paths of those of the containers {@code ids} that the reader shows. */
   public Map<Id, String> findContainerPaths(Collection<Id> ids) {
     int[] rows = ids.stream().mapToInt(this::findDiskRow).filter(state::isShown).toArray();
     CanonicalPaths canonicalPaths = new CanonicalPaths(state, rows);
@@ -206,6 +209,11 @@ public final class TreeWalker {
         paths.put(id, volume == null ? TreePaths.LOST : volume.getPath());
       }
     }
+    paths
+        .keySet()
+        .removeIf(id ->
+            !isContainerPathVisible.test(
+                id.isNone() ? DiskLayout.LOST : state.table.findRecord(id)));
     return paths;
   }
 
@@ -263,7 +271,7 @@ public final class TreeWalker {
               visitor.accept(
                   new Segment(span, header, Math.min(to - from, ITERATION_BATCH_ROWS), read));
       if (to - from == header.totalCount()) {
-        visitAllEntries(header, new EntrySource(state, contents, BY_NAME, false), addReader);
+        visitAllEntries(header, new EntrySource(state, contents, BY_NAME, null), addReader);
       } else if (from < to) {
         visitSomeEntries(contents, from, to, addReader);
       }
@@ -273,7 +281,7 @@ public final class TreeWalker {
 
   private void visitSomeEntries(
       Contents contents, int from, int to, Consumer<Supplier<List<Entry>>> addReader) {
-    EntrySource source = new EntrySource(state, contents, DIRECTORIES_FIRST, false);
+    EntrySource source = new EntrySource(state, contents, DIRECTORIES_FIRST, null);
     IntStream.iterate(from, start -> start < to, start -> start + SLICE_ROWS)
         .forEach(start ->
             addReader.accept(

@@ -18,6 +18,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntConsumer;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Answers a rule's questions about positions, and records the paths that it resolved. */
@@ -25,9 +27,27 @@ public final class ContainerResolver implements DirectoryResolver {
   final Map<String, Integer> resolvedPaths = new ConcurrentHashMap<>();
 
   private final TreeState state;
+  private final IntPredicate nameVisibility;
 
   public ContainerResolver(TreeState state) {
+    this(state, _ -> true);
+  }
+
+  /** {@code nameVisibility} implements {@link #isNameVisible}. */
+  public ContainerResolver(TreeState state, IntPredicate nameVisibility) {
     this.state = state;
+    this.nameVisibility = nameVisibility;
+  }
+
+  @Override
+  public boolean isNameVisible(int containerRecord) {
+    return nameVisibility.test(containerRecord);
+  }
+
+  /** Returns whether the names of {@code containerRecord} and of all its ancestors are visible. */
+  public boolean isPathVisible(int containerRecord) {
+    return IntStream.iterate(containerRecord, record -> record != NONE, this::getParentContainer)
+        .allMatch(nameVisibility);
   }
 
   @Override
@@ -103,7 +123,8 @@ public final class ContainerResolver implements DirectoryResolver {
 
   private int lookUpContainer(String path) {
     Location location = findLocation(path);
-    return location == null ? NONE : new Navigator(state, false).getContainer(location);
+    int container = location == null ? NONE : new Navigator(state, false).getContainer(location);
+    return isPathVisible(container) ? container : NONE;
   }
 
   /** Returns the entry at {@code path} under {@code /Devices}, or null. */

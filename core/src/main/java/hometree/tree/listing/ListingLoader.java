@@ -9,7 +9,9 @@ import hometree.tree.listing.CacheSlot.Membership;
 import hometree.tree.listing.CacheSlot.PlainMembership;
 import hometree.tree.order.Bitmaps;
 import hometree.tree.order.SharedBitmaps;
+import hometree.tree.rule.ClutterMode;
 import hometree.tree.rule.Rule;
+import hometree.tree.rule.RuleEvaluator;
 import hometree.tree.structure.FolderRecord;
 import hometree.tree.structure.FolderTree;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -64,10 +66,28 @@ public final class ListingLoader {
     return !loadMatches(new ListingKey.Matches(rule)).rows().isEmpty();
   }
 
-  /** Returns the entries that {@code rule} would have if only {@code rows} existed. */
-  public RoaringBitmap selectMatches(Rule rule, RoaringBitmap rows) {
+  /** Returns the matches of {@code rule}, with the copies that its listing omits. */
+  public RoaringBitmap loadMatchesWithCopies(Rule rule) {
+    return loadMatches(new ListingKey.Matches(rule)).visible().rows();
+  }
+
+  /**
+   * Returns the entries that {@code rule} would have if only {@code rows}, and the names that are
+   * visible to {@code resolver}, existed. The result is not cached.
+   */
+  public RoaringBitmap selectMatches(Rule rule, RoaringBitmap rows, ContainerResolver resolver) {
     RoaringBitmap matches =
-        RoaringBitmap.and(loadMatches(new ListingKey.Matches(rule)).visible().rows(), rows);
+        RoaringBitmap.and(
+            new RuleEvaluator(rule, state.snapshot, state.getColumns(), resolver)
+                .findMatchingRows(0),
+            rows);
+    if (!ClutterMode.isAlwaysIncluded(rule)) {
+      matches =
+          state
+              .getClutter()
+              .getMode(rule, resolver)
+              .selectRows(matches, state.getClutter().getRows());
+    }
     return rule.showsCopies() ? matches : state.getCopyGroups().selectPreferredRows(matches);
   }
 

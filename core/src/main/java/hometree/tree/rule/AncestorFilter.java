@@ -87,7 +87,9 @@ final class AncestorFilter implements RowFilter {
         for (long rest = findCandidates(firstRow, to); rest != 0; rest &= rest - 1) {
           int row = firstRow + Long.numberOfTrailingZeros(rest);
           // A deleted directory is shown while it has live descendants.
-          if (nameTest.test(row) && snapshot.findRow(table.getRecord(row)) == row) {
+          if (nameTest.test(row)
+              && snapshot.findRow(table.getRecord(row)) == row
+              && resolver.isNameVisible(table.getRecord(row))) {
             markSubtree(row);
           }
         }

@@ -51,6 +51,11 @@ public interface DirectoryResolver {
    */
   boolean addDescendants(IntArrayList pending, IntArrayList rows, int limit);
 
+  /** Returns whether a rule may test the name of a volume or directory in a path. */
+  default boolean isNameVisible(int containerRecord) {
+    return true;
+  }
+
   /** Returns the copies among the files that the tree shows. */
   CopyGroups getCopyGroups();
 

@@ -83,7 +83,10 @@ final class LocationFilters {
   /** Matches the entries below a directory whose row passes {@code rowTest}. */
   RowFilter createAncestorFilter(Term term, IntPredicate rowTest) {
     return createContainerFilter(
-        term, _ -> false, directory -> rowTest.test(snapshot.findRow(directory)));
+        term,
+        _ -> false,
+        directory ->
+            rowTest.test(snapshot.findRow(directory)) && resolver.isNameVisible(directory));
   }
 
   /** Matches the volume's path followed by the on-disk names down to the file's. */
@@ -98,6 +101,9 @@ final class LocationFilters {
               return glob.advanceState(glob.getInitialState(), path, 0, path.length);
             },
             (state, directory) -> {
+              if (!resolver.isNameVisible(directory)) {
+                return state;
+              }
               int row = snapshot.findRow(directory);
               int length = row == NONE ? 0 : glob.loadText(buffer, row);
               return glob.advanceState(
@@ -157,6 +163,7 @@ final class LocationFilters {
   }
 
   private String getRootPath(int root) {
-    return Objects.requireNonNullElse(resolver.findVolumePath(root), "") + "/";
+    String path = resolver.isNameVisible(root) ? resolver.findVolumePath(root) : null;
+    return Objects.requireNonNullElse(path, "") + "/";
   }
 }

@@ -9,12 +9,14 @@ import hometree.tree.Page;
 import hometree.tree.PageRequest;
 import hometree.tree.SortKey;
 import hometree.tree.TreeReader;
+import hometree.tree.listing.CanonicalPaths;
 import hometree.tree.listing.Contents;
 import hometree.tree.listing.Location;
 import hometree.tree.listing.Navigator;
 import hometree.tree.listing.TreeState;
 import hometree.tree.page.CursorStore;
 import java.util.Iterator;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -50,6 +52,11 @@ abstract class AbstractView implements TreeReader {
 
   abstract Contents getMatches(String rule);
 
+  /** See {@link EntrySource.PathProvider}. */
+  IntFunction<String> preparePaths(CanonicalPaths canonicalPaths, int... rows) {
+    return canonicalPaths::getPath;
+  }
+
   @Override
   public ReplicaSnapshot getSnapshot() {
     return state.snapshot;
@@ -73,7 +80,7 @@ abstract class AbstractView implements TreeReader {
   @Override
   public Iterator<Entry> iterate(String path, int offset) {
     PageRequest request = PageRequest.ofFirst(SortKey.NAME, false, PageRequest.MAX_LIMIT);
-    return new EntrySource(state, getContents(path), request, false).iterate(offset);
+    return new EntrySource(state, getContents(path), request, null).iterate(offset);
   }
 
   Page<Entry> readPage(Supplier<Contents> contents, PageRequest request, boolean isSearch) {
@@ -81,7 +88,9 @@ abstract class AbstractView implements TreeReader {
         ? entryCursors.readNextPage(request.cursor(), request.limit())
         : entryCursors.readFirstPage(
             state,
-            () -> new EntrySource(state, contents.get(), request, isSearch),
+            () ->
+                new EntrySource(
+                    state, contents.get(), request, isSearch ? this::preparePaths : null),
             source -> source.resolveOffset(request),
             request.limit());
   }

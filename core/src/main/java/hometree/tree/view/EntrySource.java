@@ -26,6 +26,7 @@ import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalInt;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
@@ -38,19 +39,30 @@ public final class EntrySource implements PageSource<Entry> {
   public static final int ITERATION_BATCH_ROWS = 1024;
   private static final long BYTES_PER_SUBFOLDER = 200;
 
+  /** Chooses the paths that a client gets. */
+  @FunctionalInterface
+  public interface PathProvider {
+    /** Returns the paths by row of {@code rows}, for which {@code canonicalPaths} is prepared. */
+    IntFunction<String> preparePaths(CanonicalPaths canonicalPaths, int... rows);
+  }
+
   private final TreeState state;
   private final Contents contents;
   private final List<Location> subfolders;
   private final RowOrder order;
   private final @Nullable OrderedListing orderedListing;
 
-  /** Search results have paths, and names that need not be unique. */
-  private final boolean isSearch;
+  /** Null except for search results, which have paths, and names that need not be unique. */
+  private final @Nullable PathProvider pathProvider;
 
-  public EntrySource(TreeState state, Contents contents, PageRequest request, boolean isSearch) {
+  public EntrySource(
+      TreeState state,
+      Contents contents,
+      PageRequest request,
+      @Nullable PathProvider pathProvider) {
     this.state = state;
     this.contents = contents;
-    this.isSearch = isSearch;
+    this.pathProvider = pathProvider;
     this.order =
         switch (request.sort()) {
           case NAME -> RowOrder.NAME;
@@ -109,7 +121,7 @@ public final class EntrySource implements PageSource<Entry> {
     int[] nameRows = order.isByName() ? rows : listing.getNameRows(rows);
     int[] entryRows = order.isByName() ? getEntryRows(rows) : rows;
     int lastRow = rows.length == 0 ? NONE : rows[rows.length - 1];
-    if (isSearch) {
+    if (pathProvider != null) {
       return new Slice<>(createResults(entryRows, nameRows), lastRow); // It has no subfolders.
     }
     entries.addAll(createChildren(entryRows, contents.getNames(listing).getUniqueNames(nameRows)));
@@ -188,7 +200,7 @@ public final class EntrySource implements PageSource<Entry> {
     int[] sortedRows = sequence.readRows(first, Math.min(size, to + 1));
     int[] nameRows = Arrays.copyOfRange(sortedRows, from - first, to - first);
     int[] entryRows = getEntryRows(nameRows);
-    return isSearch
+    return pathProvider != null
         ? createResults(entryRows, nameRows)
         : createChildren(entryRows, names.getUniqueNames(sortedRows, from - first, to - first));
   }
@@ -220,8 +232,9 @@ public final class EntrySource implements PageSource<Entry> {
                     ? paths.getName(rows[i])
                     : Names.decodeName(state.table.readData(nameRows[i])),
             _ -> null);
+    IntFunction<String> getPath = Objects.requireNonNull(pathProvider).preparePaths(paths, rows);
     return new LazyList<>(
-        rows.length, 1, (i, _) -> List.of(entries.get(i).withPath(paths.getPath(rows[i]))));
+        rows.length, 1, (i, _) -> List.of(entries.get(i).withPath(getPath.apply(rows[i]))));
   }
 
   private int[] getEntryRows(int[] nameRows) {

@@ -6,13 +6,17 @@ import hometree.tree.GrantedFolder;
 import hometree.tree.RowAccess;
 import hometree.tree.identity.ContentBinding;
 import hometree.tree.listing.CanonicalPaths;
+import hometree.tree.listing.ContainerResolver;
 import hometree.tree.listing.Contents;
 import hometree.tree.listing.Listing;
+import hometree.tree.listing.ListingLoader;
 import hometree.tree.listing.Location;
 import hometree.tree.listing.Navigator;
 import hometree.tree.listing.TreeState;
 import hometree.tree.name.TreePaths;
 import hometree.tree.order.Bitmaps;
+import hometree.tree.rule.Rule;
+import hometree.tree.structure.FolderTree;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,6 +29,15 @@ import org.roaringbitmap.RoaringBitmap;
  * Everything that can be reached by listing downwards from some folders, in one state. Immutable.
  */
 final class Scope {
+  /** The listing of a virtual folder or group, and those of its rows that are in the scope. */
+  record FolderListing(Location location, Contents contents, RoaringBitmap grantedRows) {
+    FolderTree.Node getFolder() {
+      return location instanceof Location.OfGroup group
+          ? group.folder()
+          : ((Location.OfFolder) location).node();
+    }
+  }
+
   final TreeState state;
 
   /** The disk entries. */
@@ -35,6 +48,7 @@ final class Scope {
   private final boolean checksInheritance;
   private final List<String> canonicalPaths = new ArrayList<>();
   private final List<String> rules = new ArrayList<>();
+  private final List<FolderListing> folderListings = new ArrayList<>();
 
   /** The visited rows, by whether their hidden descendants were omitted. */
   private final Map<Boolean, RoaringBitmap> visitedRows =
@@ -109,6 +123,35 @@ final class Scope {
   /** As {@link #showsLocation}, for the disk entry {@code row}. */
   boolean showsRow(int row) {
     return rows.contains(row) || ancestorRecords.contains(state.table.getRecord(row));
+  }
+
+  /** As {@link #showsLocation}, for the record of a volume or directory, or for lost entries. */
+  boolean showsContainer(int container) {
+    if (state.layout.isContainer(container)
+        && state.layout.getParentContainer(container) != RecordTable.NONE) {
+      return showsRow(state.snapshot.findRow(container));
+    }
+    String path = new ContainerResolver(state).findVolumePath(container);
+    return path != null && (containsFolder(path) || !listChildNames(path).isEmpty());
+  }
+
+  /** Returns whether a rule of this scope matches {@code row}, but lists a copy in its place. */
+  boolean isOmittedCopy(int row) {
+    RoaringBitmap copies = RoaringBitmap.bitmapOf(state.getCopyGroups().getMembers(row));
+    return !rows.contains(row)
+        && folderListings.stream()
+            .filter(listing -> RoaringBitmap.intersects(listing.grantedRows(), copies))
+            .map(FolderListing::getFolder)
+            .anyMatch(folder -> {
+              Rule rule = folder.getDefinition().rule();
+              return rule != null
+                  && new ListingLoader(state, false).loadMatchesWithCopies(rule).contains(row)
+                  && !inherited.selectGrantedRows(folder, RoaringBitmap.bitmapOf(row)).isEmpty();
+            });
+  }
+
+  List<FolderListing> getFolderListings() {
+    return folderListings;
   }
 
   /** See {@link hometree.tree.TreeReader#listBindings}; {@code row} may be NONE. */
@@ -187,6 +230,9 @@ final class Scope {
                   inherited.selectGrantedRows(group.folder(), listing.rows);
               default -> listing.rows;
             };
+        if (!listing.isDirectory()) {
+          folderListings.add(new FolderListing(location, contents, grantedRows));
+        }
         RoaringBitmap directoryRows = RoaringBitmap.and(listing.getDirectoryRows(), grantedRows);
         for (int row : directoryRows) {
           addDescendants(listing.createChild(location, "", row));

@@ -1,9 +1,11 @@
 package hometree.tree.view;
 
+import hometree.index.RecordTable;
 import hometree.model.ErrorCode;
 import hometree.model.Fields;
 import hometree.model.HometreeException;
 import hometree.model.Id;
+import hometree.model.Revision;
 import hometree.tree.Entry;
 import hometree.tree.EntryDetails;
 import hometree.tree.RevisionInfo;
@@ -13,6 +15,7 @@ import hometree.tree.export.TreeWalker;
 import hometree.tree.identity.Component;
 import hometree.tree.identity.ContentBinding;
 import hometree.tree.listing.CanonicalPaths;
+import hometree.tree.listing.ContainerResolver;
 import hometree.tree.listing.Contents;
 import hometree.tree.listing.Listing;
 import hometree.tree.listing.ListingKey;
@@ -23,11 +26,13 @@ import hometree.tree.name.TreePaths;
 import hometree.tree.page.CursorStore;
 import hometree.tree.rule.Rule;
 import it.unimi.dsi.fastutil.HashCommon;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
@@ -41,11 +46,13 @@ final class ScopedView extends AbstractView {
 
   private final Scope scope;
   private final TreeView view;
+  private final ContainerResolver resolver;
 
   ScopedView(Scope scope, TreeView view, CursorStore<Entry> cursors) {
     super(scope.state, cursors);
     this.scope = scope;
     this.view = view;
+    this.resolver = new ContainerResolver(state, scope::showsContainer);
   }
 
   @Override
@@ -60,8 +67,19 @@ final class ScopedView extends AbstractView {
 
   @Override
   public Entry resolveId(String id) {
-    resolveLocation(id);
-    return view.resolveId(id);
+    Location location = resolveLocation(id);
+    return view.resolveId(id).withPath(getPath(location));
+  }
+
+  @Override
+  IntFunction<String> preparePaths(CanonicalPaths canonicalPaths, int... rows) {
+    return new ScopedPaths(scope, canonicalPaths, rows)::getPath;
+  }
+
+  private String getPath(Location location) {
+    return location instanceof Location.OfRow entry
+        ? preparePaths(new CanonicalPaths(state, entry.row()), entry.row()).apply(entry.row())
+        : CanonicalPaths.getPath(state, location);
   }
 
   @Override
@@ -94,19 +112,57 @@ final class ScopedView extends AbstractView {
 
   @Override
   public TreeWalker createWalker() {
-    return new TreeWalker(state, this, this::findContents, scope.rows::contains, true);
+    return new TreeWalker(
+        state, this, this::findContents, scope.rows::contains, resolver::isPathVisible, true);
   }
 
   @Override
   public void authorizeEdit(Id id) {
-    Location location = resolveLocation(id.toString());
-    requireInScope(location);
+    Location location = Identities.findLocation(state, id);
+    // An offline edit names the copy that was listed when it was made.
+    if (!isOmittedCopy(id)) {
+      requireInScope(resolveLocation(id.toString()));
+    }
     if (location instanceof Location.OfRow entry && canEditWidenScope(entry.row())) {
       throw new HometreeException(
           ErrorCode.FORBIDDEN,
           "\"%s\" shares its annotations with an entry outside this client's folders: edit it on a device, or separate the two with \"hometree detach\""
-              .formatted(entry.name()));
+              .formatted(scope.containsLocation(entry) ? entry.name() : id));
     }
+  }
+
+  @Override
+  public boolean isOmittedCopy(Id id) {
+    return Identities.findLocation(state, id) instanceof Location.OfRow file
+        && scope.isOmittedCopy(file.row());
+  }
+
+  @Override
+  public List<OmittedCopy> listOmittedCopies(Id id, String field) {
+    if (!(Identities.findLocation(state, id) instanceof Location.OfRow file)) {
+      return List.of();
+    }
+    Revision shown = findValue(file.row(), field);
+    List<OmittedCopy> copies = new ArrayList<>();
+    for (int row : state.getCopyGroups().getMembers(file.row())) {
+      Revision value = findValue(row, field);
+      if (shown != null
+          && value != null
+          && !value.id().equals(shown.id())
+          && value.body().equals(shown.body())
+          && scope.isOmittedCopy(row)
+          && !canEditWidenScope(row)) {
+        Id copy = state.table.getRecordId(state.table.getRecord(row));
+        copies.add(new OmittedCopy(copy, value.id(), shown.id()));
+      }
+    }
+    return copies;
+  }
+
+  private @Nullable Revision findValue(int row, String field) {
+    int valueRow =
+        Component.ofRecord(state.snapshot, state.table.getRecord(row)).findValueRow(field);
+    return valueRow == RecordTable.NONE ? null : state.table.readWinner(valueRow);
   }
 
   /**
@@ -117,7 +173,7 @@ final class ScopedView extends AbstractView {
     Component component = Component.ofRecord(state.snapshot, state.table.getRecord(row));
     return component
         .streamMemberRows()
-        .filter(member -> state.isShown(member) && !scope.rows.contains(member))
+        .filter(member -> member != row && state.isShown(member) && !scope.rows.contains(member))
         .anyMatch(member ->
             member == component.findPrimaryRow(state::isShown)
                 || IntStream.of(state.getCopyGroups().getMembers(row))
@@ -161,21 +217,13 @@ final class ScopedView extends AbstractView {
 
   private @Nullable Location findLocation(String path) {
     Location location = new Location.OfFolder(state.folders.root);
-    List<String> segments = TreePaths.splitPath(path);
-    boolean isPathShown = true;
-    for (String segment : segments) {
+    for (String segment : TreePaths.splitPath(path)) {
       location = navigator.findChild(location, segment);
-      if (location == null) {
+      if (location == null || !scope.showsLocation(location)) {
         return null;
       }
-      isPathShown &= scope.showsLocation(location);
     }
-    // A search result has its canonical path, whose ancestors can be outside the scope.
-    return isPathShown
-            || (scope.containsLocation(location)
-                && segments.equals(TreePaths.splitPath(CanonicalPaths.getPath(state, location))))
-        ? location
-        : null;
+    return location;
   }
 
   @Override
@@ -213,7 +261,8 @@ final class ScopedView extends AbstractView {
   Contents getMatches(String text) {
     // Otherwise a negated term would test the annotations of copies outside the scope.
     Rule rule = Rule.parseSearch(text).withoutCopyAnnotations();
-    RoaringBitmap matches = new ListingLoader(state, true).selectMatches(rule, scope.rows);
+    RoaringBitmap matches =
+        new ListingLoader(state, true).selectMatches(rule, scope.rows, resolver);
     return new Contents(List.of(), new Listing(state, new ListingKey.Matches(rule), matches));
   }
 
@@ -232,7 +281,10 @@ final class ScopedView extends AbstractView {
           List.of());
     }
     List<EntryDetails> copies =
-        details.annotatedCopies().stream().filter(copy -> containsEntry(copy.entry())).toList();
+        details.annotatedCopies().stream()
+            .map(this::restrictCopy)
+            .filter(Objects::nonNull)
+            .toList();
     // In a virtual folder, the details include the annotations of every copy.
     EntryDetails visible =
         copies.size() == details.annotatedCopies().size()
@@ -240,9 +292,11 @@ final class ScopedView extends AbstractView {
             : new Inspector(state).createDetails(location, details.entry(), details.path());
     Map<String, Id> linkFolderIds = new TreeMap<>(visible.linkFolderIds());
     linkFolderIds.keySet().removeIf(path -> !scope.containsFolder(path));
+    // The details of a listed entry have no path.
+    String path = visible.path().isEmpty() ? "" : getPath(location);
     return new EntryDetails(
-        visible.entry(),
-        visible.path(),
+        visible.entry().path() == null ? visible.entry() : visible.entry().withPath(path),
+        path,
         visible.attributes(),
         visible.revisions(),
         visible.tags(),
@@ -253,9 +307,12 @@ final class ScopedView extends AbstractView {
         copies);
   }
 
-  private boolean containsEntry(Entry entry) {
-    Location location = Identities.findLocation(state, entry.recordId());
-    return location != null && scope.containsLocation(location);
+  /** Returns null if {@code copy} is outside the scope. */
+  private @Nullable EntryDetails restrictCopy(EntryDetails copy) {
+    Location location = Identities.findLocation(state, copy.entry().recordId());
+    return location != null && scope.containsLocation(location)
+        ? restrictDetails(location, copy)
+        : null;
   }
 
   /**

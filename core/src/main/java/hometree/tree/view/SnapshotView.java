@@ -92,7 +92,7 @@ public final class SnapshotView extends AbstractView implements TreeView {
   @Override
   public TreeWalker createWalker() {
     return new TreeWalker(
-        state, this, new Navigator(state, false)::findContents, state::isShown, false);
+        state, this, new Navigator(state, false)::findContents, state::isShown, _ -> true, false);
   }
 
   @Override

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import hometree.harness.client.Edit;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -24,6 +25,28 @@ class PhoneTreeIT extends PairedPhoneFixture {
     reloadOffline();
     assertPreview("/Album/trip/day 1/hotel.txt", "room 7");
     assertPreview("/Album/Series/episode.txt", "episode 1");
+  }
+
+  @Test
+  void limitedPhonePinFollowsItsFileWhenAnotherTakesItsListedPath() throws IOException {
+    writeFile("new/episode.txt", "episode 1");
+    writeFile("seen/pilot.txt", "pilot");
+    client.rescanVolumes();
+    client.putFolder("/Album/New", "path:new/");
+    client.putFolder("/Album/Seen", "path:seen/");
+    phone.pairClient("/Album");
+    browser.waitForExpression(
+        "import(new URL('offline/tree-sync.js', location)).then(async (sync) => (await sync.loadManifest()).isScoped)");
+    pinEntry("/Album/New/episode.txt");
+
+    Files.move(disk.resolve("new/episode.txt"), disk.resolve("seen/episode.txt"));
+    writeFile("new/season 2/episode.txt", "another episode");
+    client.rescanVolumes();
+
+    browser.waitForExpression(
+        "import(new URL('offline/database.js', location)).then(async (database) => (await database.readValues('pins', '/Album/Seen/episode.txt'))[0]?.ready)");
+    reloadOffline();
+    assertPreview("/Album/Seen/episode.txt", "episode 1");
   }
 
   @Test

@@ -123,6 +123,7 @@ public final class ArchiveEndpoints implements Endpoints {
             plan,
             node.getContentService(),
             exchange.createReadAuthorizer(node),
+            exchange.getGrant(),
             skipsUnavailable,
             body);
       }

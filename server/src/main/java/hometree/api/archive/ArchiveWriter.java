@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import hometree.content.ContentHandle;
 import hometree.content.ContentService;
 import hometree.content.ReadRequest;
+import hometree.http.Grant;
 import hometree.http.ReadAuthorizer;
 import hometree.model.HometreeException;
 import java.io.BufferedOutputStream;
@@ -51,6 +52,7 @@ final class ArchiveWriter {
       ArchivePlan plan,
       ContentService content,
       ReadAuthorizer authorizer,
+      Grant grant,
       boolean skipsUnavailable,
       OutputStream output)
       throws IOException {
@@ -68,10 +70,11 @@ final class ArchiveWriter {
       try {
         handle = content.open(ReadRequest.of(member.entry().recordId(), member.path()));
       } catch (HometreeException e) {
+        HometreeException failure = grant.redactReadFailure(member.entry(), member.path(), e);
         if (!skipsUnavailable) {
-          throw e;
+          throw failure;
         }
-        omissions.add(String.valueOf(e.getMessage()));
+        omissions.add(String.valueOf(failure.getMessage()));
         continue;
       }
       try (handle) {
@@ -91,6 +94,8 @@ final class ArchiveWriter {
         zip.putArchiveEntry(zipEntry);
         handle.transferTo(0, handle.getSize(), zip);
         zip.closeArchiveEntry();
+      } catch (HometreeException e) {
+        throw grant.redactReadFailure(member.entry(), member.path(), e);
       }
     }
     if (!omissions.isEmpty()) {

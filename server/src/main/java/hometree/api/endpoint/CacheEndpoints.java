@@ -8,6 +8,7 @@ import hometree.http.Exchange;
 import hometree.http.Query;
 import hometree.http.Route;
 import hometree.media.thumbnail.ThumbnailSize;
+import hometree.model.HometreeException;
 import hometree.node.Node;
 import hometree.tree.Entry;
 import hometree.tree.rule.ByteSizes;
@@ -47,9 +48,14 @@ public final class CacheEndpoints implements Endpoints {
         Objects.requireNonNullElse(
             entry.path(), exchange.getQuery().getString("path", entry.name()));
     String size = exchange.getQuery().getChoice("size", "thumbnail", "preview");
-    DerivedData thumbnail =
-        content.getThumbnail(
-            entry.recordId(), path, ThumbnailSize.valueOf(size.toUpperCase(Locale.ROOT)));
+    DerivedData thumbnail;
+    try {
+      thumbnail =
+          content.getThumbnail(
+              entry.recordId(), path, ThumbnailSize.valueOf(size.toUpperCase(Locale.ROOT)));
+    } catch (HometreeException e) {
+      throw exchange.getGrant().redactReadFailure(entry, path, e);
+    }
     exchange.createReadAuthorizer(node).authorizeVersion(entry, thumbnail.contentVersion());
     // Unlike the content version, the hash also changes when the renderer improves.
     String entityTag =

@@ -8,6 +8,7 @@ import hometree.http.Grant;
 import hometree.http.JsonObject;
 import hometree.http.Route;
 import hometree.model.ErrorCode;
+import hometree.model.Fields;
 import hometree.model.HometreeException;
 import hometree.model.Id;
 import hometree.node.Node;
@@ -22,20 +23,28 @@ import hometree.tree.TreeView;
 import java.io.IOException;
 import java.time.DateTimeException;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Applies the edits that a client has queued while it was offline, each at most once. */
 public final class DeliveryEndpoints implements Endpoints {
   private static final Pattern DELIVERY_ID =
       Pattern.compile("(\\p{XDigit}{8}(?:-\\p{XDigit}{4}){3}-\\p{XDigit}{12})/([1-9][0-9]{0,14})");
+
+  private record CopyEdit(TreeReader.OmittedCopy copy, Edit edit) {}
 
   private final Tree tree;
   private final SessionGate sessions;
@@ -70,15 +79,45 @@ public final class DeliveryEndpoints implements Endpoints {
             "folder_revisions");
     // A restored store may lack this delivery's receipt.
     sessions.awaitConfirmedState();
+    List<CopyEdit> copyEdits = listCopyEdits(exchange.openTree(tree), body);
     boolean isNew =
         tree.getEditor()
             .deliverEdit(
-                parseDelivery(body, exchange.getGrant()),
-                editor -> applyAction(exchange, body, editor));
+                parseDelivery(body, exchange.getGrant(), copyEdits),
+                editor -> applyAction(exchange, body, copyEdits, editor));
     exchange.sendJson(json -> json.writeBooleanField("duplicate", !isNew));
   }
 
-  private void applyAction(Exchange exchange, JsonObject body, TreeEditor deliveryEditor) {
+  /**
+   * The page repeats a rating and the removal of a tag on the copies that it can see. A limited
+   * client's rule would otherwise list one of the others, with the former value.
+   */
+  private static List<CopyEdit> listCopyEdits(TreeReader view, JsonObject body) {
+    if (!body.requireString("action").equals("annotate")) {
+      return List.of();
+    }
+    Map<String, Function<Id, Edit>> editsByField = new TreeMap<>();
+    String rating = body.getScalars("set").get(Fields.RATING);
+    if (rating != null) {
+      editsByField.put(
+          Fields.RATING,
+          copy -> new Edit(copy, Map.of(Fields.RATING, rating), List.of(), List.of(), Map.of()));
+    }
+    for (String tag : body.getStrings("remove_tags", EditEndpoints.MAX_TAGS_PER_EDIT)) {
+      editsByField.put(
+          Fields.TAG_PREFIX + tag,
+          copy -> new Edit(copy, Map.of(), List.of(), List.of(tag), Map.of()));
+    }
+    Id id = Id.parse(body.requireString("id"));
+    List<CopyEdit> copyEdits = new ArrayList<>();
+    editsByField.forEach((field, createEdit) ->
+        view.listOmittedCopies(id, field)
+            .forEach(copy -> copyEdits.add(new CopyEdit(copy, createEdit.apply(copy.id())))));
+    return copyEdits;
+  }
+
+  private void applyAction(
+      Exchange exchange, JsonObject body, List<CopyEdit> copyEdits, TreeEditor deliveryEditor) {
     TreeReader view = exchange.openTree(tree);
     Grant grant = exchange.getGrant();
     String action = body.requireString("action");
@@ -87,13 +126,16 @@ public final class DeliveryEndpoints implements Endpoints {
     switch (action) {
       case "annotate" ->
           editor.applyEdits(
-              List.of(
-                  new Edit(
-                      authorizeEntry(view, exchange, id),
-                      body.getScalars("set"),
-                      body.getStrings("add_tags", EditEndpoints.MAX_TAGS_PER_EDIT),
-                      body.getStrings("remove_tags", EditEndpoints.MAX_TAGS_PER_EDIT),
-                      Map.of())));
+              Stream.concat(
+                      Stream.of(
+                          new Edit(
+                              authorizeEntry(view, exchange, id),
+                              body.getScalars("set"),
+                              body.getStrings("add_tags", EditEndpoints.MAX_TAGS_PER_EDIT),
+                              body.getStrings("remove_tags", EditEndpoints.MAX_TAGS_PER_EDIT),
+                              Map.of())),
+                      copyEdits.stream().map(CopyEdit::edit))
+                  .toList());
       case "link" -> {
         Id entry = authorizeEntry(view, exchange, id);
         String folderId = body.findString("folder_id");
@@ -127,9 +169,9 @@ public final class DeliveryEndpoints implements Endpoints {
               "\"action\" is \"" + action + "\": expected annotate, link, unlink or create_folder");
     }
     if (grant.isScoped()) {
-      if (showsEntry(tree.getScopedView(grant.folderIds()), id)) {
+      if (isInEditScope(tree.getScopedView(grant.folderIds()), id)) {
         leases.endLease(exchange, id);
-      } else if (showsEntry(view, id)) {
+      } else if (isInEditScope(view, id)) {
         leases.startLease(exchange, id);
       } else {
         leases.updateLease(exchange, id);
@@ -182,6 +224,10 @@ public final class DeliveryEndpoints implements Endpoints {
         : path;
   }
 
+  private static boolean isInEditScope(TreeReader view, Id id) {
+    return showsEntry(view, id) || view.isOmittedCopy(id);
+  }
+
   private static boolean showsEntry(TreeReader view, Id id) {
     try {
       view.resolveId(id.toString());
@@ -209,14 +255,21 @@ public final class DeliveryEndpoints implements Endpoints {
     return id;
   }
 
-  private static Delivery parseDelivery(JsonObject body, Grant grant) {
+  private static Delivery parseDelivery(JsonObject body, Grant grant, List<CopyEdit> copyEdits) {
+    Set<Id> baseRevisions =
+        body.getStrings("base_revisions", TreeEditor.MAX_EDITS).stream()
+            .map(Id::parse)
+            .collect(Collectors.toCollection(HashSet::new));
+    for (CopyEdit edit : copyEdits) {
+      if (baseRevisions.contains(edit.copy().shownRevision())) {
+        baseRevisions.add(edit.copy().revision());
+      }
+    }
     String subject = body.findString("id");
     return new Delivery(
         parseDeliveryId("delivery_id", body.requireString("delivery_id")),
         subject == null ? Id.NONE : Id.parse(subject),
-        body.getStrings("base_revisions", TreeEditor.MAX_EDITS).stream()
-            .map(Id::parse)
-            .collect(Collectors.toSet()),
+        baseRevisions,
         body.hasMember("base_deliveries")
             ? body.getStrings("base_deliveries", TreeEditor.MAX_EDITS).stream()
                 .map(text -> parseDeliveryId("base_deliveries", text))

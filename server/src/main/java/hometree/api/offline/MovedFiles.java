@@ -9,8 +9,9 @@ import hometree.tree.Entry;
 import hometree.tree.PageRequest;
 import hometree.tree.SortKey;
 import hometree.tree.TreeReader;
+import hometree.tree.name.EntryNames;
 import java.util.List;
-import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,20 +23,24 @@ final class MovedFiles {
 
   /**
    * Returns the only file of {@code view} with the name, size and mtime of {@code seen}, or null,
-   * also if {@code id} was no file.
+   * also if {@code id} was no file. A virtual folder may have listed it by a display name, or with
+   * a suffix.
    */
   static @Nullable Id findSuccessor(TreeReader view, Id id, Delivery.SeenEntry seen) {
     Revision record = view.getSnapshot().findWinner(RecordKey.ofEntity(id));
     if (record == null || record.body().type() != RecordType.FILE) {
       return null;
     }
-    String suffix = "/" + seen.path().substring(seen.path().lastIndexOf('/') + 1);
+    String seenName = seen.path().substring(seen.path().lastIndexOf('/') + 1);
     PageRequest request = PageRequest.ofFirst(SortKey.NAME, false, PageRequest.MAX_LIMIT);
     var page = view.search("size:" + seen.size(), request);
     List<Entry> matches =
         page.entries().stream()
             .filter(entry -> entry.modifiedMillis() == seen.modifiedMillis())
-            .filter(entry -> Objects.requireNonNull(entry.path()).endsWith(suffix))
+            .filter(entry ->
+                Stream.of(entry.name(), view.resolveId(entry.id()).name())
+                    .anyMatch(name ->
+                        name.equals(seenName) || EntryNames.isSuffixedForm(seenName, name, id)))
             .toList();
     return matches.size() == 1 && page.nextCursor() == null ? matches.getFirst().recordId() : null;
   }

@@ -1,5 +1,5 @@
 import { formatBytes, formatDate, formatLocalTime } from "../core/format.js";
-import { DEVICES_PATH, getParentPath, joinPath } from "../core/paths.js";
+import { DEVICES_PATH, getParentPath, isWithin, joinPath } from "../core/paths.js";
 import { createAvailabilityMark } from "../ui/availability.js";
 import { createBox, createElement, createUserText } from "../ui/dom.js";
 import { createIcon } from "../ui/icons.js";
@@ -32,7 +32,9 @@ export function createEntryContent(entry, { isGrid, showsTaken, parentPath }) {
       createUserText(entry.name, "entry-name truncate"),
       entry.path &&
         createUserText(
-          getParentPath(entry.path).slice(DEVICES_PATH.length + 1),
+          getParentPath(entry.path).slice(
+            isWithin(entry.path, DEVICES_PATH) ? DEVICES_PATH.length + 1 : 1,
+          ),
           "entry-location truncate",
         ),
     ),

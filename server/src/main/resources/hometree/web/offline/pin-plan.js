@@ -2,7 +2,7 @@
 /** @import { StoredListing } from "./stored-listing.js" */
 import { hasErrorCode, ignoreErrorCode } from "../core/api.js";
 import { mayHaveThumbnail } from "../core/file-types.js";
-import { getParentPath, joinPath } from "../core/paths.js";
+import { DEVICES_PATH, getParentPath, isWithin, joinPath } from "../core/paths.js";
 import { deleteValues, readValues } from "./database.js";
 import { updatePin } from "./pin-store.js";
 import { findFileKeys, getFileKey, getKeyPrefix, isFileTruncated } from "./stored-files.js";
@@ -112,20 +112,35 @@ async function* iterateFiles(manifest, listing) {
  * @param {Stores["pins"]} pin
  */
 async function resolveListedPath(manifest, pin) {
+  // In a virtual folder, another disk entry can take the name of the pinned one.
+  const listed = isWithin(pin.path, DEVICES_PATH) ? null : await findScopedEntry(manifest, pin);
+  if (listed?.device) {
+    pin.listedPath = joinPath(listed.parentPath, listed.name);
+    if ((await readValues("pins", pin.listedPath)).length === 0)
+      await updatePin(pin, pin.listedPath);
+    return pin.listedPath;
+  }
   try {
     await followRenames(manifest, pin);
     return pin.path;
   } catch (error) {
-    if (!hasErrorCode(error, "not_found") || !manifest.isScoped || !pin.entryId) throw error;
-    const previousListing = await openListing(manifest, getParentPath(pin.listedPath ?? "/")).catch(
-      ignoreErrorCode("not_found"),
-    );
-    const entry =
-      (await previousListing?.findById(pin.entryId))?.entry ??
-      (await findListedEntry(manifest, pin.entryId));
+    const entry = hasErrorCode(error, "not_found") && (await findScopedEntry(manifest, pin));
     if (!entry) throw error;
     return (pin.listedPath = joinPath(entry.parentPath, entry.name));
   }
+}
+
+/**
+ * Resolves to the entry `pin.entryId` in any listing of a limited phone, or to null.
+ * @param {Manifest} manifest
+ * @param {Stores["pins"]} pin
+ */
+async function findScopedEntry(manifest, { entryId, path, listedPath = path }) {
+  if (!manifest.isScoped || !entryId) return null;
+  const previousListing = await openListing(manifest, getParentPath(listedPath)).catch(
+    ignoreErrorCode("not_found"),
+  );
+  return (await previousListing?.findById(entryId))?.entry ?? findListedEntry(manifest, entryId);
 }
 
 /**
