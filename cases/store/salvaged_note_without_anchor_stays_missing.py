@@ -12,7 +12,7 @@ from core_support import create_volume, flip_bit
 from household import wait_for_convergence, wait_until
 from operator_support import IS_CONTROL, Household, run_case
 
-LATER_PATH = "/Devices/laptop/files/later.txt"
+LATER_PATH = "/Devices/laptop/files/a/b/later.txt"
 
 
 def find_violation():
@@ -28,7 +28,8 @@ def find_violation():
             laptop.edit_entry(path, set={"note": os.urandom(6000).hex()})
 
         write_damaged_note("/Devices/laptop/files/first.txt")
-        (household.root / "files" / "later.txt").write_text("later")
+        (household.root / "files/a/b").mkdir(parents=True)
+        (household.root / "files/a/b/later.txt").write_text("later")
         laptop.rescan_volumes()
         write_damaged_note(LATER_PATH)
         wait_for_convergence(laptop, nas)
@@ -41,6 +42,8 @@ def find_violation():
         laptop.run_cli("sync", "accept-stale", check=not IS_CONTROL)
         laptop.wait_until_ready()
         laptop.rescan_volumes()
+        if not wait_until(lambda: laptop.get_note(LATER_PATH) == "intact", 30):
+            return f"the intact note is {laptop.get_note(LATER_PATH)!r} before the sync"
         nas.start_process()
         wait_for_convergence(laptop, nas)
         laptop.rescan_volumes()

@@ -114,19 +114,30 @@ public final class SalvagedEdits {
   static List<Revision> findSupersededLeaves(ReplicaSnapshot snapshot, RecordState state) {
     List<Revision> duplicates = findSupersededDuplicates(snapshot, state);
     return state.leaves().stream()
-        .filter(leaf -> duplicates.contains(leaf) || isParentOfSalvagedEdit(snapshot, leaf))
+        .filter(leaf ->
+            duplicates.contains(leaf)
+                || streamSubjects(state)
+                    .anyMatch(subject -> isParentOfSalvagedEdit(snapshot, subject, leaf)))
         .toList();
   }
 
-  private static boolean isParentOfSalvagedEdit(ReplicaSnapshot snapshot, Revision leaf) {
-    Id subject = leaf.key().subject();
+  /** The state of a component can hold an entry's revisions and their copies on a substitute. */
+  private static Stream<Id> streamSubjects(RecordState state) {
+    return Stream.concat(state.leaves().stream(), state.history().stream())
+        .map(revision -> revision.key().subject())
+        .distinct();
+  }
+
+  private static boolean isParentOfSalvagedEdit(
+      ReplicaSnapshot snapshot, Id subject, Revision leaf) {
     return Stream.concat(Stream.of(leaf.id()), streamDuplicates(snapshot, subject, leaf.id()))
         .anyMatch(id -> snapshot.findRow(createSupersededKey(subject, id)) != RecordTable.NONE);
   }
 
   private static boolean hasSupersededDuplicate(
       ReplicaSnapshot snapshot, RecordState state, Revision leaf) {
-    return streamDuplicates(snapshot, leaf.key().subject(), leaf.id())
+    return streamSubjects(state)
+        .flatMap(subject -> streamDuplicates(snapshot, subject, leaf.id()))
         .filter(snapshot::covers)
         .anyMatch(
             duplicate -> state.leaves().stream().map(Revision::id).noneMatch(duplicate::equals));

@@ -53,16 +53,23 @@ public final class AnchorBodies {
     if (row == NONE || row == entryRow || table.getType(row) != RecordType.VOLUME) {
       return null;
     }
-    Body body = table.readUnverifiedBody(entryRow);
+    return createAnchor(
+        table.getRecordId(table.getRecord(row)),
+        joinNames(names.reversed(), pathLength),
+        table.readUnverifiedBody(entryRow),
+        verifiesRows ? getContentVersion(table.readWinner(entryRow)) : Id.NONE);
+  }
+
+  static Body createAnchor(Id volume, byte[] path, Body entry, Id contentVersion) {
     return new Body(
         RecordType.PROPERTY,
         false,
-        table.getRecordId(table.getRecord(row)),
-        joinNames(names.reversed(), pathLength),
-        body.size(),
-        body.modifiedMillis(),
+        volume,
+        path,
+        entry.size(),
+        entry.modifiedMillis(),
         Body.NO_DATE,
-        verifiesRows ? getContentVersion(table.readWinner(entryRow)) : Id.NONE);
+        contentVersion);
   }
 
   private static Id getContentVersion(Revision entry) {
@@ -71,7 +78,7 @@ public final class AnchorBodies {
     return isLiveFile ? entry.contentVersion() : body.contentVersion();
   }
 
-  private static byte[] joinNames(List<byte[]> names, int pathLength) {
+  static byte[] joinNames(List<byte[]> names, int pathLength) {
     byte[] path = new byte[pathLength];
     int length = 0;
     for (byte[] name : names) {

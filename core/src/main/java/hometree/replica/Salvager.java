@@ -53,6 +53,11 @@ public final class Salvager {
 
   private final Set<Id> sampledDirectories = new HashSet<>();
 
+  /** The subjects that have an annotation in the batches, but no anchor. */
+  private final Set<Id> unanchoredEntries = new HashSet<>();
+
+  private final OrphanedEntries orphanedEntries;
+
   /** By each of this device's streams that has orphaned batches: the time of its first change. */
   private final Map<Long, Long> streamStartMillis = new HashMap<>();
 
@@ -65,6 +70,7 @@ public final class Salvager {
   Salvager(Replica replica, OrphanStore orphans, List<Batch> batches) {
     this.replica = replica;
     this.orphans = orphans;
+    Set<Id> anchoredEntries = new HashSet<>();
     for (Batch batch : batches) {
       batch.forEachChange(change -> {
         Revision revision = change.revision();
@@ -76,9 +82,21 @@ public final class Salvager {
         }
         if (revision.key().field().equals(Fields.SAMPLE)) {
           sampledDirectories.add(revision.key().subject());
+        } else if (revision.key().field().equals(Fields.ANCHOR)) {
+          anchoredEntries.add(revision.key().subject());
+          unanchoredEntries.remove(revision.key().subject());
+        } else if (Fields.isAnnotation(revision.key().field())
+            && !anchoredEntries.contains(revision.key().subject())) {
+          unanchoredEntries.add(revision.key().subject());
         }
       });
     }
+    orphanedEntries =
+        new OrphanedEntries(
+            batches,
+            unanchoredEntries.stream()
+                .filter(entry -> !replica.getSnapshot().covers(entry))
+                .collect(Collectors.toSet()));
     remainingBatches =
         batches.stream()
             .sorted(Comparator.comparing(batch -> streamStartMillis.get(batch.getLast().stream())))
@@ -187,6 +205,11 @@ public final class Salvager {
               ? RecordKey.ofEntity(transaction.getNextId())
               : translateKey(revision.key(), copiedFolders);
       List<Id> parents = change.parents().stream().map(this::translate).toList();
+      boolean isValue = Fields.isAnnotation(key.field()) && !body.deleted();
+      if (isValue && unanchoredEntries.contains(key.subject())) {
+        // A replica that has the annotation without the anchor may list it without a name.
+        writeMissingAnchor(key.subject());
+      }
       Id copy;
       try {
         copy = transaction.putSalvaged(key, body, revision.timestamp(), parents);
@@ -208,7 +231,7 @@ public final class Salvager {
             .forEach(
                 id -> supersededKeys.add(SalvagedEdits.createSupersededKey(key.subject(), id)));
       }
-      if (Fields.isAnnotation(key.field()) && !body.deleted()) {
+      if (isValue) {
         annotatedEntries.add(key.subject());
       }
     }
@@ -220,10 +243,19 @@ public final class Salvager {
           && streamStartMillis.containsKey(subject.stream())
           && isMissing(translate(subject))) {
         RecordType type =
-            sampledDirectories.contains(subject) ? RecordType.DIRECTORY : RecordType.FILE;
+            sampledDirectories.contains(subject) || orphanedEntries.isDirectory(subject)
+                ? RecordType.DIRECTORY
+                : RecordType.FILE;
         Id substitute = transaction.create(Body.ofTombstone(type));
         newIds.put(translate(subject), substitute);
         originalsBySubstitute.put(substitute, subject);
+        Body anchor =
+            unanchoredEntries.contains(subject)
+                ? orphanedEntries.describeEntry(transaction.getSnapshot(), subject)
+                : null;
+        if (anchor != null) {
+          transaction.put(new RecordKey(substitute, Fields.ANCHOR), anchor);
+        }
       }
     }
 
@@ -258,10 +290,13 @@ public final class Salvager {
 
     /** The damaged batch may have held the anchor, which only the first annotation writes. */
     void writeMissingAnchors() {
-      annotatedEntries.stream()
-          .filter(entry -> transaction.findState(new RecordKey(entry, Fields.ANCHOR)) == null)
-          .forEach(
-              entry -> replica.salvageAnchors.getOrDefault(entry, _ -> {}).accept(transaction));
+      annotatedEntries.forEach(this::writeMissingAnchor);
+    }
+
+    private void writeMissingAnchor(Id entry) {
+      if (transaction.findState(new RecordKey(entry, Fields.ANCHOR)) == null) {
+        replica.salvageAnchors.getOrDefault(entry, _ -> {}).accept(transaction);
+      }
     }
 
     /** Fields that only devices write can have thousands of revisions, and show no conflicts. */

@@ -19,8 +19,8 @@ import java.util.stream.Stream;
 
 /**
  * Moves the annotations of a {@link Salvager}'s substitute to the original entry, once a peer has
- * supplied that. A substitute with an anchor is left to the scanner, and one with an edge has been
- * attached.
+ * supplied that. A substitute with an anchor and a value is left to the scanner, and one with an
+ * edge has been attached.
  */
 final class SubstituteMerger {
   private SubstituteMerger() {}
@@ -104,11 +104,14 @@ final class SubstituteMerger {
   }
 
   private static boolean hasUnmatchableAnnotations(ReplicaSnapshot snapshot, Id substitute) {
-    Predicate<String> isEvidence =
-        field -> field.equals(Fields.ANCHOR) || field.startsWith(Fields.EDGE_PREFIX);
-    return readLeaves(snapshot, substitute, isEvidence).isEmpty()
-        && readLeaves(snapshot, substitute, Fields::isAnnotation).stream()
-            .anyMatch(leaf -> !leaf.body().isMarker());
+    List<Body> annotations =
+        readLeaves(snapshot, substitute, Fields::isAnnotation).stream()
+            .map(Revision::body)
+            .toList();
+    return !annotations.stream().allMatch(Body::isMarker)
+        && readLeaves(snapshot, substitute, field -> field.startsWith(Fields.EDGE_PREFIX)).isEmpty()
+        && (annotations.stream().allMatch(Body::deleted)
+            || readLeaves(snapshot, substitute, Fields.ANCHOR::equals).isEmpty());
   }
 
   private static List<Revision> readLeaves(

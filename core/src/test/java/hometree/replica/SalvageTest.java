@@ -1,17 +1,21 @@
 package hometree.replica;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hometree.codec.BodyCodec;
 import hometree.index.ReplicaSnapshot;
 import hometree.index.SalvagedEdits;
 import hometree.model.Body;
+import hometree.model.DeviceId;
 import hometree.model.Fields;
 import hometree.model.Folder;
 import hometree.model.Id;
+import hometree.model.Member;
 import hometree.model.RecordKey;
 import hometree.model.RecordType;
 import hometree.model.VersionVector;
+import hometree.model.Volume;
 import hometree.store.KeySpace;
 import hometree.store.KeyValueStore;
 import hometree.store.log.ChangeLog;
@@ -24,6 +28,7 @@ import hometree.tree.PageRequest;
 import hometree.tree.RevisionInfo;
 import hometree.tree.SortKey;
 import hometree.tree.Tree;
+import hometree.tree.TreeFixture;
 import hometree.tree.identity.Component;
 import hometree.tree.identity.Edges;
 import java.util.ArrayList;
@@ -182,6 +187,62 @@ class SalvageTest {
 
     assertThat(peer.replica.getSnapshot().covers(first)).isTrue();
     assertThat(Component.of(peer.replica.getSnapshot(), key.subject()).isAnnotated()).isFalse();
+  }
+
+  @Test
+  void noteWithoutAnAnchorGetsThePathOfItsOrphanedFile() {
+    network.runFor(1000);
+    author.isRunning = false;
+    Id volume = createVolume();
+    Id outer = createEntity(Body.of(RecordType.DIRECTORY, volume, "outer".getBytes(UTF_8)));
+    damagedChange = network.setNote(author, "damaged", "2");
+    Id inner = createEntity(Body.of(RecordType.DIRECTORY, outer, "inner".getBytes(UTF_8)));
+    Id file = createEntity(TreeFixture.createFileBody(inner, "draft", 7));
+    putBody(author, RecordKey.ofEntity(file), TreeFixture.createFileBody(inner, "final", 7));
+    putBody(author, new RecordKey(file, Fields.NOTE), Body.ofText("salvaged"));
+    salvageEdits();
+
+    assertThat(new Tree(peer.replica).getView().listMissing(null, 10, null).entries())
+        .singleElement()
+        .satisfies(entry -> assertThat(entry.lastPath()).endsWith("/outer/inner/final"));
+  }
+
+  @Test
+  void rewrittenAnchorPrecedesTheSalvagedNote() {
+    network.runFor(1000);
+    author.isRunning = false;
+    Id file = createEntity(TreeFixture.createFileBody(createVolume(), "file", 7));
+    damagedChange = network.setNote(author, "damaged", "2");
+    putBody(author, new RecordKey(file, Fields.NOTE), Body.ofText("salvaged"));
+    restartWithDamage();
+    new Tree(author.replica).close();
+    network.connect(author, peer);
+    network.runFor(3000);
+
+    ReplicaSnapshot snapshot = peer.replica.getSnapshot();
+    assertThat(snapshot.findWinner(new RecordKey(file, Fields.ANCHOR)).id())
+        .isLessThan(snapshot.findWinner(new RecordKey(file, Fields.NOTE)).id());
+  }
+
+  @Test
+  void matchedSubstituteHasNoConflictWithTheDamagedParentOfItsNote() {
+    RecordKey key = new RecordKey(network.createFiles(author, 1).getFirst(), Fields.NOTE);
+    Id first = putBody(author, key, Body.ofText("first"));
+    network.runFor(1000);
+    author.isRunning = false;
+    putBody(author, key, Body.ofText("second"));
+    damageBatch(author.replica.getStore(), first);
+    salvageEdits();
+    Id substitute =
+        new Tree(author.replica).getView().listMissing(null, 10, null).entries().getFirst().id();
+    network.write(
+        author, transaction -> Edges.connectEntries(transaction, substitute, files.getFirst()));
+    reconnectAbsentPeer();
+    network.write(
+        author, transaction -> Edges.connectEntries(transaction, key.subject(), files.getFirst()));
+    network.runFor(1000);
+
+    assertThat(readFileNotes(key.subject())).containsExactly("second");
   }
 
   @Test
@@ -429,13 +490,30 @@ class SalvageTest {
   }
 
   private void salvageEdits() {
+    restartWithDamage();
+    network.connect(author, peer);
+    network.runFor(3000);
+  }
+
+  private void restartWithDamage() {
     network.runFor(1000);
     author.isRunning = false;
     KeyValueStore store = TestNetwork.copyStore(author.replica.getStore());
     damageBatch(store, damagedChange);
     author = network.start(1, store);
-    network.connect(author, peer);
-    network.runFor(3000);
+  }
+
+  private Id createVolume() {
+    DeviceId device = author.replica.getDeviceId();
+    putBody(
+        author,
+        RecordKey.ofHousehold(Fields.MEMBER_PREFIX + device),
+        BodyCodec.encodeMember(new Member(device, "laptop", "")));
+    return createEntity(BodyCodec.encodeVolume(new Volume("disk", device, false)));
+  }
+
+  private Id createEntity(Body body) {
+    return network.write(author, transaction -> transaction.create(body));
   }
 
   private static void damageBatch(KeyValueStore store, Id lastChange) {
