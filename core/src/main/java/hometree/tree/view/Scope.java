@@ -137,17 +137,19 @@ final class Scope {
 
   /** Returns whether a rule of this scope matches {@code row}, but lists a copy in its place. */
   boolean isOmittedCopy(int row) {
+    if (rows.contains(row)) {
+      return false; // Without waiting for the groups of copies.
+    }
     RoaringBitmap copies = RoaringBitmap.bitmapOf(state.getCopyGroups().getMembers(row));
-    return !rows.contains(row)
-        && folderListings.stream()
-            .filter(listing -> RoaringBitmap.intersects(listing.grantedRows(), copies))
-            .map(FolderListing::getFolder)
-            .anyMatch(folder -> {
-              Rule rule = folder.getDefinition().rule();
-              return rule != null
-                  && new ListingLoader(state, false).loadMatchesWithCopies(rule).contains(row)
-                  && !inherited.selectGrantedRows(folder, RoaringBitmap.bitmapOf(row)).isEmpty();
-            });
+    return folderListings.stream()
+        .filter(listing -> RoaringBitmap.intersects(listing.grantedRows(), copies))
+        .map(FolderListing::getFolder)
+        .anyMatch(folder -> {
+          Rule rule = folder.getDefinition().rule();
+          return rule != null
+              && new ListingLoader(state, false).loadMatchesWithCopies(rule).contains(row)
+              && !inherited.selectGrantedRows(folder, RoaringBitmap.bitmapOf(row)).isEmpty();
+        });
   }
 
   List<FolderListing> getFolderListings() {

@@ -166,6 +166,22 @@ class CaptureDateTest extends ScanTestBase {
     assertThat(laptop.findEntry("b.jpg").body().takenSeconds()).isEqualTo(SECONDS);
   }
 
+  @Test
+  void dateOfADeletedSidecarSurvivesAnEditOfAnotherWithoutAState() throws IOException {
+    String json = "{\"photoTakenTime\": {\"timestamp\": \"" + SECONDS + "\"}}";
+    Files.writeString(disk.resolve("a.jpg.json"), json);
+    writeXmpSidecar("a.xmp", " ");
+    Id volume = attachFiles("a.jpg").id();
+    byte[] key = SidecarState.getKey(volume, laptop.findEntry("a.xmp").key().subject());
+    laptop.replica.getStore().write(List.of(new Mutation(key, null)), true);
+
+    Files.delete(disk.resolve("a.jpg.json"));
+    writeXmpSidecar("a.xmp", "");
+    laptop.rescan();
+
+    assertThat(laptop.findEntry("a.jpg").body().takenSeconds()).isEqualTo(SECONDS);
+  }
+
   private void writeXmpSidecar(String name, String date) throws IOException {
     Files.writeString(
         disk.resolve(name),
