@@ -23,6 +23,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -58,6 +59,7 @@ public final class Transaction {
 
   private @Nullable Predicate<Id> baseTest;
   private boolean keepsLosers;
+  private long minTimestamp = Long.MIN_VALUE;
 
   Transaction(
       ReplicaSnapshot snapshot, StreamHeader stream, long wallClockMillis, Runnable changeGuard) {
@@ -171,6 +173,24 @@ public final class Transaction {
       return function.apply(this);
     } finally {
       keepsLosers = false;
+    }
+  }
+
+  /**
+   * Runs {@code action}, which writes at most one revision of each of {@code keys}. They all get
+   * one timestamp, so that the same of two such concurrent writes wins in every record.
+   */
+  public void runWithCommonTimestamp(List<RecordKey> keys, Runnable action) {
+    minTimestamp =
+        keys.stream()
+            .map(this::findState)
+            .filter(Objects::nonNull)
+            .mapToLong(state -> state.winner().timestamp() + 1)
+            .reduce(Long.MIN_VALUE, Math::max);
+    try {
+      action.run();
+    } finally {
+      minTimestamp = Long.MIN_VALUE;
     }
   }
 
@@ -318,7 +338,7 @@ public final class Transaction {
     requireKnown(key.subject());
     long timestamp =
         state == null ? wallClockMillis : Math.max(wallClockMillis, state.winner().timestamp() + 1);
-    Change change = addChange(key, body, timestamp, parents);
+    Change change = addChange(key, body, Math.max(timestamp, minTimestamp), parents);
     trackChange(state, change);
     return change.revision().id();
   }

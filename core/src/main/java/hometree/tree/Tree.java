@@ -12,6 +12,7 @@ import hometree.tree.edit.ReplicaEditor;
 import hometree.tree.identity.Anchor;
 import hometree.tree.page.CursorStore;
 import java.time.Duration;
+import java.time.Instant;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.concurrent.CancellationException;
@@ -88,7 +89,7 @@ public final class Tree implements AutoCloseable {
         new Tree(
             replica,
             replica.environment.scheduler().getExecutor(WorkClass.INTERACTIVE),
-            InstantSource.system());
+            () -> Instant.ofEpochMilli(replica.environment.getMonotonicMillis()));
     tree.maintenanceJob.signal();
     return tree;
   }

@@ -11,6 +11,7 @@ import hometree.model.Fields;
 import hometree.model.Id;
 import hometree.model.RecordKey;
 import hometree.model.RecordType;
+import hometree.model.StreamHeader;
 import hometree.model.Volume;
 import hometree.replica.Replica;
 import hometree.replica.Transaction;
@@ -136,7 +137,13 @@ class ConcurrentFoldersTest {
             Integer.MAX_VALUE,
             Integer.MAX_VALUE,
             stored -> stored)) {
-      phone.replica.environment.applyExecutor().execute(() -> phone.replica.receive(batch));
+      // A salvaged deletion has no dependencies beyond the IDs in its changes.
+      StreamHeader header =
+          new StreamHeader(firstDeletion.stream(), desktop.replica.getDeviceId(), Id.NONE);
+      for (Batch copy :
+          Batch.encode(header, batch.decodeChanges(), List.of(), batch.getChangeCount())) {
+        phone.replica.environment.applyExecutor().execute(() -> phone.replica.receive(copy));
+      }
     }
 
     assertThat(phone.listFolders("")).isEmpty();

@@ -16,6 +16,7 @@ import hometree.tree.identity.Component;
 import hometree.tree.listing.TreeState;
 import hometree.tree.view.Attributes;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -79,8 +80,25 @@ final class AttributeWriter {
   private void checkBaseRevisions(Edit edit) {
     AnnotationWriter writer = new AnnotationWriter(transaction, state.snapshot, edit.id());
     edit.baseRevisions()
-        .forEach(
-            (field, base) -> checkBaseRevision(edit.id(), field, writer.readLeaves(field), base));
+        .forEach((field, base) ->
+            checkBaseRevision(
+                edit.id(), field, writer.readLeaves(resolveField(writer, field, base)), base));
+  }
+
+  /**
+   * Returns {@code field}, with a tag in the spelling of a live one: that of {@code base}, if any.
+   */
+  private String resolveField(AnnotationWriter writer, String field, Id base) {
+    if (!field.startsWith(Fields.TAG_PREFIX)) {
+      return field;
+    }
+    String foldedTag = Names.foldText(field.substring(Fields.TAG_PREFIX.length()));
+    return getLiveTags(writer.getComponent()).getOrDefault(foldedTag, List.of()).stream()
+        .map(spelling -> Fields.TAG_PREFIX + spelling)
+        .max(
+            Comparator.comparing(
+                live -> writer.readLeaves(live).stream().anyMatch(leaf -> leaf.id().equals(base))))
+        .orElse(field);
   }
 
   private void writeEdit(Edit edit) {

@@ -7,6 +7,7 @@ import hometree.model.HometreeException;
 import hometree.model.Id;
 import hometree.model.RecordKey;
 import hometree.model.RecordState;
+import hometree.model.RecordType;
 import hometree.model.Revision;
 import hometree.replica.Transaction;
 import hometree.tree.identity.AnnotationWriter;
@@ -16,6 +17,7 @@ import hometree.tree.view.MergedConflicts;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 
 /** Resolves one conflict by superseding the leaves that a person has seen. */
 final class ConflictResolver {
@@ -37,11 +39,27 @@ final class ConflictResolver {
   static void resolveConflict(
       TreeState state, Transaction transaction, RecordKey key, Id keep, List<Id> discard) {
     RecordState conflict = Objects.requireNonNull(state.snapshot.findState(key));
+    conflict.leaves().stream()
+        .filter(leaf -> leaf.id().equals(keep) && leaf.body().type() == RecordType.FOLDER)
+        .forEach(new FolderPlacement(state)::checkKeptLocation);
+    List<RecordState> duplicates = MergedConflicts.listDuplicates(state, conflict);
+    transaction.runWithCommonTimestamp(
+        Stream.concat(Stream.of(key), duplicates.stream().map(RecordState::key)).toList(),
+        () -> resolveRecords(state, transaction, conflict, duplicates, keep, discard));
+  }
+
+  private static void resolveRecords(
+      TreeState state,
+      Transaction transaction,
+      RecordState conflict,
+      List<RecordState> duplicates,
+      Id keep,
+      List<Id> discard) {
     resolveRecord(state, transaction, conflict, keep, discard);
-    for (RecordState duplicate : MergedConflicts.listDuplicates(state, conflict)) {
-      Id kept = MergedConflicts.mapLeaves(conflict, List.of(keep), duplicate).getFirst();
+    for (RecordState duplicate : duplicates) {
+      Id kept = MergedConflicts.mapLeaves(state, conflict, List.of(keep), duplicate).getFirst();
       List<Id> discarded =
-          MergedConflicts.mapLeaves(conflict, discard, duplicate).stream()
+          MergedConflicts.mapLeaves(state, conflict, discard, duplicate).stream()
               .filter(leaf -> !leaf.equals(kept))
               .toList();
       if (!discarded.isEmpty()) {

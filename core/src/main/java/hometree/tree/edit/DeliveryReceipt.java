@@ -16,6 +16,7 @@ import hometree.tree.Delivery;
 import hometree.tree.DeliveryId;
 import hometree.tree.identity.Anchor;
 import hometree.tree.listing.TreeState;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
@@ -58,6 +59,8 @@ final class DeliveryReceipt {
   /** Null unless the subject has left the tree. */
   private final @Nullable Anchor anchor;
 
+  private volatile boolean isWritten;
+
   DeliveryReceipt(KeyValueStore store, TreeState state, Delivery delivery) {
     this.store = store;
     this.snapshot = state.snapshot;
@@ -65,10 +68,21 @@ final class DeliveryReceipt {
     this.anchor = DeliveryAnchors.findAnchor(state, delivery);
   }
 
+  /**
+   * A later receipt proves nothing while the history is complete: this one may have been refused.
+   */
   boolean isApplied() {
     long sequence = delivery.id().sequence();
+    List<Long> sequences = readRanges(delivery.id().queueId()).map(Range::sequence).toList();
     return sequence <= readLegacyReceipt().lastSequence()
-        || readRanges(delivery.id().queueId()).anyMatch(range -> sequence <= range.sequence());
+        || sequences.contains(sequence)
+        || (sequences.size() > RecordState.MAX_EDITED_HISTORY
+            && sequence < Collections.max(sequences));
+  }
+
+  /** Returns whether {@link #applyEdit} has written the receipt. */
+  boolean isWritten() {
+    return isWritten;
   }
 
   /** Returns whether the edit applies to {@code id} although the tree no longer shows it. */
@@ -93,6 +107,7 @@ final class DeliveryReceipt {
     transaction.putResolved(
         createKey(delivery.id().queueId()),
         new Range(delivery.id().sequence(), first, count).encodeBody());
+    isWritten = true;
     return result;
   }
 
@@ -100,6 +115,7 @@ final class DeliveryReceipt {
     Set<DeliveryId> bases = delivery.baseDeliveries();
     return bases == null
         ? Stream.concat(readLegacyReceipt().ranges().stream(), readRanges(delivery.id().queueId()))
+            .filter(range -> range.sequence() < delivery.id().sequence())
         : bases.stream()
             .flatMap(base ->
                 readRanges(base.queueId()).filter(range -> range.sequence() == base.sequence()));

@@ -1,7 +1,6 @@
 package hometree.tree.edit;
 
 import hometree.codec.BodyCodec;
-import hometree.index.RecordTable;
 import hometree.model.Body;
 import hometree.model.ErrorCode;
 import hometree.model.Fields;
@@ -20,13 +19,12 @@ import hometree.tree.identity.AnnotationWriter;
 import hometree.tree.listing.Location;
 import hometree.tree.listing.Navigator;
 import hometree.tree.listing.TreeState;
+import hometree.tree.name.EntryNames;
 import hometree.tree.name.TreePaths;
 import hometree.tree.rule.Rule;
 import hometree.tree.structure.FolderRecord;
-import hometree.tree.structure.FolderTree;
 import hometree.tree.structure.FolderTree.Node;
 import hometree.tree.structure.GroupLevel;
-import hometree.tree.structure.StoredFolders;
 import hometree.tree.view.Attributes;
 import hometree.tree.view.DeletedFolders;
 import java.util.ArrayList;
@@ -34,6 +32,7 @@ import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +45,8 @@ final class FolderWriter {
   static final int MAX_TOTAL_RULE_LENGTH = 500_000;
 
   private static final int MAX_RULE_BYTES = Body.MAX_DATA_BYTES - 1024;
+
+  private static final String ENTITY_FIELD = "";
 
   private record Destination(Id parent, String name) {}
 
@@ -98,19 +99,28 @@ final class FolderWriter {
     String newPath = edit.newPath();
     Destination destination =
         newPath == null || newPath.equals(folder.getPath()) ? null : moveFolder(folder, newPath);
-    for (FolderRecord record : folder.records) {
-      if (record.deleted()) {
-        continue;
-      }
-      Folder current = FolderRecord.decode(transaction.getSnapshot(), record.id()).folder();
-      if (rule != null && !rule.equals(current.rule())) {
-        checkRuleLengths(rule.length() - current.rule().length());
-        writeProperty(record.id(), Fields.RULE, rule);
-      }
-      if (groupBy != null && !groupBy.equals(current.groupBy())) {
-        writeProperty(record.id(), Fields.GROUP_BY, FolderRecord.encodeGrouping(groupBy));
-      }
-    }
+    List<FolderRecord> records =
+        folder.records.stream()
+            .filter(record -> !record.deleted())
+            .map(record -> FolderRecord.decodeUnparsed(transaction.getSnapshot(), record.id()))
+            .toList();
+    writeMergedRecords(
+        records,
+        Fields.RULE,
+        record -> {
+          if (rule != null && !rule.equals(record.folder().rule())) {
+            checkRuleLengths(rule.length() - record.folder().rule().length());
+            writeProperty(record.id(), Fields.RULE, rule);
+          }
+        });
+    writeMergedRecords(
+        records,
+        Fields.GROUP_BY,
+        record -> {
+          if (groupBy != null && !groupBy.equals(record.folder().groupBy())) {
+            writeProperty(record.id(), Fields.GROUP_BY, FolderRecord.encodeGrouping(groupBy));
+          }
+        });
     boolean hasRule = rule != null && !rule.isEmpty();
     if (!hasRule && (groupBy == null || groupBy.isEmpty())) {
       return folder.getDefinition().id();
@@ -131,14 +141,17 @@ final class FolderWriter {
   Id deleteFolder(String path) {
     Node folder = getFolder(path);
     VersionVector edits = computeDeletionVector(folder);
-    for (FolderRecord record : folder.records) {
-      writeDeletedEdits(record.id(), edits);
-      Id deletion =
-          transaction.put(RecordKey.ofEntity(record.id()), readBody(record.id()).asDeleted());
-      if (record.deleted()) {
-        writePlaceholderEdits(record.id(), deletion);
-      }
-    }
+    folder.records.forEach(record -> writeDeletedEdits(record.id(), edits));
+    writeMergedRecords(
+        folder.records,
+        ENTITY_FIELD,
+        record -> {
+          Id deletion =
+              transaction.put(RecordKey.ofEntity(record.id()), readBody(record.id()).asDeleted());
+          if (record.deleted()) {
+            writePlaceholderEdits(record.id(), deletion);
+          }
+        });
     return folder.getDefinition().id();
   }
 
@@ -179,31 +192,34 @@ final class FolderWriter {
             .summaryStatistics();
     checkFolderCount(ruleLengths.getCount());
     checkRuleLengths(ruleLengths.getSum());
-    FolderRecord restored = FolderRecord.decode(state.snapshot, id);
-    Node namesake = findMergeTarget(restored);
-    // A placeholder is merged already, and records with equal vectors were deleted as one folder.
-    if (namesake != null
-        && namesake.records.stream().map(FolderRecord::id).noneMatch(roots::contains)
-        && !namesake.getDefinition().deleted()
-        && (restored.deletedEdits().getEntries().isEmpty()
-            || !namesake.getDefinition().deletedEdits().equals(restored.deletedEdits()))) {
-      throw new HometreeException(
-          ErrorCode.ALREADY_EXISTS,
-          "folder "
-              + namesake.getPath()
-              + " already exists: move or delete it, and then restore this one");
-    }
-    for (Id root : roots) {
-      Body body = readBody(root);
-      VersionVector placeholderEdits = findPlaceholderEdits(root);
-      writeLocation(
-          root,
-          body.parent(),
-          FolderRecord.decodeInitialDefinition(body).name(),
-          placeholderEdits != null);
-      // A concurrent deletion must not inherit what the undone one had seen.
-      writeDeletedEdits(root, Objects.requireNonNullElse(placeholderEdits, VersionVector.EMPTY));
-    }
+    new FolderPlacement(state).checkRestore(roots);
+    writeMergedRecords(
+        roots.stream().map(this::readPlaceholder).toList(),
+        ENTITY_FIELD,
+        root -> {
+          VersionVector placeholderEdits = findPlaceholderEdits(root.id());
+          Body body = readBody(root.id());
+          writeLocation(
+              root.id(),
+              body.parent(),
+              FolderRecord.decodeInitialDefinition(body).name(),
+              placeholderEdits != null);
+          // A concurrent deletion must not inherit what the undone one had seen.
+          writeDeletedEdits(
+              root.id(), Objects.requireNonNullElse(placeholderEdits, VersionVector.EMPTY));
+        });
+  }
+
+  /** Calls {@code writer}, which writes {@code field}, so that all {@code records} win or lose. */
+  private void writeMergedRecords(
+      List<FolderRecord> records, String field, Consumer<FolderRecord> writer) {
+    transaction.runWithCommonTimestamp(
+        records.stream().map(record -> new RecordKey(record.id(), field)).toList(),
+        () -> records.forEach(writer));
+  }
+
+  private FolderRecord readPlaceholder(Id id) {
+    return FolderRecord.decodeUnparsed(state.snapshot, id).asPlaceholder();
   }
 
   /** Lets {@code deletion} be undone without undoing the one that made {@code id} a placeholder. */
@@ -286,7 +302,9 @@ final class FolderWriter {
   private Destination moveFolder(Node folder, String newPath) {
     List<String> segments = new ArrayList<>(splitFolderPath(newPath));
     checkDepth(segments.size() + measureHeight(folder));
-    if (segments.getLast().equals(folder.name)) {
+    if (folder.records.stream()
+        .anyMatch(record ->
+            EntryNames.isSuffixedForm(segments.getLast(), record.folder().name(), record.id()))) {
       // The suffix of a clash is not part of the name.
       segments.set(segments.size() - 1, folder.getDefinition().folder().name());
     }
@@ -308,10 +326,31 @@ final class FolderWriter {
     String name = Attributes.normalizeName("folder name", segments.getLast());
     Id parent = createAncestors(segments);
     anchorCutAncestor(folder);
-    for (FolderRecord record : folder.records) {
-      moveRecord(record, parent, name);
-    }
+    boolean isRename = Objects.equals(folder.parent, state.folders.findNode(parent));
+    writeMergedRecords(
+        listMovedRecords(folder),
+        ENTITY_FIELD,
+        record -> {
+          if (isRename && record.deleted() && !readBody(record.id()).deleted()) {
+            // FolderSurvival leaves it in the deletion of its ancestor, with which it is restored.
+            writeLocation(record.id(), record.parent(), name, false);
+          } else {
+            moveRecord(record, parent, name);
+          }
+        });
     return new Destination(parent, name);
+  }
+
+  /** A placeholder shows only those of its merged records that have a live descendant. */
+  private List<FolderRecord> listMovedRecords(Node folder) {
+    Stream<FolderRecord> omitted =
+        folder.records.stream()
+            .filter(FolderRecord::deleted)
+            .flatMap(record -> DeletedFolders.listDeletedTogether(state, record.id()).stream())
+            .distinct()
+            .filter(id -> state.folders.findNode(id) == null)
+            .map(this::readPlaceholder);
+    return Stream.concat(folder.records.stream(), omitted).toList();
   }
 
   /** Returns the number of levels below {@code folder}. */
@@ -349,25 +388,6 @@ final class FolderWriter {
         }
       }
     }
-  }
-
-  /** Returns the shown folder that {@code record} would be merged with, or null. */
-  private @Nullable Node findMergeTarget(FolderRecord record) {
-    StoredFolders stored = state.openStoredFolders();
-    int parentRecord = stored.getParent(state.table.findRecord(record.id()));
-    Node parent =
-        parentRecord == RecordTable.NONE
-            ? state.folders.root
-            : state.folders.findNode(record.parent());
-    if (parent == null) {
-      parent = findMergeTarget(stored.readFolder(parentRecord).asPlaceholder());
-    }
-    return parent == null
-        ? null
-        : parent.children.stream()
-            .filter(child -> FolderTree.areMergeable(child.getDefinition(), record))
-            .findFirst()
-            .orElse(null);
   }
 
   private static List<String> splitFolderPath(String path) {
@@ -501,6 +521,8 @@ final class FolderWriter {
   }
 
   private void writeDeletedEdits(Id id, VersionVector edits) {
+    // The vector omits superseded changes, which would look concurrent if they arrived after it.
+    state.snapshot.getVector().getEntries().forEach(transaction::addDependency);
     VectorProperties.writeVector(transaction, new RecordKey(id, Fields.DELETED_EDITS), edits);
   }
 

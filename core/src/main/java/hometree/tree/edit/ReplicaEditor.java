@@ -78,7 +78,13 @@ public final class ReplicaEditor implements TreeEditor {
       if (storedReceipt.isApplied()) {
         return false;
       }
-      edit.accept(new ReplicaEditor(replica, getState, folderLock, storedReceipt, bindings));
+      ReplicaEditor editor =
+          new ReplicaEditor(replica, getState, folderLock, storedReceipt, bindings);
+      edit.accept(editor);
+      // A delivery that changes nothing now could change something when it is repeated.
+      if (!storedReceipt.isWritten()) {
+        editor.applyEdits(List.of());
+      }
       return true;
     } finally {
       folderLock.unlock();
@@ -146,7 +152,17 @@ public final class ReplicaEditor implements TreeEditor {
 
   @Override
   public void restoreFolder(Id id) {
-    changeFolders(writer -> writer.restoreFolder(id));
+    folderLock.lock();
+    try {
+      changeFolders(writer -> writer.restoreFolder(id));
+      // That has returned to a placeholder whose live subfolders have left, so its deletion is
+      // next.
+      if (getState.get().folders.findNode(id) == null) {
+        changeFolders(writer -> writer.restoreFolder(id));
+      }
+    } finally {
+      folderLock.unlock();
+    }
   }
 
   @Override

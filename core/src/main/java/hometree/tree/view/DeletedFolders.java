@@ -1,5 +1,6 @@
 package hometree.tree.view;
 
+import hometree.index.RecordTable;
 import hometree.index.SalvagedEdits;
 import hometree.model.Id;
 import hometree.model.Revision;
@@ -23,18 +24,26 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BinaryOperator;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.roaringbitmap.RoaringBitmap;
 
 /** Lists the deleted virtual folders of one state. */
 public final class DeletedFolders {
-  /** Equal for the merged records that one request deleted, which share their vector. */
-  private record DeletionKey(String foldedName, VersionVector edits) {
+  /**
+   * Equal for the merged records that one request deleted, which share their vector. So can a
+   * folder and its ancestor, but not their {@code depth}.
+   */
+  private record DeletionKey(String foldedName, long depth, VersionVector edits) {
     static DeletionKey of(TreeState state, int record) {
       FolderRecord folder =
           FolderRecord.decodeUnparsed(state.snapshot, state.table.getRecordId(record));
       return new DeletionKey(
           Names.foldText(folder.folder().name()),
+          IntStream.iterate(
+                  record, each -> each != RecordTable.NONE, state.openStoredFolders()::getParent)
+              .count(),
           folder.deletedEdits().join(VersionVector.of(List.of(folder.id()))));
     }
   }
@@ -51,14 +60,51 @@ public final class DeletedFolders {
         rows, page -> Arrays.stream(page).mapToObj(row -> describeFolder(state, row)).toList());
   }
 
-  /** Returns {@code id}, and the IDs of the deleted records that were merged with that folder. */
+  /**
+   * Returns {@code id}, which must not be live, and the IDs of the records that were merged with
+   * that folder when it or an ancestor was deleted.
+   */
   public static List<Id> listDeletedTogether(TreeState state, Id id) {
-    DeletionKey key = DeletionKey.of(state, state.table.findRecord(id));
     Stream<Id> merged =
-        streamDeletedRecords(state)
-            .filter(record -> DeletionKey.of(state, record).equals(key))
+        findDeletedTogether(state, state.table.findRecord(id)).stream()
             .mapToObj(state.table::getRecordId);
     return Stream.concat(Stream.of(id), merged).distinct().toList();
+  }
+
+  private static RoaringBitmap findDeletedTogether(TreeState state, int record) {
+    StoredFolders stored = state.openStoredFolders();
+    Deque<FolderRecord> descendants = new ArrayDeque<>();
+    int root = record;
+    while (!hasOwnDeletion(state, root)) {
+      descendants.addFirst(FolderRecord.decode(state.snapshot, state.table.getRecordId(root)));
+      root = stored.getParent(root);
+    }
+    DeletionKey key = DeletionKey.of(state, root);
+    RoaringBitmap merged =
+        selectRecords(
+            streamDeletedRecords(state), other -> DeletionKey.of(state, other).equals(key));
+    for (FolderRecord descendant : descendants) {
+      RoaringBitmap parents = merged;
+      merged =
+          selectRecords(
+              state.folders.records.stream(),
+              other ->
+                  parents.contains(state.table.getParentRecord(state.snapshot.findRow(other)))
+                      && !hasOwnDeletion(state, other)
+                      && !state.folders.isLive(state.table.getRecordId(other))
+                      && FolderTree.areMergeable(
+                          descendant,
+                          FolderRecord.decode(state.snapshot, state.table.getRecordId(other))));
+    }
+    return merged;
+  }
+
+  private static RoaringBitmap selectRecords(IntStream records, IntPredicate test) {
+    return RoaringBitmap.bitmapOf(records.filter(test).toArray());
+  }
+
+  private static boolean hasOwnDeletion(TreeState state, int record) {
+    return state.table.isDeleted(state.snapshot.findRow(record));
   }
 
   /** Returns the path that the folder {@code id} has, or would have without any suffix. */
@@ -79,7 +125,7 @@ public final class DeletedFolders {
 
   private static IntStream streamDeletedRecords(TreeState state) {
     return state.folders.records.stream()
-        .filter(record -> state.table.isDeleted(state.snapshot.findRow(record)))
+        .filter(record -> hasOwnDeletion(state, record))
         .filter(record -> !state.folders.isLive(state.table.getRecordId(record)))
         .filter(
             record -> !SalvagedEdits.isMergedCopy(state.snapshot, state.table.getRecordId(record)));

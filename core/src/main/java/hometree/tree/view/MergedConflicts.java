@@ -5,6 +5,7 @@ import hometree.model.Id;
 import hometree.model.RecordKey;
 import hometree.model.RecordState;
 import hometree.model.Revision;
+import hometree.tree.column.Names;
 import hometree.tree.listing.TreeState;
 import hometree.tree.structure.FolderRecord;
 import hometree.tree.structure.FolderTree;
@@ -15,7 +16,8 @@ import java.util.stream.Collectors;
 
 /** An edit of a merged folder writes each of its records, so their conflicts are one conflict. */
 public final class MergedConflicts {
-  private record Value(boolean isDeleted, Id parent, String text) {}
+  /** Merged records can differ in their parents' IDs, and keep their spellings when deleted. */
+  private record Value(boolean isDeleted, String foldedParentPath, String text) {}
 
   private MergedConflicts() {}
 
@@ -37,7 +39,7 @@ public final class MergedConflicts {
         .filter(other -> !other.equals(id))
         .map(other -> state.snapshot.findState(new RecordKey(other, conflict.key().field())))
         .filter(Objects::nonNull)
-        .filter(other -> collectValues(other).equals(collectValues(conflict)))
+        .filter(other -> collectValues(state, other).equals(collectValues(state, conflict)))
         .toList();
   }
 
@@ -45,29 +47,34 @@ public final class MergedConflicts {
    * Returns the leaves of {@code duplicate} that have the values of the leaves {@code ids} of
    * {@code conflict}.
    */
-  public static List<Id> mapLeaves(RecordState conflict, List<Id> ids, RecordState duplicate) {
+  public static List<Id> mapLeaves(
+      TreeState state, RecordState conflict, List<Id> ids, RecordState duplicate) {
     List<Value> values =
         conflict.leaves().stream()
             .filter(leaf -> ids.contains(leaf.id()))
-            .map(MergedConflicts::decodeValue)
+            .map(leaf -> decodeValue(state, leaf))
             .toList();
     return duplicate.leaves().stream()
-        .filter(leaf -> values.contains(decodeValue(leaf)))
+        .filter(leaf -> values.contains(decodeValue(state, leaf)))
         .map(Revision::id)
         .toList();
   }
 
-  private static Set<Value> collectValues(RecordState conflict) {
-    return conflict.leaves().stream().map(MergedConflicts::decodeValue).collect(Collectors.toSet());
+  private static Set<Value> collectValues(TreeState state, RecordState conflict) {
+    return conflict.leaves().stream()
+        .map(leaf -> decodeValue(state, leaf))
+        .collect(Collectors.toSet());
   }
 
-  private static Value decodeValue(Revision leaf) {
+  private static Value decodeValue(TreeState state, Revision leaf) {
     Body body = leaf.body();
-    return new Value(
-        body.deleted(),
-        body.parent(),
+    String text =
         leaf.key().isEntity()
             ? FolderRecord.decodeInitialDefinition(body).name()
-            : body.decodeText());
+            : body.decodeText();
+    return new Value(
+        body.deleted(),
+        Names.foldText(DeletedFolders.getLastPath(state, body.parent())),
+        body.deleted() ? Names.foldText(text) : text);
   }
 }

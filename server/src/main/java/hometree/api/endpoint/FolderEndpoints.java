@@ -146,7 +146,7 @@ public final class FolderEndpoints implements Endpoints {
           path,
           into == null && intoId == null
               ? body.requireString("to")
-              : joinName(parentPath, getBaseName(path)));
+              : joinName(parentPath, tree.getView().resolve(path).name()));
       return true;
     });
     exchange.sendSuccess();

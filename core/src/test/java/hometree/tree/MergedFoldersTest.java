@@ -1,0 +1,327 @@
+package hometree.tree;
+
+import static hometree.tree.ConcurrentFoldersTest.keepLoser;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import hometree.codec.BodyCodec;
+import hometree.model.Body;
+import hometree.model.DeviceId;
+import hometree.model.Id;
+import hometree.model.RecordType;
+import hometree.model.Volume;
+import hometree.replica.Environment;
+import hometree.replica.Replica;
+import hometree.replica.Transaction;
+import hometree.store.MemoryKeyValueStore;
+import hometree.store.log.Batch;
+import hometree.testing.KnownIssues;
+import hometree.tree.ConcurrentFoldersTest.Device;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Edits of an album that two replicas have created concurrently, with its parent. */
+class MergedFoldersTest {
+  /** Each commit advances it, so the later of two concurrent edits wins. */
+  private long clockMillis = 1_000_000;
+
+  private final Device desktop = openDevice(1);
+  private final Device laptop = openDevice(2);
+  private final Id volume =
+      desktop
+          .replica()
+          .write(transaction ->
+              transaction.create(
+                  BodyCodec.encodeVolume(
+                      new Volume("media", desktop.replica().getDeviceId(), true))));
+  private final Id late = createFile("late.jpg");
+
+  @BeforeEach
+  void createMergedAlbum() {
+    Id first = createFile("first.jpg");
+    Id second = createFile("second.jpg");
+    syncDevices();
+    desktop.editor().createFolder("/Photos/Trip", "", List.of());
+    desktop.editor().addLinks("/Photos/Trip", List.of(first));
+    laptop.editor().createFolder("/Photos/trip", "", List.of());
+    laptop.editor().addLinks("/Photos/trip", List.of(second));
+    syncDevices();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"link", "rule", "move"})
+  void deletedAlbumDoesNotReturnWithASupersededChange(String edit) {
+    Device phone = openDevice(3);
+    phone.receiveFrom(desktop);
+    Device relay = openDevice(4);
+    switch (edit) {
+      case "link" -> laptop.editor().addLinks("/Photos", List.of(late));
+      case "rule" -> laptop.editor().putFolder("/Photos", "ext:pdf", List.of());
+      default -> laptop.editor().createFolder("/Photos/New", "", List.of());
+    }
+    relay.receiveFrom(laptop);
+    switch (edit) {
+      case "link" -> relay.editor().addLinks("/Photos", List.of(late));
+      case "rule" -> relay.editor().putFolder("/Photos", "ext:odt", List.of());
+      default -> relay.editor().moveFolder("/Photos/New", "/New");
+    }
+    desktop.receiveFrom(relay);
+    Id deletion = desktop.replica().write(Transaction::getNextId);
+    desktop.editor().deleteFolder("/Photos");
+
+    for (Batch batch :
+        desktop
+            .replica()
+            .storage
+            .log
+            .readBatches(
+                deletion, Long.MAX_VALUE, Integer.MAX_VALUE, Integer.MAX_VALUE, stored -> stored)) {
+      phone.replica().environment.applyExecutor().execute(() -> phone.replica().receive(batch));
+    }
+    boolean wasListed = phone.listNames("/").contains("Photos");
+    phone.receiveFrom(laptop);
+
+    assertThat(phone.listNames("/").contains("Photos")).isEqualTo(wasListed);
+    phone.receiveFrom(relay);
+    assertThat(phone.listNames("/")).doesNotContain("Photos");
+  }
+
+  @Test
+  void oneResolutionRestoresTheRecordsOfMergedParents() {
+    laptop.editor().moveFolder("/Photos/Trip", "/Photos/Italy");
+    desktop.editor().deleteFolder("/Photos/Trip");
+    syncDevices();
+    assertThat(desktop.listConflicts()).hasSize(1);
+
+    keepLosingRevision();
+
+    assertIsComplete("/Photos/Italy");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"move", "rule", "delete"})
+  void recordFromAFastClockHasTheWinnerOfItsAlbum(String edit) {
+    // Equal timestamps are ordered by the random stream IDs, so one of the two orders differs.
+    for (List<Device> order : List.of(List.of(desktop, laptop), List.of(laptop, desktop))) {
+      String parent = "/" + clockMillis;
+      for (Device device : order) {
+        long offsetMillis = device.equals(laptop) ? 3_600_000 : 0;
+        clockMillis += offsetMillis;
+        device.editor().createFolder(parent + "/Album/" + offsetMillis, "", List.of());
+        device.editor().putFolder(parent + "/Album", "ext:txt", List.of());
+        clockMillis -= offsetMillis;
+      }
+      syncDevices();
+
+      if (edit.equals("rule")) {
+        order.getFirst().editor().putFolder(parent + "/Album", "ext:pdf", List.of());
+        order.getLast().editor().putFolder(parent + "/Album", "ext:odt", List.of());
+      } else {
+        order.getFirst().editor().moveFolder(parent + "/Album", parent + "/Italy");
+        if (edit.equals("move")) {
+          order.getLast().editor().moveFolder(parent + "/Album", parent + "/Rome");
+        } else {
+          order.getLast().editor().deleteFolder(parent + "/Album");
+        }
+      }
+      syncDevices();
+
+      assertThat(desktop.listNames(parent))
+          .allSatisfy(name -> assertThat(desktop.listNames(parent + "/" + name)).hasSize(2));
+    }
+    assertThat(desktop.listConflicts()).hasSize(2);
+  }
+
+  @Test
+  void resolutionRefusesToMergeWithANewAlbum() {
+    laptop.editor().moveFolder("/Photos/Trip", "/Italy");
+    desktop.editor().moveFolder("/Photos/Trip", "/Rome");
+    syncDevices();
+    laptop.editor().createFolder("/Italy", "", List.of());
+    syncDevices();
+
+    assertThatThrownBy(this::keepLosingRevision).hasMessageContaining("/Italy already exists");
+    desktop.editor().moveFolder("/Italy", "/Other");
+    keepLosingRevision();
+    assertIsComplete("/Italy");
+  }
+
+  @Test
+  void resolutionMergesTheRecordsOfOneAlbumAgain() {
+    desktop.editor().createFolder("/Album/Best", "", List.of());
+    laptop.editor().createFolder("/Album/Rest", "", List.of());
+    desktop.receiveFrom(laptop);
+    desktop.editor().moveFolder("/Album", "/Italy");
+    laptop.editor().moveFolder("/Album", "/Rome");
+    syncDevices();
+
+    keepLosingRevision();
+
+    assertThat(desktop.listNames("/Italy")).containsExactly("Best", "Rest");
+  }
+
+  @Test
+  void resolutionRefusesToMoveAFolderIntoItself() {
+    laptop.editor().moveFolder("/Photos/Trip", "/Archive/Trip");
+    desktop.editor().moveFolder("/Photos/Trip", "/Photos/Rome");
+    syncDevices();
+    desktop.editor().moveFolder("/Archive", "/Photos/Rome/Archive");
+
+    assertThatThrownBy(this::keepLosingRevision).hasMessageContaining("into itself");
+  }
+
+  @Test
+  void restoreRefusesToMergeASubfolderWithANewOne() {
+    Id photos = deleteWhileCreating("/Photos", "/Photos/New");
+    desktop.editor().createFolder("/Photos/Trip", "", List.of());
+
+    assertThatThrownBy(() -> desktop.editor().restoreFolder(photos))
+        .hasMessageContaining("/Photos/Trip already exists");
+    desktop.editor().moveFolder("/Photos/Trip", "/Other");
+    desktop.editor().restoreFolder(photos);
+    assertIsComplete("/Photos/Trip");
+  }
+
+  @Test
+  void restoreIgnoresTheSubfoldersOfANamesakeWithAnotherRule() {
+    desktop.editor().putFolder("/Photos", "ext:pdf", List.of());
+    Id photos = desktop.editor().deleteFolder("/Photos");
+    desktop.editor().createFolder("/Photos/Trip", "", List.of());
+
+    desktop.editor().restoreFolder(photos);
+
+    assertThat(desktop.listFolders("")).hasSize(4);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"/Photos", "/Photos/Trip"})
+  void renamedPlaceholderIsRestoredWithAllLinks(String deletedPath) {
+    Id deleted = deleteWhileCreating(deletedPath, "/Photos/Trip/New");
+
+    desktop.editor().moveFolder("/Photos/Trip", "/Photos/Italy");
+
+    assertThat(desktop.listNames("/Photos/Italy")).containsExactly("New");
+    desktop.editor().restoreFolder(deleted);
+    assertThat(desktop.listNames("/Photos")).containsExactly("Italy");
+    assertThat(desktop.listNames("/Photos/Italy"))
+        .containsExactly("New", "first.jpg", "second.jpg");
+  }
+
+  @Test
+  void offlineLinkKeepsAllRecordsOfAnAlbumInADeletedFolder() {
+    Id album = desktop.listEntries("/Photos").getFirst().recordId();
+    desktop.editor().deleteFolder("/Photos");
+
+    desktop.editor().addLinkToDeletedFolder(album, late);
+
+    assertThat(desktop.listNames("/Photos/Trip"))
+        .containsExactly("first.jpg", "late.jpg", "second.jpg");
+  }
+
+  @Test
+  void deletedPlaceholderIsRestorableAfterItsSubfolderHasLeft() {
+    deleteWhileCreating("/Photos/Trip", "/Photos/Trip/New");
+    Id placeholder = desktop.editor().deleteFolder("/Photos/Trip");
+    laptop.editor().moveFolder("/Photos/Trip/New", "/New");
+    syncDevices();
+
+    desktop.editor().restoreFolder(placeholder);
+
+    assertIsComplete("/Photos/Trip");
+  }
+
+  @Test
+  void subfolderWithTheNameOfItsParentIsRestoredSeparately() {
+    desktop.editor().createFolder("/Tax/Tax", "", List.of());
+    syncDevices();
+    Id parent = desktop.editor().deleteFolder("/Tax");
+    laptop.editor().deleteFolder("/Tax/Tax");
+    syncDevices();
+
+    desktop.editor().restoreFolder(parent);
+
+    assertThat(desktop.listNames("/Tax")).isEmpty();
+  }
+
+  @Test
+  void moveDropsTheSuffixOfAClashThatHasEnded() {
+    desktop.editor().createFolder("/Tax", "ext:pdf", List.of());
+    laptop.editor().createFolder("/Tax", "ext:odt", List.of());
+    syncDevices();
+    List<String> paths = desktop.listFolders("").reversed();
+    desktop.editor().deleteFolder(paths.get(1));
+
+    desktop.editor().moveFolder(paths.getFirst(), "/Archive" + paths.getFirst());
+
+    assertThat(desktop.listNames("/Archive")).containsExactly("Tax");
+  }
+
+  @Test
+  void conflictOfAPlaceholderShowsBothNames() {
+    deleteWhileCreating("/Photos/Trip", "/Photos/Trip/New");
+    laptop.editor().moveFolder("/Photos/Trip", "/Photos/Italy");
+    desktop.editor().moveFolder("/Photos/Trip", "/Photos/Rome");
+    syncDevices();
+    RevisionInfo loser = desktop.listConflicts().getFirst().losers().getFirst();
+
+    KnownIssues.expectFailure(
+        "losing name",
+        () -> assertThat(loser.value()).as("losing name").isEqualTo("/Photos/Italy"));
+  }
+
+  @Test
+  void losingRenameKeepsASubfolderOfADeletedFolder() {
+    laptop.editor().moveFolder("/Photos/Trip", "/Photos/Italy");
+    desktop.editor().moveFolder("/Photos/Trip", "/Photos/Rome");
+    desktop.editor().deleteFolder("/Photos");
+    syncDevices();
+
+    KnownIssues.expectFailure(
+        "/Photos/Rome", () -> assertThat(desktop.listFolders("")).contains("/Photos/Rome"));
+  }
+
+  private Id deleteWhileCreating(String deletedPath, String createdPath) {
+    Id deleted = desktop.editor().deleteFolder(deletedPath);
+    laptop.editor().createFolder(createdPath, "", List.of());
+    syncDevices();
+    return deleted;
+  }
+
+  private void keepLosingRevision() {
+    keepLoser(desktop, desktop.listConflicts().getFirst());
+  }
+
+  private void syncDevices() {
+    desktop.receiveFrom(laptop);
+    laptop.receiveFrom(desktop);
+  }
+
+  private Device openDevice(int number) {
+    Environment system = Device.open(number).replica().environment;
+    Environment environment =
+        new Environment(
+            () -> clockMillis += 10,
+            system.random(),
+            system.applyExecutor(),
+            system.scheduler(),
+            system.pageAllocator(),
+            system.limits());
+    return Device.wrapReplica(
+        Replica.open(new MemoryKeyValueStore(), new DeviceId(1, number), environment));
+  }
+
+  private Id createFile(String name) {
+    return desktop
+        .replica()
+        .write(transaction ->
+            transaction.create(Body.of(RecordType.FILE, volume, name.getBytes(UTF_8))));
+  }
+
+  private void assertIsComplete(String path) {
+    assertThat(desktop.listNames(path)).containsExactly("first.jpg", "second.jpg");
+  }
+}

@@ -1,0 +1,58 @@
+package hometree.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import hometree.model.RecordState;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+
+/** A client repeats the deliveries whose outcomes it has not stored. */
+class RepeatedDeliveryTest extends PairedClientFixture {
+  private final UUID queueId = UUID.randomUUID();
+
+  @Test
+  void refusedDeliveryIsNoDuplicateOfALaterOne() {
+    String link = "'action':'link','folder':'/Later','id':'%s'".formatted(getId(STORY_FILE));
+    sendDelivery(1, link).assertProblem(404, "not_found");
+    deliverNote(2).requireJson();
+
+    sendDelivery(1, link).assertProblem(404, "not_found");
+    owner.sendJson("PUT", "/v1/folders?path=/Later", "{'rule':''}").requireJson();
+    sendDelivery(1, link).requireJson();
+
+    assertThat(getId("/Later/story.txt")).isEqualTo(getId(STORY_FILE));
+  }
+
+  @Test
+  void deliveryIsADuplicateAfterItsReceiptHasLeftTheHistory() {
+    for (int sequence = 1; sequence <= RecordState.MAX_EDITED_HISTORY + 2; sequence++) {
+      deliverNote(sequence).requireJson();
+    }
+
+    assertThat(deliverNote(1).requireJson().path("duplicate").asBoolean()).isTrue();
+  }
+
+  @Test
+  void creationOfAnExistingFolderIsNotRepeatedAfterARename() {
+    owner.sendJson("PUT", "/v1/folders?path=/Trip", "{'rule':''}").requireJson();
+    sendDelivery(1, "'action':'create_folder','folder':'/Trip'").requireJson();
+    owner.sendJson("POST", "/v1/folders/move", "{'from':'/Trip','to':'/Italy'}").requireJson();
+
+    sendDelivery(1, "'action':'create_folder','folder':'/Trip'").requireJson();
+
+    owner.get("/v1/stat?path=/Trip").assertProblem(404, "not_found");
+  }
+
+  private TestClient.Reply deliverNote(int sequence) {
+    return sendDelivery(
+        sequence,
+        "'action':'annotate','id':'%s','set':{'note':'%d'}".formatted(getId(STORY_FILE), sequence));
+  }
+
+  private TestClient.Reply sendDelivery(int sequence, String members) {
+    return owner.sendJson(
+        "POST",
+        "/v1/offline/edits",
+        "{'delivery_id':'%s/%d',%s}".formatted(queueId, sequence, members));
+  }
+}
