@@ -23,7 +23,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -184,8 +183,7 @@ public final class Transaction {
     minTimestamp =
         keys.stream()
             .map(this::findState)
-            .filter(Objects::nonNull)
-            .mapToLong(state -> state.winner().timestamp() + 1)
+            .mapToLong(this::computeTimestamp)
             .reduce(Long.MIN_VALUE, Math::max);
     try {
       action.run();
@@ -336,11 +334,14 @@ public final class Transaction {
 
   private Id addRevision(RecordKey key, @Nullable RecordState state, Body body, List<Id> parents) {
     requireKnown(key.subject());
-    long timestamp =
-        state == null ? wallClockMillis : Math.max(wallClockMillis, state.winner().timestamp() + 1);
-    Change change = addChange(key, body, Math.max(timestamp, minTimestamp), parents);
+    Change change = addChange(key, body, computeTimestamp(state), parents);
     trackChange(state, change);
     return change.revision().id();
+  }
+
+  private long computeTimestamp(@Nullable RecordState state) {
+    long timestamp = Math.max(wallClockMillis, minTimestamp);
+    return state == null ? timestamp : Math.max(timestamp, state.winner().timestamp() + 1);
   }
 
   private void trackChange(@Nullable RecordState state, Change change) {

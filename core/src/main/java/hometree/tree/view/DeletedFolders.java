@@ -2,6 +2,7 @@ package hometree.tree.view;
 
 import hometree.index.RecordTable;
 import hometree.index.SalvagedEdits;
+import hometree.model.Body;
 import hometree.model.Id;
 import hometree.model.Revision;
 import hometree.model.VersionVector;
@@ -81,16 +82,24 @@ public final class DeletedFolders {
     }
     DeletionKey key = DeletionKey.of(state, root);
     RoaringBitmap merged =
-        selectRecords(
-            streamDeletedRecords(state), other -> DeletionKey.of(state, other).equals(key));
+        selectNamesakes(
+            state,
+            streamDeletedRecords(state),
+            key.foldedName(),
+            other -> DeletionKey.of(state, other).equals(key));
     for (FolderRecord descendant : descendants) {
       RoaringBitmap parents = merged;
+      IntStream children =
+          state.folders.records.stream()
+              .filter(other ->
+                  parents.contains(state.table.getParentRecord(state.snapshot.findRow(other))));
       merged =
-          selectRecords(
-              state.folders.records.stream(),
+          selectNamesakes(
+              state,
+              children,
+              Names.foldText(descendant.folder().name()),
               other ->
-                  parents.contains(state.table.getParentRecord(state.snapshot.findRow(other)))
-                      && !hasOwnDeletion(state, other)
+                  !hasOwnDeletion(state, other)
                       && !state.folders.isLive(state.table.getRecordId(other))
                       && FolderTree.areMergeable(
                           descendant,
@@ -99,8 +108,18 @@ public final class DeletedFolders {
     return merged;
   }
 
-  private static RoaringBitmap selectRecords(IntStream records, IntPredicate test) {
-    return RoaringBitmap.bitmapOf(records.filter(test).toArray());
+  /** Applies {@code test}, which decodes a folder, only to the records with {@code foldedName}. */
+  private static RoaringBitmap selectNamesakes(
+      TreeState state, IntStream records, String foldedName, IntPredicate test) {
+    return RoaringBitmap.bitmapOf(
+        records
+            .filter(record -> {
+              Body body = state.table.readWinner(state.snapshot.findRow(record)).body();
+              return Names.foldText(FolderRecord.decodeInitialDefinition(body).name())
+                  .equals(foldedName);
+            })
+            .filter(test)
+            .toArray());
   }
 
   private static boolean hasOwnDeletion(TreeState state, int record) {
