@@ -8,6 +8,10 @@
 
 **Not fixed.** The copy equals a later copy from which those files were deleted. Requiring the recorded file with the greatest mtime would refuse both.
 
-**A second case, also open.** A marked copy that a device changes and scans more often than the original before they sync becomes the current disk: the positions only count scans, and either disk has files that the other lacks.
+**A second case, fixed.** A marked copy that a device changed and scanned more often than the original before they synced became the current disk, because the positions only count scans.
+The marker now also holds the last generation of each device, as a version vector. If an active device has a later position on another root, and the disk lacks a recorded entry, the volume is `old_copy`.
+All FAT roots have one identity, so a copy from one FAT root to another is not covered. The roots are compared because two hosts of one network share overwrite each other's vectors.
 
-**Test.** Expected failures in `OldCopyTest`: `oldCopyOfAReadOnlyVolumeDeletesNothing`, `oldCopyThatWasScannedBeforeASyncDeletesNothing`.
+**Cost.** Both disks are then `old_copy` until `volume accept`. One marker line for each host.
+
+**Test.** `OldCopyTest.oldCopyThatWasScannedBeforeASyncDeletesNothing`, and the expected failure `oldCopyOfAReadOnlyVolumeDeletesNothing`.

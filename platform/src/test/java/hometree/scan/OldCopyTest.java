@@ -119,7 +119,11 @@ class OldCopyTest extends ScanTestBase {
       desktop.rescan();
     }
 
-    expectFailure("\"new\"", () -> assertThat(desktop.listEntries()).containsKey("new"));
+    assertThat(desktop.rescan().state()).isEqualTo(State.OLD_COPY);
+    assertThat(desktop.listEntries()).containsOnlyKeys("old", "new", "first", "second");
+
+    assertThat(laptop.volumes.acceptVolume("disk").state()).isEqualTo(State.IDLE);
+    assertMatchesDisk(laptop);
   }
 
   private void restoreMarkerAfterScanningNewFile() throws IOException {

@@ -1,15 +1,20 @@
 package hometree.scan.volume;
 
+import hometree.index.ReplicaSnapshot;
 import hometree.model.DeviceId;
 import hometree.model.HometreeException;
 import hometree.model.Id;
+import hometree.model.Revision;
 import hometree.scan.disk.FileStatus;
 import hometree.scan.disk.VolumeFileSystem;
 import hometree.scan.disk.VolumePath;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.util.Map;
 import java.util.Properties;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -18,12 +23,23 @@ import org.slf4j.LoggerFactory;
  * The content of {@code .hometree/volume}: which volume a disk holds, and how recent it is.
  *
  * @param restriction the result of {@link AttachmentRecords#findRestriction} on {@code writer}
+ * @param generations by device, the last generation that it wrote to this disk or to the one that
+ *     this was copied from; empty if unknown
  */
-record Marker(Id volume, ScanPosition position, DeviceId writer, Id restriction) {
+record Marker(
+    Id volume,
+    ScanPosition position,
+    DeviceId writer,
+    Id restriction,
+    Map<DeviceId, Long> generations) {
+  /** With more, the marker could exceed the 4 KiB that are read of it. */
+  static final int MAX_GENERATIONS = 32;
+
   private static final Logger logger = LoggerFactory.getLogger(Marker.class);
+  private static final String GENERATION_PREFIX = "generation.";
 
   Marker(Id volume, ScanPosition position, DeviceId writer) {
-    this(volume, position, writer, Id.NONE);
+    this(volume, position, writer, Id.NONE, Map.of());
   }
 
   /** Returns the marker on {@code fileSystem}, or null if it is absent or damaged. */
@@ -37,16 +53,44 @@ record Marker(Id volume, ScanPosition position, DeviceId writer, Id restriction)
     try {
       Properties fields = new Properties();
       fields.load(new ByteArrayInputStream(content));
+      Map<DeviceId, Long> generations = new TreeMap<>();
+      for (String key : fields.stringPropertyNames()) {
+        if (key.startsWith(GENERATION_PREFIX)) {
+          generations.put(
+              DeviceId.parse(key.substring(GENERATION_PREFIX.length())),
+              Long.parseLong(fields.getProperty(key, "")));
+        }
+      }
       return new Marker(
           Id.parse(fields.getProperty("volume", "")),
           ScanPosition.parse(fields.getProperty("position", "")),
           DeviceId.parse(fields.getProperty("writer", "")),
           fields.containsKey("restriction")
               ? Id.parse(fields.getProperty("restriction", ""))
-              : Id.NONE);
+              : Id.NONE,
+          generations);
     } catch (HometreeException | IllegalArgumentException e) {
       return null;
     }
+  }
+
+  /**
+   * Returns whether another active device has scanned a copy since that left this disk's history.
+   */
+  boolean hasConcurrentScan(ReplicaSnapshot snapshot, FileStatus root) {
+    for (Revision revision : ScanPosition.listRevisions(snapshot, volume)) {
+      DeviceId author = snapshot.getAuthor(revision.id());
+      ScanPosition other = ScanPosition.decodeBody(revision.body());
+      if (other != null
+          && !generations.isEmpty()
+          && !author.equals(writer)
+          && snapshot.getHousehold().isActive(author)
+          && other.rootIdentity() != root.identity()
+          && other.generation() > generations.getOrDefault(author, 0L)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Returns whether the marker was written, which a read-only or full disk prevents. */
@@ -62,6 +106,10 @@ record Marker(Id volume, ScanPosition position, DeviceId writer, Id restriction)
     if (!restriction.isNone()) {
       text += "restriction=" + restriction + "\n";
     }
+    text +=
+        generations.entrySet().stream()
+            .map(entry -> GENERATION_PREFIX + entry.getKey() + "=" + entry.getValue() + "\n")
+            .collect(Collectors.joining());
     try {
       // After an unmount, the write must fail for lack of a directory in the empty mount point.
       if (fileSystem.readMarker() == null) {

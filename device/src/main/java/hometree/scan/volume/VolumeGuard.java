@@ -5,6 +5,7 @@ import static hometree.scan.ScanStoppedException.ofUnavailable;
 
 import hometree.codec.BodyCodec;
 import hometree.index.ReplicaSnapshot;
+import hometree.model.DeviceId;
 import hometree.model.Id;
 import hometree.model.RecordKey;
 import hometree.model.RecordState;
@@ -27,6 +28,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -186,7 +188,7 @@ public final class VolumeGuard {
       generation = Math.max(generation, marker.position().generation());
     }
     ScanPosition next = new ScanPosition(generation + 1, root.identity());
-    if (createMarker(next).tryWriteTo(fileSystem)) {
+    if (createMarker(next, mergeGenerations(marker, next)).tryWriteTo(fileSystem)) {
       return next;
     }
     return latest.generation() == 0 ? new ScanPosition(0, root.identity()) : null;
@@ -277,15 +279,35 @@ public final class VolumeGuard {
               + " peer; to scan now, repeat that edit and "
               + remedy);
     }
-    Marker current = createMarker(marker.position());
+    Marker current = createMarker(marker.position(), marker.generations());
     if (marker.writer().equals(current.writer()) && !marker.equals(current)) {
       current.tryWriteTo(fileSystem);
     }
   }
 
-  private Marker createMarker(ScanPosition position) {
+  private Marker createMarker(ScanPosition position, Map<DeviceId, Long> generations) {
     Id restriction = new AttachmentRecords(replica).findRestriction(attachment.volume());
-    return new Marker(attachment.volume(), position, replica.getDeviceId(), restriction);
+    return new Marker(
+        attachment.volume(), position, replica.getDeviceId(), restriction, generations);
+  }
+
+  /** Returns generations that cover {@code previous}, every known position and {@code own}. */
+  private Map<DeviceId, Long> mergeGenerations(@Nullable Marker previous, ScanPosition own) {
+    ReplicaSnapshot snapshot = replica.getSnapshot();
+    Map<DeviceId, Long> generations = new TreeMap<>();
+    if (previous != null && previous.volume().equals(attachment.volume())) {
+      generations.putAll(previous.generations());
+      generations.merge(previous.writer(), previous.position().generation(), Math::max);
+    }
+    for (Revision revision : ScanPosition.listRevisions(snapshot, attachment.volume())) {
+      ScanPosition position = ScanPosition.decodeBody(revision.body());
+      if (position != null) {
+        generations.merge(snapshot.getAuthor(revision.id()), position.generation(), Math::max);
+      }
+    }
+    generations.merge(replica.getDeviceId(), own.generation(), Math::max);
+    generations.keySet().removeAll(snapshot.getHousehold().retiredDevices());
+    return generations.size() <= Marker.MAX_GENERATIONS ? generations : Map.of();
   }
 
   private void claimVolume(FileStatus root) {
@@ -352,6 +374,14 @@ public final class VolumeGuard {
                     snapshot.getHousehold().getDeviceName(volume.host()),
                     remedy));
       }
+      boolean isForked = !isOutdated && marker.hasConcurrentScan(snapshot, root);
+      if (isForked && !(fileSystem.canReplaceMarker() && hasAllRecordedEntries(snapshot))) {
+        throw new ScanStoppedException(
+            State.OLD_COPY,
+            ("%s lacks changes that another device found on a copy of the volume; %s on the device"
+                    + " with the right copy, which drops what that copy lacks")
+                .formatted(attachment.root(), remedy));
+      }
       checkRestriction(marker, remedy);
       if (lostScanWait.isWaiting(snapshot, marker)) {
         throw new ScanStoppedException(
@@ -359,8 +389,9 @@ public final class VolumeGuard {
             "this device lacks its latest scans of the volume, and waits up to %d minutes for a peer; to scan now, %s"
                 .formatted(LostScanWait.TIMEOUT.toMinutes(), remedy));
       }
-      if (isOutdated) {
-        createMarker(latest).tryWriteTo(fileSystem);
+      if (isOutdated || isForked) {
+        ScanPosition position = isOutdated ? latest : marker.position();
+        createMarker(position, mergeGenerations(marker, position)).tryWriteTo(fileSystem);
       }
     } else if (!isRecognisedWithoutMarker(snapshot, latest, root, marker)) {
       throw ofUnavailable(
@@ -394,11 +425,15 @@ public final class VolumeGuard {
   /** Returns whether only the marker is outdated, as after a backup was restored over the root. */
   private boolean isCurrentDisk(
       ReplicaSnapshot snapshot, Volume volume, ScanPosition latest, FileStatus root) {
-    if (!volume.host().equals(replica.getDeviceId())
-        || !isRecordedRoot(latest, root)
-        || !fileSystem.canReplaceMarker()
-        || !isMarkerRestored()
-        || (mismatch != null && mismatch.isUnresolved(snapshot, fileSystem))) {
+    return volume.host().equals(replica.getDeviceId())
+        && isRecordedRoot(latest, root)
+        && fileSystem.canReplaceMarker()
+        && isMarkerRestored()
+        && hasAllRecordedEntries(snapshot);
+  }
+
+  private boolean hasAllRecordedEntries(ReplicaSnapshot snapshot) {
+    if (mismatch != null && mismatch.isUnresolved(snapshot, fileSystem)) {
       return false;
     }
     mismatch = RecordedFiles.findMismatch(snapshot, attachment.volume(), fileSystem);
