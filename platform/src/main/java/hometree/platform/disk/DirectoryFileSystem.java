@@ -6,16 +6,13 @@ import hometree.scan.disk.FileStatus;
 import hometree.scan.disk.MarkerDirectories;
 import hometree.scan.disk.VolumeFileSystem;
 import hometree.scan.disk.VolumePath;
-import hometree.store.DirectorySync;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
@@ -177,26 +174,19 @@ public abstract class DirectoryFileSystem implements VolumeFileSystem {
     String inodeText = formatInodeLine(markerDirectory);
     boolean isStable = inodeText.isEmpty() || (directory != null && directory.hasChangeTime());
     String inodeLine = (isStable ? "" : UNSTABLE_PREFIX) + inodeText;
-    Path temporary = markerDirectory.resolve(TEMPORARY_NAME);
-    Files.deleteIfExists(temporary);
-    try (FileChannel channel =
-        FileChannel.open(temporary, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
-      byte[] suffix =
-          (inodeLine + formatIdentityLine(TEMPORARY_NAME) + formatBirthTimeLine())
-              .getBytes(StandardCharsets.US_ASCII);
-      ByteBuffer buffer =
-          ByteBuffer.allocate(content.length + suffix.length).put(content).put(suffix).flip();
-      while (buffer.hasRemaining()) {
-        channel.write(buffer);
-      }
-      channel.force(true);
-    }
-    Files.move(temporary, markerFile, StandardCopyOption.ATOMIC_MOVE);
+    MarkerDirectories.replaceFile(
+        markerFile,
+        markerDirectory.resolve(TEMPORARY_NAME),
+        output -> {
+          output.write(content);
+          output.write(
+              (inodeLine + formatIdentityLine(TEMPORARY_NAME) + formatBirthTimeLine())
+                  .getBytes(StandardCharsets.US_ASCII));
+        });
     // mergerfs ignores the fsync of a directory. That of the renamed file commits the rename too.
     try (FileChannel channel =
         FileChannel.open(markerFile, StandardOpenOption.WRITE, NOFOLLOW_LINKS)) {
       channel.force(true);
     }
-    DirectorySync.syncDirectory(markerDirectory);
   }
 }

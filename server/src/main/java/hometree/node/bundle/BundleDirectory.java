@@ -4,19 +4,15 @@ import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
 import hometree.model.DeviceId;
 import hometree.scan.disk.MarkerDirectories;
+import hometree.scan.disk.MarkerDirectories.ContentWriter;
 import hometree.scan.disk.VolumeFileSystem;
 import hometree.store.DirectorySync;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
-import java.nio.channels.Channels;
-import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.NotDirectoryException;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileTime;
 import java.util.Map;
@@ -34,12 +30,6 @@ final class BundleDirectory {
 
   /** Changes when a file is replaced. */
   record Stamp(long size, FileTime modified) {}
-
-  /** Writes the content of a file. */
-  @FunctionalInterface
-  interface ContentWriter {
-    void writeTo(OutputStream output) throws IOException;
-  }
 
   private final Path markerDirectory;
   private final Path directory;
@@ -123,19 +113,7 @@ final class BundleDirectory {
       MarkerDirectories.createDirectory(directory);
       DirectorySync.syncDirectory(markerDirectory);
     }
-    Path temporary = getTemporaryFile(exporter);
-    Files.deleteIfExists(temporary);
-    try {
-      try (FileChannel channel =
-          FileChannel.open(temporary, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
-        writer.writeTo(Channels.newOutputStream(channel));
-        channel.force(true);
-      }
-      Files.move(temporary, getFile(exporter), StandardCopyOption.ATOMIC_MOVE);
-      DirectorySync.syncDirectory(directory);
-    } finally {
-      Files.deleteIfExists(temporary);
-    }
+    MarkerDirectories.replaceFile(getFile(exporter), getTemporaryFile(exporter), writer);
   }
 
   private Path getTemporaryFile(DeviceId exporter) {
