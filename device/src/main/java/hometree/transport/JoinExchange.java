@@ -38,11 +38,14 @@ public final class JoinExchange {
       }
       return response.readBytes();
     } catch (RefusedException e) {
+      // An interrupted join leaves its key, which every later attempt reuses.
+      String remedy =
+          e.getRefusal() == Refusal.RETIRED ? ": move its state directory away and join again" : "";
       throw new HometreeException(
           e.getRefusal() == Refusal.UNSUPPORTED_VERSION
               ? ErrorCode.UNSUPPORTED_VERSION
               : ErrorCode.FORBIDDEN,
-          "the inviting device " + e.getMessage(),
+          "the inviting device " + e.getMessage() + remedy,
           e);
     } catch (IOException e) {
       throw new HometreeException(

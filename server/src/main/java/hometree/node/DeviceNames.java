@@ -4,6 +4,8 @@ import hometree.index.Household;
 import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
 import hometree.model.Member;
+import hometree.scan.volume.VolumeRegistrar;
+import hometree.tree.column.Names;
 import java.nio.charset.StandardCharsets;
 import java.text.Normalizer;
 import java.util.List;
@@ -34,7 +36,18 @@ final class DeviceNames {
         .toList();
   }
 
+  /** Throws if a portable volume has the path that a device called {@code name} would get. */
+  static void requireNoPortableVolume(Household household, String name) {
+    if (VolumeRegistrar.listActiveVolumes(household).values().stream()
+        .anyMatch(volume -> volume.portable() && isSameName(name, volume.name()))) {
+      throw new HometreeException(
+          ErrorCode.ALREADY_EXISTS,
+          "a portable volume is already called \"%s\": use the same code with another --name"
+              .formatted(name));
+    }
+  }
+
   static boolean isSameName(String normalizedName, String name) {
-    return normalizedName.equalsIgnoreCase(Normalizer.normalize(name, Normalizer.Form.NFC).strip());
+    return Names.foldText(normalizedName).equals(Names.foldText(name.strip()));
   }
 }

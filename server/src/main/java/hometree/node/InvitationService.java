@@ -209,6 +209,7 @@ final class InvitationService {
           "the household has had %d devices, retired ones included, which is the limit"
               .formatted(MAX_ENROLMENT_COUNT));
     }
+    DeviceNames.requireNoPortableVolume(household, member.name());
     List<Member> renamed = renameMembersWithSameName(household, member);
     replica.write(transaction -> {
       renamed.forEach(existing -> Enroller.putMember(transaction, existing));

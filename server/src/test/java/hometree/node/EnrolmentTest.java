@@ -159,6 +159,29 @@ class EnrolmentTest {
   }
 
   @Test
+  void refusesNameThatWouldClashBelowDevices() throws IOException {
+    Path drive = Files.createDirectory(household.getHome("drive"));
+    nas.getVolumeManager().addVolume(drive, "travel", true, true);
+    household.startMember(nas, "Straße");
+    String code = createCode(nas);
+
+    assertRefused(ErrorCode.ALREADY_EXISTS, "portable volume", () -> join("x", code, "Travel"));
+    assertRefused(ErrorCode.ALREADY_EXISTS, "already called", () -> join("x", code, "STRASSE"));
+  }
+
+  @Test
+  void interruptedJoinOfARetiredKeyNamesTheRemedy() throws IOException {
+    join("laptop", createCode(nas), "laptop");
+    Files.delete(household.getHome("laptop").resolve("format"));
+    nas.retireDevice("laptop");
+
+    assertRefused(
+        ErrorCode.FORBIDDEN,
+        "move its state directory away",
+        () -> join("laptop", createCode(nas), "laptop"));
+  }
+
+  @Test
   void wipedDeviceJoinsAgainUnderItsName() {
     household.startMember(nas, "laptop").close();
     waitUntil("the link ends", () -> !nas.getStatus().peers().getFirst().connected());
