@@ -10,6 +10,7 @@
 |---|---|---|
 | Single names | Before the pass, and before a commit with a scan position | Every commit of entries checks the disk first |
 | A listing | Only afterwards, when the right disk could be back | The directory's identity is compared before it too |
+| The mtime of a renewed content version | Never | It is used only if the inode is the baseline's |
 
 A disk that is swapped and swapped back between a check and the next commit, at most 2 s later, can still leave an entry until the next scan of its directory.
 

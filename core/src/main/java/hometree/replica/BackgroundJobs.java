@@ -52,11 +52,16 @@ public final class BackgroundJobs {
     try {
       return job.get();
     } catch (RuntimeException e) {
-      boolean isExpected =
-          e instanceof CancellationException
-              || (e instanceof HometreeException failure
-                  && failure.getCode() == ErrorCode.STORAGE_FAILURE);
-      throw isExpected ? e : table.diagnoseFailure(e);
+      throw diagnoseFailure(table, e);
     }
+  }
+
+  /** Returns {@code e}, or the damage in {@code table} if that can have caused it. */
+  public static RuntimeException diagnoseFailure(RecordTable table, RuntimeException e) {
+    boolean isExpected =
+        e instanceof CancellationException
+            || (e instanceof HometreeException failure
+                && failure.getCode() == ErrorCode.STORAGE_FAILURE);
+    return isExpected ? e : table.diagnoseFailure(e);
   }
 }

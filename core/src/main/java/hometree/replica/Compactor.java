@@ -121,7 +121,7 @@ public final class Compactor {
     nextJobAtMillis = nowMillis + JOB_INTERVAL_MILLIS;
     Limits limits = environment.limits();
     ReplicaSnapshot snapshot = replica.getSnapshot();
-    scrubIfDue(snapshot, nowMillis);
+    scrubIfDue(nowMillis);
     if (mergeCheckChangeCount != snapshot.getChangeCount()) {
       mergeCheckChangeCount = snapshot.getChangeCount();
       replica
@@ -195,14 +195,14 @@ public final class Compactor {
   }
 
   /** Runs beside the other jobs, which a device in constant use would otherwise never reach. */
-  private void scrubIfDue(ReplicaSnapshot snapshot, long nowMillis) {
+  private void scrubIfDue(long nowMillis) {
     if (!isScrubbing && !load.hasUrgentBacklog() && replica.scrubber.isScrubDue(nowMillis)) {
       isScrubbing = true;
       BackgroundJobs.startJob(
           replica,
           "scrubbing the index",
           () -> {
-            replica.scrubber.scrubTable(snapshot.getTable());
+            replica.scrubber.scrubTable(() -> replica.getSnapshot().getTable());
             return () -> {};
           },
           _ -> isScrubbing = false);

@@ -1,6 +1,7 @@
 package hometree.replica;
 
 import hometree.index.RecordTable;
+import java.util.function.Supplier;
 
 /**
  * Verifies every page of the index soon after a client has read from it, and never otherwise. See
@@ -31,11 +32,15 @@ final class IndexScrubber {
     return hasUnverifiedRead && nowMillis >= nextScrubAtMillis;
   }
 
-  /** Throws {@link hometree.index.DamagedIndexException} if a page of {@code table} is damaged. */
-  void scrubTable(RecordTable table) {
+  /**
+   * Throws {@link hometree.index.DamagedIndexException} if a page is damaged.
+   *
+   * @param currentTable is called once the reads count as verified, so that none used a later table
+   */
+  void scrubTable(Supplier<RecordTable> currentTable) {
     hasUnverifiedRead = false;
     long startMillis = environment.getMonotonicMillis();
-    table.verifyPages(() -> {});
+    currentTable.get().verifyPages(() -> {});
     long endMillis = environment.getMonotonicMillis();
     nextScrubAtMillis =
         endMillis + Math.min(MAX_PAUSE_MILLIS, PAUSE_FACTOR * (endMillis - startMillis));

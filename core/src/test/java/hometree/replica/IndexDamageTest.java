@@ -201,6 +201,28 @@ class IndexDamageTest {
   }
 
   @Test
+  void aScrubThatWasQueuedBeforeACompactionVerifiesTheNewTable() {
+    writeNote();
+    device.isRunning = false;
+    network.runFor(2000);
+    device.replica.recordRead();
+    new Compactor(device.replica, vector -> vector)
+        .tick(device.replica.environment.getMonotonicMillis());
+    device.pages.clear();
+    device
+        .replica
+        .prepareReplacement(new IndexCompaction(device.replica.getSnapshot()), () -> {})
+        .run();
+    RecordTable compacted = device.replica.getSnapshot().getTable();
+    device.allocator.damageText("holiday");
+    device.replica.recordRead();
+
+    network.runFor(1);
+
+    assertThat(compacted.isDamaged()).isTrue();
+  }
+
+  @Test
   void theFirstSearchAfterDamageFindsTheFileOrIsRefused() {
     DeviceId id = device.replica.getDeviceId();
     network.write(

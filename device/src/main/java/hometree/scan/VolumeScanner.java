@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import hometree.model.Id;
 import hometree.model.Volume;
+import hometree.replica.BackgroundJobs;
 import hometree.replica.Replica;
 import hometree.scan.VolumeStatus.State;
 import hometree.scan.baseline.Baseline;
@@ -321,10 +322,14 @@ final class VolumeScanner implements ScannedVolume, ScannerLoop.Handler, AutoClo
     try {
       return tryStep(step);
     } catch (RuntimeException | Error e) {
-      logger.warn("the scan of {} failed", attachment.root(), e);
+      Throwable cause =
+          e instanceof RuntimeException failure
+              ? BackgroundJobs.diagnoseFailure(context.getSnapshot().getTable(), failure)
+              : e;
+      logger.warn("the scan of {} failed", attachment.root(), cause);
       // The baselines in memory may include those of a failed commit.
       areBaselinesLoaded = false;
-      stop(new Activity(State.FAILED, e.getMessage() + "; the scan will be retried"));
+      stop(new Activity(State.FAILED, cause.getMessage() + "; the scan will be retried"));
       return false;
     }
   }

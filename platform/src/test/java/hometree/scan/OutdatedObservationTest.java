@@ -9,6 +9,7 @@ import hometree.scan.disk.VolumePath;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.BeforeEach;
@@ -68,6 +69,26 @@ class OutdatedObservationTest extends ScanTestBase {
                 ? getStatus().state() == State.IDLE
                 : getStatus().state() == State.UNAVAILABLE);
     assertThat(laptop.listEntries()).containsOnlyKeys("directory", "directory/file");
+  }
+
+  @Test
+  void renewedVersionDoesNotTakeTheMtimeOfAnotherFile() throws IOException {
+    attachFiles("directory/old");
+    moveEntry("directory/old", "directory/file");
+    laptop.rescan();
+    Revision original = laptop.findEntry("directory/file");
+    moveEntry("directory", "aside");
+    writeFile("directory/file", "another file");
+    setModifiedMillis("directory/file", 1000);
+
+    LocalFiles files = laptop.volumes.getLocalFiles();
+    files.renewVersions(List.of(files.findUnverified(original.key().subject())));
+    deleteTree(disk.resolve("directory"));
+    moveEntry("aside", "directory");
+    laptop.rescan();
+
+    assertThat(laptop.findEntry("directory/file").body().modifiedMillis())
+        .isEqualTo(original.body().modifiedMillis());
   }
 
   @Test

@@ -75,7 +75,7 @@ public final class EntryRecorder {
             old.parent(),
             old.data(),
             old.size(),
-            readModifiedMillis(context, file, old),
+            readModifiedMillis(context, file, old, baseline),
             old.takenSeconds(),
             Id.NONE);
     boolean mayHoldDate = CaptureDatePass.mayHoldDate(old.decodeText(), old.size());
@@ -105,12 +105,15 @@ public final class EntryRecorder {
   }
 
   /** The recorded mtime may be that of other bytes, if the difference passed for rounding. */
-  private static long readModifiedMillis(ScanContext context, Id file, Body recorded) {
+  private static long readModifiedMillis(
+      ScanContext context, Id file, Body recorded, Baseline baseline) {
     Records.Location location = Records.findLocation(context.getSnapshot(), file);
     try {
       FileStatus status =
           location == null ? null : context.fileSystem().readStatus(location.path());
-      return status == null ? recorded.modifiedMillis() : status.modifiedMillis();
+      return status == null || status.identity() != baseline.identity()
+          ? recorded.modifiedMillis()
+          : status.modifiedMillis();
     } catch (IOException e) {
       // The read that asked for the renewal reports the failure.
       return recorded.modifiedMillis();
