@@ -8,8 +8,8 @@ Found by the independent test of clients and connectors.
 
 **Fix.** It writes the link and the folder's `edited` markers, as a device that lacks the deletion does.
 
-**Still open.** A limited phone's link is refused, with its text kept. Deleting an album withdraws its files from the phone, and the same request can be sent at any later time, so accepting it would let the phone undo that. `limitedClientCannotUndoTheDeletionThatWithdrewAnAlbum` shows both halves.
+A limited phone's link is written without the markers, as if it had preceded the deletion, and shows when the album is restored. Deleting an album withdraws its files from the phone, which must not be able to undo that.
 
 **Cost.** None.
 
-**Test.** `OfflineApiTest.queuedLinkKeepsAFolderThatWasDeletedMeanwhile`. `limitedClientLinksIntoAFolderThatWasDeletedMeanwhile` is expected to fail.
+**Test.** `OfflineApiTest.queuedLinkKeepsAFolderThatWasDeletedMeanwhile`. For limited phones, `limitedClientLinksIntoAFolderThatWasDeletedMeanwhile`, `limitedClientCannotLinkIntoADeletedFolderOutsideItsOwn` and `limitedClientCannotUndoTheDeletionThatWithdrewAnAlbum`.

@@ -76,6 +76,9 @@ public interface TreeEditor {
   /** Writes a link whose author had not seen the deletion of {@code folder}, which so survives. */
   void addLinkToDeletedFolder(Id folder, Id id);
 
+  /** Writes a link into the deleted {@code folder}, which shows it once it is restored. */
+  void addInertLink(Id folder, Id id);
+
   /** Removes the links of {@code ids}, which may be missing entries. */
   void removeLinks(String folderPath, List<Id> ids);
 

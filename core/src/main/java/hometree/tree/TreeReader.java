@@ -88,4 +88,7 @@ public interface TreeReader {
    * Throws unless this reader's client may change the links of the folder at {@code folderPath}.
    */
   void authorizeLinks(String folderPath);
+
+  /** As {@link #authorizeLinks}, for the deleted folder {@code id}. */
+  void authorizeDeletedFolder(Id id);
 }

@@ -15,6 +15,9 @@ public interface TreeView extends TreeReader {
   default void authorizeEdit(Id id) {}
 
   @Override
+  default void authorizeDeletedFolder(Id id) {}
+
+  @Override
   default boolean isOmittedCopy(Id id) {
     return false;
   }

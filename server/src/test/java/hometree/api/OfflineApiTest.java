@@ -327,13 +327,29 @@ class OfflineApiTest extends PairedClientFixture {
     tablet.get("/v1/content?id=" + getId(STORY_FILE)).assertProblem(404, "not_found");
   }
 
-  @Test
-  void limitedClientLinksIntoAFolderThatWasDeletedMeanwhile() {
+  @ParameterizedTest
+  @ValueSource(strings = {"/Shared/Songs", "/Shared"})
+  void limitedClientLinksIntoAFolderThatWasDeletedMeanwhile(String deletedPath) {
     String folder = "'folder':'/Shared/Songs','folder_id':'" + getId("/Shared/Songs") + "'";
+    Id deletedId = Id.parse(getId(deletedPath));
     TestClient tablet = pairTablet("'folders':['" + VOLUME + "/family/kids','/Shared']");
+    owner.send("DELETE", "/v1/folders?path=" + deletedPath, "").requireJson();
+
+    deliverEdit(tablet, 1, "'action':'link'," + folder);
+
+    owner.get("/v1/list?path=" + deletedPath).assertProblem(404, "not_found");
+    device.node().getTree().getEditor().restoreFolder(deletedId);
+    assertThat(owner.get("/v1/list?path=/Shared/Songs").requireJson().findValuesAsText("name"))
+        .containsExactly("song.mp3", "story.txt");
+  }
+
+  @Test
+  void limitedClientCannotLinkIntoADeletedFolderOutsideItsOwn() {
+    String link = "'action':'link','folder_id':'" + getId("/Shared/Songs") + "'";
+    TestClient tablet = pairTablet("'folders':['" + VOLUME + "/family/kids']");
     owner.send("DELETE", "/v1/folders?path=/Shared/Songs", "").requireJson();
-    KnownIssues.expectFailure(
-        "no entry has the ID", () -> deliverEdit(tablet, 1, "'action':'link'," + folder));
+
+    sendDelivery(tablet, 1, getId(STORY_FILE), link).assertProblem(404, "not_found");
   }
 
   @Test
@@ -344,11 +360,11 @@ class OfflineApiTest extends PairedClientFixture {
     TestClient tablet = pairTablet("'folders':['" + VOLUME + "/family/kids','/Shared']");
     owner.send("DELETE", "/v1/folders?path=/Shared/Songs", "").requireJson();
 
-    sendDelivery(tablet, 1, getId(STORY_FILE), link).assertProblem(404, "not_found");
+    deliverEdit(tablet, 1, link);
     tablet.get(song).assertProblem(404, "not_found");
 
-    // Accepting the same request has this effect, whenever the client sends it.
-    deliverEdit(owner, 1, link);
+    // The same request of an unlimited client revives the album.
+    deliverEdit(owner, 2, link);
     assertThat(tablet.get(song).getStatus()).isEqualTo(200);
   }
 

@@ -248,9 +248,13 @@ final class FolderWriter {
   }
 
   /** Writes what a device that lacks the deletion of {@code folder} would write. */
-  void addLinkToDeletedFolder(Id folder, Id entry) {
+  void addInertLink(Id folder, Id entry) {
     requireDeletedFolder(folder);
     writeLinks(folder, List.of(entry));
+  }
+
+  void addLinkToDeletedFolder(Id folder, Id entry) {
+    addInertLink(folder, entry);
     for (Id record : DeletedFolders.listDeletedTogether(state, folder)) {
       transaction.putResolved(new RecordKey(record, Fields.EDITED), Body.ofText(""));
     }

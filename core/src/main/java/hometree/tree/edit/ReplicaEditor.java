@@ -178,6 +178,12 @@ public final class ReplicaEditor implements TreeEditor {
   }
 
   @Override
+  public void addInertLink(Id folder, Id id) {
+    Id entry = resolveEntry(getState.get(), id);
+    changeFolders(writer -> writer.addInertLink(folder, entry));
+  }
+
+  @Override
   public void removeLinks(String folderPath, List<Id> ids) {
     List<Id> entries = resolveEntries(ids, true);
     changeFolders(writer -> writer.removeLinks(folderPath, entries));

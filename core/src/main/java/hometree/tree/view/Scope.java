@@ -17,6 +17,7 @@ import hometree.tree.name.TreePaths;
 import hometree.tree.order.Bitmaps;
 import hometree.tree.rule.Rule;
 import hometree.tree.structure.FolderTree;
+import hometree.tree.structure.StoredFolders;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
@@ -174,6 +175,21 @@ final class Scope {
     return location instanceof Location.OfRow entry
         ? rows.contains(entry.row())
         : containsFolder(CanonicalPaths.getPath(state, location));
+  }
+
+  /** Returns whether the folder {@code id}, which may be deleted, is or is below a granted one. */
+  boolean containsStoredFolder(Id id) {
+    StoredFolders stored = state.openStoredFolders();
+    for (int record = state.table.findRecord(id);
+        stored.containsRecord(record);
+        record = stored.getParent(record)) {
+      Id ancestor = state.table.getRecordId(record);
+      FolderTree.Node shown = state.folders.findNode(ancestor);
+      if (shown != null || folderIds.contains(ancestor.toString())) {
+        return shown == null || containsFolder(shown.getPath());
+      }
+    }
+    return false;
   }
 
   boolean containsFolder(String canonicalPath) {

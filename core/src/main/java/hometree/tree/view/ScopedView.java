@@ -207,6 +207,13 @@ final class ScopedView extends AbstractView {
     requireInScope(resolvePath(folderPath));
   }
 
+  @Override
+  public void authorizeDeletedFolder(Id id) {
+    if (!scope.containsStoredFolder(id)) {
+      throw Identities.createNotFoundError(id.toString());
+    }
+  }
+
   private void requireInScope(Location location) {
     if (!scope.containsLocation(location)) {
       throw new HometreeException(

@@ -141,6 +141,10 @@ public final class DeliveryEndpoints implements Endpoints {
         String folderId = body.findString("folder_id");
         if (folderId != null && !grant.isScoped() && isDeletedMeanwhile(Id.parse(folderId), body)) {
           editor.addLinkToDeletedFolder(Id.parse(folderId), entry);
+        } else if (folderId != null && tree.getView().findById(Id.parse(folderId)) == null) {
+          // Reviving the folder would let a limited client undo the withdrawal of its files.
+          view.authorizeDeletedFolder(Id.parse(folderId));
+          editor.addInertLink(Id.parse(folderId), entry);
         } else {
           writeLinks(view, body, editor, (writer, path) -> writer.addLinks(path, List.of(entry)));
         }
