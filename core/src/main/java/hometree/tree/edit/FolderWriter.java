@@ -247,12 +247,12 @@ final class FolderWriter {
     writeLinks(prepareLiveRecord(getFolder(path), null, "", List.of()), entries);
   }
 
-  /** Writes what a device that lacks the deletion of {@code folder} would write. */
   void addInertLink(Id folder, Id entry) {
     requireDeletedFolder(folder);
     writeLinks(folder, List.of(entry));
   }
 
+  /** Writes what a device that lacks the deletion of {@code folder} would write. */
   void addLinkToDeletedFolder(Id folder, Id entry) {
     addInertLink(folder, entry);
     for (Id record : DeletedFolders.listDeletedTogether(state, folder)) {
