@@ -91,6 +91,7 @@ public final class Replica {
   }
 
   private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
+  private static final long SETTLEMENT_INTERVAL_MILLIS = 5000;
   private static final int MAX_PACED_BYTES = 16 << 10;
 
   /** Leaves room in a stream for any one group commit. */
@@ -116,6 +117,11 @@ public final class Replica {
 
   /** Deletes the batches of failed writes, which may otherwise appear after a restart. */
   private final List<Mutation> failedWriteCleanup = new ArrayList<>();
+
+  /** The received batches of failed writes, by their first change. */
+  private final Map<Id, Batch> unsavedBatches = new LinkedHashMap<>();
+
+  private long nextSettlementMillis = Long.MIN_VALUE;
 
   private volatile ReplicaSnapshot snapshot;
   private volatile @Nullable String storageError;
@@ -506,6 +512,7 @@ public final class Replica {
         storageError = null;
       }
     } catch (HometreeException e) {
+      received.rows().keySet().forEach(batch -> unsavedBatches.put(batch.getFirst(), batch));
       abandonCommit(local, requests, e);
       return;
     }
@@ -566,6 +573,30 @@ public final class Replica {
     if (current != null) {
       current.onInvalidBatch(batch, cause);
     }
+  }
+
+  /**
+   * Decides the outcome of failed writes, whose batches may be in the log and would appear at any
+   * later start: deletes the local ones, and applies the received ones. Runs on the apply thread.
+   */
+  public void settleFailedWrites(long nowMillis) {
+    if ((failedWriteCleanup.isEmpty() && unsavedBatches.isEmpty())
+        || nowMillis < nextSettlementMillis) {
+      return;
+    }
+    nextSettlementMillis = nowMillis + SETTLEMENT_INTERVAL_MILLIS;
+    try {
+      if (!failedWriteCleanup.isEmpty()) {
+        writeDurably(List.copyOf(failedWriteCleanup));
+        failedWriteCleanup.clear();
+      }
+    } catch (HometreeException e) {
+      LOG.debug("cannot delete the batches of a failed write yet: {}", e.getMessage());
+      return;
+    }
+    unsavedBatches.values().forEach(receivedBatches::add);
+    unsavedBatches.clear();
+    scheduleCommit();
   }
 
   private void abandonCommit(

@@ -223,9 +223,17 @@ public final class Transaction {
     }
     requireKnown(key.subject());
     RecordState state = findState(key);
+    List<Revision> leaves = state == null ? List.of() : state.leaves();
+    // An equal leaf with another timestamp is no copy of a parent, but an edit that it never saw.
+    List<Long> parentTimestamps =
+        leaves.stream()
+            .filter(leaf -> parents.contains(leaf.id()))
+            .map(Revision::timestamp)
+            .toList();
     List<Id> superseded =
-        selectEqualLeaves(state == null ? List.of() : state.leaves(), parents).stream()
-            .filter(leaf -> leaf.timestamp() < timestamp)
+        selectEqualLeaves(leaves, parents).stream()
+            .filter(
+                leaf -> leaf.timestamp() < timestamp && parentTimestamps.contains(leaf.timestamp()))
             .map(Revision::id)
             .toList();
     Change change = addChange(key, body, timestamp, superseded);

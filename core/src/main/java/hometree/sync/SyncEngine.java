@@ -433,6 +433,7 @@ public final class SyncEngine {
     sessions.forEach(peer -> statusExchange.checkLiveness(peer, now));
     readiness.checkStartupGrace();
     readiness.salvageIfDue();
+    replica.settleFailedWrites(now);
     transfer.tick(now);
     downloader.sendAllRequests();
     if (transfer.isRunning()) {

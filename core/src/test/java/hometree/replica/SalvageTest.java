@@ -87,6 +87,17 @@ class SalvageTest {
   }
 
   @Test
+  void copyDoesNotSupersedeAConcurrentEditThatEqualsItsParent() {
+    network.setNote(peer, "note", "equal");
+    network.runFor(10);
+    network.setNote(author, "note", "equal");
+    network.runFor(10);
+    network.setNote(author, "note", "salvaged");
+    salvageEdits();
+    assertThat(readNoteLeaves()).containsExactly("salvaged", "equal");
+  }
+
+  @Test
   void parentThatArrivesAfterTheSalvageIsNoConflict() {
     salvageEditWithDamagedParent(NOTE);
     reconnectAbsentPeer();
