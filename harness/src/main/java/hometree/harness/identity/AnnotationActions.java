@@ -58,6 +58,8 @@ final class AnnotationActions {
         detachEntry(device, state, target, entry);
       } else {
         context.selectItem(fields, field -> editField(device, state, target, entry, field));
+        String prefix = entry.metadata().path() + "/";
+        listed.values().removeIf(other -> !other.metadata().path().startsWith(prefix));
         if (!listed
             .keySet()
             .containsAll(
