@@ -42,6 +42,19 @@ records as a copy that is an hour old: `renamedMoveFromADeviceWhoseClockIsAheadI
 
 **Cause.** A move to another volume is a `mkdir` and an `rmdir`: `newDirectoryIsToldFromAMovedOneWithoutFiles`.
 
+## Other histories that leave the same records
+
+The seeds are those of `5ebc067d`.
+
+| History | Looks like | Result | Test |
+|---|---|---|---|
+| An edit, and at once a move to another volume | A deletion, and an unrelated file of that name | Missing | `editFollowedByAMoveIsToldFromADeletionAndANamesake` |
+| `rsync --backup-dir` replaces a file at the top of its destination | A move, and a new file | On the backup only | `backupInAnotherDirectoryIsToldFromAMoveAndANewFile` |
+| `f` is swapped with a `d/f` that is under 10 s old and unscanned (`FILES` 90031111) | A save that keeps the original | Shared | `rotationIsToldFromASaveThatKeepsTheOriginal` |
+| An unscanned swap, a branch switch, and the switch back over 10 s later (`FILES` 90033588) | Two saves, and a new copy of a template | On the other file | `tagFollowsASwappedFileWhoseContentReturnsLater` |
+| An unrelated file takes a path within 10 minutes, without notifications (`DISKS` 90006466) | A save whose first version was missed | Shared | `pathThatIsFilledAfterAMinuteIsToldFromASaveOnAnUnwatchedVolume` |
+| A directory is deleted whose files were copied from one that is under 10 minutes old (`DISKS` 90032576) | A move to that one, from a volume that was scanned late | Shared | `directoryIsToldFromTheNewOneFromWhichItsFilesWereCopied` |
+
 ## Not connecting them
 
 Each match was switched off on a build shortly before `36c09d4f`, for 2,000 `FILES` seeds from 70,020,000. Each failure is an annotation that does not follow.

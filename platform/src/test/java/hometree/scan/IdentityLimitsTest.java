@@ -74,9 +74,7 @@ class IdentityLimitsTest extends IdentityTestBase {
     addTag(laptop, "a/trip/photo", "kept");
     runAndScan("true", "cd a; ln trip/photo link; mkdir archive; mv trip archive");
 
-    expectFailure(
-        "a/archive/trip/photo",
-        () -> assertThat(listTaggedPaths(laptop, "kept")).contains("a/archive/trip/photo"));
+    assertThat(listTaggedPaths(laptop, "kept")).contains("a/archive/trip/photo");
   }
 
   /** A directory without files has only its name, and a move to another volume creates it anew. */
@@ -90,6 +88,83 @@ class IdentityLimitsTest extends IdentityTestBase {
 
     assertThat(listTaggedPaths(laptop, "moved")).containsExactly("b/moved");
     expectFailure("b/deleted", () -> assertThat(listTaggedPaths(laptop, "deleted")).isEmpty());
+  }
+
+  /** Only the name is left of either file. */
+  @Test
+  void editFollowedByAMoveIsToldFromADeletionAndANamesake() throws Exception {
+    runScript("mkdir a b; touch a/other; echo first > a/moved; echo second > a/deleted");
+    addVolumes(laptop, "a", "b");
+    addTag(laptop, "a/moved", "moved");
+    addTag(laptop, "a/deleted", "deleted");
+    runAndScan(
+        "true",
+        """
+        echo new version > a/moved; cp -p a/moved b; rm a/moved
+        echo unrelated > b/deleted; rm a/deleted
+        """);
+
+    assertThat(listTaggedPaths(laptop, "deleted")).isEmpty();
+    expectFailure(
+        "b/moved", () -> assertThat(listTaggedPaths(laptop, "moved")).containsExactly("b/moved"));
+  }
+
+  /** At the top of its destination, rsync's backup directory repeats no name but the file's. */
+  @Test
+  void backupInAnotherDirectoryIsToldFromAMoveAndANewFile() throws Exception {
+    runScript("mkdir -p a/inbox a/other; cd a/inbox; echo first > saved; echo second > moved");
+    addVolumes(laptop, "a");
+    for (String name : List.of("saved", "moved")) {
+      addTag(laptop, "a/inbox/" + name, name);
+      runAndScan("true", "cd a/inbox; mv %s ../other; echo new %<s > %<s".formatted(name));
+    }
+
+    assertThat(listTaggedPaths(laptop, "moved")).containsExactly("a/other/moved");
+    expectFailure(
+        "a/inbox/saved",
+        () -> assertThat(listTaggedPaths(laptop, "saved")).contains("a/inbox/saved"));
+  }
+
+  /** The scan sees two saves. The content's return looks like a new copy of a template. */
+  @Test
+  void tagFollowsASwappedFileWhoseContentReturnsLater() throws Exception {
+    setRecordAge(Duration.ofMinutes(1));
+    runScript("mkdir a; echo beach > a/first; echo hotel room > a/second");
+    addVolumes(laptop, "a");
+    addTag(laptop, "a/first", "kept");
+    runAndScan(
+        "true",
+        "cd a; mv first x; mv second first; mv x second; rm first second; echo branch > first");
+    setRecordAge(Duration.ZERO);
+    runAndScan("echo beach > a/second");
+
+    expectFailure(
+        "a/second", () -> assertThat(listTaggedPaths(laptop, "kept")).contains("a/second"));
+  }
+
+  /** Without notifications, a scan can miss the first new version of a saved file. */
+  @Test
+  void pathThatIsFilledAfterAMinuteIsToldFromASaveOnAnUnwatchedVolume() throws Exception {
+    setRecordAge(Duration.ofMinutes(1));
+    runScript("mkdir a; touch a/other; echo beach > a/photo");
+    addVolumes(laptop, "a");
+    addTag(laptop, "a/photo", "deleted");
+    runAndScan("true", "rm a/photo");
+    setRecordAge(Duration.ZERO);
+    runAndScan("echo unrelated > a/photo");
+
+    expectFailure("a/photo", () -> assertThat(listTaggedPaths(laptop, "deleted")).isEmpty());
+  }
+
+  /** The order of two volumes' records does not tell which file is the copy. */
+  @Test
+  void directoryIsToldFromTheNewOneFromWhichItsFilesWereCopied() throws Exception {
+    runScript("mkdir -p a/selection b/all; touch a/other; echo beach > b/all/photo");
+    addVolumes(laptop, "a", "b");
+    addTag(laptop, "a/selection", "deleted");
+    runAndScan("cp -p b/all/photo a/selection", "rm -r a/selection");
+
+    expectFailure("b/all", () -> assertThat(listTaggedPaths(laptop, "deleted")).isEmpty());
   }
 
   /** A sample holds no digests. */

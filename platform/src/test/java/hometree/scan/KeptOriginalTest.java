@@ -86,6 +86,20 @@ class KeptOriginalTest extends IdentityTestBase {
     assertThat(listTaggedPaths(laptop, "kept")).containsExactly("a/trip/d/f.jpg");
   }
 
+  /** The steps of {@code rsync -a -b --backup-dir}. */
+  @Test
+  void originalInAMirrorOfItsDirectorySharesAnnotations() throws Exception {
+    tagPhoto();
+    runSteps(
+        """
+        echo new > .f.jpg.Xy12; touch -d 2020-01-01 .f.jpg.Xy12
+        mkdir ../other/trip; mv f.jpg ../other/trip; mv .f.jpg.Xy12 f.jpg
+        """);
+
+    assertThat(listTaggedPaths(laptop, "kept"))
+        .containsExactly("a/other/trip/f.jpg", "a/trip/f.jpg");
+  }
+
   @Test
   void laterAnnotationOfTheOriginalStaysThere() throws Exception {
     runSteps("mv f.jpg f.jpg1; echo new > f.jpg");

@@ -76,7 +76,7 @@ public final class EditBatch {
     this.environment = environment;
     this.baselines = baselines;
     this.guard = guard;
-    writer = new EditWriter(baselines, guard);
+    writer = new EditWriter(baselines, guard, environment::getWallClockMillis);
     positionNanos = environment.getMonotonicNanos() - POSITION_INTERVAL_NANOS;
   }
 

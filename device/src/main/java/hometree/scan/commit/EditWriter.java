@@ -8,6 +8,7 @@ import hometree.model.RecordState;
 import hometree.replica.Transaction;
 import hometree.scan.baseline.Baseline;
 import hometree.scan.baseline.BaselineTable;
+import hometree.scan.identity.WriteTimes;
 import hometree.scan.record.DiskEntry;
 import hometree.scan.volume.VolumeGuard;
 import hometree.tree.identity.Edges;
@@ -15,10 +16,11 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Writes the edits of one volume, and the baselines that they change, on the apply thread. */
-record EditWriter(BaselineTable baselines, VolumeGuard guard) {
+record EditWriter(BaselineTable baselines, VolumeGuard guard, LongSupplier wallClockMillis) {
   /** Returns the number of {@code edits}. */
   int writeEdits(Transaction transaction, List<Edit> edits) {
     IntList reservedSlots = new IntArrayList();
@@ -54,6 +56,7 @@ record EditWriter(BaselineTable baselines, VolumeGuard guard) {
 
   private void putRevision(Transaction transaction, Id id, Body body, @Nullable Baseline baseline) {
     Id revision = transaction.put(RecordKey.ofEntity(id), body);
+    WriteTimes.recordIfRaised(transaction, id, body, wallClockMillis.getAsLong());
     if (baseline != null) {
       putBaseline(transaction, id, baseline.bindTo(revision));
     }

@@ -53,8 +53,10 @@ final class EntryMatcher {
       return;
     }
     Revision winner = Records.findWinner(context.getSnapshot(), id);
-    // Without a baseline, only the other changed files of a crawl can reveal a swap.
-    boolean mayBeSwapped = recursive && status.type() == RecordType.FILE;
+    // Without a baseline, only the other changed files of a crawl can reveal a swap. The search
+    // for their inodes lists their directories again.
+    boolean mayBeSwapped =
+        (recursive || !findings.replacements.isEmpty()) && status.type() == RecordType.FILE;
     if (winner == null || !winner.id().equals(revision) || context.batch().isPending(id)) {
       findings.addRecheck(entry);
     } else if ((baseline != null && baseline.identity() == status.identity())
@@ -143,9 +145,15 @@ final class EntryMatcher {
       return false;
     }
     // The mtime dates a save that is scanned late, and the clock one that preserves the mtime.
-    Revision backup = siblings.findRenamedBackup(entry.name(), entry.status().modifiedMillis());
+    Revision backup =
+        siblings.findRenamedBackup(
+            context.replica().getStore(), entry.name(), entry.status().modifiedMillis());
     if (backup == null) {
-      backup = siblings.findRenamedBackup(entry.name(), context.environment().getWallClockMillis());
+      backup =
+          siblings.findRenamedBackup(
+              context.replica().getStore(),
+              entry.name(),
+              context.environment().getWallClockMillis());
     }
     if (backup == null
         || (source != null && !TemporaryFiles.isTemporaryFor(context, source, backup))) {

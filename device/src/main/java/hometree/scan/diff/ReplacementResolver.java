@@ -108,6 +108,7 @@ final class ReplacementResolver {
     List<Replacement> replacements = takeCurrentReplacements();
     deferNestedReplacements(replacements);
     Map<Replacement, Id> sources = findSources(replacements);
+    sources.putAll(ExchangedNames.findSources(context, replacements, sources));
     Set<Id> movedIds = new HashSet<>(sources.values());
     sources.keySet().stream()
         .map(Replacement::known)
@@ -297,20 +298,26 @@ final class ReplacementResolver {
   }
 
   /**
-   * Returns whether another host, which did not know the inode, has deleted {@code source} and
-   * recorded the same entry anew or under the ID of its name. Reviving it would change the ID at
+   * Returns whether another host, which did not know the inode of {@code source}, has recorded the
+   * same entry anew or under the ID of its name. Moving {@code source} there would change the ID at
    * each change of host.
    */
   private boolean isRecordedByOtherHost(Replacement replacement, Revision source) {
-    boolean isOwnChange =
-        context.getSnapshot().getAuthor(source.id()).equals(context.replica().getDeviceId());
-    if (!source.body().deleted()
-        || (isOwnChange && context.baselines().find(replacement.known()) != null)) {
+    Revision known = Records.findLiveWinner(context.getSnapshot(), replacement.known());
+    if (known == null) {
       return false;
     }
-    Revision known = Records.findLiveWinner(context.getSnapshot(), replacement.known());
     DiskEntry entry = replacement.entry();
-    return known != null && moves.resemblesRecord(known, entry.getPath(), entry.status());
+    boolean isOwnChange =
+        context.getSnapshot().getAuthor(source.id()).equals(context.replica().getDeviceId());
+    boolean isSourceOutdated =
+        source.body().deleted()
+            ? !isOwnChange
+                || context.baselines().find(replacement.known()) == null
+                || isRevisedByOtherHost(known)
+            : isSettledByOtherHost(known, entry.status())
+                && !MoveDetector.hasSizeAndTime(source.body(), entry.status());
+    return isSourceOutdated && moves.resemblesRecord(known, entry.getPath(), entry.status());
   }
 
   /**
@@ -405,10 +412,13 @@ final class ReplacementResolver {
 
   /** Returns whether only this device's baseline is outdated, so that the ID must not change. */
   private boolean isSettledByOtherHost(Revision winner, FileStatus status) {
+    return MoveDetector.hasSizeAndTime(winner.body(), status) && isRevisedByOtherHost(winner);
+  }
+
+  private boolean isRevisedByOtherHost(Revision winner) {
     Baseline baseline = context.baselines().find(winner.key().subject());
     return baseline != null
         && !baseline.isBoundTo(winner.id())
-        && MoveDetector.hasSizeAndTime(winner.body(), status)
         && !context.getSnapshot().getAuthor(winner.id()).equals(context.replica().getDeviceId());
   }
 }

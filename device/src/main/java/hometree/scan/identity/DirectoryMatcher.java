@@ -21,6 +21,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -112,8 +113,9 @@ final class DirectoryMatcher {
           // People move files out of a directory long after the directory itself was moved.
           boolean isLaterSelection =
               !candidate.getName().equals(source.path().getName())
-                  && candidate.history().getCreationMillis()
-                      > deletionArrivalMillis + MAX_SCAN_DELAY_MILLIS;
+                  && (candidate.history().getCreationMillis()
+                          > deletionArrivalMillis + MAX_SCAN_DELAY_MILLIS
+                      || hasMemberEmptiedBefore(source, candidate));
           matches.addMatch(
               source,
               candidate,
@@ -121,6 +123,18 @@ final class DirectoryMatcher {
         }
       }
     }
+  }
+
+  /** Returns whether the files had left the target of the move when {@code candidate} appeared. */
+  private boolean hasMemberEmptiedBefore(Source source, Candidate candidate) {
+    return Component.of(snapshot, source.id()).listLiveMembers().stream()
+        .filter(member -> !member.equals(source.id()))
+        .map(member -> snapshot.findWinner(new RecordKey(member, Fields.SAMPLE)))
+        .filter(Objects::nonNull)
+        .anyMatch(sample ->
+            sample.body().deleted()
+                && sample.timestamp() > source.deletionMillis()
+                && sample.timestamp() < candidate.history().getCreationMillis());
   }
 
   /** Directories with equal files that move together stay apart, each with its own name. */
@@ -175,7 +189,7 @@ final class DirectoryMatcher {
               Anchor other = Anchor.findLatest(snapshot, member);
               return row != source.row()
                   && (deletionMillis == null
-                      || (deletionMillis > sourceMillis
+                      || ((deletionMillis > sourceMillis || isRetiredBefore(source, row))
                           && !DirectorySample.listStored(snapshot, member).isEmpty()))
                   && (hadPositionOf(source, row)
                       || (other != null
@@ -183,6 +197,14 @@ final class DirectoryMatcher {
                           && Objects.equals(
                               volumes.get(other.getVolume()), volumes.get(source.volume()))));
             });
+  }
+
+  /** A member in a volume that is still in use outlived a retired one, whatever the clocks say. */
+  private boolean isRetiredBefore(Source source, int row) {
+    Set<Id> retiredVolumes = context.roles().retirementMillis().keySet();
+    return retiredVolumes.contains(source.volume())
+        && !retiredVolumes.contains(
+            VolumeRoles.findVolume(snapshot, snapshot.getTable().getRecord(row)));
   }
 
   private boolean hadPositionOf(Source source, int row) {

@@ -10,10 +10,11 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Finds, in one snapshot, the members that have the digest or a sampled file of an entry. */
+/** Finds, in one snapshot, the members that have the digest or most of the sample of an entry. */
 final class DuplicateMembers {
   /** The digest of a file, or the names, size and mtime of a file in a directory's sample. */
   private record Content(
@@ -41,13 +42,32 @@ final class DuplicateMembers {
     return component.hasRemoval()
         && MatchVetoes.isWrittenAfterDeletion(
             context, source, candidate, DirectoryMatcher.MAX_SCAN_DELAY_MILLIS)
-        && streamContents(source.id())
-            .flatMap(content -> getRecordsByContent().getOrDefault(content, List.of()).stream())
+        && streamDuplicates(source.id())
             .filter(record ->
                 record != snapshot.getTable().getRecord(candidate.row())
-                    && hasOutlived(record, source))
+                    && hasOutlived(record, source)
+                    && !mayBeMoveTarget(record, source))
             .map(record -> Component.ofRecord(snapshot, record))
             .anyMatch(duplicate -> MatchVetoes.removesValueOf(context, component, duplicate));
+  }
+
+  private Stream<Integer> streamDuplicates(Id entry) {
+    List<Content> contents = streamContents(entry).toList();
+    return contents.stream()
+        .flatMap(content -> getRecordsByContent().getOrDefault(content, List.of()).stream())
+        .collect(Collectors.groupingBy(record -> record, Collectors.counting()))
+        .entrySet()
+        .stream()
+        .filter(sharedCount -> sharedCount.getValue() * 2 > contents.size())
+        .map(Map.Entry::getKey);
+  }
+
+  /** The target of a move can move again before a round of matching has connected it. */
+  private boolean mayBeMoveTarget(int record, Source source) {
+    Source other = Source.findSource(context, record);
+    return other != null
+        && !other.history().listLiveRevisions().isEmpty()
+        && source.mayHaveMovedTo(other);
   }
 
   private boolean hasOutlived(int record, Source source) {

@@ -179,6 +179,19 @@ public record EntryHistory(List<Revision> revisions) {
     return hasAppearedSince(startMillis) || revisions.getLast().timestamp() >= startMillis;
   }
 
+  /** Returns whether {@code other} was created where, and when, this entry was renamed away. */
+  boolean hasVacatedPositionFor(EntryHistory other) {
+    EntryHistory creation = new EntryHistory(List.of(other.revisions.getLast()));
+    return other.isCreationRetained()
+        && IntStream.range(1, revisions.size())
+            .filter(index -> creation.isAtCurrentPosition(revisions.get(index).body()))
+            .mapToObj(index -> revisions.get(index - 1))
+            .anyMatch(next ->
+                !creation.isAtCurrentPosition(next.body())
+                    && Math.abs(next.timestamp() - other.getCreationMillis())
+                        <= MOVE_WINDOW_MILLIS);
+  }
+
   boolean isAtCurrentPosition(Body body) {
     Body current = revisions.getFirst().body();
     return body.parent().equals(current.parent()) && Arrays.equals(body.data(), current.data());

@@ -47,6 +47,13 @@ final class FormerPositions {
         .anyMatch(departures -> departures.getOrDefault(position, Long.MIN_VALUE) > startMillis);
   }
 
+  /** Returns whether a child of {@code directory} was renamed from the position of {@code body}. */
+  boolean hasChildFrom(Id directory, Body body) {
+    return departuresByDirectory
+        .computeIfAbsent(directory, this::readDepartures)
+        .containsKey(Position.of(body));
+  }
+
   private Map<Position, Long> readDepartures(Id directory) {
     RecordTable table = snapshot.getTable();
     Map<Position, Long> departures = new HashMap<>();

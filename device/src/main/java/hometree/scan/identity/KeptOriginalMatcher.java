@@ -16,6 +16,7 @@ import hometree.model.Revision;
 import hometree.scan.disk.FileName;
 import hometree.scan.disk.FileStatus;
 import hometree.scan.disk.VolumePath;
+import hometree.scan.record.Records;
 import hometree.tree.identity.Anchor;
 import hometree.tree.identity.Component;
 import hometree.tree.identity.Edges;
@@ -30,8 +31,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the file that was written at a member's path when the member was renamed to a similar name
- * in or below its directory. A save that keeps the original and a rotation leave the same disk, so
- * both files share the annotations.
+ * in or below its directory, or into a mirror of that directory. A save that keeps the original and
+ * a rotation leave the same disk, so both files share the annotations.
  */
 final class KeptOriginalMatcher {
   /** A rename away from {@code path}, which is in the directory or volume {@code parentRow}. */
@@ -41,12 +42,14 @@ final class KeptOriginalMatcher {
   private final ReplicaSnapshot snapshot;
   private final ChangeTracker tracker;
   private final ChildIndex children;
+  private final FormerPositions formerPositions;
 
   KeptOriginalMatcher(MatchContext context, ChangeTracker tracker) {
     this.context = context;
     this.snapshot = context.snapshot();
     this.tracker = tracker;
     this.children = new ChildIndex(snapshot);
+    this.formerPositions = new FormerPositions(snapshot, tracker);
   }
 
   /**
@@ -94,7 +97,8 @@ final class KeptOriginalMatcher {
         && isAnnotatedBefore(id, rename)
         && !isSwapped(successor, history)
         && !hasSwappedLink(successor, history)
-        && isWrittenAtRename(successor, history, rename)) {
+        && isWrittenAtRename(successor, history, rename)
+        && !hasSwappedPredecessor(successor, history, rename)) {
       Body body = history.listLiveRevisions().getFirst().body();
       Source original =
           new Source(
@@ -133,7 +137,18 @@ final class KeptOriginalMatcher {
     return null;
   }
 
-  /** Returns null unless {@code renamed} is in or below the directory of {@code former}. */
+  /** Returns whether only an ancestor above the parent differs, as in a backup directory. */
+  private static boolean isInMirror(ReplicaSnapshot snapshot, Body body, VolumePath formerPath) {
+    Revision parent = snapshot.findWinner(RecordKey.ofEntity(body.parent()));
+    return parent != null
+        && Arrays.equals(body.data(), formerPath.getName().bytes())
+        && Arrays.equals(parent.body().data(), formerPath.getParent().getName().bytes());
+  }
+
+  /**
+   * Returns null unless {@code renamed} is in, below or in a mirror of the directory of {@code
+   * former}.
+   */
   private static @Nullable Rename describeRename(
       ReplicaSnapshot snapshot, Revision renamed, Body former) {
     Anchor anchor = Anchor.describeEntry(snapshot, renamed.key().subject());
@@ -148,7 +163,12 @@ final class KeptOriginalMatcher {
         return new Rename(parentRow, path.resolve(name), renamed.timestamp());
       }
     }
-    return null;
+    Records.Location directory = Records.findLocation(snapshot, former.parent());
+    return directory != null
+            && name.isValid()
+            && isInMirror(snapshot, renamed.body(), directory.path().resolve(name))
+        ? new Rename(parentRow, directory.path().resolve(name), renamed.timestamp())
+        : null;
   }
 
   /** Returns whether {@code name} has {@code formerName}, less its extension, as a whole word. */
@@ -175,6 +195,13 @@ final class KeptOriginalMatcher {
     return successor.history().listLiveRevisions().stream()
         .map(Revision::body)
         .anyMatch(original::isAtCurrentPosition);
+  }
+
+  /** The file that was swapped with the original may have left the path again. */
+  private boolean hasSwappedPredecessor(Candidate successor, EntryHistory original, Rename rename) {
+    return formerPositions.hasPredecessorSince(successor, rename.timestampMillis())
+        && formerPositions.hasChildFrom(
+            successor.getWinner().body().parent(), original.revisions().getFirst().body());
   }
 
   /** The ID of a swapped file may have passed to a new hard link of it. */
@@ -211,7 +238,12 @@ final class KeptOriginalMatcher {
       return false;
     }
     long modifiedMillis = creation.body().modifiedMillis();
-    if (modifiedMillis < renamedMillis.getAsLong() - MOVE_WINDOW_MILLIS
+    // A program that synchronizes directories gives the new version the mtime of its source.
+    boolean isSynchronized =
+        modifiedMillis > winner.body().modifiedMillis()
+            && isInMirror(snapshot, winner.body(), rename.path());
+    if (!isSynchronized
+        && modifiedMillis < renamedMillis.getAsLong() - MOVE_WINDOW_MILLIS
         && !Source.isSameTime(modifiedMillis, winner.body().modifiedMillis())) {
       // A save writes a new mtime or preserves the original's, so this is another, older file.
       return false;

@@ -20,6 +20,12 @@ record MatchContext(
     return digest == null ? null : HexFormat.of().formatHex(digest);
   }
 
+  /** Returns the history of {@code row} with the timestamps of {@link WriteTimes}. */
+  EntryHistory readCorrectedHistory(int row) {
+    return WriteTimes.correctTimestamps(
+        arrivals.store(), EntryHistory.readFrom(snapshot.getTable(), row));
+  }
+
   /** Returns the entry in {@code row} if it is a candidate of {@code type}, else null. */
   @Nullable Candidate findCandidate(int row, RecordType type) {
     return roles.isCandidate(snapshot, row) && snapshot.getTable().getType(row) == type

@@ -111,6 +111,7 @@ final class MatchRound {
     }
     if (context.roles().isCandidate(snapshot, row)) {
       updateEvidence(snapshot.getTable().readWinner(row));
+      connectDisplacedLinks(row);
     } else {
       examineSource(record);
     }
@@ -152,6 +153,26 @@ final class MatchRound {
           context.findCandidate(snapshot.findRow(RecordKey.ofEntity(entry)), source.type());
       if (candidate != null) {
         matches.addMatch(source, candidate, Evidence.INODE);
+      }
+    }
+  }
+
+  /**
+   * A new hard link takes the ID of a file that the scan does not find at its recorded path, as
+   * when its directory has moved. The inode then turns up again at its former position.
+   */
+  private void connectDisplacedLinks(int row) {
+    RecordTable table = snapshot.getTable();
+    Id id = table.getRecordId(table.getRecord(row));
+    for (Id other : context.disks().listEntries(context.disks().findIdentity(id))) {
+      Candidate link =
+          other.equals(id)
+              ? null
+              : context.findCandidate(snapshot.findRow(RecordKey.ofEntity(other)), RecordType.FILE);
+      if (link != null
+          && EntryHistory.readFrom(table, row).hasVacatedPositionFor(link.history())
+          && Edges.canConnect(snapshot, id, other)) {
+        edits.accept(transaction -> Edges.connectEntries(transaction, id, other));
       }
     }
   }

@@ -54,7 +54,7 @@ final class PathMatcher {
     for (int index = source.path().getNames().size() - 1;
         replacement == null && index >= 0 && row != NONE;
         index--) {
-      EntryHistory.BackupRename rename = EntryHistory.readFrom(table, row).findBackupRename();
+      EntryHistory.BackupRename rename = context.readCorrectedHistory(row).findBackupRename();
       if (rename != null
           && !isAnnotatedAsBackup(source, source.path().getNames().get(index), rename)) {
         List<FileName> names = new ArrayList<>(source.path().getNames());
@@ -187,6 +187,20 @@ final class PathMatcher {
             || history.getCreationMillis() < vacatedMillis - MOVE_WINDOW_MILLIS);
   }
 
+  /** A renamed file looks new if its ID, and so its history, has passed to a new hard link. */
+  private boolean isLinkOfOlderFile(Source source, Candidate candidate) {
+    long identity = context.disks().findIdentity(candidate.getId());
+    return identity != source.identity()
+        && context.disks().listEntries(identity).stream()
+            .filter(link -> !link.equals(candidate.getId()))
+            .map(link ->
+                context.findCandidate(snapshot.findRow(RecordKey.ofEntity(link)), RecordType.FILE))
+            .filter(Objects::nonNull)
+            .anyMatch(link ->
+                link.history().revisions().getLast().timestamp() + MOVE_WINDOW_MILLIS
+                    < candidate.history().getCreationMillis());
+  }
+
   private static boolean hasSameParent(Source source, Candidate candidate) {
     return source.history().listLiveRevisions().stream()
         .limit(1)
@@ -207,7 +221,8 @@ final class PathMatcher {
     if (candidate == null
         || vacatedMillis > context.nowMillis() + MOVE_WINDOW_MILLIS
         || source.isPrecededBy(candidate)
-        || isOlderRenamedFile(source, candidate, vacatedMillis)) {
+        || isOlderRenamedFile(source, candidate, vacatedMillis)
+        || isLinkOfOlderFile(source, candidate)) {
       return null;
     }
     // A directory that replaces another is created and filled before it is renamed.
@@ -312,9 +327,13 @@ final class PathMatcher {
     Candidate member = Candidate.readFrom(snapshot, row);
     // Within a volume, a short-lived member is a temporary copy. A moved inode keeps its ID there,
     // so another entry with it is a hard link.
-    // One with the same name was in a copy of the directory, which lives longer.
+    // One with the same name was in a copy of the directory, which lives longer. Without
+    // notifications, a deletion is recorded late.
     long maxLifetimeMillis =
-        member.getName().equals(source.path().getName()) ? MOVE_WINDOW_MILLIS : SAVE_WINDOW_MILLIS;
+        (member.getName().equals(source.path().getName())
+                || !context.disks().isFullyWatched(source.volume()))
+            ? MOVE_WINDOW_MILLIS
+            : SAVE_WINDOW_MILLIS;
     if (!snapshot.isLive(row)
         && member.volume().equals(source.volume())
         && member.getWinner().timestamp() <= source.getWinnerMillis() + maxLifetimeMillis) {

@@ -4,7 +4,9 @@ import static hometree.index.RecordTable.NONE;
 
 import hometree.index.RecordTable;
 import hometree.index.ReplicaSnapshot;
+import hometree.model.Fields;
 import hometree.model.Id;
+import hometree.model.RecordKey;
 import hometree.model.RecordType;
 import hometree.model.Revision;
 import hometree.scan.disk.FileName;
@@ -55,9 +57,15 @@ record Source(
     if (anchor == null || path == null) {
       return null;
     }
-    EntryHistory history = EntryHistory.readFrom(table, row);
+    EntryHistory history = context.readCorrectedHistory(row);
     // An anchor that was written offline may be older than the owner's last observation.
     Revision last = EntryHistory.findLastObservation(table, row);
+    if (last != null
+        && history.listLiveRevisions().isEmpty()
+        && isHashedAfter(snapshot, anchor, last)) {
+      // A restored device deletes the revision that it had at the backup.
+      last = null;
+    }
     if (last != null && new FileName(last.body().data()).isValid()) {
       path = path.getParent().resolve(new FileName(last.body().data()));
     }
@@ -78,7 +86,9 @@ record Source(
         digest != null ? digest : findEarlierDigest(context, history),
         digest != null,
         history,
-        Math.min(deletionMillis, context.nowMillis()));
+        Math.min(
+            snapshot.isLive(row) ? deletionMillis : history.revisions().getFirst().timestamp(),
+            context.nowMillis()));
   }
 
   /** Returns whether two mtimes are equal, or a copy to FAT or over SMB rounds one to the other. */
@@ -124,6 +134,35 @@ record Source(
     return history.revisions().getFirst().timestamp();
   }
 
+  /**
+   * Returns whether the owner hashed another version, that of {@code anchor}, after {@code last}.
+   */
+  private static boolean isHashedAfter(ReplicaSnapshot snapshot, Anchor anchor, Revision last) {
+    Revision digest = snapshot.findWinner(new RecordKey(last.key().subject(), Fields.SHA256));
+    return digest != null
+        && digest.timestamp() > last.timestamp()
+        && digest.body().contentVersion().equals(anchor.getContentVersion())
+        && !last.contentVersion().equals(anchor.getContentVersion());
+  }
+
+  /**
+   * Returns the last digest if revisions of one size have pushed its version out of the history.
+   */
+  private static @Nullable String findUnretainedDigest(MatchContext context, EntryHistory history) {
+    Revision winner = history.revisions().getFirst();
+    Revision digest =
+        context.snapshot().findWinner(new RecordKey(winner.key().subject(), Fields.SHA256));
+    return digest != null
+            && !winner.body().isCompactTombstone()
+            && !history.isCreationRetained()
+            && history.revisions().stream()
+                .allMatch(revision ->
+                    revision.body().size() == winner.body().size()
+                        && !revision.id().equals(digest.body().contentVersion()))
+        ? context.findDigest(winner.key().subject(), digest.body().contentVersion())
+        : null;
+  }
+
   private static @Nullable String findEarlierDigest(MatchContext context, EntryHistory history) {
     List<Revision> revisions = history.listLiveRevisions();
     return revisions.stream()
@@ -133,7 +172,7 @@ record Source(
         .map(revision -> context.findDigest(revision.key().subject(), revision.contentVersion()))
         .filter(Objects::nonNull)
         .findFirst()
-        .orElse(null);
+        .orElseGet(() -> findUnretainedDigest(context, history));
   }
 
   static @Nullable VolumePath parsePath(byte[] bytes) {

@@ -10,6 +10,8 @@ import hometree.model.Revision;
 import hometree.scan.disk.FileName;
 import hometree.scan.identity.BackupNames;
 import hometree.scan.identity.EntryHistory;
+import hometree.scan.identity.WriteTimes;
+import hometree.store.KeyValueStore;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -91,9 +93,9 @@ public final class KnownEntries {
    * Returns the file that was renamed from {@code name} to a backup name at about {@code
    * saveMillis}, or null. Also null if another entry has held {@code name} since.
    */
-  public @Nullable Revision findRenamedBackup(FileName name, long saveMillis) {
+  public @Nullable Revision findRenamedBackup(KeyValueStore store, FileName name, long saveMillis) {
     if (backupsByOriginalName == null) {
-      backupsByOriginalName = indexBackups();
+      backupsByOriginalName = indexBackups(store);
     }
     Backup backup = backupsByOriginalName.get(name);
     return backup != null
@@ -102,10 +104,11 @@ public final class KnownEntries {
         : null;
   }
 
-  private Map<FileName, Backup> indexBackups() {
+  private Map<FileName, Backup> indexBackups(KeyValueStore store) {
     Map<FileName, Backup> backups = new HashMap<>();
     backupRows.forEach(row -> {
-      EntryHistory.BackupRename rename = EntryHistory.readFrom(table, row).findBackupRename();
+      EntryHistory.BackupRename rename =
+          WriteTimes.correctTimestamps(store, EntryHistory.readFrom(table, row)).findBackupRename();
       if (rename != null && table.getType(row) == RecordType.FILE) {
         backups.merge(
             rename.originalName(),
