@@ -184,6 +184,16 @@ public class FaultyFileSystem implements VolumeFileSystem {
   }
 
   @Override
+  public byte[] readDeletionLog() throws IOException {
+    return disk.readDeletionLog();
+  }
+
+  @Override
+  public void writeDeletionLog(byte[] content) throws IOException {
+    disk.writeDeletionLog(content);
+  }
+
+  @Override
   public boolean canReplaceMarker() {
     return !faults.isReadOnly && disk.canReplaceMarker();
   }

@@ -87,7 +87,6 @@ class RestoredStateTest extends IdentityTestBase {
     assertThat(listTaggedPaths(laptop, "later")).containsExactly("a/trip/photo");
   }
 
-  /** The state directory and the disk are those of a device that has lost only saves. */
   @Test
   void reusedPathIsToldFromASaveBeforeTheFirstSync() throws Exception {
     runScript("rm a/trip/photo");
@@ -95,8 +94,43 @@ class RestoredStateTest extends IdentityTestBase {
     runScript("echo unrelated > a/trip/photo");
     scanWithoutPeer();
 
+    assertThat(listTaggedPaths(laptop, "beach")).isEmpty();
+    assertThat(laptop.readText("trip/photo")).isEqualTo("unrelated\n");
+    syncAndRepair();
+    assertThat(listTaggedPaths(laptop, "beach")).isEmpty();
+    assertThat(laptop.readText("trip/photo")).isEqualTo("unrelated\n");
+  }
+
+  /** The state directory and the disk are those of a device that has lost only saves. */
+  @Test
+  void reusedPathIsToldFromASaveWithoutTheDeletionLog() throws Exception {
+    runScript("rm a/trip/photo");
+    scanAndRestore();
+    runScript("rm a/.hometree/deletions; echo unrelated > a/trip/photo");
+    scanWithoutPeer();
+
     KnownIssues.expectFailure(
         "a/trip/photo", () -> assertThat(listTaggedPaths(laptop, "beach")).isEmpty());
+    syncAndRepair();
+    assertThat(listTaggedPaths(laptop, "beach")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void saveOfAFileThatReturnedAfterALostDeletionKeepsItsTag(boolean isReturnInLostScan)
+      throws Exception {
+    runAndScan("mv a/trip/photo trash");
+    runScript(isReturnInLostScan ? "mv trash a/trip/photo" : "true");
+    scanAndRestore();
+    if (!isReturnInLostScan) {
+      runScript("mv trash a/trip/photo");
+      scanWithoutPeer();
+      laptop.startFrom(laptop.copyStore());
+    }
+    runScript("echo later save > new; mv new a/trip/photo");
+    scanWithoutPeer();
+
+    assertThat(listTaggedPaths(laptop, "beach")).containsExactly("a/trip/photo");
   }
 
   @Test

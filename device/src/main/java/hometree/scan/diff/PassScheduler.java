@@ -29,6 +29,7 @@ public final class PassScheduler implements Pass.PendingChanges {
   private final DirtyPaths dirtyPaths;
   private final Attachment attachment;
   private final IgnoreRules rules;
+  private final DeletionLog deletionLog;
   private final List<Pass> passes = new ArrayList<>();
 
   /** Records that were notified as moved, and that no pass has found at their new path. */
@@ -47,6 +48,7 @@ public final class PassScheduler implements Pass.PendingChanges {
       @Nullable VolumePath stateDirectory) {
     this.context = context;
     this.lister = lister;
+    this.deletionLog = new DeletionLog(context);
     this.dirtyPaths = context.dirtyPaths();
     this.attachment = attachment;
     this.rules =
@@ -201,6 +203,7 @@ public final class PassScheduler implements Pass.PendingChanges {
       context.guard().recordFullPass();
       if (mayHaveForks) {
         ForkRepair.finishFullPass(context);
+        deletionLog.repairReusedPaths();
         mayHaveForks = requestedKind != null;
       }
       ReplicaSnapshot snapshot = context.getSnapshot();
@@ -215,6 +218,9 @@ public final class PassScheduler implements Pass.PendingChanges {
     } else {
       // The crawl's next position covers these edits too.
       context.batch().commit();
+    }
+    if (!mayHaveForks) {
+      deletionLog.writeDeletions();
     }
     if (pass.kind == Pass.Kind.NOTIFIED && pauseNanos > 0) {
       dirtyPaths.postponePasses(pauseNanos);

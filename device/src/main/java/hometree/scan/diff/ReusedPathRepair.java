@@ -31,11 +31,30 @@ final class ReusedPathRepair {
     ReplicaSnapshot snapshot = context.getSnapshot();
     RecordState state = snapshot.findState(RecordKey.ofEntity(id));
     Revision deletion = state == null ? null : findEarlierDeletion(state);
-    Revision inode = deletion == null ? null : findPropertyBefore(snapshot, deletion, Fields.INODE);
+    return deletion != null && repeatDeletion(context, deletion);
+  }
+
+  /** As {@link #repairRecord}, for a deletion of which only its {@code timestamp} is known. */
+  static void repairLostDeletion(ScanContext context, Id id, long timestamp) {
+    RecordState state = context.getSnapshot().findState(RecordKey.ofEntity(id));
+    if (state == null) {
+      return;
+    }
+    state.history().stream()
+        .filter(revision -> revision.timestamp() < timestamp)
+        .max(Revision::compareTo)
+        .map(last -> new Revision(last.key(), last.id(), timestamp, last.body().asDeleted()))
+        .filter(deletion -> isLongBefore(deletion, state.winner().body()))
+        .ifPresent(deletion -> repeatDeletion(context, deletion));
+  }
+
+  private static boolean repeatDeletion(ScanContext context, Revision deletion) {
+    ReplicaSnapshot snapshot = context.getSnapshot();
+    Id id = deletion.key().subject();
+    Revision inode = findPropertyBefore(snapshot, deletion, Fields.INODE);
     Baseline baseline = context.baselines().find(id);
     VolumePath path = inode == null ? null : context.findPath(id);
-    if (deletion == null
-        || inode == null
+    if (inode == null
         || path == null
         || baseline == null
         || baseline.hasFlag(Baseline.AMBIGUOUS_IDENTITY)
@@ -76,16 +95,18 @@ final class ReusedPathRepair {
 
   /** Returns a losing deletion of a file if the winner was written too long after it for a save. */
   private static @Nullable Revision findEarlierDeletion(RecordState state) {
-    Body winner = state.winner().body();
-    return winner.deleted() || winner.type() != RecordType.FILE
-        ? null
-        : state.leaves().stream()
-            .filter(leaf -> leaf.body().deleted() && !leaf.body().isCompactTombstone())
-            .filter(leaf -> leaf.body().modifiedMillis() != winner.modifiedMillis())
-            .filter(leaf ->
-                leaf.timestamp() < winner.modifiedMillis() - EntryHistory.MOVE_WINDOW_MILLIS)
-            .findFirst()
-            .orElse(null);
+    return state.leaves().stream()
+        .filter(leaf -> leaf.body().deleted() && isLongBefore(leaf, state.winner().body()))
+        .findFirst()
+        .orElse(null);
+  }
+
+  private static boolean isLongBefore(Revision deletion, Body winner) {
+    return !winner.deleted()
+        && winner.type() == RecordType.FILE
+        && !deletion.body().isCompactTombstone()
+        && deletion.body().modifiedMillis() != winner.modifiedMillis()
+        && deletion.timestamp() < winner.modifiedMillis() - EntryHistory.MOVE_WINDOW_MILLIS;
   }
 
   private static @Nullable Revision findPropertyBefore(

@@ -19,7 +19,10 @@ public record PathRefusals(KeyValueStore store, Consumer<Consumer<Transaction>> 
 
   boolean hasRefusal(Source source, Candidate candidate) {
     return store.get(createKey(source, candidate.getId())) != null
-        || store.get(createKey(source, Id.NONE)) != null;
+        // Closing a conflict repeats a deletion under a new ID.
+        || source.history().revisions().stream()
+            .takeWhile(revision -> revision.body().deleted())
+            .anyMatch(deletion -> store.get(createKey(deletion.id(), Id.NONE)) != null);
   }
 
   void addRefusal(Source source, Candidate candidate) {

@@ -12,6 +12,7 @@ import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.NotDirectoryException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.BasicFileAttributes;
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 /** A volume that is a real directory. Holds its marker, the only file that a scan writes. */
 public abstract class DirectoryFileSystem implements VolumeFileSystem {
   private static final int MAX_MARKER_BYTES = 4096;
+  private static final String DELETION_LOG_NAME = "deletions";
   private static final String MARKER_NAME = "volume";
   private static final String TEMPORARY_NAME = "volume.new";
   private static final String TAG_PREFIX = "volume-";
@@ -146,7 +148,12 @@ public abstract class DirectoryFileSystem implements VolumeFileSystem {
   }
 
   private static byte @Nullable [] readMarkerIn(Path markerDirectory) throws IOException {
-    Path markerFile = markerDirectory.resolve(MARKER_NAME);
+    return readMarkerFile(markerDirectory, MARKER_NAME);
+  }
+
+  private static byte @Nullable [] readMarkerFile(Path markerDirectory, String name)
+      throws IOException {
+    Path markerFile = markerDirectory.resolve(name);
     if (!Files.isDirectory(markerDirectory, NOFOLLOW_LINKS)
         || !Files.isRegularFile(markerFile, NOFOLLOW_LINKS)) {
       return null;
@@ -154,6 +161,21 @@ public abstract class DirectoryFileSystem implements VolumeFileSystem {
     try (InputStream input = Files.newInputStream(markerFile, NOFOLLOW_LINKS)) {
       return input.readNBytes(MAX_MARKER_BYTES);
     }
+  }
+
+  @Override
+  public final byte @Nullable [] readDeletionLog() throws IOException {
+    return readMarkerFile(markerDirectory, DELETION_LOG_NAME);
+  }
+
+  @Override
+  public final void writeDeletionLog(byte[] content) throws IOException {
+    if (!Files.isDirectory(markerDirectory, NOFOLLOW_LINKS)) {
+      throw new NotDirectoryException(markerDirectory.toString());
+    }
+    Path file = markerDirectory.resolve(DELETION_LOG_NAME);
+    Files.deleteIfExists(file);
+    Files.write(file, content, StandardOpenOption.CREATE_NEW);
   }
 
   @Override
