@@ -224,19 +224,31 @@ class IndexDamageTest {
 
   @Test
   void theFirstSearchAfterDamageFindsTheFileOrIsRefused() {
-    DeviceId id = device.replica.getDeviceId();
+    Id volume = createVolume();
     network.write(
         device,
-        transaction -> {
-          transaction.put(
-              RecordKey.ofHousehold(Fields.MEMBER_PREFIX + id),
-              BodyCodec.encodeMember(new Member(id, "nas", "")));
-          Id volume = transaction.create(BodyCodec.encodeVolume(new Volume("disk", id, false)));
-          return transaction.create(TreeFixture.createFileBody(volume, "holiday", 1));
-        });
+        transaction -> transaction.create(TreeFixture.createFileBody(volume, "holiday", 1)));
     Tree tree = new Tree(device.replica);
     PageRequest request = PageRequest.ofFirst(SortKey.NAME, false, 10);
     assertThat(tree.getView().search("name:holi*", request).entries()).hasSize(1);
+    device.allocator.damageText("holiday");
+
+    assertThatThrownBy(() -> tree.getView().search("name:holid*", request))
+        .hasMessageContaining("the index is damaged");
+    network.runFor(1200);
+    assertThat(tree.getView().search("name:holid*", request).entries()).hasSize(1);
+  }
+
+  @Test
+  void aRepeatedSearchFindsANewFileWhoseRowIsDamaged() {
+    Id volume = createVolume();
+    network.createFiles(device, 100);
+    Tree tree = new Tree(device.replica);
+    PageRequest request = PageRequest.ofFirst(SortKey.NAME, false, 10);
+    assertThat(tree.getView().search("name:holid*", request).entries()).isEmpty();
+    network.write(
+        device,
+        transaction -> transaction.create(TreeFixture.createFileBody(volume, "holiday", 1)));
     device.allocator.damageText("holiday");
 
     expectFailure(
@@ -244,6 +256,18 @@ class IndexDamageTest {
         () -> assertThat(tree.getView().search("name:holid*", request).entries()).isNotEmpty());
     network.runFor(1200);
     assertThat(tree.getView().search("name:holid*", request).entries()).hasSize(1);
+  }
+
+  private Id createVolume() {
+    DeviceId id = device.replica.getDeviceId();
+    return network.write(
+        device,
+        transaction -> {
+          transaction.put(
+              RecordKey.ofHousehold(Fields.MEMBER_PREFIX + id),
+              BodyCodec.encodeMember(new Member(id, "nas", "")));
+          return transaction.create(BodyCodec.encodeVolume(new Volume("disk", id, false)));
+        });
   }
 
   @Test

@@ -48,7 +48,10 @@ public final class RuleEvaluator {
     }
     FULL_SCANS.acquireUninterruptibly();
     try {
-      return scanRows(0);
+      RoaringBitmap rows = scanRows(0);
+      // Filters read single columns, and the hashes of returned rows reveal no omitted one.
+      snapshot.getTable().verifyPages(() -> {});
+      return rows;
     } finally {
       FULL_SCANS.release();
     }
