@@ -8,7 +8,8 @@
 
 **Fix.** A marker that was written to this very root, for another volume that can be attached here, refuses the disk even if its files agree, as those of a
 backup do. Refusing every foreign marker was rejected: a read-only backup contains the marker of its source.
+The marker also outranks an equal root identity, which two disks have if their roots were created in one clock tick.
 
 **Cost.** None.
 
-**Test.** `SwappedDiskTest.readOnlyBackupDoesNotTakeOverMarkedOriginal`.
+**Test.** `SwappedDiskTest.readOnlyBackupDoesNotTakeOverMarkedOriginal` and `markedDiskWithTheRootIdentityOfAReadOnlyVolumeIsNotThatVolume`.

@@ -132,6 +132,25 @@ class AmbiguousIdentityTest extends IdentityTestBase {
     }
   }
 
+  @Test
+  void directoryThatReturnsAfterAListingIsNoClone() throws IOException {
+    attachFiles("first/kept", "second/file");
+    Id expectedId = laptop.getId("second/file");
+    moveEntry("first", "target");
+    laptop.faults.afterListing =
+        path -> {
+          if (path.isRoot() && Files.notExists(disk.resolve("first"))) {
+            moveEntry("target", "first");
+            Files.createDirectory(disk.resolve("target"));
+            moveEntry("second/file", "target/file");
+          }
+        };
+
+    laptop.rescan();
+
+    assertThat(laptop.getId("target/file")).isEqualTo(expectedId);
+  }
+
   private long readIdentity(String path) throws IOException {
     return laptop.fileSystems.apply(disk.getParent()).readStatus(VolumePath.parse(path)).identity();
   }

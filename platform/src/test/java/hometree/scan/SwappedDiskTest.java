@@ -56,6 +56,25 @@ class SwappedDiskTest extends ScanTestBase {
     assertThat(laptop.readText("DCIM/one")).isEqualTo("another photo");
   }
 
+  /** Two disks that were formatted in the same second have equal root inodes and birth times. */
+  @Test
+  void markedDiskWithTheRootIdentityOfAReadOnlyVolumeIsNotThatVolume() throws IOException {
+    laptop.faults.statusFilter =
+        status ->
+            status.isDirectory()
+                ? FileStatus.of(status.type(), 0, status.modifiedMillis(), 1, status.changeStamp())
+                : status;
+    Path markedRoot = Files.createDirectory(temporary.resolve("marked"));
+    Files.writeString(markedRoot.resolve("private"), "private");
+    laptop.addVolume(markedRoot, "marked", false);
+    laptop.faults.isReadOnly = true;
+    attachFiles("photo");
+    unplugDisk();
+    Files.move(markedRoot, disk);
+
+    assertThat(laptop.volumes.rescanVolume("disk").state()).isEqualTo(State.UNAVAILABLE);
+  }
+
   @Test
   void readOnlyFatBackupWithMarkerOfItsSourceIsScanned() throws IOException {
     laptop.faults.statusFilter = SwappedDiskTest::removeDirectoryIdentity;

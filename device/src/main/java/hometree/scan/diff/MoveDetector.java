@@ -87,7 +87,8 @@ final class MoveDetector {
         return winner;
       }
     }
-    if (isClone(entry)) {
+    // An entry that has moved since it was listed is itself the directory at the recorded path.
+    if (isClone(entry) && isUnchanged(entry)) {
       clonePaths.add(entry.getPath());
     }
     return null;

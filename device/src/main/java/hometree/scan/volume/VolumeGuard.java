@@ -466,6 +466,10 @@ public final class VolumeGuard {
       FileStatus root,
       @Nullable Marker foreignMarker) {
     boolean isSameRoot = isRecordedRoot(latest, root);
+    // Disks that were formatted in the same second have one root identity.
+    if (isSameRoot && foreignMarker != null && isOtherLocalVolume(snapshot, foreignMarker, root)) {
+      return false;
+    }
     if (latest.generation() > 0 ? !isSameRoot : isSameRoot) {
       return isSameRoot;
     }
