@@ -22,6 +22,7 @@ import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -143,7 +144,7 @@ final class CaptureDateJob {
   private void collectWithdrawals(ReplicaSnapshot snapshot) {
     record Change(SidecarState previous, SidecarState next) {}
     Map<Id, List<Change>> byDirectory = new LinkedHashMap<>();
-    sidecars.forEach((sidecar, next) -> {
+    sidecars.replaceAll((sidecar, next) -> {
       byte[] stored =
           context.replica().getStore().get(SidecarState.getKey(context.volume(), sidecar));
       SidecarState previous = stored == null ? next : SidecarState.decodeState(stored);
@@ -152,12 +153,16 @@ final class CaptureDateJob {
             .computeIfAbsent(previous.directory(), _ -> new ArrayList<>())
             .add(new Change(previous, next));
       }
+      return previous.selectStoredState(next);
     });
     byDirectory.forEach((directory, changes) -> {
       List<String> names = changes.stream().map(change -> change.previous().name()).toList();
       Map<String, List<Id>> filesBySidecar = findDescribedFiles(snapshot, directory, names);
       for (Change change : changes) {
-        for (Id file : filesBySidecar.getOrDefault(change.previous().name(), List.of())) {
+        // A file may have been renamed together with its sidecar.
+        Set<Id> files = new LinkedHashSet<>(change.next().describedFiles());
+        files.addAll(filesBySidecar.getOrDefault(change.previous().name(), List.of()));
+        for (Id file : files) {
           if (change.previous().withdrawsDate(change.next(), file)) {
             withdrawals.add(new Withdrawal(file, change.previous().takenSeconds()));
           }

@@ -36,8 +36,20 @@ record SidecarState(Id directory, String name, long takenSeconds, List<Id> descr
   }
 
   /**
+   * Returns {@code next}, or this state if the sidecar has only moved away from all photos, so that
+   * it still withdraws its date if it later describes another one.
+   */
+  SidecarState selectStoredState(SidecarState next) {
+    boolean isArchived =
+        next.describedFiles.isEmpty()
+            && !describedFiles.isEmpty()
+            && next.takenSeconds == takenSeconds;
+    return isArchived ? this : next;
+  }
+
+  /**
    * Returns whether the change to {@code next} withdraws this state's date from {@code file}, whose
-   * current path matches this state's. A sidecar that is merely archived withdraws nothing.
+   * current path matches either state's. A sidecar that is merely archived withdraws nothing.
    */
   boolean withdrawsDate(SidecarState next, Id file) {
     if (next.describedFiles.contains(file)) {
