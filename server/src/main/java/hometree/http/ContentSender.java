@@ -249,14 +249,16 @@ public final class ContentSender {
 
   private static AbortedTransfers.Request describeRequest(Exchange exchange, Revision revision) {
     Query query = exchange.getQuery();
+    RequestedRange range = findRange(exchange, revision);
     ByteRange positions = findPositions(exchange, revision);
+    // A range past the end counts too, because wget takes 416 for a complete download.
     return new AbortedTransfers.Request(
         String.valueOf(exchange.findHeader("User-Agent")),
         query.getString("id", query.getString("path", exchange.getPath())),
         revision,
-        positions == null ? 0 : positions.first(),
+        range == null ? 0 : range.resolveStart(revision.body().size()),
         positions == null ? revision.body().size() : positions.last() + 1,
-        /* hasRange= */ positions != null);
+        /* hasRange= */ range != null);
   }
 
   /** A client that resumes with this header would otherwise splice two versions. */

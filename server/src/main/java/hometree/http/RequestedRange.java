@@ -33,9 +33,14 @@ record RequestedRange(long first, long last) {
     return size == 0 && first == SUFFIX && last > 0;
   }
 
+  /** Returns the first position in a file of {@code size} bytes, which may be past its end. */
+  long resolveStart(long size) {
+    return first == SUFFIX ? Math.max(0, size - last) : first;
+  }
+
   /** Returns the positions in a file of {@code size} bytes, or null if there is none. */
   @Nullable ByteRange resolvePositions(long size) {
-    long start = first == SUFFIX ? Math.max(0, size - last) : first;
+    long start = resolveStart(size);
     long end = first == SUFFIX ? size - 1 : Math.min(last, size - 1);
     return start > end ? null : new ByteRange(start, end);
   }

@@ -46,6 +46,7 @@ class ContentApiTest {
     setLength("rewritten", LARGE_SIZE);
     setLength("played", LARGE_SIZE);
     setLength("recreated", LARGE_SIZE);
+    setLength("shortened", LARGE_SIZE);
     setLength("segmented", 1000);
     device = TestDevice.createHousehold(directory.resolve("home"), "laptop");
     device.addVolume(disk, "disk");
@@ -164,6 +165,18 @@ class ContentApiTest {
     waitUntil("the file is deleted", () -> getHeadStatus(target) == 404);
     setLength("recreated", 2000);
     waitUntil("the new file is listed", () -> getHeadStatus(target) == 200);
+
+    client.withHeader("Range", "bytes=1000-").get(target).assertProblem(409, "revision_changed");
+  }
+
+  /** wget takes 416 for a complete download. */
+  @Test
+  void rangeWithoutValidatorDoesNotResumePastTheEndOfAShortenedFile() throws IOException {
+    String target = CONTENT + "shortened";
+    try (InputStream body = client.openStream(target).body()) {
+      assertThat(body.readNBytes(1000)).hasSize(1000);
+    }
+    setLength("shortened", 500);
 
     client.withHeader("Range", "bytes=1000-").get(target).assertProblem(409, "revision_changed");
   }
