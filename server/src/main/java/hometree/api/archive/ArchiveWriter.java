@@ -11,6 +11,7 @@ import hometree.model.HometreeException;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.file.attribute.FileTime;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -86,11 +87,13 @@ final class ArchiveWriter {
         zipEntry.setSize(handle.getSize());
         // An upper bound, so that a file just below 4 GiB gets the ZIP64 header that it needs.
         zipEntry.setCompressedSize(handle.getSize() + handle.getSize() / 50);
-        zipEntry.setTime(
-            Math.clamp(
-                handle.getRevision().body().modifiedMillis(),
-                MIN_MODIFIED_MILLIS,
-                MAX_MODIFIED_MILLIS));
+        // Unlike setTime, this adds the UTC time to the DOS time, which is local.
+        zipEntry.setLastModifiedTime(
+            FileTime.fromMillis(
+                Math.clamp(
+                    handle.getRevision().body().modifiedMillis(),
+                    MIN_MODIFIED_MILLIS,
+                    MAX_MODIFIED_MILLIS)));
         zip.putArchiveEntry(zipEntry);
         handle.transferTo(0, handle.getSize(), zip);
         zip.closeArchiveEntry();
