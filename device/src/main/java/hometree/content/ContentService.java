@@ -1,5 +1,6 @@
 package hometree.content;
 
+import hometree.content.cache.ChunkRun;
 import hometree.content.cache.ContentCache;
 import hometree.content.cache.ContentKey;
 import hometree.content.peer.ConnectionPool;
@@ -260,6 +261,8 @@ public final class ContentService implements AutoCloseable {
 
   /** As {@link #copyPinned}, for the thumbnail of {@code key} or the fact that it has none. */
   public void copyPinnedThumbnail(ContentKey key) {
+    // A thumbnail is one run. If the file cache cannot free that, the thumbnail cache may.
+    cache.tryFreeDiskBytes(ChunkRun.MAX_BYTES);
     try {
       DerivedData thumbnail =
           derivations.getThumbnail(key.file(), "its thumbnail", ThumbnailSize.THUMBNAIL);

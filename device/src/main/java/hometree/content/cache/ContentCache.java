@@ -232,14 +232,17 @@ public final class ContentCache {
     }
   }
 
+  /** Frees {@code byteCount} bytes of the disk for a pin, if the evictable entries hold enough. */
+  public synchronized boolean tryFreeDiskBytes(long byteCount) {
+    long deficitBytes = DISK_RESERVE_BYTES + byteCount - directory.getUsableBytes();
+    return deficitBytes <= 0
+        || (deficitBytes <= evictableBytes
+            && evictDownTo(evictableBytes - deficitBytes, MAX_ENTRY_COUNT));
+  }
+
   /** Makes room for a write, which {@link #finishWrite} must follow if the result is true. */
   synchronized boolean reserveBytes(CacheEntry entry, int byteCount) {
-    long deficitBytes = DISK_RESERVE_BYTES + byteCount - directory.getUsableBytes();
-    // A pin takes its space from the evictable entries, if they hold enough.
-    if (deficitBytes > 0
-        && (entry.state.isEvictable()
-            || deficitBytes > evictableBytes
-            || !evictDownTo(evictableBytes - deficitBytes, MAX_ENTRY_COUNT))) {
+    if (entry.state.isEvictable() ? getFreeDiskBytes() < byteCount : !tryFreeDiskBytes(byteCount)) {
       return false;
     }
     if (entry.state.isEvictable()) {
