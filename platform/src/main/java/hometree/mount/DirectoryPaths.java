@@ -26,9 +26,8 @@ public final class DirectoryPaths {
     }
     // The path comes first, because a directory in a virtual folder has several.
     String path = directory.getPath();
-    Entry entry = source.findEntry(path);
-    if (entry == null || !entry.id().equals(directory.getEntry().id())) {
-      path = source.findPath(directory.getEntry().id());
+    if (!isAtPath(directory, path)) {
+      path = findNewPath(directory, path);
       if (path == null) {
         return null;
       }
@@ -36,5 +35,22 @@ public final class DirectoryPaths {
     }
     directory.sessionToken = sessionToken;
     return path;
+  }
+
+  /** Prefers the path below its parent, because the canonical one also lists hidden entries. */
+  private @Nullable String findNewPath(Node directory, String oldPath) {
+    Node parent = directory.parent;
+    if (parent != null && findCurrentPath(parent) != null) {
+      String path = parent.resolvePath(oldPath.substring(oldPath.lastIndexOf('/') + 1));
+      if (isAtPath(directory, path)) {
+        return path;
+      }
+    }
+    return source.findPath(directory.getEntry().id());
+  }
+
+  private boolean isAtPath(Node directory, String path) {
+    Entry entry = source.findEntry(path);
+    return entry != null && entry.id().equals(directory.getEntry().id());
   }
 }

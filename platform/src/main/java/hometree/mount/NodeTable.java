@@ -48,7 +48,7 @@ public final class NodeTable {
     private @Nullable String version;
 
     /** Null for a file. */
-    private @Nullable Node parent;
+    volatile @Nullable Node parent;
 
     private long lookupCount;
 
