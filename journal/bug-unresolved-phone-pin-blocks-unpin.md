@@ -8,6 +8,6 @@
 
 **Fix.** Such a pin records the files that no other pin used when its path was first missed, and keeps only those.
 
-**Cost.** A file that it shares with another pin is deleted with that pin. A pin that is unresolved at the upgrade keeps all unused files until it is removed.
+**Cost.** A file that it shares with another pin was deleted with that pin, until [a later fix](bug-unpin-deletes-files-of-unresolved-phone-pin.md). A pin that is unresolved at the upgrade keeps all unused files until it is removed.
 
 **Test.** `PhonePinsIT.unpinFreesSpaceWhileAnotherPinHasNoTarget`.

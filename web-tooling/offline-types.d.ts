@@ -6,15 +6,11 @@ interface Stores {
   /** Compressed JSON, by hash. */
   chunks: ArrayBuffer;
   outbox: Omit<QueuedEdit, "deliveryId"> & { deliveryId?: string };
-  /**
-   * `syncMillis` is that of the manifest on which the pin was last planned completely.
-   * `retainedKeys` are those in `files` that it keeps while its path does not exist.
-   */
+  /** `syncMillis` is that of the manifest on which the pin was last planned completely. */
   pins: Pin & {
     queuedCount: number;
     pathIds?: string[];
     syncMillis?: number;
-    retainedKeys?: string[];
   };
   /** Null records that a picture has no thumbnail. */
   files: { blob: Blob; headers: [string, string][] } | null;

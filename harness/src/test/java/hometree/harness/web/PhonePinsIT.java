@@ -95,6 +95,47 @@ class PhonePinsIT extends PairedPhoneFixture {
   }
 
   @Test
+  void pinWithoutTargetKeepsAFileThatItSharedWithARemovedPin() throws IOException {
+    client.putFolder("/Papers", "ticket");
+    pinEntry(TRIP);
+    pinEntry("/Papers");
+    Files.createDirectory(disk.resolve("archive"));
+    Files.move(disk.resolve("trip"), disk.resolve("archive/trip"));
+    writeFile("ticket 2.txt", "seat 3");
+    client.rescanVolumes();
+    browser.waitForText("main", "has no entry");
+    browser.waitUntil("the download of the second file", () -> countFiles() == 2);
+
+    selectEntry("/Papers");
+    browser.clickElement(".details button", "Unpin");
+
+    browser.waitUntil("the deletion of the unpinned file", () -> countFiles() < 2);
+    assertThat(countFiles()).isOne();
+    reloadOffline();
+    assertPreview(VOLUME + "/archive/trip/ticket.txt", "seat 12A");
+  }
+
+  @Test
+  void pinFollowsARenameToThePathThatAnotherPinLeaves() throws IOException {
+    pinEntry(TRIP);
+    writeFile("trip2/booking.txt", "room 7");
+    client.rescanVolumes();
+    pinEntry(VOLUME + "/trip2");
+    browser.blockUrls("*/v1/offline/manifest");
+    Files.move(disk.resolve("trip2"), disk.resolve("trip3"));
+    Files.move(disk.resolve("trip"), disk.resolve("trip2"));
+    client.rescanVolumes();
+    Files.createDirectory(disk.resolve("trip"));
+    client.rescanVolumes();
+    browser.blockUrls();
+    browser.getDriver().navigate().refresh();
+
+    browser.waitForText("main", "trip3");
+    waitUntilReady();
+    assertThat(countFiles()).isEqualTo(2);
+  }
+
+  @Test
   void pinOfTheReleasedVersionIsReadyOffline() {
     reloadOffline();
     JsonNode ticket = client.statId(client.getFileId(TICKET));

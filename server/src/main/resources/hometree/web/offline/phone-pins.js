@@ -1,10 +1,10 @@
 // The pins of the phone itself: it stores the files or thumbnails below each pinned path.
 import { hasErrorCode, sendToDevice } from "../core/api.js";
 import { formatError } from "../core/format.js";
-import { deleteValues, readKeys, readValues } from "./database.js";
-import { PinPlanner } from "./pin-plan.js";
+import { deleteValues, readKeys, readValues, writeValue } from "./database.js";
+import { PinPlanner, updatePinPaths } from "./pin-plan.js";
 import { createPin, updatePin } from "./pin-store.js";
-import { getFileKey, replaceFile } from "./stored-files.js";
+import { getFileKey, getKeyPrefix, replaceFile } from "./stored-files.js";
 import { useLocalView } from "./tree-reads.js";
 
 const PROGRESS_INTERVAL_MILLIS = 1000;
@@ -31,18 +31,22 @@ export async function syncPins(isOnline) {
 
 /**
  * Deletes the files that no pin needs, but only if the needs of every pin are known. A pin whose
- * path no longer exists needs the files that were unused when that was first noticed.
+ * path no longer exists needs the files of its last plan, or without one those that no other needs.
  * @param {Manifest} manifest
  */
 async function planPins(manifest) {
+  await updatePinPaths(manifest);
+  /** @type {Record<string, string[]>} */
+  const prefixesByPath = {};
   const planner = new PinPlanner(manifest, await readKeys("files"));
   const plans = [];
   const unresolvedPins = [];
   let isComplete = true;
   for (const pin of (await readValues("pins")).map(createPin)) {
     try {
-      plans.push({ pin, downloads: await planner.planDownloads(pin) });
-      delete pin.retainedKeys;
+      const { downloads, keyPrefixes } = await planner.planDownloads(pin);
+      plans.push({ pin, downloads });
+      prefixesByPath[pin.path] = keyPrefixes;
     } catch (error) {
       pin.problem = formatError(error);
       plans.push({ pin, downloads: [] });
@@ -51,14 +55,20 @@ async function planPins(manifest) {
       else if (!manifest.isScoped) unresolvedPins.push(pin);
     }
   }
-  for (const pin of unresolvedPins) pin.retainedKeys ??= planner.listUnusedKeys();
-  const retainedKeys = new Set(unresolvedPins.flatMap((pin) => pin.retainedKeys));
-  const unusedKeys = planner.listUnusedKeys().filter((key) => !retainedKeys.has(key));
+  const [storedText = "{}"] = await readValues("state", "pin-prefixes");
+  /** @type {Record<string, string[]>} */
+  const storedPrefixes = JSON.parse(String(storedText));
+  for (const { path } of unresolvedPins)
+    prefixesByPath[path] = storedPrefixes[path] ?? planner.listUnusedKeys().map(getKeyPrefix);
+  const retained = new Set(unresolvedPins.flatMap(({ path }) => prefixesByPath[path]));
+  const unusedKeys = planner.listUnusedKeys().filter((key) => !retained.has(getKeyPrefix(key)));
   const thumbnailsByPath = new Map(plans.map(({ pin }) => [pin.path, pin.thumbnails]));
   const hasNewPin = (await readValues("pins")).some(
     (pin) => thumbnailsByPath.get(pin.path) !== pin.thumbnails,
   );
   if (isComplete && !hasNewPin) await deleteValues("files", unusedKeys);
+  const text = JSON.stringify(prefixesByPath);
+  if (isComplete && text !== storedText) await writeValue("state", text, "pin-prefixes");
   return plans;
 }
 

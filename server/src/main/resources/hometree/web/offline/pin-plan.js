@@ -30,10 +30,11 @@ export class PinPlanner {
 
   /**
    * @param {Stores["pins"]} pin receives its current path and the totals
-   * @returns {Promise<PinDownload[]>}
+   * @returns {Promise<{downloads: PinDownload[], keyPrefixes: string[]}>} `keyPrefixes` covers all its files
    */
   async planDownloads(pin) {
     const downloads = [];
+    const keyPrefixes = [];
     for await (const entry of iteratePinnedFiles(this.#manifest, pin)) {
       const needed = [
         ...(pin.thumbnails ? [] : ["content"]),
@@ -41,6 +42,8 @@ export class PinPlanner {
       ];
       const operations = [];
       for (const operation of needed) {
+        const keyPrefix = getKeyPrefix(getFileKey(operation, entry));
+        keyPrefixes.push(keyPrefix);
         const key = await this.#findKey(operation, entry);
         // Version 0.2.0 did not sync files, so a power loss may have truncated one.
         if (key && (pin.syncMillis || !(await isFileTruncated(key)))) this.#usedKeys.add(key);
@@ -48,7 +51,7 @@ export class PinPlanner {
           // Later plans do not repeat the check, and the download may fail or wait for a network.
           if (key) await deleteValues("files", [key]);
           this.#storedKeys.delete(key ?? "");
-          this.#missingPrefixes.add(getKeyPrefix(getFileKey(operation, entry)));
+          this.#missingPrefixes.add(keyPrefix);
           operations.push(operation);
         }
       }
@@ -60,7 +63,7 @@ export class PinPlanner {
     pin.queuedCount = downloads.length;
     pin.ready = downloads.length === 0;
     pin.syncMillis = this.#manifest.syncMillis;
-    return downloads;
+    return { downloads, keyPrefixes };
   }
 
   /** Returns the stored keys that no planned pin needs, except those that await a replacement. */
@@ -80,6 +83,21 @@ export class PinPlanner {
     if (!this.#storedPrefixes.has(getKeyPrefix(key))) return undefined;
     return (await findFileKeys(operation, [entry]))[0];
   }
+}
+
+/**
+ * Stores every pin under its current path. That can take several rounds, because a pin moves only
+ * once another has left its new path.
+ * @param {Manifest} manifest
+ */
+export async function updatePinPaths(manifest) {
+  let hasMovedPin = false;
+  for (const pin of await readValues("pins")) {
+    const oldPath = pin.path;
+    await resolveListedPath(manifest, pin).catch(() => null); // The pin's plan reports the error.
+    hasMovedPin ||= pin.path !== oldPath;
+  }
+  if (hasMovedPin) await updatePinPaths(manifest);
 }
 
 /**

@@ -1,6 +1,6 @@
 // Deletes a revoked phone's data. Each pairing has its own path, but all share this origin's data.
 import { listSessionPaths } from "../core/api.js";
-import { listStoreNames, runTransaction } from "./database.js";
+import { deleteValues, listStoreNames, runTransaction } from "./database.js";
 import { deleteManifest } from "./tree-sync.js";
 
 const PROBE_TIMEOUT_MILLIS = 5000;
@@ -15,6 +15,7 @@ export async function deleteDataIfRevoked() {
   const results = await Promise.all(pairedPaths.map(isRevoked));
   if (results.length === 0 || results.includes(false)) return;
   await deleteManifest();
+  await deleteValues("state", ["pin-prefixes"]);
   for (const name of await listStoreNames()) {
     if (name !== "outbox" && name !== "state")
       await runTransaction(name, "readwrite", (store) => store.clear());
