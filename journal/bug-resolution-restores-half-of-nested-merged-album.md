@@ -6,7 +6,7 @@
 
 **Cause.** `MergedConflicts` compared parent IDs and spellings, in which merged records differ.
 
-**Fix.** It compares the parent's path, and the folded name of a deletion.
+**Fix.** It compares the parent's path and the folded name, also with the records that a placeholder does not show.
 
 **Cost.** None measured.
 

@@ -137,6 +137,18 @@ class MergedFoldersTest {
   }
 
   @Test
+  void resolutionChoosesBetweenTwoCasesOfAName() {
+    laptop.editor().moveFolder("/Photos/Trip", "/Photos/ITALY");
+    desktop.editor().moveFolder("/Photos/Trip", "/Photos/italy");
+    syncDevices();
+
+    keepLosingRevision();
+
+    assertThat(desktop.listNames("/Photos")).containsExactly("ITALY");
+    assertThat(desktop.listConflicts()).isEmpty();
+  }
+
+  @Test
   void resolutionRefusesToMergeWithANewAlbum() {
     laptop.editor().moveFolder("/Photos/Trip", "/Italy");
     desktop.editor().moveFolder("/Photos/Trip", "/Rome");
@@ -280,8 +292,23 @@ class MergedFoldersTest {
     desktop.editor().deleteFolder("/Photos");
     syncDevices();
 
-    KnownIssues.expectFailure(
-        "/Photos/Rome", () -> assertThat(desktop.listFolders("")).contains("/Photos/Rome"));
+    assertIsComplete("/Photos/Rome");
+    keepLosingRevision();
+    assertIsComplete("/Photos/Italy");
+    desktop.editor().deleteFolder("/Photos");
+    assertThat(desktop.listFolders("")).isEmpty();
+  }
+
+  @Test
+  void renameOfAPlaceholderKeepsAConcurrentRestore() {
+    desktop.editor().restoreFolder(deleteWhileCreating("/Photos/Trip", "/Photos/Trip/New"));
+    laptop.editor().moveFolder("/Photos/Trip", "/Photos/Italy");
+    syncDevices();
+    List<String> names = desktop.listNames("/Photos/Italy");
+
+    KnownIssues.expectFailure("first.jpg", () -> assertThat(names).contains("first.jpg"));
+    keepLosingRevision();
+    assertThat(desktop.listNames("/Photos/Trip")).containsExactly("New", "first.jpg", "second.jpg");
   }
 
   private Id deleteWhileCreating(String deletedPath, String createdPath) {

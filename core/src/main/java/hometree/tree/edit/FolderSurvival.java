@@ -41,6 +41,13 @@ final class FolderSurvival {
           && !isRestored(revision.key().subject(), revisions)) {
         lastInertEdits.put(revision.key().subject(), revision.id());
       }
+      if (revision.key().isEntity()
+          && !revision.body().deleted()
+          && state.folders.isLive(revision.key().subject())) {
+        // The revision itself keeps the folder only if it wins.
+        transaction.putResolved(
+            new RecordKey(revision.key().subject(), FolderRecord.MOVED), Body.ofText(""));
+      }
       Id folder = findFolder(revision.key());
       if (folder == null) {
         continue;

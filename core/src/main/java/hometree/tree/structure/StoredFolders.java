@@ -117,7 +117,8 @@ public final class StoredFolders {
         .map(folder -> {
           List<Id> revisions = new ArrayList<>(folder.revisions().values());
           revisions.add(folder.id());
-          revisions.addAll(listEditMarkers(folder.id()));
+          revisions.addAll(listEditMarkers(folder.id(), Fields.EDITED));
+          revisions.addAll(listEditMarkers(folder.id(), FolderRecord.MOVED));
           links.streamRevisions(table, folder.id()).forEach(link -> revisions.add(link.id()));
           return VersionVector.of(revisions);
         })
@@ -151,8 +152,11 @@ public final class StoredFolders {
                 snapshot.findState(new RecordKey(folder.id(), Fields.INERT_EDITS))));
     Predicate<Id> isInert = edit -> SalvagedEdits.isCovered(snapshot, inert, folder.id(), edit);
     boolean isCovered =
-        (folder.deleted() || (!deletions.isEmpty() && isInert.test(folder.revision())))
-            && listEditMarkers(folder.id()).stream().allMatch(isSeen);
+        (folder.deleted()
+                || (!deletions.isEmpty()
+                    && isInert.test(folder.revision())
+                    && listEditMarkers(folder.id(), FolderRecord.MOVED).stream().allMatch(isSeen)))
+            && listEditMarkers(folder.id(), Fields.EDITED).stream().allMatch(isSeen);
     VersionVector inertLinks =
         inert.join(
             FolderRecord.joinVectors(
@@ -184,8 +188,8 @@ public final class StoredFolders {
     return vectors.stream().reduce(VersionVector.EMPTY, VersionVector::join);
   }
 
-  private List<Id> listEditMarkers(Id folder) {
-    RecordState state = snapshot.findState(new RecordKey(folder, Fields.EDITED));
+  private List<Id> listEditMarkers(Id folder, String field) {
+    RecordState state = snapshot.findState(new RecordKey(folder, field));
     return state == null ? List.of() : state.leaves().stream().map(Revision::id).toList();
   }
 

@@ -9,14 +9,15 @@ import hometree.tree.column.Names;
 import hometree.tree.listing.TreeState;
 import hometree.tree.structure.FolderRecord;
 import hometree.tree.structure.FolderTree;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.stream.Collectors;
 
 /** An edit of a merged folder writes each of its records, so their conflicts are one conflict. */
 public final class MergedConflicts {
-  /** Merged records can differ in their parents' IDs, and keep their spellings when deleted. */
+  /** Merged records can differ in their parents' IDs and in the case of their names. */
   private record Value(boolean isDeleted, String foldedParentPath, String text) {}
 
   private MergedConflicts() {}
@@ -31,11 +32,12 @@ public final class MergedConflicts {
       return List.of();
     }
     FolderTree.Node node = state.folders.findNode(id);
-    List<Id> mergedIds =
-        node == null
-            ? DeletedFolders.listDeletedTogether(state, id)
-            : node.records.stream().map(FolderRecord::id).toList();
-    return mergedIds.stream()
+    return Stream.concat(
+            node == null ? Stream.empty() : node.records.stream().map(FolderRecord::id),
+            state.folders.isLive(id)
+                ? Stream.empty()
+                : DeletedFolders.listDeletedTogether(state, id).stream())
+        .distinct()
         .filter(other -> !other.equals(id))
         .map(other -> state.snapshot.findState(new RecordKey(other, conflict.key().field())))
         .filter(Objects::nonNull)
@@ -49,32 +51,35 @@ public final class MergedConflicts {
    */
   public static List<Id> mapLeaves(
       TreeState state, RecordState conflict, List<Id> ids, RecordState duplicate) {
-    List<Value> values =
-        conflict.leaves().stream()
-            .filter(leaf -> ids.contains(leaf.id()))
-            .map(leaf -> decodeValue(state, leaf))
-            .toList();
-    return duplicate.leaves().stream()
-        .filter(leaf -> values.contains(decodeValue(state, leaf)))
-        .map(Revision::id)
+    Map<Id, Value> values = decodeValues(state, conflict);
+    values.keySet().retainAll(ids);
+    return decodeValues(state, duplicate).entrySet().stream()
+        .filter(leaf -> values.containsValue(leaf.getValue()))
+        .map(Map.Entry::getKey)
         .toList();
   }
 
   private static Set<Value> collectValues(TreeState state, RecordState conflict) {
-    return conflict.leaves().stream()
-        .map(leaf -> decodeValue(state, leaf))
-        .collect(Collectors.toSet());
+    return Set.copyOf(decodeValues(state, conflict).values());
   }
 
-  private static Value decodeValue(TreeState state, Revision leaf) {
-    Body body = leaf.body();
-    String text =
-        leaf.key().isEntity()
-            ? FolderRecord.decodeInitialDefinition(body).name()
-            : body.decodeText();
-    return new Value(
-        body.deleted(),
-        Names.foldText(DeletedFolders.getLastPath(state, body.parent())),
-        body.deleted() ? Names.foldText(text) : text);
+  /** Returns the value of each leaf. Names are folded, unless the conflict is about their case. */
+  private static Map<Id, Value> decodeValues(TreeState state, RecordState conflict) {
+    Map<Id, Value> exact = new LinkedHashMap<>();
+    Map<Id, Value> folded = new LinkedHashMap<>();
+    for (Revision leaf : conflict.leaves()) {
+      Body body = leaf.body();
+      String parentPath = Names.foldText(DeletedFolders.getLastPath(state, body.parent()));
+      String text =
+          leaf.key().isEntity()
+              ? FolderRecord.decodeInitialDefinition(body).name()
+              : body.decodeText();
+      exact.put(leaf.id(), new Value(body.deleted(), parentPath, text));
+      folded.put(leaf.id(), new Value(body.deleted(), parentPath, Names.foldText(text)));
+    }
+    return conflict.key().isEntity()
+            && Set.copyOf(folded.values()).size() == Set.copyOf(exact.values()).size()
+        ? folded
+        : exact;
   }
 }
