@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** An edit of a merged folder writes each of its records, so their conflicts are one conflict. */
 public final class MergedConflicts {
