@@ -6,6 +6,7 @@ import static hometree.scan.ScanStoppedException.ofUnavailable;
 import hometree.codec.BodyCodec;
 import hometree.index.ReplicaSnapshot;
 import hometree.model.DeviceId;
+import hometree.model.HometreeException;
 import hometree.model.Id;
 import hometree.model.RecordKey;
 import hometree.model.RecordState;
@@ -141,8 +142,13 @@ public final class VolumeGuard {
             "device \"%s\" also has this disk attached and scans it; detach it from one of them"
                 .formatted(snapshot.getHousehold().getDeviceName(volume.host())));
       }
-      // A claim that fails, as on a full disk, does not count.
-      claimVolume(root);
+      try {
+        claimVolume(root);
+      } catch (HometreeException e) {
+        // On a full disk the claim does not count, and the saved changes are exported without it.
+        updateBundle(false);
+        throw e;
+      }
       claimCount++;
     }
     return root;
