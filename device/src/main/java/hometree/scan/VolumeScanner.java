@@ -14,6 +14,7 @@ import hometree.scan.diff.AbsentDriveRepair;
 import hometree.scan.diff.AssumedSaves;
 import hometree.scan.diff.DirectoryLister;
 import hometree.scan.diff.EntryRecorder;
+import hometree.scan.diff.InodeFile;
 import hometree.scan.diff.Pass;
 import hometree.scan.diff.PassScheduler;
 import hometree.scan.diff.ScanContext;
@@ -57,6 +58,7 @@ final class VolumeScanner implements ScannedVolume, ScannerLoop.Handler, AutoClo
 
   private final DirtyPaths dirtyPaths;
   private final DirectoryLister lister;
+  private final InodeFile inodeFile;
   private final PassScheduler scheduler;
   private final CaptureDatePass datePass;
   private final ProbeSchedule schedule;
@@ -112,7 +114,8 @@ final class VolumeScanner implements ScannedVolume, ScannerLoop.Handler, AutoClo
             new DateContext(replica, attachment.volume(), fileSystem, baselines, batch),
             environment,
             loop::post);
-    scheduler = new PassScheduler(context, lister, attachment, stateDirectory);
+    inodeFile = new InodeFile(context, bundles, attachment.root());
+    scheduler = new PassScheduler(context, lister, inodeFile, attachment, stateDirectory);
     schedule = new ProbeSchedule(environment);
   }
 
@@ -225,8 +228,7 @@ final class VolumeScanner implements ScannedVolume, ScannerLoop.Handler, AutoClo
     return !context.isPortable()
         ? completedFuture(true)
         : loop.submit(() -> {
-          context.guard().checkVolume();
-          context.guard().updateBundle(true);
+          updateDrive(context.guard().checkVolume().identity(), true);
           return completedFuture(true);
         });
   }
@@ -398,7 +400,7 @@ final class VolumeScanner implements ScannedVolume, ScannerLoop.Handler, AutoClo
       context.watcher().releaseExpiredWatches();
     }
     remounted.forEach(dirtyPaths::onEntryChanged);
-    context.guard().updateBundle(false);
+    updateDrive(rootIdentity, false);
     if (scheduler.isCrawling()) {
       return;
     }
@@ -413,6 +415,13 @@ final class VolumeScanner implements ScannedVolume, ScannerLoop.Handler, AutoClo
       context.report().listProblemPaths().forEach(dirtyPaths::onEntryChanged);
     }
     scheduler.updateLastSeen();
+  }
+
+  private void updateDrive(long rootIdentity, boolean isUrgent) {
+    context.guard().updateBundle(isUrgent);
+    if (isRunning && !scheduler.isCrawling()) {
+      inodeFile.updateFile(rootIdentity, isUrgent);
+    }
   }
 
   private void resume() {

@@ -22,6 +22,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -127,6 +128,11 @@ public final class BaselineTable {
             changeStamps.get(slot),
             revisionHashes.get(slot),
             flags.get(slot));
+  }
+
+  /** Returns the records with a baseline. No slot may be freed while the stream is in use. */
+  public synchronized Stream<Id> streamIds() {
+    return ((BitSet) usedSlots.clone()).stream().mapToObj(this::getId);
   }
 
   /** Returns the records, deleted ones included, that were last seen with {@code identity}. */
@@ -257,7 +263,7 @@ public final class BaselineTable {
         slot -> sequences.get(slot) == id.sequence() && streams.get(slot) == id.stream());
   }
 
-  private Id getId(int slot) {
+  private synchronized Id getId(int slot) {
     return new Id(streams.get(slot), sequences.get(slot));
   }
 

@@ -47,15 +47,19 @@ final class ForkRepair {
     InodeRecords.forEachIdentity(
         context.getSnapshot(),
         (id, identity) -> {
-          if (context.baselines().find(id) == null
-              && context.baselines().findByIdentity(identity).isEmpty()
-              && context.findPath(id) != null
-              && !hasSuccessor(context.getSnapshot(), id)) {
-            context.batch().putBaseline(id, new Baseline(identity, 0, 0, Baseline.UNVERIFIED));
-            context.batch().commitIfDue();
+          if (context.baselines().find(id) == null && !hasSuccessor(context.getSnapshot(), id)) {
+            adoptIdentity(context, id, identity);
           }
         });
     context.batch().commit();
+  }
+
+  /** Gives {@code id} a baseline with {@code identity}, unless an entry already has that. */
+  static void adoptIdentity(ScanContext context, Id id, long identity) {
+    if (context.baselines().findByIdentity(identity).isEmpty() && context.findPath(id) != null) {
+      context.batch().putBaseline(id, new Baseline(identity, 0, 0, Baseline.UNVERIFIED));
+      context.batch().commitIfDue();
+    }
   }
 
   /** The inode of such an entry is that of its successor, which must keep its own ID. */

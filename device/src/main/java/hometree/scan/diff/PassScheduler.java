@@ -26,6 +26,7 @@ public final class PassScheduler implements Pass.PendingChanges {
 
   private final ScanContext context;
   private final DirectoryLister lister;
+  private final InodeFile inodeFile;
   private final DirtyPaths dirtyPaths;
   private final Attachment attachment;
   private final IgnoreRules rules;
@@ -44,10 +45,12 @@ public final class PassScheduler implements Pass.PendingChanges {
   public PassScheduler(
       ScanContext context,
       DirectoryLister lister,
+      InodeFile inodeFile,
       Attachment attachment,
       @Nullable VolumePath stateDirectory) {
     this.context = context;
     this.lister = lister;
+    this.inodeFile = inodeFile;
     this.deletionLog = new DeletionLog(context);
     this.dirtyPaths = context.dirtyPaths();
     this.attachment = attachment;
@@ -180,6 +183,7 @@ public final class PassScheduler implements Pass.PendingChanges {
     rules.reloadFiles();
     Baseline rootBaseline = context.baselines().find(context.volume());
     if (rootBaseline == null || (mayHaveForks && context.isPortable())) {
+      inodeFile.adoptIdentities(root.getStatus().identity());
       ForkRepair.adoptRecordedIdentities(context);
     }
     if (root.isCopy()

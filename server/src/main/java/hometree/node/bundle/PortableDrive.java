@@ -7,6 +7,7 @@ import hometree.model.HometreeException;
 import hometree.model.VersionVector;
 import hometree.node.bundle.BundleDirectory.Stamp;
 import hometree.replica.Replica;
+import hometree.scan.DriveBundles;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
@@ -25,9 +26,6 @@ import org.slf4j.LoggerFactory;
  */
 final class PortableDrive {
   private static final Logger LOG = LoggerFactory.getLogger(PortableDrive.class);
-
-  /** Spares flash memory: a 40 MB bundle is rewritten at most every 7 minutes. */
-  private static final long AVERAGE_WRITE_BYTES_PER_SECOND = 100_000;
 
   private static final Duration RETRY_INTERVAL = Duration.ofMinutes(1);
 
@@ -240,7 +238,7 @@ final class PortableDrive {
     attempts.put(file, new Attempt(written, null, false, System.nanoTime()));
     problems.remove(file);
     Duration interval =
-        Duration.ofSeconds(written.size()).dividedBy(AVERAGE_WRITE_BYTES_PER_SECOND);
+        Duration.ofSeconds(written.size()).dividedBy(DriveBundles.AVERAGE_WRITE_BYTES_PER_SECOND);
     nextExportNanos = System.nanoTime() + interval.toNanos();
   }
 

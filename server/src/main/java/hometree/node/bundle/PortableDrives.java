@@ -3,6 +3,9 @@ package hometree.node.bundle;
 import hometree.replica.Replica;
 import hometree.scan.DriveBundles;
 import hometree.scan.VolumeStatus;
+import hometree.scan.disk.MarkerDirectories.ContentWriter;
+import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +30,16 @@ public final class PortableDrives implements DriveBundles {
   @Override
   public void updateBundle(Path root, boolean isUrgent) {
     getDrive(root).updateBundle(isUrgent);
+  }
+
+  @Override
+  public InputStream openInodeFile(Path root) throws IOException {
+    return new BundleDirectory(root).openInodeFile();
+  }
+
+  @Override
+  public void replaceInodeFile(Path root, ContentWriter writer) throws IOException {
+    new BundleDirectory(root).replaceInodeFile(writer);
   }
 
   /** Returns one line for each bundle problem on the portable ones of {@code volumes}. No I/O. */

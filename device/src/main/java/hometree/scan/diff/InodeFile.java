@@ -1,0 +1,168 @@
+package hometree.scan.diff;
+
+import hometree.index.RecordTable;
+import hometree.index.ReplicaSnapshot;
+import hometree.model.Id;
+import hometree.model.VersionVector;
+import hometree.scan.DriveBundles;
+import hometree.scan.baseline.Baseline;
+import hometree.scan.record.Records;
+import it.unimi.dsi.fastutil.HashCommon;
+import java.io.BufferedInputStream;
+import java.io.BufferedOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Iterator;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Passes the inode identities of a portable volume's entries to its next host, which could
+ * otherwise not tell the move of an entry that it has never seen from a save. For the scanner's
+ * thread.
+ *
+ * <pre>
+ * sum of the entries' hashes (8 bytes), identity of the root (8)
+ * for each entry: identity (8), stream (8), sequence number (4), hash of the revision (4)
+ * 0 (8)
+ * </pre>
+ */
+public final class InodeFile {
+  private static final Logger logger = LoggerFactory.getLogger(InodeFile.class);
+  private static final int ENTRY_BYTES = 24;
+
+  private record Entry(long identity, Id id, int revisionHash) {
+    long computeHash() {
+      return HashCommon.murmurHash3(identity + revisionHash);
+    }
+
+    /** Returns whether the record is live, and still has the revision that saw {@code identity}. */
+    boolean isCurrent(ReplicaSnapshot snapshot) {
+      int row = Records.findRow(snapshot, id);
+      return row != RecordTable.NONE
+          && snapshot.isLive(row)
+          && new Baseline(identity, 0, revisionHash, 0)
+              .isBoundTo(snapshot.getTable().getRevisionId(row));
+    }
+  }
+
+  private final ScanContext context;
+  private final DriveBundles drive;
+  private final Path root;
+  private @Nullable VersionVector comparedVector;
+  private long nextUpdateNanos;
+
+  public InodeFile(ScanContext context, DriveBundles drive, Path root) {
+    this.context = context;
+    this.drive = drive;
+    this.root = root;
+    nextUpdateNanos = context.environment().getMonotonicNanos();
+  }
+
+  /**
+   * Replaces the file if the baselines differ from it. Call it only between full passes.
+   *
+   * @param isUrgent whether to disregard the limit on the write rate
+   */
+  public void updateFile(long rootIdentity, boolean isUrgent) {
+    ReplicaSnapshot snapshot = context.getSnapshot();
+    long nowNanos = context.environment().getMonotonicNanos();
+    boolean isDue =
+        nowNanos - nextUpdateNanos >= 0 && !Objects.equals(snapshot.getVector(), comparedVector);
+    if (!context.isPortable() || !(isUrgent || isDue)) {
+      return;
+    }
+    Duration interval =
+        Duration.ofSeconds((long) ENTRY_BYTES * context.baselines().getSize())
+            .dividedBy(DriveBundles.AVERAGE_WRITE_BYTES_PER_SECOND);
+    nextUpdateNanos = nowNanos + interval.toNanos();
+    long hashSum = streamEntries(snapshot).mapToLong(Entry::computeHash).sum();
+    try {
+      if (hashSum != readHashSum()) {
+        drive.replaceInodeFile(root, output -> writeFile(output, snapshot, hashSum, rootIdentity));
+      }
+      comparedVector = snapshot.getVector();
+    } catch (IOException e) {
+      logger.debug("cannot write the inode file of {}", root, e);
+    }
+  }
+
+  /** Gives the entries whose current revision this device has not scanned their identities. */
+  void adoptIdentities(long rootIdentity) {
+    if (!context.isPortable()) {
+      return;
+    }
+    ReplicaSnapshot snapshot = context.getSnapshot();
+    try (DataInputStream input = openFile()) {
+      input.skipNBytes(Long.BYTES);
+      // A copy of the drive, or another driver, has other identities.
+      if (input.readLong() != rootIdentity) {
+        return;
+      }
+      for (long identity = input.readLong(); identity != 0; identity = input.readLong()) {
+        Entry entry =
+            new Entry(identity, new Id(input.readLong(), input.readInt()), input.readInt());
+        if (entry.isCurrent(snapshot) && findEntry(snapshot, entry.id()) == null) {
+          ForkRepair.adoptIdentity(context, entry.id(), identity);
+        }
+      }
+    } catch (IOException e) {
+      logger.debug("cannot read the inode file of {}", root, e);
+    }
+    context.batch().commit();
+  }
+
+  private @Nullable Entry findEntry(ReplicaSnapshot snapshot, Id id) {
+    Baseline baseline = context.baselines().find(id);
+    if (baseline == null || baseline.hasFlag(Baseline.AMBIGUOUS_IDENTITY | Baseline.MOUNT_POINT)) {
+      return null;
+    }
+    Entry entry = new Entry(baseline.identity(), id, baseline.revisionHash());
+    return entry.isCurrent(snapshot) ? entry : null;
+  }
+
+  private Stream<Entry> streamEntries(ReplicaSnapshot snapshot) {
+    return context
+        .baselines()
+        .streamIds()
+        .map(id -> findEntry(snapshot, id))
+        .filter(Objects::nonNull);
+  }
+
+  /** Returns the sum of no entries, 0, if the file is absent or unreadable. */
+  private long readHashSum() {
+    try (DataInputStream input = openFile()) {
+      return input.readLong();
+    } catch (IOException e) {
+      return 0;
+    }
+  }
+
+  private DataInputStream openFile() throws IOException {
+    return new DataInputStream(new BufferedInputStream(drive.openInodeFile(root)));
+  }
+
+  private void writeFile(
+      OutputStream target, ReplicaSnapshot snapshot, long hashSum, long rootIdentity)
+      throws IOException {
+    DataOutputStream output = new DataOutputStream(new BufferedOutputStream(target));
+    output.writeLong(hashSum);
+    output.writeLong(rootIdentity);
+    for (Iterator<Entry> entries = streamEntries(snapshot).iterator(); entries.hasNext(); ) {
+      Entry entry = entries.next();
+      output.writeLong(entry.identity());
+      output.writeLong(entry.id().stream());
+      output.writeInt((int) entry.id().sequence());
+      output.writeInt(entry.revisionHash());
+    }
+    output.writeLong(0);
+    output.flush();
+  }
+}
