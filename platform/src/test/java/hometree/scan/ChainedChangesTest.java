@@ -42,6 +42,20 @@ class ChainedChangesTest extends IdentityTestBase {
   }
 
   @Test
+  void pathThatAnUnrelatedFileHasTakenMatchesNoCopyByItsMtime() throws Exception {
+    setRecordAge(Duration.ofHours(1));
+    runScript(
+        "mkdir a; cd a; echo beach > photo; echo hotel room > other; touch -d '-59 minutes' other");
+    addVolumes(laptop, "a");
+    addTag(laptop, "a/photo", "deleted");
+    runAndScan("true", "rm a/photo");
+    setRecordAge(Duration.ZERO);
+    runAndScan("echo unrelated > a/photo", "rm a/photo", "cp -p a/other a/photo");
+
+    assertThat(listTaggedPaths(laptop, "deleted")).isEmpty();
+  }
+
+  @Test
   void temporaryCopyThatIsDeletedLateIsNoMoveTarget() throws Exception {
     setRecordAge(Duration.ofSeconds(30));
     runScript("mkdir -p a/trip; echo beach > a/trip/photo");

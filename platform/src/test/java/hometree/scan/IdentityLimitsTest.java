@@ -167,6 +167,23 @@ class IdentityLimitsTest extends IdentityTestBase {
     expectFailure("b/all", () -> assertThat(listTaggedPaths(laptop, "deleted")).isEmpty());
   }
 
+  /** Only a new size or mtime makes the matcher search for a file's previous content. */
+  @Test
+  void reinstalledDeviceFollowsASwapOfEqualSizesAndMtimesWithoutInodes() throws Exception {
+    runScript("mkdir a; cd a; echo beach > first; echo hotel > second; touch -r first second");
+    addVolumes(laptop, "a");
+    addTag(laptop, "a/first", "kept");
+    scanAndHash(laptop);
+    laptop.close();
+    runScript("cd a; cp -p first x; cp -p second y; mv x second; mv y first");
+    TestDevice reinstalled = createSyncedDevice("reinstalled");
+    addVolumes(reinstalled, "a");
+    scanAndHash(reinstalled);
+
+    expectFailure(
+        "a/second", () -> assertThat(listTaggedPaths(reinstalled, "kept")).contains("a/second"));
+  }
+
   /** A sample holds no digests. */
   @Test
   void smallNamesakeDirectoryIsToldFromACopyWithoutMtimes() throws Exception {

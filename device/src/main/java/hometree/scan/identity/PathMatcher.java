@@ -84,6 +84,10 @@ final class PathMatcher {
         replacement = findReplacementAt(source, names, source.getWinnerMillis());
       }
     }
+    if (replacement == null && isPathTakenMuchLater(source)) {
+      // The mtime of a still later file at the path could date it to the deletion.
+      refusals.addRefusalOfAll(source);
+    }
     if (replacement == null
         || hadSuccessorAtPath(source, replacement)
         || refusals.hasRefusal(source, replacement)
@@ -103,6 +107,15 @@ final class PathMatcher {
             || !hasReappeared(source)
         ? replacement
         : null;
+  }
+
+  private boolean isPathTakenMuchLater(Source source) {
+    int volumeRow = snapshot.findRow(RecordKey.ofEntity(source.volume()));
+    Candidate holder =
+        context.findCandidate(
+            children.findDescendant(volumeRow, source.path().getNames()), RecordType.FILE);
+    return holder != null
+        && holder.history().getCreationMillis() > source.getWinnerMillis() + MOVE_WINDOW_MILLIS;
   }
 
   /**

@@ -30,6 +30,14 @@ public record PathRefusals(KeyValueStore store, Consumer<Consumer<Transaction>> 
     edits.accept(transaction -> transaction.putLocal(mutation));
   }
 
+  /** Stores that an unrelated file has taken the path of {@code source}. */
+  void addRefusalOfAll(Source source) {
+    if (store.get(createKey(source, Id.NONE)) == null) {
+      Id deletion = source.history().revisions().getFirst().id();
+      edits.accept(transaction -> refuseAllCandidates(transaction, deletion));
+    }
+  }
+
   private static byte[] createKey(Source source, Id candidate) {
     return createKey(source.history().revisions().getFirst().id(), candidate);
   }
