@@ -6,8 +6,8 @@
 
 **Cause.** The link took its ID and history. The new record was dated by its mtime, which was close to the deletion.
 
-**Fix.** `PathMatcher` refuses a file whose inode was recorded over 10 minutes earlier.
+**Fix.** `PathMatcher` refuses a file whose inode was recorded over 10 minutes earlier. A later sweep found the same with a copy in place of the link, so it also stores that an unrelated file has taken the path.
 
 **Cost.** None measured.
 
-**Test.** `ChainedChangesTest.olderFileWithANewHardLinkDoesNotMatchAVacantPath`.
+**Test.** `ChainedChangesTest`: `olderFileWithANewHardLinkDoesNotMatchAVacantPath` and `pathThatAnUnrelatedFileHasTakenMatchesNoCopyByItsMtime`.

@@ -55,6 +55,13 @@ The seeds are those of `5ebc067d`.
 | An unrelated file takes a path within 10 minutes, without notifications (`DISKS` 90006466) | A save whose first version was missed | Shared | `pathThatIsFilledAfterAMinuteIsToldFromASaveOnAnUnwatchedVolume` |
 | A directory is deleted whose files were copied from one that is under 10 minutes old (`DISKS` 90032576) | A move to that one, from a volume that was scanned late | Shared | `directoryIsToldFromTheNewOneFromWhichItsFilesWereCopied` |
 
+## A swap of equal sizes and mtimes, without inodes
+
+**Found by** the simulator, shortly before `3e90c2b2`.
+
+**Cause.** A device was reinstalled during a swap of two such files on a disk without birth times. Only their digests changed, and the matcher searches for a file's previous content only after a new size or mtime.
+A fix is possible, but none was tried: `reinstalledDeviceFollowsASwapOfEqualSizesAndMtimesWithoutInodes`.
+
 ## Not connecting them
 
 Each match was switched off on a build shortly before `36c09d4f`, for 2,000 `FILES` seeds from 70,020,000. Each failure is an annotation that does not follow.

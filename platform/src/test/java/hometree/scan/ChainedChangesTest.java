@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import hometree.model.Fields;
 import hometree.model.Id;
 import hometree.store.KeyValueStore;
+import hometree.testing.Waiting;
 import hometree.tree.identity.AnnotationWriter;
+import java.io.IOException;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
@@ -105,6 +107,38 @@ class ChainedChangesTest extends IdentityTestBase {
     scanAndHash(laptop);
 
     assertThat(listTaggedPaths(laptop, "kept")).containsExactly("b/renamed");
+  }
+
+  @Test
+  void renamedFileCanBeVerifiedAfterItsConflictIsClosed() throws Exception {
+    attachFiles("photo");
+    KeyValueStore backup = laptop.copyStore();
+    moveEntry("photo", "renamed");
+    laptop.rescan();
+    laptop.close();
+    TestDevice nas = createDevice("nas");
+    nas.receiveFrom(laptop);
+    laptop.startFrom(backup);
+    laptop.rescan();
+    laptop.close();
+    laptop.receiveFrom(nas);
+    assertThat(laptop.hasConflicts()).isTrue();
+    laptop.faults.beforeListing =
+        _ -> {
+          if (!laptop.hasConflicts()) {
+            throw new IOException("a later scan would bind the baseline again");
+          }
+        };
+    laptop.start();
+    Waiting.waitUntil("the conflict is closed", () -> !laptop.hasConflicts());
+
+    LocalFiles files = laptop.volumes.getLocalFiles();
+    try (LocalFiles.Reader reader =
+        files.openUnverified(
+            files.findUnverified(laptop.getId("renamed")),
+            laptop.findEntry("renamed").contentVersion())) {
+      assertThat(reader.getSize()).isEqualTo("photo".length());
+    }
   }
 
   @Test

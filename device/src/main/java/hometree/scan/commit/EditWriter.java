@@ -40,7 +40,7 @@ record EditWriter(BaselineTable baselines, VolumeGuard guard, LongSupplier wallC
         case Edit.Rewrite rewrite ->
             putRevision(transaction, rewrite.id(), rewrite.body(), rewrite.baseline());
         case Edit.Resolution resolution ->
-            transaction.putResolved(resolution.key(), resolution.body());
+            putResolution(transaction, resolution.key(), resolution.body());
         case Edit.Merge merge -> {
           transaction.putResolved(RecordKey.ofEntity(merge.dropped()), merge.deletion());
           Edges.mergeDuplicate(transaction, merge.dropped(), merge.kept());
@@ -52,6 +52,19 @@ record EditWriter(BaselineTable baselines, VolumeGuard guard, LongSupplier wallC
     baselines.bindSlots(reservedSlots, createdIds);
     baselines.drainDirtyPages(transaction::putLocal);
     return edits.size();
+  }
+
+  /** A copy of the winner keeps its baseline valid, without which the file cannot be verified. */
+  private void putResolution(Transaction transaction, RecordKey key, Body body) {
+    RecordState previous = transaction.findState(key);
+    Id revision = transaction.putResolved(key, body);
+    Baseline baseline = body.type().isDiskEntry() ? baselines.find(key.subject()) : null;
+    if (previous != null
+        && baseline != null
+        && baseline.isBoundTo(previous.winner().id())
+        && body.contentVersion().equals(previous.winner().contentVersion())) {
+      baselines.put(key.subject(), baseline.bindTo(revision));
+    }
   }
 
   private void putRevision(Transaction transaction, Id id, Body body, @Nullable Baseline baseline) {
