@@ -118,22 +118,39 @@ These failed on `5ebc067d`, and replay only there. Most are unexamined, and have
 
 | Scenario | Invariant | Seeds |
 |---|---|---|
-| `FILES` | `AnnotationsFollowEntries` | 90002959, 90007745, 90010441, 90010547, 90021223, 90026362, 90031111, 90033586, 90033588, 90065416 |
-| `FILES` | `AnnotationsSurvive` | 90014031, 90034489, 90064840, 90072046 |
 | `FILES` | `TreeMatchesDisks` | 90018852, 90019464, 90037172, 90056148 |
-| `DISKS` | `AnnotationsFollowEntries` | 90000489, 90006466, 90016481, 90026436, 90031814, 90046227, 90048586, 90048785, 90055095, 90059315, 90059405, 90059559, 90059737, 90060475, 90068357 |
-| `DISKS` | `AnnotationsSurvive` | 90012690, 90032576, 90060050, 90066716 |
 | `DISKS` | `CopiesAreSeparateAndEqual` | 90005191, 90019918, 90020538, 90020745, 90037101, 90043152, 90043338, 90051398, 90064926, 90067370 |
 | `DISKS` | `DamagedIndexIsRepaired` | 90012253, 90039010 |
-| `DISKS` | `IdsAreStable` | 90004400, 90017786, 90025173, 90025402, 90026309, 90028628, 90055261, 90067755 |
 | `DISKS` | `RequestsComplete` | 90062324 |
 | `DISKS` | `TreeMatchesDisks` | 90023856, 90030783, 90031240, 90037319, 90045267, 90049342, 90052152, 90054596, 90072470 |
 
 - 90005191 and 90020538 were a rewritten hard link that counted as a copy, which is fixed.
-- In 90014031 nothing is lost: after a crash, a device shows the acknowledged edit that superseded the expected note. Why that edit was absent at the earlier convergence is not known.
 - In 90018852 an ignored directory is listed again, and in 90019464 a problem outlives its directory.
 
 Two oracles excuse too much. `TravelDrive` accepts a refused import at any time after a full disk, and `DISKS` takes any clock difference between hosts for a jump.
+
+### Annotations and IDs
+
+41 seeds of `5ebc067d` failed on `AnnotationsSurvive`, `AnnotationsFollowEntries` or `IdsAreStable`. Those with a fix pass with it applied as a patch,
+but the first fix below changes the random draws of each run with a full disk, so the tests are the evidence.
+
+| `FILES` | `DISKS` | Cause |
+|---|---|---|
+| 90014031, 90034489 | 90060050, 90066716 | [A failed write appeared at a later start](bug-failed-write-appears-at-a-later-start.md) |
+| | 90012690 | [A salvaged edit superseded an unseen value](bug-salvaged-edit-supersedes-concurrent-equal-value.md) |
+| 90064840 | | A salvaged note preceded its anchor, so a peer briefly listed it as missing without a name |
+| 90007745 | 90026436, 90046227, 90048586, 90059315, 90059559, 90059737, 90068357 | [A future timestamp hid a save](bug-future-timestamp-hides-a-save.md) |
+| | 90004400, 90017786, 90025173, 90025402, 90026309, 90028628, 90055095, 90055261, 90059405, 90067755 | [A drive's hosts disagreed on which file has an ID](bug-swap-on-a-drive-changes-ids-with-the-host.md) |
+| 90072046 | 90031814 | [An outdated sample matched](bug-outdated-sample-matches-other-directory.md) |
+| 90002959 | 90060475 | [A false duplicate blocked a move](bug-false-duplicate-blocks-directory-move.md) |
+| 90010441, 90021223 | | [A recorded digest was ignored](bug-recorded-digest-is-ignored.md) |
+| | 90000489 | [A closed conflict blocked a digest](bug-closed-conflict-blocks-digest.md) |
+| 90033586 | | [A swap was followed by a rotation](bug-swap-and-rotation-share-annotations.md) |
+| 90065416 | | [An older file matched a vacant path](bug-linked-older-file-matches-vacant-path.md) |
+| | 90048785 | [A temporary copy passed for a move](bug-late-deletion-of-temporary-copy-blocks-path.md) |
+| 90026362 | 90016481 | After the clock was set back, `MatchVetoes` withdrew a correct edge. That was fixed soon after `5ebc067d` |
+| 90010547 | | The oracle. A directory was annotated and moved under a new name before any file was recorded in it. The oracle counted a file that was listed at its previous path as its content |
+| 90031111, 90033588 | 90006466, 90032576 | **Open:** [another history leaves the same records](bug-undecidable-moves.md#other-histories-that-leave-the-same-records) |
 
 ## Earlier sweeps
 

@@ -113,9 +113,10 @@ class ChainedChangesTest extends IdentityTestBase {
   void renamedFileCanBeVerifiedAfterItsConflictIsClosed() throws Exception {
     attachFiles("photo");
     KeyValueStore backup = laptop.copyStore();
-    moveEntry("photo", "renamed");
+    moveEntry("photo", "interim");
     laptop.rescan();
     laptop.close();
+    moveEntry("interim", "renamed");
     TestDevice nas = createDevice("nas");
     nas.receiveFrom(laptop);
     laptop.startFrom(backup);
