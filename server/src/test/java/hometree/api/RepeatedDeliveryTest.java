@@ -24,6 +24,28 @@ class RepeatedDeliveryTest extends PairedClientFixture {
   }
 
   @Test
+  void refusedDeliveryDoesNotUndoALaterOneWhenItIsRepeated() {
+    owner.sendJson("PUT", "/v1/folders?path=/Trip", "{'rule':''}").requireJson();
+    String members = "'folder':'/Trip','id':'%s'".formatted(getId(STORY_FILE));
+    sendDelivery(1, "'action':'unlink'," + members).assertProblem(404, "not_found");
+    sendDelivery(2, "'action':'link'," + members).requireJson();
+
+    sendDelivery(1, "'action':'unlink'," + members).assertProblem(400, "invalid_request");
+
+    assertThat(getId("/Trip/story.txt")).isEqualTo(getId(STORY_FILE));
+  }
+
+  @Test
+  void delayedDeliveryDoesNotReplaceTheNoteOfALaterOne() {
+    deliverNote(2).requireJson();
+
+    deliverNote(1).assertProblem(400, "invalid_request");
+
+    var details = owner.get("/v1/stat?id=" + getId(STORY_FILE)).requireJson();
+    assertThat(details.path("attributes").path("note").asText()).isEqualTo("2");
+  }
+
+  @Test
   void deliveryIsADuplicateAfterItsReceiptHasLeftTheHistory() {
     for (int sequence = 1; sequence <= RecordState.MAX_EDITED_HISTORY + 2; sequence++) {
       deliverNote(sequence).requireJson();

@@ -4,11 +4,14 @@ import hometree.codec.ByteReader;
 import hometree.codec.ByteWriter;
 import hometree.index.ReplicaSnapshot;
 import hometree.model.Body;
+import hometree.model.ErrorCode;
 import hometree.model.Fields;
+import hometree.model.HometreeException;
 import hometree.model.Id;
 import hometree.model.RecordKey;
 import hometree.model.RecordState;
 import hometree.model.RecordType;
+import hometree.model.Revision;
 import hometree.replica.Transaction;
 import hometree.store.KeySpace;
 import hometree.store.KeyValueStore;
@@ -18,6 +21,7 @@ import hometree.tree.identity.Anchor;
 import hometree.tree.listing.TreeState;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Function;
@@ -103,12 +107,33 @@ final class DeliveryReceipt {
                 delivery.baseRevisions().contains(id)
                     || baseRanges.stream().anyMatch(range -> range.containsRevision(id)),
             edit);
+    checkQueueOrder(transaction, transaction.listRevisionsFrom(first));
     long count = transaction.getNextId().sequence() - first.sequence();
     transaction.putResolved(
         createKey(delivery.id().queueId()),
         new Range(delivery.id().sequence(), first, count).encodeBody());
     isWritten = true;
     return result;
+  }
+
+  /** Refuses {@code revisions} if a later delivery of the queue has written the same annotation. */
+  private void checkQueueOrder(Transaction transaction, List<Revision> revisions) {
+    List<Range> laterRanges =
+        readRanges(delivery.id().queueId())
+            .filter(range -> range.sequence() > delivery.id().sequence())
+            .toList();
+    for (Range later : laterRanges) {
+      if (revisions.stream()
+          .filter(revision -> Fields.isAnnotation(revision.key().field()))
+          .map(revision -> Objects.requireNonNull(transaction.findState(revision.key())))
+          .flatMap(state -> Stream.concat(state.leaves().stream(), state.history().stream()))
+          .anyMatch(revision -> later.containsRevision(revision.id()))) {
+        throw new HometreeException(
+            ErrorCode.INVALID_REQUEST,
+            "the later delivery %d has already changed the field that delivery %d would change"
+                .formatted(later.sequence(), delivery.id().sequence()));
+      }
+    }
   }
 
   private Stream<Range> readBaseRanges() {
