@@ -267,7 +267,7 @@ public final class Transaction {
     return supersede(key, state, body, leaves);
   }
 
-  /** Makes every replica apply {@code revision} before the changes that are written next. */
+  /** Makes every replica apply {@code revision} before the changes of this transaction. */
   public void addDependency(Id revision) {
     requireKnown(revision);
     dependencies.merge(revision.stream(), revision.sequence(), Math::max);

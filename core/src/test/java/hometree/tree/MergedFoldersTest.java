@@ -73,21 +73,59 @@ class MergedFoldersTest {
     Id deletion = desktop.replica().write(Transaction::getNextId);
     desktop.editor().deleteFolder("/Photos");
 
-    for (Batch batch :
-        desktop
-            .replica()
-            .storage
-            .log
-            .readBatches(
-                deletion, Long.MAX_VALUE, Integer.MAX_VALUE, Integer.MAX_VALUE, stored -> stored)) {
-      phone.replica().environment.applyExecutor().execute(() -> phone.replica().receive(batch));
-    }
+    sendDesktopBatches(deletion, phone);
     boolean wasListed = phone.listNames("/").contains("Photos");
     phone.receiveFrom(laptop);
 
     assertThat(phone.listNames("/").contains("Photos")).isEqualTo(wasListed);
     phone.receiveFrom(relay);
     assertThat(phone.listNames("/")).doesNotContain("Photos");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void deletionIsNotAppliedBeforeTheRemovalOfAnUncoveredLink(boolean hasConcurrentLink) {
+    Device phone = openDevice(3);
+    Device remover = openDevice(4);
+    laptop.editor().addLinks("/Photos/Trip", List.of(late));
+    phone.receiveFrom(laptop);
+    remover.receiveFrom(laptop);
+    remover.editor().removeLinks("/Photos/Trip", List.of(late));
+    if (hasConcurrentLink) {
+      desktop.editor().addLinks("/Photos/Trip", List.of(late));
+    }
+    desktop.receiveFrom(remover);
+    // This supersedes the laptop's edit markers, so the deletion's vector omits its link.
+    desktop.editor().addLinks("/Photos/Trip", List.of(createFile("other.jpg")));
+    Id deletion = desktop.replica().write(Transaction::getNextId);
+    desktop.editor().deleteFolder("/Photos");
+    desktop.editor().createFolder("/Later", "", List.of());
+
+    sendDesktopBatches(new Id(deletion.stream(), 1), phone);
+
+    assertThat(phone.listNames("/")).containsExactly("Devices", "Photos");
+    phone.receiveFrom(remover);
+    assertThat(phone.listNames("/")).containsExactly("Devices", "Later");
+  }
+
+  @Test
+  void deletionAndRestoreDoNotWaitForAnUnrelatedBacklog() {
+    Device phone = openDevice(3);
+    phone.receiveFrom(desktop);
+    laptop.editor().createFolder("/Other", "", List.of());
+    laptop.editor().moveFolder("/Other", "/Renamed");
+    laptop.editor().addLinks("/Renamed", List.of(late));
+    laptop.editor().removeLinks("/Renamed", List.of(late));
+    desktop.receiveFrom(laptop);
+    Id deletion = desktop.replica().write(Transaction::getNextId);
+
+    Id album = desktop.editor().deleteFolder("/Photos");
+    sendDesktopBatches(deletion, phone);
+    assertThat(phone.listNames("/")).containsExactly("Devices");
+
+    desktop.editor().restoreFolder(album);
+    sendDesktopBatches(deletion, phone);
+    assertThat(phone.listNames("/")).containsExactly("Devices", "Photos");
   }
 
   @Test
@@ -316,6 +354,26 @@ class MergedFoldersTest {
     laptop.editor().createFolder(createdPath, "", List.of());
     syncDevices();
     return deleted;
+  }
+
+  private void sendDesktopBatches(Id firstChange, Device receiver) {
+    for (Batch batch :
+        desktop
+            .replica()
+            .storage
+            .log
+            .readBatches(
+                firstChange,
+                Long.MAX_VALUE,
+                Integer.MAX_VALUE,
+                Integer.MAX_VALUE,
+                stored -> stored)) {
+      receiver
+          .replica()
+          .environment
+          .applyExecutor()
+          .execute(() -> receiver.replica().receive(batch));
+    }
   }
 
   private void keepLosingRevision() {

@@ -525,8 +525,6 @@ final class FolderWriter {
   }
 
   private void writeDeletedEdits(Id id, VersionVector edits) {
-    // The vector omits superseded changes, which would look concurrent if they arrived after it.
-    state.snapshot.getVector().getEntries().forEach(transaction::addDependency);
     VectorProperties.writeVector(transaction, new RecordKey(id, Fields.DELETED_EDITS), edits);
   }
 

@@ -3,6 +3,7 @@ package hometree.tree.edit;
 import static hometree.index.RecordTable.NONE;
 
 import hometree.model.ErrorCode;
+import hometree.model.Fields;
 import hometree.model.Folder;
 import hometree.model.HometreeException;
 import hometree.model.Id;
@@ -21,6 +22,7 @@ import hometree.tree.identity.ContentBinding;
 import hometree.tree.identity.Detachment;
 import hometree.tree.identity.Side;
 import hometree.tree.listing.TreeState;
+import hometree.tree.structure.DeletionDependencies;
 import hometree.tree.structure.FolderTree;
 import hometree.tree.view.Identities;
 import java.util.List;
@@ -271,10 +273,24 @@ public final class ReplicaEditor implements TreeEditor {
           List<Revision> revisions = transaction.listRevisionsFrom(firstId);
           ContentBinding.writeBindings(transaction, revisions, bindings);
           FolderSurvival.writeMarkers(state, transaction, revisions);
+          addDeletionDependencies(state, transaction, revisions);
           return result;
         };
     return replica.write(transaction ->
         receipt == null ? request.apply(transaction) : receipt.applyEdit(transaction, request));
+  }
+
+  private static void addDeletionDependencies(
+      TreeState state, Transaction transaction, List<Revision> revisions) {
+    List<Id> folders =
+        revisions.stream()
+            .map(Revision::key)
+            .filter(key -> key.field().equals(Fields.DELETED_EDITS))
+            .map(RecordKey::subject)
+            .toList();
+    if (!folders.isEmpty()) {
+      DeletionDependencies.streamRevisions(state, folders).forEach(transaction::addDependency);
+    }
   }
 
   private void write(TreeState state, Consumer<Transaction> action) {
