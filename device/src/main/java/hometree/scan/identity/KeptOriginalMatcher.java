@@ -16,7 +16,6 @@ import hometree.model.Revision;
 import hometree.scan.disk.FileName;
 import hometree.scan.disk.FileStatus;
 import hometree.scan.disk.VolumePath;
-import hometree.scan.record.Records;
 import hometree.tree.identity.Anchor;
 import hometree.tree.identity.Component;
 import hometree.tree.identity.Edges;
@@ -163,11 +162,12 @@ final class KeptOriginalMatcher {
         return new Rename(parentRow, path.resolve(name), renamed.timestamp());
       }
     }
-    Records.Location directory = Records.findLocation(snapshot, former.parent());
+    Anchor parent = Anchor.describeEntry(snapshot, former.parent());
+    VolumePath directory = parent == null ? null : Source.parsePath(parent.getPath());
     return directory != null
             && name.isValid()
-            && isInMirror(snapshot, renamed.body(), directory.path().resolve(name))
-        ? new Rename(parentRow, directory.path().resolve(name), renamed.timestamp())
+            && isInMirror(snapshot, renamed.body(), directory.resolve(name))
+        ? new Rename(parentRow, directory.resolve(name), renamed.timestamp())
         : null;
   }
 
