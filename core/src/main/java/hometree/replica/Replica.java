@@ -125,6 +125,8 @@ public final class Replica {
 
   private volatile ReplicaSnapshot snapshot;
   private volatile @Nullable String storageError;
+  private int rebuildCount;
+  private volatile int publishedRebuildCount;
   private volatile Runnable changeGuard = () -> {};
 
   /** By entry: writes the anchor that it had at start. */
@@ -202,6 +204,11 @@ public final class Replica {
     memoryReleaser.recordRead();
     scrubber.recordRead();
     environment.scheduler().getLoad().recordRequest();
+  }
+
+  /** Returns how often the snapshot's index has been replaced because it may have been damaged. */
+  public int getRebuildCount() {
+    return publishedRebuildCount;
   }
 
   /** Returns why the latest commit failed, or null if it succeeded. */
@@ -388,6 +395,7 @@ public final class Replica {
   private void reloadIndex(ReplicaSnapshot state) {
     try {
       index = storage.loadUpTo(state);
+      rebuildCount++;
     } catch (HometreeException e) {
       LOG.error("cannot rebuild the index from the store", e);
       requestReopen();
@@ -443,6 +451,7 @@ public final class Replica {
     return () -> {
       storage.catchUp(rebuilt, snapshot);
       index = rebuilt;
+      rebuildCount++;
       LOG.warn(
           "the index was damaged and has been rebuilt from the store: check the disk and memory");
       publish(List.of(), List.of());
@@ -635,6 +644,7 @@ public final class Replica {
     requireUsableIndex();
     ReplicaSnapshot published = createReadableSnapshot();
     snapshot = published;
+    publishedRebuildCount = rebuildCount;
     memoryReleaser.scheduleRelease();
     CommitObserver current = observer;
     if (current != null) {

@@ -8,6 +8,7 @@ import hometree.scan.VolumeStatus.State;
 import hometree.scan.disk.VolumePath;
 import hometree.sync.TestNetwork.RecordingAllocator;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.util.ArrayList;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -29,6 +30,25 @@ class DamagedIndexScanTest extends IdentityTestBase {
     waitUntil("the scan ends", () -> !device.volumes.isScanning());
     damagedTable = device.replica.getSnapshot().getTable();
     allocator.damageText("holiday");
+  }
+
+  @Test
+  void deletionThatTheDamageHidIsRecordedAfterTheRebuild() throws IOException {
+    Files.delete(disk.resolve("holiday"));
+    Files.createDirectory(disk.resolve("later"));
+    long changeCount = device.replica.getSnapshot().getChangeCount();
+    device.faults.listener.onEntryChanged(VolumePath.parse("holiday"));
+    device.faults.listener.onEntryChanged(VolumePath.parse("later"));
+    waitUntil(
+        "the notifications are examined",
+        () ->
+            damagedTable.isDamaged()
+                || (device.replica.getSnapshot().getChangeCount() > changeCount
+                    && !device.volumes.isScanning()));
+
+    rebuildIndex();
+
+    waitUntil("the deletion is recorded", () -> device.findEntry("holiday") == null);
   }
 
   @Test

@@ -40,6 +40,7 @@ public final class PassScheduler implements Pass.PendingChanges {
   private CompletableFuture<Boolean> requestedCompletion = new CompletableFuture<>();
   private boolean mayHaveForks = true;
   private long passCount;
+  private int seenRebuildCount;
   private long fullPassStartMillis;
 
   public PassScheduler(
@@ -152,6 +153,12 @@ public final class PassScheduler implements Pass.PendingChanges {
   }
 
   private void startDuePasses() {
+    int rebuildCount = context.replica().getRebuildCount();
+    if (rebuildCount != seenRebuildCount) {
+      // Earlier passes may have compared the disk with damaged rows.
+      seenRebuildCount = rebuildCount;
+      requestForkRepair();
+    }
     if (dirtyPaths.takeFullPassRequest() && requestedKind == null) {
       requestedKind = Pass.Kind.FULL;
     }
