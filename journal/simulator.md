@@ -73,8 +73,9 @@ are random, not guided by coverage.
 Families still merge for good and transitively. The checker on real processes still gives each of five waits its own timeout, and knows no revision for certain.
 `compact-without-verifying` is planted again, and `skip-fsync` fails `SystemFaultsIT`.
 
-`DISKS` treats a drive's move to a host with another time as a clock jump. Before it did, 3 of 3,000 seeds failed A3 after a move between hosts that were 31 minutes to 3 hours apart.
+`DISKS` used to treat a drive's move to a host with another time as a clock jump. Without that excuse, 8 of 6,000 seeds from 91,100,000 failed A3 on `18d5608c`.
+Since [the correction of future timestamps](bug-future-timestamp-hides-a-save.md) none of 4,000 does, and the excuse is gone. `HostClockSkewTest` has the steps of 91100552.
 `--low-caps` leaves out the caps that are documented to change a verdict, such as 16 matches, and is not part of CI.
 
 `EditsSupersedeWhatTheySaw` expected a salvaged duplicate among an edit's parents only while its superseded counterpart was in the bounded history (`RECORDS` seed 90052941 on `5ebc067d`).
-It now expects it afterwards too, and still requires exactly the expected parents.
+It now expects it afterwards too, if the model's revisions have equal keys, timestamps and bodies, and still requires exactly the expected parents.

@@ -8,9 +8,6 @@ import java.util.function.Predicate;
 
 /** The ways in which people carry drives between devices, and mount the wrong disk. */
 record DriveActions(ScenarioContext context, IdentityOracle oracle, Drives drives) {
-  /** The shortest time window within which two changes must be matched. */
-  private static final long MAX_TOLERATED_SKEW_MILLIS = 10_000;
-
   List<Runnable> listActions() {
     return List.of(
         () -> selectVolume(root -> root.isPortable, this::moveDrive),
@@ -53,11 +50,7 @@ record DriveActions(ScenarioContext context, IdentityOracle oracle, Drives drive
     context.logAction("move a drive", root + " from device " + root.device + " to " + device);
     context.model().families.reopenSharedPaths(root.device);
     context.model().moveRoot(root, device);
-    long skewMillis = drives.moveDrive(root.name, device);
-    if (Math.abs(skewMillis) > MAX_TOLERATED_SKEW_MILLIS) {
-      // For the drive's records, the owner's clock has jumped.
-      context.model().recordDriveClockJump(root, skewMillis < 0);
-    }
+    drives.moveDrive(root.name, device);
   }
 
   private void swapDisk(LogicalEntry root, Runnable whileSwapped) {

@@ -2,12 +2,8 @@ package hometree.harness.identity;
 
 /** Changes which disk is mounted where. */
 public interface Drives {
-  /**
-   * Unplugs the portable {@code volume}, and plugs it into {@code device}.
-   *
-   * @return by how many milliseconds the clock of {@code device} is ahead of the previous host's
-   */
-  long moveDrive(String volume, int device);
+  /** Unplugs the portable {@code volume}, and plugs it into {@code device}. */
+  void moveDrive(String volume, int device);
 
   /**
    * Mounts an empty disk, or one with the same names and other files, in place of {@code volume}.

@@ -26,9 +26,6 @@ final class FileModel {
   /** Timestamps never decrease within a record, so these stay unreliable. */
   private final BitSet setBackClocks = new BitSet();
 
-  /** By root: whether a drive that moved to a host with another time went back in time. */
-  private final Map<LogicalEntry, Boolean> driveClockJumps = new HashMap<>();
-
   private final List<LogicalEntry> entries = new ArrayList<>();
   private final Map<Metadata, Set<LogicalEntry>> entriesByMetadata = new HashMap<>();
   private final Map<String, Set<LogicalEntry>> entriesByName = new HashMap<>();
@@ -125,16 +122,6 @@ final class FileModel {
         .forEach(entry -> entry.hasUnreliableTimes = true);
   }
 
-  /** As {@link #recordClockJump}, but the host's other volumes keep their evidence. */
-  void recordDriveClockJump(LogicalEntry root, boolean isBackward) {
-    driveClockJumps.merge(root, isBackward, Boolean::logicalOr);
-    listEntries(entry -> entry.isWithin(root)).forEach(entry -> entry.hasUnreliableTimes = true);
-  }
-
-  private boolean hasJumpedClock(LogicalEntry root) {
-    return jumpedClocks.get(root.device) || driveClockJumps.containsKey(root);
-  }
-
   /** Returns the evidence of {@code entry} that a scanner can use. */
   Set<Evidence> getUsableEvidence(LogicalEntry entry) {
     Set<Evidence> usable = EnumSet.copyOf(entry.evidence);
@@ -155,7 +142,7 @@ final class FileModel {
       usable.removeAll(EnumSet.of(Evidence.DIGEST, Evidence.METADATA));
     }
     // A vacant path, and content under another name, match only within a time window.
-    boolean hasClockJump = entry.hasUnreliableTimes || hasJumpedClock(entry.getRoot());
+    boolean hasClockJump = entry.hasUnreliableTimes || jumpedClocks.get(entry.getRoot().device);
     if (hasClockJump) {
       usable.remove(Evidence.DIGEST);
       if (!entry.name.equals(entry.listedName)) {
@@ -196,7 +183,6 @@ final class FileModel {
         .forEach(entry -> entry.evidence.clear());
     families.finishRound();
     jumpedClocks.and(setBackClocks);
-    driveClockJumps.values().removeIf(isBackward -> !isBackward);
     listExpectedEntries().forEach(this::resetEvidence);
     expireVacantPaths();
   }
@@ -212,7 +198,7 @@ final class FileModel {
     entry.evidence.retainAll(preserved);
     entry.lastChangeRound = round;
     discountInodeNumber(entry);
-    entry.hasUnreliableTimes |= hasJumpedClock(entry.getRoot());
+    entry.hasUnreliableTimes |= jumpedClocks.get(entry.getRoot().device);
     // An inode that stays at its path proves a save, after which no copy may share annotations.
     if (!entry.evidence.containsAll(Set.of(Evidence.INODE, Evidence.PATH))) {
       families.markChanged(entry);

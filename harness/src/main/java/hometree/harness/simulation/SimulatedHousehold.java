@@ -140,20 +140,16 @@ final class SimulatedHousehold implements TestedHousehold, Drives {
   }
 
   @Override
-  public long moveDrive(String volume, int device) {
+  public void moveDrive(String volume, int device) {
     SimulatedFileSystem fileSystem = disks.getFileSystem(volume);
     if (fileSystem.isReadOnly && !isAttached(getClient(device), volume)) {
       // Without a marker, only the synced records can tell that the drive is a known volume.
       awaitConvergence();
     }
-    long skewMillis =
-        world.machines.get(device).clockOffsetMillis
-            - world.machines.get(fileSystem.device).clockOffsetMillis;
     remountDisk(fileSystem, () -> fileSystem.device = device);
     if (!getClient(device).isServing() || !isAttached(getClient(device), volume)) {
       addVolume(volume);
     }
-    return skewMillis;
   }
 
   @Override
