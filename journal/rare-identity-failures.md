@@ -114,20 +114,20 @@ One still fails: [70045558](bug-undecidable-moves.md).
 
 ## Open seeds
 
-These failed on `5ebc067d`, and replay only there. Most are unexamined, and have no expected-failure test.
+These failed on `5ebc067d`, and replay only there. Those that still fail are marked as open.
 
-| Scenario | Invariant | Seeds |
+### Copies, listings and the index
+
+| `FILES` | `DISKS` | Cause |
 |---|---|---|
-| `FILES` | `TreeMatchesDisks` | 90018852, 90019464, 90037172, 90056148 |
-| `DISKS` | `CopiesAreSeparateAndEqual` | 90005191, 90019918, 90020538, 90020745, 90037101, 90043152, 90043338, 90051398, 90064926, 90067370 |
-| `DISKS` | `DamagedIndexIsRepaired` | 90012253, 90039010 |
-| `DISKS` | `RequestsComplete` | 90062324 |
-| `DISKS` | `TreeMatchesDisks` | 90023856, 90030783, 90031240, 90037319, 90045267, 90049342, 90052152, 90054596, 90072470 |
+| | 90005191, 90019918, 90020538, 90037101, 90043152, 90043338, 90064926 | A write that kept size and mtime left the fingerprint of another hard link |
+| | 90020745, 90051398, 90067370 | The same. The first fix missed these, because it required a digest of the written name |
+| | 90023856, 90030783, 90031240, 90037319, 90049342, 90052152, 90054596, 90072470 | [The disk was swapped during a pass](bug-disk-swapped-during-pass-is-recorded.md) |
+| 90018852 | | [An ignored directory was listed again](bug-ignored-directory-is-listed-again.md) |
+| 90019464, 90037172 | 90045267 | [A problem outlived its ancestor](bug-problem-outlives-its-ancestor.md) |
+| 90056148 | 90012253, 90039010, 90062324 | [A damaged index was not repaired, or hid a deletion](bug-damaged-index-is-not-repaired.md) |
 
-- 90005191 and 90020538 were a rewritten hard link that counted as a copy, which is fixed.
-- In 90018852 an ignored directory is listed again, and in 90019464 a problem outlives its directory.
-
-Two oracles excuse too much. `TravelDrive` accepts a refused import at any time after a full disk, and `DISKS` takes any clock difference between hosts for a jump.
+They pass with their fixes applied as patches. Of the swapped disks only 90049342 was replayed, because the other fixes change the random draws.
 
 ### Annotations and IDs
 
