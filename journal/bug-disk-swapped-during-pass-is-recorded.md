@@ -12,7 +12,8 @@
 | A listing | Only afterwards, when the right disk could be back | The directory's identity is compared before it too |
 | The mtime of a renewed content version | Never | It is used only if the inode is the baseline's |
 
-A disk that is swapped and swapped back between a check and the next commit, at most 2 s later, can still leave an entry until the next scan of its directory.
+**Open.** A disk that is swapped and swapped back between a check and the next commit, at most 2 s later, can still leave an entry until the next scan of its directory.
+No check by path can exclude that; reading through the handle of a verified directory was not tried. `nameIsNotRecordedFromADiskThatLeavesBeforeTheCommit` is an expected failure.
 
 **Cost.** One `stat` for each listed directory, and one read of the marker for each commit. Not measured.
 

@@ -1,5 +1,6 @@
 package hometree.scan;
 
+import static hometree.testing.KnownIssues.expectFailure;
 import static hometree.testing.Waiting.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -69,6 +70,30 @@ class OutdatedObservationTest extends ScanTestBase {
                 ? getStatus().state() == State.IDLE
                 : getStatus().state() == State.UNAVAILABLE);
     assertThat(laptop.listEntries()).containsOnlyKeys("directory", "directory/file");
+  }
+
+  @Test
+  void nameIsNotRecordedFromADiskThatLeavesBeforeTheCommit() throws IOException {
+    attachFiles("file");
+    AtomicBoolean isSwapped = new AtomicBoolean();
+    laptop.faults.beforeReadingStatus =
+        path -> {
+          if (path.toString().equals("foreign") && !isSwapped.getAndSet(true)) {
+            unplugDisk();
+            writeFile("foreign", "the content of another disk");
+          } else if (path.isRoot() && isSwapped.get()) {
+            laptop.faults.beforeReadingStatus = _ -> {};
+            Files.move(disk, disk.resolveSibling("other"));
+            Files.move(disk.resolveSibling("unplugged"), disk);
+            writeFile("later", "later");
+            notifyChange("later");
+          }
+        };
+
+    notifyChange("foreign");
+
+    waitUntil("the later file is recorded", () -> laptop.findEntry("later") != null);
+    expectFailure("foreign", () -> assertThat(laptop.listEntries()).doesNotContainKey("foreign"));
   }
 
   @Test
