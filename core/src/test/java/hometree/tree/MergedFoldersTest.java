@@ -19,6 +19,7 @@ import hometree.store.log.Batch;
 import hometree.testing.KnownIssues;
 import hometree.tree.ConcurrentFoldersTest.Device;
 import java.util.List;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -184,6 +185,26 @@ class MergedFoldersTest {
 
     assertThat(desktop.listNames("/Photos")).containsExactly("ITALY");
     assertThat(desktop.listConflicts()).isEmpty();
+  }
+
+  @Test
+  void resolutionSeesAFolderEditThatIsInProgress() {
+    laptop.editor().moveFolder("/Photos/Trip", "/Italy");
+    desktop.editor().moveFolder("/Photos/Trip", "/Rome");
+    syncDevices();
+    FutureTask<Boolean> resolution = new FutureTask<>(this::keepLosingRevision, true);
+
+    desktop
+        .editor()
+        .editWithFolderPaths((editor, _) -> {
+          Thread resolver = Thread.ofPlatform().start(resolution);
+          while (resolver.isAlive() && resolver.getState() != Thread.State.WAITING) {
+            Thread.onSpinWait();
+          }
+          return editor.createFolder("/Italy", "", List.of());
+        });
+
+    assertThatThrownBy(resolution::get).hasMessageContaining("/Italy already exists");
   }
 
   @Test

@@ -202,11 +202,16 @@ public final class ReplicaEditor implements TreeEditor {
 
   @Override
   public void resolveConflict(Id keep, List<Id> discard) {
-    TreeState state = getState.get();
-    RecordKey key = ConflictResolver.findRecord(state, keep);
-    write(
-        state,
-        transaction -> ConflictResolver.resolveConflict(state, transaction, key, keep, discard));
+    folderLock.lock();
+    try {
+      TreeState state = getState.get();
+      RecordKey key = ConflictResolver.findRecord(state, keep);
+      write(
+          state,
+          transaction -> ConflictResolver.resolveConflict(state, transaction, key, keep, discard));
+    } finally {
+      folderLock.unlock();
+    }
   }
 
   @Override
