@@ -85,6 +85,12 @@ public final class Fields {
   public static final String EDITED = "edited";
 
   /**
+   * On a virtual folder: written after each new name or parent. An ancestor's deletion that has not
+   * seen it does not cover the folder. The value is empty.
+   */
+  public static final String MOVED = "moved";
+
+  /**
    * On a virtual folder: a vector of the links, rules and groupings whose writers knew it as
    * deleted.
    */

@@ -40,6 +40,10 @@ import org.slf4j.LoggerFactory;
 public final class Salvager {
   private static final Logger LOG = LoggerFactory.getLogger(Salvager.class);
 
+  /** A folder's deletion, and the markers that it must cover under either of their IDs. */
+  private static final Set<String> DELETION_FIELDS =
+      Set.of(Fields.DELETED_EDITS, Fields.EDITED, Fields.MOVED);
+
   private final Replica replica;
   private final OrphanStore orphans;
 
@@ -305,7 +309,7 @@ public final class Salvager {
       if (copy.equals(key.subject())) {
         originalFolders.put(copy, original.id());
       }
-      if (Fields.isVisible(key.field()) || key.field().equals(Fields.DELETED_EDITS)) {
+      if (Fields.isVisible(key.field()) || DELETION_FIELDS.contains(key.field())) {
         originalsBySubject
             .computeIfAbsent(
                 findLinkTarget(key, folders).orElse(key.subject()), _ -> new LinkedHashMap<>())

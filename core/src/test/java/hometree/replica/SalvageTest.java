@@ -335,6 +335,41 @@ class SalvageTest {
     assertThat(listNames("/")).containsExactly("Devices");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {Fields.EDITED, Fields.MOVED})
+  void copiedEditMarkersDoNotReviveFoldersThatThePeerDeleted(String field) {
+    Id original = createFolder(Id.NONE, "Trip");
+    putBody(author, new RecordKey(original, field), Body.ofText(""));
+    Id child = createFolder(olderFolder, "Child");
+    Id lastMarker = putBody(author, new RecordKey(child, field), Body.ofText(""));
+    salvageEdits();
+    deleteFolder(absent, original, lastMarker);
+    deleteFolder(absent, olderFolder, lastMarker);
+    reconnectAbsentPeer();
+    assertThat(listNames("/")).containsExactly("Devices");
+  }
+
+  @Test
+  void copyOfASupersededEditMarkerDoesNotReviveItsFolder() {
+    RecordKey key = new RecordKey(olderFolder, Fields.EDITED);
+    putBody(author, key, Body.ofText(""));
+    salvageEdits();
+    deleteFolder(absent, olderFolder, putBody(absent, key, Body.ofText("")));
+    reconnectAbsentPeer();
+    assertThat(listNames("/")).containsExactly("Devices");
+  }
+
+  @Test
+  void copyOfAnUnseenEditMarkerKeepsItsFolder() {
+    network.runFor(1000);
+    author.isRunning = false;
+    putBody(author, new RecordKey(olderFolder, Fields.EDITED), Body.ofText(""));
+    salvageEdits();
+    deleteFolder(absent, olderFolder, damagedChange);
+    reconnectAbsentPeer();
+    assertThat(listNames("/")).containsExactly("Devices", "Older");
+  }
+
   @Test
   void salvagedDeletionCoversTheSalvagedLinks() {
     Id original = createFolder(Id.NONE, "Trip");

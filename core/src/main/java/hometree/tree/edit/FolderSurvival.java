@@ -46,7 +46,7 @@ final class FolderSurvival {
           && state.folders.isLive(revision.key().subject())) {
         // The revision itself keeps the folder only if it wins.
         transaction.putResolved(
-            new RecordKey(revision.key().subject(), FolderRecord.MOVED), Body.ofText(""));
+            new RecordKey(revision.key().subject(), Fields.MOVED), Body.ofText(""));
       }
       Id folder = findFolder(revision.key());
       if (folder == null) {

@@ -94,7 +94,7 @@ public final class Changes {
         || field.equals(Fields.EDITED)
         || field.equals(Fields.INERT_EDITS)
         || field.equals(FolderRecord.COPIED_LINKS)
-        || field.equals(FolderRecord.MOVED)
+        || field.equals(Fields.MOVED)
         || field.equals(Fields.DELETED_EDITS)) {
       folderRecords.add(table.getParentRecord(row));
     }

@@ -49,12 +49,6 @@ public record FolderRecord(
    */
   public static final String COPIED_LINKS = "copied_links";
 
-  /**
-   * A folder's property: written after each new name or parent. An ancestor's deletion that has not
-   * seen it does not cover the folder. The value is empty.
-   */
-  public static final String MOVED = "moved";
-
   private static final Folder UNNAMED = new Folder("", "", List.of());
 
   static final FolderRecord ROOT =

@@ -118,7 +118,7 @@ public final class StoredFolders {
           List<Id> revisions = new ArrayList<>(folder.revisions().values());
           revisions.add(folder.id());
           revisions.addAll(listEditMarkers(folder.id(), Fields.EDITED));
-          revisions.addAll(listEditMarkers(folder.id(), FolderRecord.MOVED));
+          revisions.addAll(listEditMarkers(folder.id(), Fields.MOVED));
           links.streamRevisions(table, folder.id()).forEach(link -> revisions.add(link.id()));
           return VersionVector.of(revisions);
         })
@@ -155,7 +155,7 @@ public final class StoredFolders {
         (folder.deleted()
                 || (!deletions.isEmpty()
                     && isInert.test(folder.revision())
-                    && listEditMarkers(folder.id(), FolderRecord.MOVED).stream().allMatch(isSeen)))
+                    && listEditMarkers(folder.id(), Fields.MOVED).stream().allMatch(isSeen)))
             && listEditMarkers(folder.id(), Fields.EDITED).stream().allMatch(isSeen);
     VersionVector inertLinks =
         inert.join(
@@ -190,7 +190,9 @@ public final class StoredFolders {
 
   private List<Id> listEditMarkers(Id folder, String field) {
     RecordState state = snapshot.findState(new RecordKey(folder, field));
-    return state == null ? List.of() : state.leaves().stream().map(Revision::id).toList();
+    return state == null
+        ? List.of()
+        : snapshot.omitSupersededLeaves(state).leaves().stream().map(Revision::id).toList();
   }
 
   private int getStoredParent(int record) {
