@@ -1,0 +1,52 @@
+"""Two devices that share only an exFAT drive with two equal files never reach the same tree digest.
+
+Cause: without a ctime, the files are unverified at each visit. The host withdraws their fingerprints and records them
+again, and the digest covers the IDs of those revisions.
+--control gives the files different sizes, so that they are not compared.
+Found by: the independent test of the operator's tools.
+"""
+# Expected failure: the digests differ after each visit
+
+import os
+import subprocess
+
+from disk_support import mount_file_system
+from drive_support import PortableDrive
+from household import wait_until
+from network_support import IS_CONTROL, enter_private_mount_namespace, run_case, run_command
+
+TRIP_COUNT = 3
+
+
+def find_violation(fixture):
+    enter_private_mount_namespace()
+    image = fixture.root / "exfat.img"
+    run_command("truncate", "--size=32M", image)
+    run_command("mkfs.exfat", image)
+    loop_device = run_command("losetup", "--find", "--show", image).strip()
+    fixture.callback(subprocess.run, ["losetup", "--detach", loop_device])
+    disk = fixture.enter_context(mount_file_system(fixture.root / "disk", "-t", "exfat-fuse", loop_device))
+    drive = PortableDrive(disk)
+    for name, size in ("original", 6000), ("copy", 7000 if IS_CONTROL else 6000):
+        (drive.path / name).write_bytes(b"x" * size)
+        os.utime(drive.path / name, (1_600_000_000, 1_600_000_000))
+    home = fixture.start_device("home")
+    cabin = fixture.start_device("cabin", home)
+    drive.add_to_hosts(home, cabin)
+
+    copy_count = 1 if IS_CONTROL else 2
+    for device in (home, cabin) * TRIP_COUNT:
+        with drive.attach_to(device):
+            device.rescan_volumes()
+            if not wait_until(
+                lambda: not device.get_status()["comparing"]
+                and device.stat_path("/Devices/travel/copy")["copy_count"] == copy_count
+            ):
+                raise RuntimeError(f"{device.name} did not compare the files")
+            device.rescan_volumes()
+        if home.get_status()["tree_digest"] == cabin.get_status()["tree_digest"]:
+            return None
+    return "the digests differ after each visit"
+
+
+run_case(find_violation)
