@@ -9,6 +9,7 @@ import hometree.model.RecordState;
 import hometree.model.Revision;
 import hometree.scan.disk.FileName;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -36,6 +37,24 @@ public record EntryHistory(List<Revision> revisions) {
     RecordState state = table.readState(row);
     return new EntryHistory(
         Stream.concat(Stream.of(state.winner()), state.history().stream()).toList());
+  }
+
+  /**
+   * As {@link #readFrom}, with the older revisions that were superseded within {@link
+   * #MOVE_WINDOW_MILLIS} of the winner. Their rows remain until a compaction.
+   */
+  public static EntryHistory readWithRecentRows(RecordTable table, int currentRow) {
+    List<Revision> revisions = new ArrayList<>(readFrom(table, currentRow).revisions());
+    long startMillis = revisions.getFirst().timestamp() - MOVE_WINDOW_MILLIS;
+    for (int row = table.getPreviousRow(currentRow);
+        row != RecordTable.NONE && revisions.getLast().timestamp() >= startMillis;
+        row = table.getPreviousRow(row)) {
+      Revision earlier = table.readWinner(row);
+      if (isLaterInStream(revisions.getLast(), earlier)) {
+        revisions.add(earlier);
+      }
+    }
+    return new EntryHistory(revisions);
   }
 
   /** Returns the newest revision up to {@code currentRow} that is not a deletion, or null. */

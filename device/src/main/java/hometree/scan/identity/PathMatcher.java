@@ -189,15 +189,16 @@ final class PathMatcher {
   }
 
   /** A temporary file is younger than the file that it replaces, and was created for that. */
-  private static boolean isOlderRenamedFile(
-      Source source, Candidate candidate, long vacatedMillis) {
+  private boolean isOlderRenamedFile(Source source, Candidate candidate, long vacatedMillis) {
     EntryHistory history = candidate.history();
     return source.type() == RecordType.FILE
         && !history.listLiveRevisions().stream()
             .map(Revision::body)
             .allMatch(history::isAtCurrentPosition)
         && (history.isRecordedNoLaterThan(source.history())
-            || history.getCreationMillis() < vacatedMillis - MOVE_WINDOW_MILLIS);
+            || EntryHistory.readWithRecentRows(snapshot.getTable(), candidate.row())
+                    .getCreationMillis()
+                < vacatedMillis - MOVE_WINDOW_MILLIS);
   }
 
   /** A renamed file looks new if its ID, and so its history, has passed to a new hard link. */

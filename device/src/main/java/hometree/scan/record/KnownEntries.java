@@ -108,7 +108,8 @@ public final class KnownEntries {
     Map<FileName, Backup> backups = new HashMap<>();
     backupRows.forEach(row -> {
       EntryHistory.BackupRename rename =
-          WriteTimes.correctTimestamps(store, EntryHistory.readFrom(table, row)).findBackupRename();
+          WriteTimes.correctTimestamps(store, EntryHistory.readWithRecentRows(table, row))
+              .findBackupRename();
       if (rename != null && table.getType(row) == RecordType.FILE) {
         backups.merge(
             rename.originalName(),
