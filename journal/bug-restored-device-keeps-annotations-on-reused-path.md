@@ -13,7 +13,7 @@ Its first version let the tag return at the sync: closing the conflict of the tw
 **Open.** Without an entry in that log, as on a read-only volume, the state directory and the disk are until the sync those of a device that has lost only saves. New IDs for replaced files would strand the annotations of each saved file.
 The repair needs birth times, and leaves a file that was annotated since the deletion, or that has the same size and no digest yet.
 
-**Cost.** One small write without fsync after each scan that deletes an annotated file.
+**Cost.** One small, durable write after each scan that deletes an annotated file.
 
 **Tests.** `RestoredStateTest.pathReusedAfterLostDeletionLosesTheTagAtTheFirstSync`, `reusedPathIsToldFromASaveBeforeTheFirstSync`, and `cases/identity/restored_device_annotates_later_file_before_sync.py`.
 `reusedPathIsToldFromASaveWithoutTheDeletionLog` is expected to fail, and `saveAfterLostScansKeepsItsTag` is the other history.

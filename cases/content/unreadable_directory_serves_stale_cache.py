@@ -3,23 +3,13 @@
 The NAS runs without root's privileges. Another user makes a directory private and rewrites a file in it. `--control`
 omits the chmod.
 """
-import contextlib
 import os
 
-from disk_support import IS_CONTROL, run_case, start_household, write_file
+from disk_support import IS_CONTROL, restart_without_capabilities, run_case, start_household, write_file
 from household import wait_for_convergence
 
 FILE_PATH = "/Devices/nas/share/sam/contract.txt"
 OTHER_USER_ID = 54321
-
-
-def restart_without_capabilities(device, root):
-    device.stop_process()
-    launcher = root / "hometree"
-    launcher.write_text(f"#!/bin/sh\nexec setpriv --bounding-set=-all --inh-caps=-all '{os.getcwd()}/hometree' \"$@\"")
-    launcher.chmod(0o755)
-    with contextlib.chdir(root):
-        device.start_process()
 
 
 def find_violation():

@@ -112,6 +112,15 @@ def start_household(*names, heap_size="512m"):
         yield Path(directory), *devices
 
 
+def restart_without_capabilities(device, root):
+    device.stop_process()
+    launcher = root / "hometree"
+    launcher.write_text(f"#!/bin/sh\nexec setpriv --bounding-set=-all --inh-caps=-all '{os.getcwd()}/hometree' \"$@\"")
+    launcher.chmod(0o755)
+    with contextlib.chdir(root):
+        device.start_process()
+
+
 def write_file(path, size=None, mtime=None):
     """Writes `size` random bytes to `path`, creating its parent directories."""
     path.parent.mkdir(parents=True, exist_ok=True)

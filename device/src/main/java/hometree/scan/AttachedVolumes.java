@@ -116,7 +116,7 @@ final class AttachedVolumes implements VolumeManager {
         attachment = registrar.createVolume(root, options);
         // Another host may have removed the volume of this disk, under another path.
         if (replaced != null && listRestorableVolumes().containsKey(replaced)) {
-          VolumeRetirement.retireVolume(replica, replaced, false);
+          VolumeRetirement.recordReplacedMarker(replica, replaced);
         }
       } else {
         requireAbsentElsewhere(known, root);
@@ -244,7 +244,8 @@ final class AttachedVolumes implements VolumeManager {
     ReplicaSnapshot snapshot = replica.getSnapshot();
     Map<Id, Volume> volumes = VolumeRetirement.listRestorableVolumes(snapshot);
     for (Id id : snapshot.getHousehold().retiredVolumes()) {
-      VolumeScanner scanner = volumes.containsKey(id) ? null : scanners.get(id);
+      VolumeScanner scanner =
+          VolumeRetirement.hasReplacedMarker(snapshot, id) ? scanners.get(id) : null;
       // An addition replaces the marker, so the one that made the removal final was of a copy.
       if (scanner != null && AttachmentRecords.hasMarker(scanner.getFileSystem(), id)) {
         volumes.computeIfAbsent(id, snapshot.getHousehold().volumes()::get);

@@ -1,5 +1,6 @@
 package hometree.scan;
 
+import static hometree.testing.KnownIssues.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -21,6 +22,7 @@ import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -203,6 +205,47 @@ class VolumeManagerTest extends ScanTestBase {
     assertThat(laptop.volumes.rescanVolume("disk"))
         .extracting(VolumeStatus::id, VolumeStatus::state)
         .containsExactly(volume, VolumeStatus.State.IDLE);
+  }
+
+  @Test
+  void volumeWhoseParentAnotherHostAddedCannotBeRestored() throws IOException {
+    assertThat(listRestorableAfterParentIsAdded(/* isAttachedFirst= */ true)).isEmpty();
+  }
+
+  @Test
+  void volumeWhoseParentANewHostAddedCannotBeRestored() throws IOException {
+    Set<Id> volumes = listRestorableAfterParentIsAdded(/* isAttachedFirst= */ false);
+
+    expectFailure("Expecting empty", () -> assertThat(volumes).isEmpty());
+  }
+
+  /** With {@code isAttachedFirst}, the host that adds the parent has had the removed volume. */
+  private Set<Id> listRestorableAfterParentIsAdded(boolean isAttachedFirst) throws IOException {
+    writeFile("photos/photo", "photo");
+    laptop.addVolume(disk.resolve("photos"), "photos", true);
+    TestDevice nas = createSyncedDevice("nas");
+    Path drive = unplugDisk();
+    if (isAttachedFirst) {
+      nas.addVolume(drive.resolve("photos"), "photos", true);
+    }
+    nas.volumes.removeVolume("photos");
+    nas.addVolume(drive, "travel", true);
+    laptop.syncWith(nas);
+    Files.move(drive, disk);
+    return laptop.volumes.listRestorableVolumes().keySet();
+  }
+
+  @Test
+  void portableDriveIsAddedOnAHostThatHasAVolumeOfItsName() throws IOException {
+    writeFile("photo", "photo");
+    Id expectedId = laptop.addVolume(disk, "photos", true).id();
+    TestDevice nas = createSyncedDevice("nas");
+    nas.addVolume(Files.createDirectory(temporary.resolve("fixed")), "photos", false);
+
+    assertThat(nas.volumes.addVolume(unplugDisk(), "photos", true, true).id())
+        .isEqualTo(expectedId);
+    assertThat(nas.volumes.rescanVolume(expectedId.toString()).state())
+        .isEqualTo(VolumeStatus.State.IDLE);
   }
 
   @Test

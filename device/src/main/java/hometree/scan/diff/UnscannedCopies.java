@@ -9,6 +9,7 @@ import hometree.scan.disk.FileStatus;
 import hometree.scan.disk.VolumePath;
 import hometree.scan.record.PathResolver;
 import hometree.scan.record.Records;
+import hometree.scan.volume.AbsentDisks;
 import hometree.tree.copies.Fingerprint;
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
@@ -131,7 +132,8 @@ public final class UnscannedCopies {
       return (status == null || !baseline.matches(revision, status))
           && hasRecordedIdentity(context, file.mountRoot());
     } catch (AccessDeniedException e) {
-      return true;
+      return !AbsentDisks.isOnAbsentDisk(
+          context.getSnapshot(), context.baselines(), context.fileSystem(), file.id(), file.path());
     }
   }
 

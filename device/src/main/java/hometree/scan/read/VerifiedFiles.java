@@ -17,6 +17,7 @@ import hometree.scan.disk.FileStatus;
 import hometree.scan.disk.VolumeFileSystem.OpenFile;
 import hometree.scan.disk.VolumePath;
 import hometree.scan.record.Records;
+import hometree.scan.volume.AbsentDisks;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.ByteBuffer;
@@ -263,13 +264,19 @@ public final class VerifiedFiles implements LocalFiles {
         : createUnavailableFailure(path, failure);
   }
 
-  private static HometreeException createOpenFailure(
+  private HometreeException createOpenFailure(
       ScannedVolume scanner, Revision winner, VolumePath path, IOException failure) {
     String cause = ScanStoppedException.describeFailure(failure);
     // Unlike an absent or failing disk, another user's private directory is still being written.
     boolean isPrivate =
         failure instanceof AccessDeniedException
-            && scanner.getFileSystem().tryReadStatus(path) == null;
+            && scanner.getFileSystem().tryReadStatus(path) == null
+            && !AbsentDisks.isOnAbsentDisk(
+                replica.getSnapshot(),
+                scanner.getBaselines(),
+                scanner.getFileSystem(),
+                winner.key().subject(),
+                path);
     return isPrivate || hasChangedOnDisk(scanner, winner, path)
         ? new HometreeException(
             ErrorCode.REVISION_CHANGED,

@@ -111,8 +111,11 @@ public final class VolumeRegistrar {
 
   /** Attaches {@code volume}. Its scanner becomes the host once it has checked the marker. */
   public Attachment adoptVolume(Id volume, Path path, IgnoreOptions options) {
-    requireFreeName(volume);
     Volume known = requireNonNull(household.volumes().get(volume));
+    // A portable volume that keeps its name keeps its path, and may be refused under any other.
+    if (!known.portable() || !isSameName(known.name(), requested.name())) {
+      requireFreeName(volume);
+    }
     Volume renamed =
         new Volume(requested.name(), known.host(), known.portable() || requested.portable());
     Attachment attachment = new Attachment(volume, path, options);

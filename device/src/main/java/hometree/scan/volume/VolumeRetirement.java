@@ -15,12 +15,24 @@ import java.util.TreeMap;
 /** The record that removes a volume from the tree. Deleting it restores the volume. */
 public final class VolumeRetirement {
   private static final String RESTORABLE = "restorable";
+  private static final Body MARKER_REPLACED = Body.ofText("marker_replaced");
 
   private VolumeRetirement() {}
 
   /** {@code isRestorable} says that the host still knows the path and no other volume has it. */
   public static void retireVolume(Replica replica, Id volume, boolean isRestorable) {
     writeRecord(replica, volume, Body.ofText(isRestorable ? RESTORABLE : ""));
+  }
+
+  /** Makes the removal of {@code volume} final because a new volume has replaced its marker. */
+  public static void recordReplacedMarker(Replica replica, Id volume) {
+    writeRecord(replica, volume, MARKER_REPLACED);
+  }
+
+  /** Returns whether {@link #recordReplacedMarker}, and no overlap, made the removal final. */
+  public static boolean hasReplacedMarker(ReplicaSnapshot snapshot, Id volume) {
+    Revision retirement = snapshot.findWinner(new RecordKey(volume, Fields.RETIRED));
+    return retirement != null && retirement.body().equals(MARKER_REPLACED);
   }
 
   public static void restoreVolume(Replica replica, Id volume) {
@@ -36,7 +48,7 @@ public final class VolumeRetirement {
     return state != null
         && state.leaves().stream()
             .anyMatch(leaf ->
-                leaf.body().equals(Body.ofText(""))
+                (leaf.body().equals(Body.ofText("")) || leaf.body().equals(MARKER_REPLACED))
                     && snapshot.getAuthor(leaf.id()).equals(replica.getDeviceId()));
   }
 

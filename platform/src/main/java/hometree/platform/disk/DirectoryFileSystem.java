@@ -173,9 +173,10 @@ public abstract class DirectoryFileSystem implements VolumeFileSystem {
     if (!Files.isDirectory(markerDirectory, NOFOLLOW_LINKS)) {
       throw new NotDirectoryException(markerDirectory.toString());
     }
-    Path file = markerDirectory.resolve(DELETION_LOG_NAME);
-    Files.deleteIfExists(file);
-    Files.write(file, content, StandardOpenOption.CREATE_NEW);
+    MarkerDirectories.replaceFile(
+        markerDirectory.resolve(DELETION_LOG_NAME),
+        markerDirectory.resolve(DELETION_LOG_NAME + ".new"),
+        output -> output.write(content));
   }
 
   @Override
