@@ -59,7 +59,7 @@ final class AnnotationActions {
       } else {
         context.selectItem(fields, field -> editField(device, state, target, entry, field));
         String prefix = entry.metadata().path() + "/";
-        listed.values().removeIf(other -> !other.metadata().path().startsWith(prefix));
+        listed.values().removeIf(other -> !(other.metadata().path() + "/").startsWith(prefix));
         if (!listed
             .keySet()
             .containsAll(
