@@ -125,6 +125,22 @@ class IdentityLimitsTest extends IdentityTestBase {
         () -> assertThat(listTaggedPaths(laptop, "saved")).contains("a/inbox/saved"));
   }
 
+  /** Within one clock tick, a move and a new file get equal ctimes, as from rsync's one rename. */
+  @Test
+  void importInTheClockTickOfAMoveIsToldFromABackupByRsync() throws Exception {
+    runScript(
+        "mkdir -p a/inbox a/archive/inbox; echo beach > a/inbox/photo; touch -d 2019-01-01 a/inbox/photo");
+    addVolumes(laptop, "a");
+    addTag(laptop, "a/inbox/photo", "moved");
+    runAndScan(
+        "true", "echo unrelated > new; ln a/inbox/photo a/archive/inbox; mv new a/inbox/photo");
+
+    assertThat(listTaggedPaths(laptop, "moved")).contains("a/archive/inbox/photo");
+    expectFailure(
+        "a/inbox/photo",
+        () -> assertThat(listTaggedPaths(laptop, "moved")).doesNotContain("a/inbox/photo"));
+  }
+
   /** The scan sees two saves. The content's return looks like a new copy of a template. */
   @Test
   void tagFollowsASwappedFileWhoseContentReturnsLater() throws Exception {

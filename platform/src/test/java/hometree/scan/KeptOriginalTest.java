@@ -93,11 +93,28 @@ class KeptOriginalTest extends IdentityTestBase {
     runSteps(
         """
         echo new > .f.jpg.Xy12; touch -d 2020-01-01 .f.jpg.Xy12
-        mkdir ../other/trip; mv f.jpg ../other/trip; mv .f.jpg.Xy12 f.jpg
+        mkdir ../other/trip; ln f.jpg ../other/trip; mv .f.jpg.Xy12 f.jpg
         """);
 
     assertThat(listTaggedPaths(laptop, "kept"))
         .containsExactly("a/other/trip/f.jpg", "a/trip/f.jpg");
+  }
+
+  /** Cameras reuse the names of directories and files. */
+  @ParameterizedTest
+  @CsvSource({
+    "../other/trip, touch -d 2020-01-01 f.jpg, a/other/trip/f.jpg",
+    "../other/trip, true, a/other/trip/f.jpg",
+    "2019/trip, touch -d 2020-01-01 f.jpg, a/trip/2019/trip/f.jpg"
+  })
+  void importAfterAMoveIntoAMirrorGetsNoAnnotations(
+      String targetDirectory, String lastStep, String expectedPath) throws Exception {
+    tagPhoto();
+    runSteps(
+        "mkdir -p %s; mv f.jpg %<s; sleep 0.1; echo unrelated > f.jpg; %s"
+            .formatted(targetDirectory, lastStep));
+
+    assertThat(listTaggedPaths(laptop, "kept")).containsExactly(expectedPath);
   }
 
   @Test

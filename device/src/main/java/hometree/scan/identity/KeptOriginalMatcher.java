@@ -35,7 +35,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class KeptOriginalMatcher {
   /** A rename away from {@code path}, which is in the directory or volume {@code parentRow}. */
-  private record Rename(int parentRow, VolumePath path, long timestampMillis) {}
+  private record Rename(
+      int parentRow, VolumePath path, long timestampMillis, boolean isWithinDirectory) {}
+
+  /** The coarsest step of the kernel clock that sets ctimes. */
+  private static final long MAX_CLOCK_TICK_MILLIS = 10;
 
   private final MatchContext context;
   private final ReplicaSnapshot snapshot;
@@ -159,7 +163,7 @@ final class KeptOriginalMatcher {
       path = path.getParent();
       row = snapshot.findRow(snapshot.getTable().getParentRecord(row));
       if (row == parentRow) {
-        return new Rename(parentRow, path.resolve(name), renamed.timestamp());
+        return new Rename(parentRow, path.resolve(name), renamed.timestamp(), true);
       }
     }
     Anchor parent = Anchor.describeEntry(snapshot, former.parent());
@@ -167,7 +171,7 @@ final class KeptOriginalMatcher {
     return directory != null
             && name.isValid()
             && isInMirror(snapshot, renamed.body(), directory.resolve(name))
-        ? new Rename(parentRow, directory.resolve(name), renamed.timestamp())
+        ? new Rename(parentRow, directory.resolve(name), renamed.timestamp(), false)
         : null;
   }
 
@@ -231,28 +235,33 @@ final class KeptOriginalMatcher {
             ? OptionalLong.empty()
             : readChangedMillis(context, winner.key().subject());
     if (renamedMillis.isEmpty()) {
-      return isWithinSave(rename.timestampMillis(), creation.timestamp());
+      return rename.isWithinDirectory()
+          && isWithinSave(rename.timestampMillis(), creation.timestamp());
     }
     if (renamedMillis.getAsLong() > rename.timestampMillis() + SAVE_WINDOW_MILLIS) {
       // A later change, such as a recursive chmod, has overwritten the time of the rename.
       return false;
     }
     long modifiedMillis = creation.body().modifiedMillis();
-    // A program that synchronizes directories gives the new version the mtime of its source.
-    boolean isSynchronized =
-        modifiedMillis > winner.body().modifiedMillis()
-            && isInMirror(snapshot, winner.body(), rename.path());
-    if (!isSynchronized
-        && modifiedMillis < renamedMillis.getAsLong() - MOVE_WINDOW_MILLIS
+    OptionalLong changedMillis = readChangedMillis(context, successor.getId());
+    // rsync keeps the mtime of its source, and sets both ctimes with one rename. An import that
+    // follows a move takes longer.
+    if (modifiedMillis > winner.body().modifiedMillis()
+        && isInMirror(snapshot, winner.body(), rename.path())
+        && changedMillis.isPresent()
+        && Math.abs(changedMillis.getAsLong() - renamedMillis.getAsLong())
+            <= MAX_CLOCK_TICK_MILLIS) {
+      return true;
+    }
+    if (modifiedMillis < renamedMillis.getAsLong() - MOVE_WINDOW_MILLIS
         && !Source.isSameTime(modifiedMillis, winner.body().modifiedMillis())) {
       // A save writes a new mtime or preserves the original's, so this is another, older file.
       return false;
     }
     // The ctime dates a save that preserves the mtime, or whose temporary file took long to write.
-    return LongStream.concat(
-            LongStream.of(creation.body().modifiedMillis()),
-            readChangedMillis(context, successor.getId()).stream())
-        .anyMatch(writtenMillis -> isWithinSave(renamedMillis.getAsLong(), writtenMillis));
+    return rename.isWithinDirectory()
+        && LongStream.concat(LongStream.of(modifiedMillis), changedMillis.stream())
+            .anyMatch(writtenMillis -> isWithinSave(renamedMillis.getAsLong(), writtenMillis));
   }
 
   private static OptionalLong readChangedMillis(MatchContext context, Id file) {
