@@ -19,8 +19,8 @@ import java.util.stream.Stream;
 
 /**
  * Moves the annotations of a {@link Salvager}'s substitute to the original entry, once a peer has
- * supplied that. A substitute with an anchor and a value is left to the scanner, and one with an
- * edge has been attached.
+ * supplied that. A substitute with an anchor and a value is left to the scanner, unless the
+ * originals of all its annotations have arrived. One with an edge has been attached.
  */
 final class SubstituteMerger {
   private SubstituteMerger() {}
@@ -104,14 +104,21 @@ final class SubstituteMerger {
   }
 
   private static boolean hasUnmatchableAnnotations(ReplicaSnapshot snapshot, Id substitute) {
-    List<Body> annotations =
-        readLeaves(snapshot, substitute, Fields::isAnnotation).stream()
-            .map(Revision::body)
-            .toList();
+    List<Revision> leaves = readLeaves(snapshot, substitute, Fields::isAnnotation);
+    List<Body> annotations = leaves.stream().map(Revision::body).toList();
     return !annotations.stream().allMatch(Body::isMarker)
         && readLeaves(snapshot, substitute, field -> field.startsWith(Fields.EDGE_PREFIX)).isEmpty()
         && (annotations.stream().allMatch(Body::deleted)
-            || readLeaves(snapshot, substitute, Fields.ANCHOR::equals).isEmpty());
+            || readLeaves(snapshot, substitute, Fields.ANCHOR::equals).isEmpty()
+            || hasAllOriginals(snapshot, substitute, leaves));
+  }
+
+  private static boolean hasAllOriginals(
+      ReplicaSnapshot snapshot, Id substitute, List<Revision> leaves) {
+    Map<Id, Id> originals = SalvagedEdits.readOriginals(snapshot, substitute);
+    return leaves.stream()
+        .map(leaf -> originals.get(leaf.id()))
+        .allMatch(original -> original != null && snapshot.covers(original));
   }
 
   private static List<Revision> readLeaves(

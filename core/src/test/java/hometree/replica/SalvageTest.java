@@ -219,6 +219,23 @@ class SalvageTest {
   }
 
   @Test
+  void deletedFileIsMissingOnceAfterTheOriginalOfItsSalvagedNoteArrives() {
+    Id volume = createVolume();
+    damagedChange = network.setNote(author, "damaged", "2");
+    Body body = TreeFixture.createFileBody(volume, "file", 7);
+    Id file = createEntity(body);
+    putBody(author, new RecordKey(file, Fields.NOTE), Body.ofText("salvaged"));
+    putBody(author, RecordKey.ofEntity(file), body.asDeleted());
+    salvageEdits();
+    reconnectAbsentPeer();
+
+    assertThat(new Tree(peer.replica).getView().listMissing(null, 10, null).entries())
+        .singleElement()
+        .satisfies(entry -> assertThat(entry.id()).isEqualTo(file));
+    assertThat(readFileNotes(file)).containsExactly("salvaged");
+  }
+
+  @Test
   void rewrittenAnchorPrecedesTheSalvagedNote() {
     network.runFor(1000);
     author.isRunning = false;
