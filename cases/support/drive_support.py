@@ -1,8 +1,22 @@
 """A portable drive that is carried between two devices of a network_support.Fixture."""
 
 import contextlib
+import subprocess
 
-from household import wait_for_convergence
+from disk_support import mount_file_system
+from household import wait_for_convergence, wait_until
+from network_support import enter_private_mount_namespace, run_command
+
+
+def mount_exfat_image(fixture):
+    """Returns the mount point of a new exFAT image. Only devices that start afterwards see it."""
+    enter_private_mount_namespace()
+    image = fixture.root / "exfat.img"
+    run_command("truncate", "--size=32M", image)
+    run_command("mkfs.exfat", image)
+    loop_device = run_command("losetup", "--find", "--show", image).strip()
+    fixture.callback(subprocess.run, ["losetup", "--detach", loop_device])
+    return fixture.enter_context(mount_file_system(fixture.root / "disk", "-t", "exfat-fuse", loop_device))
 
 
 class PortableDrive:
@@ -26,6 +40,15 @@ class PortableDrive:
         for device in devices:
             with self.attach_to(device):
                 device.send_request("POST", "volumes/rescan")
+
+    def compare_on(self, *devices):
+        """As scan_on, but the drive stays until each device has hashed its files and written the result to it."""
+        for device in devices:
+            with self.attach_to(device):
+                device.rescan_volumes()
+                if not wait_until(lambda: not device.get_status()["comparing"]):
+                    raise RuntimeError(f"{device.name} did not finish comparing its files")
+                device.rescan_volumes()
 
     def add_to_hosts(self, first, second):
         """Adds the volume on both devices, then disconnects them."""

@@ -8,25 +8,16 @@ Found by: the independent test of the operator's tools.
 # Expected failure: the digests differ after each visit
 
 import os
-import subprocess
 
-from disk_support import mount_file_system
-from drive_support import PortableDrive
+from drive_support import PortableDrive, mount_exfat_image
 from household import wait_until
-from network_support import IS_CONTROL, enter_private_mount_namespace, run_case, run_command
+from network_support import IS_CONTROL, run_case
 
 TRIP_COUNT = 3
 
 
 def find_violation(fixture):
-    enter_private_mount_namespace()
-    image = fixture.root / "exfat.img"
-    run_command("truncate", "--size=32M", image)
-    run_command("mkfs.exfat", image)
-    loop_device = run_command("losetup", "--find", "--show", image).strip()
-    fixture.callback(subprocess.run, ["losetup", "--detach", loop_device])
-    disk = fixture.enter_context(mount_file_system(fixture.root / "disk", "-t", "exfat-fuse", loop_device))
-    drive = PortableDrive(disk)
+    drive = PortableDrive(mount_exfat_image(fixture))
     for name, size in ("original", 6000), ("copy", 7000 if IS_CONTROL else 6000):
         (drive.path / name).write_bytes(b"x" * size)
         os.utime(drive.path / name, (1_600_000_000, 1_600_000_000))

@@ -1,0 +1,34 @@
+"""An unrelated file on an exFAT drive gets the tag of the file that had its name, if another host scans it next.
+
+Cause: exFAT has no persistent inodes and the tagged file has no digest yet, so the reused name counts as a save.
+--control uses ext4.
+Found by: the independent test of the operator's tools.
+"""
+# Expected failure: the unrelated file has the tags
+
+import os
+
+from drive_support import PortableDrive, mount_exfat_image
+from network_support import IS_CONTROL, run_case
+
+
+def find_violation(fixture):
+    drive = PortableDrive(fixture.create_file_system("disk").mount_point if IS_CONTROL else mount_exfat_image(fixture))
+    home = fixture.start_device("home")
+    cabin = fixture.start_device("cabin", home)
+    drive.add_to_hosts(home, cabin)
+    (drive.path / "draft").write_text("the tagged file")
+    os.utime(drive.path / "draft", (1_600_000_000, 1_600_000_000))
+    drive.scan_on(home)
+    home.edit_entry("/Devices/travel/draft", add_tags=["kept"])
+    (drive.path / "draft").rename(drive.path / "report")
+    (drive.path / "draft").write_text("an unrelated file")
+    drive.compare_on(cabin, home, cabin)
+
+    if tags := cabin.stat_path("/Devices/travel/draft")["tags"]:
+        return f"the unrelated file has the tags {tags}"
+    if cabin.stat_path("/Devices/travel/report")["tags"] != ["kept"]:
+        return "the renamed file lacks its tag"
+
+
+run_case(find_violation)

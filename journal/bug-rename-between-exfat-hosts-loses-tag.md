@@ -1,0 +1,13 @@
+# A rename between two hosts of an exFAT drive loses or misplaces a tag
+
+**Found by** the independent test of the operator's tools.
+
+**Symptom.** A host scans a file and tags it after the drive has left, so the file is not hashed. It is renamed, and next scanned by a host that has never seen it.
+Its tag is then listed as missing, and `missing attach` returns it. If another file has taken the old name, that file gets the ID and the tag.
+
+**Cause.** exFAT has no persistent inodes for [`.hometree/inodes`](bug-rename-between-hosts-moves-tags.md), so only the size and the mtime remain.
+`RenameMatcher` refuses an mtime in whole seconds, and a reused name counts as a save.
+
+**Open.**
+
+**Test.** `cases/identity/rename_between_exfat_hosts_loses_tag.py` and `cases/identity/reused_name_between_exfat_hosts_takes_tag.py`, both expected failures.
