@@ -149,7 +149,15 @@ final class DeviceRegistry {
     try {
       Identity current = identity;
       if (!current.retired().equals(savedIdentity.retired())) {
-        current.saveUsingReserve(directory);
+        try {
+          current.saveUsingReserve(directory);
+        } catch (HometreeException e) {
+          current.retired().stream()
+              .filter(device -> !savedIdentity.retired().contains(device))
+              .forEach(device ->
+                  directory.getRevocationLog().addId(RevocationLog.Kind.DEVICE, device.toString()));
+          return;
+        }
       } else if (!current.equals(savedIdentity)) {
         current.save(directory);
       }

@@ -46,7 +46,11 @@ record Identity(
   private static final String KEY_FILE = "device.key";
 
   static Identity load(StateDirectory directory) {
-    return decodeFile(directory, IDENTITY_FILE, bytes -> read(ByteReader.ofChecksummed(bytes)));
+    return decodeFile(directory, IDENTITY_FILE, bytes -> read(ByteReader.ofChecksummed(bytes)))
+        .addRetiredDevices(
+            directory.getRevocationLog().readIds(RevocationLog.Kind.DEVICE).stream()
+                .map(DeviceId::parse)
+                .collect(Collectors.toSet()));
   }
 
   static DeviceKey loadKey(StateDirectory directory) {

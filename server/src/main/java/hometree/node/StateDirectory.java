@@ -51,6 +51,7 @@ public final class StateDirectory implements AutoCloseable {
           "lan.p12",
           "paused",
           "reserve",
+          RevocationLog.FILE_NAME,
           "store",
           "store-mirror");
 
@@ -65,10 +66,12 @@ public final class StateDirectory implements AutoCloseable {
 
   private final Path path;
   private final StateLock lock;
+  private final RevocationLog revocationLog;
 
   private StateDirectory(Path path, StateLock lock) {
     this.path = path;
     this.lock = lock;
+    revocationLog = new RevocationLog(this);
   }
 
   /** Returns whether {@code home} holds a device. */
@@ -186,6 +189,10 @@ public final class StateDirectory implements AutoCloseable {
     return lock;
   }
 
+  public RevocationLog getRevocationLog() {
+    return revocationLog;
+  }
+
   Path getStorePath() {
     return path.resolve("store");
   }
@@ -245,8 +252,13 @@ public final class StateDirectory implements AutoCloseable {
     }
   }
 
-  /** Extends the reserve as far as the disk has space. */
+  /** Preallocates the revocation log, and extends the reserve as far as the disk has space. */
   public synchronized void restoreReserve() {
+    extendReserve();
+    revocationLog.createMissingFile();
+  }
+
+  private void extendReserve() {
     Path reserve = path.resolve(RESERVE_FILE);
     long missingBytes = RESERVE_BYTES - reserve.toFile().length();
     if (missingBytes <= 0) {

@@ -9,6 +9,7 @@ import hometree.http.HttpListener;
 import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
 import hometree.node.Node;
+import hometree.node.RevocationLog;
 import hometree.runtime.Job;
 import hometree.runtime.Scheduler;
 import hometree.runtime.WorkClass;
@@ -254,7 +255,11 @@ public final class LanAccess implements AutoCloseable {
     enforceSettings(
         newSettings.withPendingRevocations(
             Stream.concat(newSettings.pendingRevocations().stream(), Stream.of(id))));
-    saveSettings(settings);
+    try {
+      saveSettings(settings);
+    } catch (HometreeException e) {
+      node.getStateDirectory().getRevocationLog().addId(RevocationLog.Kind.LAN, id);
+    }
     publishRevocations();
   }
 

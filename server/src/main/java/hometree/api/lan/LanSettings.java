@@ -9,6 +9,7 @@ import hometree.http.Json;
 import hometree.http.JsonObject;
 import hometree.http.Route;
 import hometree.model.Sha256;
+import hometree.node.RevocationLog;
 import hometree.node.StateDirectory;
 import hometree.transport.Address;
 import java.io.IOException;
@@ -16,6 +17,7 @@ import java.nio.file.Files;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -114,6 +116,22 @@ record LanSettings(
   }
 
   static LanSettings readFrom(StateDirectory directory) {
+    return readFile(directory)
+        .applyRevocations(directory.getRevocationLog().readIds(RevocationLog.Kind.LAN));
+  }
+
+  private LanSettings applyRevocations(Set<String> ids) {
+    Stream<String> revokedIds =
+        Stream.concat(
+                Stream.of(listenerId).filter(_ -> followsSuccessor),
+                clients.stream().map(PairedClient::computeId))
+            .filter(ids::contains);
+    return (ids.contains(listenerId) ? withoutListener(false) : this)
+        .withClients(clients.stream().filter(client -> !ids.contains(client.computeId())))
+        .withPendingRevocations(Stream.concat(pendingRevocations.stream(), revokedIds));
+  }
+
+  private static LanSettings readFile(StateDirectory directory) {
     if (!Files.exists(directory.getPath().resolve(FILE_NAME))) {
       return DISABLED;
     }
