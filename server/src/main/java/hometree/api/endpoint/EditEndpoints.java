@@ -10,6 +10,7 @@ import hometree.tree.Edit;
 import hometree.tree.TreeEditor;
 import hometree.tree.TreeReader;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -36,10 +37,15 @@ public final class EditEndpoints implements Endpoints {
             .toList();
     TreeReader view = exchange.openTree(node.getTree());
     edits.forEach(edit -> view.authorizeEdit(edit.id()));
+    List<Edit> editsWithCopies = new ArrayList<>();
+    for (Edit edit : edits) {
+      editsWithCopies.add(edit);
+      CopyEdit.listCopyEdits(view, edit).forEach(copyEdit -> editsWithCopies.add(copyEdit.edit()));
+    }
     node.getTree()
         .getEditor()
         .withBindings(view.listBindings(edits.stream().map(Edit::id).toList()))
-        .applyEdits(edits);
+        .applyEdits(editsWithCopies);
     exchange.sendJson(json -> json.writeNumberField("edit_count", edits.size()));
   }
 

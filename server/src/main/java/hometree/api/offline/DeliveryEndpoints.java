@@ -1,5 +1,6 @@
 package hometree.api.offline;
 
+import hometree.api.endpoint.CopyEdit;
 import hometree.api.endpoint.EditEndpoints;
 import hometree.api.endpoint.FolderEndpoints;
 import hometree.http.Endpoints;
@@ -8,7 +9,6 @@ import hometree.http.Grant;
 import hometree.http.JsonObject;
 import hometree.http.Route;
 import hometree.model.ErrorCode;
-import hometree.model.Fields;
 import hometree.model.HometreeException;
 import hometree.model.Id;
 import hometree.node.Node;
@@ -23,16 +23,13 @@ import hometree.tree.TreeView;
 import java.io.IOException;
 import java.time.DateTimeException;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.BiConsumer;
-import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -43,8 +40,6 @@ import org.jspecify.annotations.Nullable;
 public final class DeliveryEndpoints implements Endpoints {
   private static final Pattern DELIVERY_ID =
       Pattern.compile("(\\p{XDigit}{8}(?:-\\p{XDigit}{4}){3}-\\p{XDigit}{12})/([1-9][0-9]{0,14})");
-
-  private record CopyEdit(TreeReader.OmittedCopy copy, Edit edit) {}
 
   private final Tree tree;
   private final SessionGate sessions;
@@ -88,32 +83,19 @@ public final class DeliveryEndpoints implements Endpoints {
     exchange.sendJson(json -> json.writeBooleanField("duplicate", !isNew));
   }
 
-  /**
-   * The page repeats a rating and the removal of a tag on the copies that it can see. A limited
-   * client's rule would otherwise list one of the others, with the former value.
-   */
   private static List<CopyEdit> listCopyEdits(TreeReader view, JsonObject body) {
-    if (!body.requireString("action").equals("annotate")) {
-      return List.of();
-    }
-    Map<String, Function<Id, Edit>> editsByField = new TreeMap<>();
-    String rating = body.getScalars("set").get(Fields.RATING);
-    if (rating != null) {
-      editsByField.put(
-          Fields.RATING,
-          copy -> new Edit(copy, Map.of(Fields.RATING, rating), List.of(), List.of(), Map.of()));
-    }
-    for (String tag : body.getStrings("remove_tags", EditEndpoints.MAX_TAGS_PER_EDIT)) {
-      editsByField.put(
-          Fields.TAG_PREFIX + tag,
-          copy -> new Edit(copy, Map.of(), List.of(), List.of(tag), Map.of()));
-    }
-    Id id = Id.parse(body.requireString("id"));
-    List<CopyEdit> copyEdits = new ArrayList<>();
-    editsByField.forEach((field, createEdit) ->
-        view.listOmittedCopies(id, field)
-            .forEach(copy -> copyEdits.add(new CopyEdit(copy, createEdit.apply(copy.id())))));
-    return copyEdits;
+    return body.requireString("action").equals("annotate")
+        ? CopyEdit.listCopyEdits(view, parseEdit(Id.parse(body.requireString("id")), body))
+        : List.of();
+  }
+
+  private static Edit parseEdit(Id id, JsonObject body) {
+    return new Edit(
+        id,
+        body.getScalars("set"),
+        body.getStrings("add_tags", EditEndpoints.MAX_TAGS_PER_EDIT),
+        body.getStrings("remove_tags", EditEndpoints.MAX_TAGS_PER_EDIT),
+        Map.of());
   }
 
   private void applyAction(
@@ -127,13 +109,7 @@ public final class DeliveryEndpoints implements Endpoints {
       case "annotate" ->
           editor.applyEdits(
               Stream.concat(
-                      Stream.of(
-                          new Edit(
-                              authorizeEntry(view, exchange, id),
-                              body.getScalars("set"),
-                              body.getStrings("add_tags", EditEndpoints.MAX_TAGS_PER_EDIT),
-                              body.getStrings("remove_tags", EditEndpoints.MAX_TAGS_PER_EDIT),
-                              Map.of())),
+                      Stream.of(parseEdit(authorizeEntry(view, exchange, id), body)),
                       copyEdits.stream().map(CopyEdit::edit))
                   .toList());
       case "link" -> {
