@@ -16,6 +16,7 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -232,6 +233,10 @@ class RestoredAccessTest extends PairedClientFixture {
     Path file = device.home().resolve("lan.json");
     Files.delete(file);
     Files.createDirectory(file);
+    Path log = device.home().resolve("revocations");
+    waitUntil("the revocation log exists", () -> Files.exists(log));
+    Path link = Files.createSymbolicLink(device.home().resolve("link"), device.home());
+    Files.move(link, log, StandardCopyOption.ATOMIC_MOVE);
 
     assertThat(owner.send("DELETE", "/v1/lan/clients?name=tablet", "").getText())
         .contains("storage_failure");
