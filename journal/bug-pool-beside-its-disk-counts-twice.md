@@ -8,7 +8,7 @@
 
 **Fix.** Only [exact inodes](bug-disk-under-two-drivers-counts-twice.md) separate files of volumes with a common origin. The guard gives a pool the volumes on its branches as origins, and marks its inodes as inexact.
 
-If one volume holds both the pool and a branch, the pool's files are fingerprinted as those of a network mount, so that an equal name and mtime join them too. A fingerprint from before this fix lacks that flag until its file is hashed again.
+If one volume holds both the pool and a branch, the pool's files are fingerprinted as those of a network mount, so that an equal name and mtime join them too. A fingerprint from before this fix gets that flag [at the next start](bug-outdated-storage-counts-twice.md).
 
 **Cost.** A copy on a disk of the pool that only the pool's volume lists is not counted beside one that a disk's volume lists.
 

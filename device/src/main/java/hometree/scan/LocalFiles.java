@@ -63,6 +63,13 @@ public interface LocalFiles {
   @FunctionalInterface
   interface StorageProbe {
     Storage readStorage(Id file);
+
+    /**
+     * Returns whether {@code volume} has a pool or an overlay, whose files are stored elsewhere.
+     */
+    default boolean hasUnionMount(Id volume) {
+      return false;
+    }
   }
 
   /** A file whose size and mtime match its record, while nothing proves that its bytes do. */

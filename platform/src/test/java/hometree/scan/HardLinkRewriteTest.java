@@ -1,6 +1,8 @@
 package hometree.scan;
 
+import static hometree.testing.KnownIssues.expectFailure;
 import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import hometree.model.Id;
 import hometree.model.RecordKey;
@@ -55,6 +57,34 @@ class HardLinkRewriteTest extends IdentityTestBase {
 
     Waiting.waitUntil(
         "the file has a new content version", () -> !getContentVersion(hashedPath).equals(version));
+  }
+
+  @Test
+  void writeThroughALinkThatIsRemovedBeforeAScanRenewsTheHashedFile() throws Exception {
+    String path = "a/2019/photo";
+    runScript(
+        "mkdir a a/2019; echo beach > %1$s; touch -d 2019-07-01 %1$s a/sentinel".formatted(path));
+    laptop.faults.reportsWatched = true;
+    addVolumes(laptop, "a");
+    addTag(laptop, path, "hashed");
+    scanAndHash(laptop);
+    Id version = getContentVersion(path);
+    Id sentinelVersion = getContentVersion("a/sentinel");
+
+    runScript("ln %s a/link; echo hotel > a/link; touch -d 2019-07-01 a/link".formatted(path));
+    runScript("rm a/link; echo changed > a/sentinel; touch -d 2019-07-02 a/sentinel");
+    var listener = requireNonNull(laptop.faults.listener);
+    listener.onEntryChanged(VolumePath.parse("link"));
+    listener.onFileWritten(VolumePath.parse("link"));
+    listener.onEntryChanged(VolumePath.parse("sentinel"));
+    Waiting.waitUntil(
+        "the notifications are processed",
+        () -> !getContentVersion("a/sentinel").equals(sentinelVersion));
+
+    expectFailure(
+        "not to be equal", () -> assertThat(getContentVersion(path)).isNotEqualTo(version));
+    scanAndHash(laptop);
+    assertThat(getContentVersion(path)).isNotEqualTo(version);
   }
 
   private Id getContentVersion(String path) {

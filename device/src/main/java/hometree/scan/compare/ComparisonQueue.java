@@ -14,10 +14,13 @@ import hometree.tree.copies.CopyCandidates;
 import hometree.tree.copies.Fingerprint;
 import hometree.tree.rule.DirectoryResolver;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -56,6 +59,15 @@ final class ComparisonQueue {
 
   /** Those of {@link #unverifiedRows} whose content version no recorded digest can confirm. */
   final RoaringBitmap renewableRows = new RoaringBitmap();
+
+  /**
+   * The fingerprinted files of volumes with a pool or an overlay. Their recorded storage depends on
+   * the mounts and the release that hashed them, so each run of the device checks it once.
+   */
+  final RoaringBitmap uncheckedStorageRows = new RoaringBitmap();
+
+  /** The volumes that have been searched for {@link #uncheckedStorageRows}. */
+  final Set<Id> storageCheckVolumes = new HashSet<>();
 
   private final Supplier<TreeView> getView;
   private final LocalFiles localFiles;
@@ -175,6 +187,10 @@ final class ComparisonQueue {
     unprovenRows.clear();
     unverifiedRows.clear();
     renewableRows.clear();
+    if (!uncheckedStorageRows.isEmpty()) {
+      uncheckedStorageRows.clear();
+      storageCheckVolumes.clear();
+    }
     clearFailures();
   }
 
@@ -190,6 +206,7 @@ final class ComparisonQueue {
     IntPredicate isLocal = new VolumeFilter(view, volumes);
     int fromRow = search == null ? 0 : search.snapshot().getRowCount();
     searchUnverifiedRows(snapshot, fromRow, isLocal);
+    searchUncheckedStorageRows(view, volumes);
     candidateRows.or(
         new CopyCandidates(snapshot, view.getColumns())
             .findCandidates(
@@ -206,6 +223,24 @@ final class ComparisonQueue {
           }
         });
     lastSearch = new Search(snapshot, volumes);
+  }
+
+  private void searchUncheckedStorageRows(TreeView view, List<Id> volumes) {
+    List<Id> unionVolumes =
+        volumes.stream()
+            .filter(volume -> !storageCheckVolumes.contains(volume))
+            .filter(localFiles.createStorageProbe()::hasUnionMount)
+            .toList();
+    storageCheckVolumes.addAll(volumes);
+    if (unionVolumes.isEmpty()) {
+      return;
+    }
+    ReplicaSnapshot snapshot = view.getSnapshot();
+    IntStream.range(0, snapshot.getRowCount())
+        .filter(row -> snapshot.getTable().getType(row) == RecordType.FILE && snapshot.isLive(row))
+        .filter(new VolumeFilter(view, unionVolumes))
+        .filter(row -> Fingerprint.findCurrent(snapshot, row) != null)
+        .forEach(uncheckedStorageRows::add);
   }
 
   /** Examines the files that were revised or hashed from {@code fromRow} on. */

@@ -54,6 +54,7 @@ public final class CopyComparer {
     WITHDRAWAL,
     REQUESTED_DIGEST,
     FINGERPRINT,
+    STORAGE_CHECK,
     VERIFICATION,
     CONFIRMATION
   }
@@ -129,6 +130,7 @@ public final class CopyComparer {
       return findNextPurpose() != null && new Step(current).runJobs();
     } catch (RuntimeException | Error e) {
       queue.clearRows();
+      queue.storageCheckVolumes.clear();
       throw e;
     } finally {
       isWorking = findNextPurpose() != null;
@@ -182,6 +184,7 @@ public final class CopyComparer {
             case WITHDRAWAL -> queue.unprovenRows.isEmpty();
             case REQUESTED_DIGEST -> requestedFiles.isEmpty();
             case FINGERPRINT -> queue.candidateRows.isEmpty();
+            case STORAGE_CHECK -> queue.uncheckedStorageRows.isEmpty();
             case VERIFICATION -> queue.unverifiedRows.isEmpty();
             case CONFIRMATION -> queue.unconfirmedRows.isEmpty();
           };
@@ -258,6 +261,7 @@ public final class CopyComparer {
             case WITHDRAWAL -> removeFirst(queue.unprovenRows);
             case REQUESTED_DIGEST -> takeRequestedRow();
             case FINGERPRINT -> removeFirst(queue.candidateRows);
+            case STORAGE_CHECK -> removeFirst(queue.uncheckedStorageRows);
             case VERIFICATION -> removeFirst(queue.unverifiedRows);
             case CONFIRMATION -> removeFirst(queue.unconfirmedRows);
           };
@@ -314,11 +318,16 @@ public final class CopyComparer {
             case REQUESTED_DIGEST ->
                 Digests.findDigest(snapshot, id, file.contentVersion()) == null;
             case FINGERPRINT -> recorded == null;
+            case STORAGE_CHECK -> recorded != null && localFiles.findUnverified(id) == null;
             case VERIFICATION -> unverified != null || withdrawn != null;
             case CONFIRMATION -> recorded != null && !recorded.hasDigest();
           };
       Storage storage = isNeeded ? probe.readStorage(id) : null;
       if (storage == null || storage.isPlaceholder()) {
+        return null;
+      }
+      if (purpose == Purpose.STORAGE_CHECK) {
+        correctStorage(file, Objects.requireNonNull(recorded), storage);
         return null;
       }
       if (isExpected != null && unverified != null) {
@@ -349,6 +358,17 @@ public final class CopyComparer {
       return file.body().size() <= Fingerprint.MAX_UNSAMPLED_BYTES
           ? createFingerprintJob(file, storage, wholeFile, Fingerprint::ofWholeFile)
           : createFingerprintJob(file, storage, FileHasher.ofSamples(file), Fingerprint::ofSamples);
+    }
+
+    private void correctStorage(Revision file, Fingerprint recorded, Storage storage) {
+      Fingerprint current =
+          recorded.withStorage(storage.inodeIdentity(), storage.isOnNetworkMount());
+      if (current.inodeHash() != recorded.inodeHash()
+          || current.isOnNetworkMount() != recorded.isOnNetworkMount()) {
+        // Fails if the storage is that of another content version.
+        localFiles.open(file.key().subject(), file.contentVersion()).close();
+        results.addFingerprint(file, recorded, storage);
+      }
     }
 
     private static Job createFingerprintJob(

@@ -259,6 +259,18 @@ public interface VolumeFileSystem {
     return List.of();
   }
 
+  default boolean isInOverlay(VolumePath directory) {
+    return false;
+  }
+
+  /**
+   * Returns the status of an overlay's file without the layer number that {@code xino} adds to its
+   * inode number, or null if unknown.
+   */
+  default @Nullable FileStatus readStatusWithoutLayerNumber(VolumePath path) throws IOException {
+    return null;
+  }
+
   /** Returns the status of a pool's file on the branch that stores it, or null if unknown. */
   default @Nullable FileStatus readBranchStatus(VolumePath path) throws IOException {
     return null;

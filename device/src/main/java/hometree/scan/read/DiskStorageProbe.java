@@ -21,6 +21,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 
 /** Finds the storage of files on attached volumes, reading each volume's mounts once. */
@@ -32,6 +33,7 @@ final class DiskStorageProbe implements LocalFiles.StorageProbe {
   private final Map<Map.Entry<Id, VolumePath>, List<VolumeFileSystem>> layersByMountPoint =
       new HashMap<>();
   private final Map<Map.Entry<Id, VolumePath>, Boolean> branchOverlapsByPool = new HashMap<>();
+  private final Map<Map.Entry<Id, VolumePath>, Boolean> overlayFlagsByMountPoint = new HashMap<>();
   private final Map<Id, UnmarkedDiskMatcher> matchersByVolume = new HashMap<>();
 
   DiskStorageProbe(Replica replica, Map<Id, ? extends ScannedVolume> scanners) {
@@ -94,13 +96,27 @@ final class DiskStorageProbe implements LocalFiles.StorageProbe {
     }
   }
 
+  @Override
+  public boolean hasUnionMount(Id volume) {
+    ScannedVolume scanner = scanners.get(volume);
+    return scanner != null
+        && scanner.getFileSystem().listMounts().entrySet().stream()
+            .anyMatch(mount ->
+                mount.getValue().kind() == VolumeMount.Kind.POOL
+                    || scanner.getFileSystem().isInOverlay(mount.getKey()));
+  }
+
   /** Returns {@code status}, or that of the file behind it: an overlay changes inode numbers. */
   private FileStatus readLayerStatus(
-      ScannedVolume scanner, VolumePath mountPoint, VolumePath path, FileStatus status) {
+      ScannedVolume scanner, VolumePath mountPoint, VolumePath path, FileStatus status)
+      throws IOException {
+    VolumeFileSystem fileSystem = scanner.getFileSystem();
+    Map.Entry<Id, VolumePath> key = Map.entry(scanner.getAttachment().volume(), mountPoint);
+    if (!overlayFlagsByMountPoint.computeIfAbsent(key, _ -> fileSystem.isInOverlay(mountPoint))) {
+      return status;
+    }
     List<VolumeFileSystem> layers =
-        layersByMountPoint.computeIfAbsent(
-            Map.entry(scanner.getAttachment().volume(), mountPoint),
-            _ -> scanner.getFileSystem().openOnLayers(mountPoint));
+        layersByMountPoint.computeIfAbsent(key, _ -> fileSystem.openOnLayers(mountPoint));
     VolumePath relativePath = VolumePath.ofSuffix(path.getNames(), mountPoint.getNames().size());
     for (VolumeFileSystem layer : layers) {
       FileStatus stored = layer.tryReadStatus(relativePath);
@@ -108,7 +124,7 @@ final class DiskStorageProbe implements LocalFiles.StorageProbe {
         return stored;
       }
     }
-    return status;
+    return Objects.requireNonNullElse(fileSystem.readStatusWithoutLayerNumber(path), status);
   }
 
   /** A file changes its branch, and so its inode, without a notification from the pool. */

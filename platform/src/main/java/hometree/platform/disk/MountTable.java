@@ -89,6 +89,10 @@ public final class MountTable {
     layersByMountPoint.remove(splitNames(mountPoint));
   }
 
+  boolean isInOverlay(Path path) {
+    return layersByMountPoint.containsKey(findEnclosingNames(splitNames(path)));
+  }
+
   /** Returns {@code path} on each layer of the overlay that holds it, or an empty list. */
   List<Path> listLayerPaths(Path path) {
     List<FileName> names = splitNames(path);

@@ -54,6 +54,11 @@ public abstract class UnixFileSystem extends DirectoryFileSystem {
   }
 
   @Override
+  public final boolean isInOverlay(VolumePath directory) {
+    return readMountTable().isInOverlay(NativePaths.resolve(rootPath, directory.getNames()));
+  }
+
+  @Override
   public final List<VolumeFileSystem> openOnLayers(VolumePath directory) {
     Path absolute = NativePaths.resolve(rootPath, directory.getNames());
     return readMountTable().listLayerPaths(absolute).stream()

@@ -85,6 +85,9 @@ public final class LinuxFileSystem extends UnixFileSystem {
   private static final long FUSE_MAGIC = 0x65735546;
   private static final long UNKNOWN_MAGIC = 0;
 
+  /** Omits the upper 10 bits, in which {@code xino} numbers an overlay's at most 500 layers. */
+  private static final long LAYER_INODE_MASK = -1L >>> 10;
+
   /** ext4, XFS, Btrfs, F2FS, ZFS and tmpfs, which only this kernel writes. */
   private static final Set<Long> LOCAL_MAGICS =
       Set.of(0xef53L, 0x58465342L, 0x9123683eL, 0xf2f52010L, 0x2fc12fc1L, 0x01021994L);
@@ -127,6 +130,17 @@ public final class LinuxFileSystem extends UnixFileSystem {
             || LetterCase.isStoredDifferently(path, this::lookUpStatus, this::listNames)
         ? null
         : status;
+  }
+
+  @Override
+  public @Nullable FileStatus readStatusWithoutLayerNumber(VolumePath path) throws IOException {
+    int descriptor = requireSuccess(openPath(path, O_PATH | O_NOFOLLOW), path);
+    try (NativeBuffer buffer = NativeBuffer.allocate(STATX_BYTES + 1)) {
+      return readEntry(
+          descriptor, buffer, STATX_BYTES, path, AT_STATX_SYNC_AS_STAT, LAYER_INODE_MASK);
+    } finally {
+      closeDescriptor(descriptor);
+    }
   }
 
   private @Nullable FileStatus lookUpStatus(VolumePath path) throws IOException {
@@ -399,6 +413,17 @@ public final class LinuxFileSystem extends UnixFileSystem {
   private @Nullable FileStatus readEntry(
       long parent, NativeBuffer buffer, int nameOffset, VolumePath path, int syncMode)
       throws IOException {
+    return readEntry(parent, buffer, nameOffset, path, syncMode, /* inodeMask= */ -1);
+  }
+
+  private @Nullable FileStatus readEntry(
+      long parent,
+      NativeBuffer buffer,
+      int nameOffset,
+      VolumePath path,
+      int syncMode,
+      long inodeMask)
+      throws IOException {
     // A server that does not answer must not block the listing of its mount point's directory.
     boolean isRemote = isRemoteMountPoint(path, buffer, nameOffset);
     int flags = STATX_FLAGS | (isRemote ? AT_STATX_DONT_SYNC : syncMode);
@@ -437,7 +462,7 @@ public final class LinuxFileSystem extends UnixFileSystem {
             lacksChangeTime ? FileStatus.NO_CHANGE_TIME : readMillis(statx, STX_CTIME),
             readChangeTime(parent, buffer, nameOffset),
             (statx.getInt(0) & STATX_BTIME) == 0 ? 0 : readNanos(statx, STX_BTIME),
-            statx.getLong(STX_INO),
+            statx.getLong(STX_INO) & inodeMask,
             mountId,
             magic != MSDOS_MAGIC && magic != EXFAT_MAGIC,
             statx.getLong(STX_BLOCKS) == 0 && size > MIN_PLACEHOLDER_BYTES)

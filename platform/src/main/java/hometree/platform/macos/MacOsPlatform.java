@@ -10,10 +10,22 @@ import hometree.platform.UserEnvironment;
 import hometree.platform.UserService;
 import hometree.scan.disk.VolumeFileSystem;
 import java.io.IOException;
+import java.lang.foreign.Linker;
+import java.lang.foreign.SymbolLookup;
 import java.nio.file.Path;
 
 /** macOS, which has no mount. */
 public final class MacOsPlatform implements Platform {
+  private final SymbolLookup systemLibrary;
+
+  public MacOsPlatform() {
+    this(name -> Linker.nativeLinker().defaultLookup().find(name));
+  }
+
+  MacOsPlatform(SymbolLookup systemLibrary) {
+    this.systemLibrary = systemLibrary;
+  }
+
   @Override
   public Path getUserDataDirectory(UserEnvironment environment) {
     return environment.getUserHome().resolve("Library/Application Support");
@@ -21,6 +33,7 @@ public final class MacOsPlatform implements Platform {
 
   @Override
   public VolumeFileSystem openVolume(Path root) {
+    DatalessFiles.disableDownloads(systemLibrary);
     return new MacOsFileSystem(root);
   }
 
