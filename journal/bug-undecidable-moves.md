@@ -36,6 +36,9 @@ records as a copy that is an hour old: `renamedMoveFromADeviceWhoseClockIsAheadI
 
 `FILES` seed 70045558 on `c69a42cf` fails on this. The target kept its name, but passed for a two-hour-old duplicate, and had a note that the source's removal would have overridden.
 
+`DISKS` seed 110001266 on `299f956d` is a variant: the target's host, whose clock was two hours behind, passed the drive on before the deletion arrived.
+The next host has the records of an old copy: `renamedMoveToADriveIsFollowedByItsNextHostDespiteClockSkew`. The former host could publish when the deletion arrived, which takes a new record. That was not tried.
+
 ## A new directory with the name of one without files
 
 **Found by** the simulator.
@@ -55,13 +58,6 @@ The seeds are those of `5ebc067d`.
 | An unscanned swap, a branch switch, and the switch back over 10 s later (`FILES` 90033588) | Two saves, and a new copy of a template | On the other file | `tagFollowsASwappedFileWhoseContentReturnsLater` |
 | An unrelated file takes a path within 10 minutes, without notifications (`DISKS` 90006466) | A save whose first version was missed | Shared | `pathThatIsFilledAfterAMinuteIsToldFromASaveOnAnUnwatchedVolume` |
 | A directory is deleted whose files were copied from one that is under 10 minutes old (`DISKS` 90032576) | A move to that one, from a volume that was scanned late | Shared | `directoryIsToldFromTheNewOneFromWhichItsFilesWereCopied` |
-
-## A swap of equal sizes and mtimes, without inodes
-
-**Found by** the simulator, shortly before `3e90c2b2`.
-
-**Cause.** A device was reinstalled during a swap of two such files on a disk without birth times. Only their digests changed, and the matcher searches for a file's previous content only after a new size or mtime.
-A fix is possible, but none was tried: `reinstalledDeviceFollowsASwapOfEqualSizesAndMtimesWithoutInodes`.
 
 ## Not connecting them
 

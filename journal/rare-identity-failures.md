@@ -138,7 +138,7 @@ but the first fix below changes the random draws of each run with a full disk, s
 |---|---|---|
 | 90014031, 90034489 | 90060050, 90066716 | [A failed write appeared at a later start](bug-failed-write-appears-at-a-later-start.md) |
 | | 90012690 | [A salvaged edit superseded an unseen value](bug-salvaged-edit-supersedes-concurrent-equal-value.md) |
-| 90064840 | | A salvaged note preceded its anchor, so a peer briefly listed it as missing without a name |
+| 90064840 | | A salvaged note preceded its anchor, so a peer briefly listed it as missing without a name. [The anchor is now written first](bug-salvaged-note-without-anchor-stays-missing.md) |
 | 90007745 | 90026436, 90046227, 90048586, 90059315, 90059559, 90059737, 90068357 | [A future timestamp hid a save](bug-future-timestamp-hides-a-save.md) |
 | | 90004400, 90017786, 90025173, 90025402, 90026309, 90028628, 90055095, 90055261, 90059405, 90067755 | [A drive's hosts disagreed on which file has an ID](bug-swap-on-a-drive-changes-ids-with-the-host.md) |
 | 90072046 | 90031814 | [An outdated sample matched](bug-outdated-sample-matches-other-directory.md) |
@@ -151,6 +151,14 @@ but the first fix below changes the random draws of each run with a full disk, s
 | 90026362 | 90016481 | After the clock was set back, `MatchVetoes` withdrew a correct edge. That was fixed soon after `5ebc067d` |
 | 90010547 | | The oracle. A directory was annotated and moved under a new name before any file was recorded in it. The oracle counted a file that was listed at its previous path as its content |
 | 90031111, 90033588 | 90006466, 90032576 | **Open:** [another history leaves the same records](bug-undecidable-moves.md#other-histories-that-leave-the-same-records) |
+
+## Later seeds
+
+| `DISKS` | Commit | Cause |
+|---|---|---|
+| 97000093 | Shortly after `e835de51` | [A directory reused an inode number](bug-reused-directory-inode-takes-id.md) |
+| 110001266 | `299f956d` | **Open:** [a renamed move to a drive, with skewed clocks and a change of host](bug-undecidable-moves.md#a-renamed-move-from-a-device-whose-clock-is-ahead) |
+| 110002836 | `299f956d` | **Open**, in the oracle. A file was swapped and trashed between two scans, which passed for a save. When it returned, `AssumedSaves` gave it its note back. The oracle also requires the note on the other file, which had shown it meanwhile |
 
 ## Earlier sweeps
 

@@ -82,6 +82,54 @@ class AmbiguousIdentityTest extends IdentityTestBase {
     assertThat(getId(laptop, "a/backup/copy")).isEqualTo(copy);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"true", "echo hotel > a/trip/second"})
+  void directoryWithAReusedInodeAndACopiedFileTakesNoId(String setup) throws Exception {
+    reportIdentities(false);
+    runScript("mkdir -p a/trip b; touch a/other; echo beach > a/trip/photo; " + setup);
+    addVolumes(laptop, "a", "b");
+    addTag(laptop, "a/trip", "kept");
+    scanAndHash(laptop);
+    Id moved = getId(laptop, "a/trip");
+    runScript("mkdir a/mixed; cd a/mixed; cp -p ../trip/photo .; echo 1 > x; echo 2 > y");
+    reportedIdentities.put(readIdentity("a/mixed"), readIdentity("a/trip"));
+    runAndScan("cp -a a/trip b; rm -r a/trip");
+
+    assertThat(getId(laptop, "a/mixed")).isNotEqualTo(moved);
+    assertThat(listTaggedPaths(laptop, "kept")).containsExactly("b/trip");
+  }
+
+  @Test
+  void renamedDirectoryWhoseFilesGotNewInodesKeepsItsId() throws Exception {
+    reportIdentities(false);
+    runScript("mkdir -p a/trip; echo beach > a/trip/photo");
+    addVolumes(laptop, "a");
+    Id expected = getId(laptop, "a/trip");
+    runAndScan("cp -p a/trip/photo new; mv new a/trip/photo; mv a/trip a/renamed");
+
+    assertThat(getId(laptop, "a/renamed")).isEqualTo(expected);
+  }
+
+  @Test
+  void renamedDirectoryWithHalfOfItsFilesKeepsItsTag() throws Exception {
+    tagDirectoryOfTwoFiles();
+    runAndScan("cd a; mv trip best; rm best/2");
+
+    assertThat(listTaggedPaths(laptop, "kept")).containsExactly("a/best");
+  }
+
+  /** Only the file's inode differs from {@link #renamedDirectoryWithHalfOfItsFilesKeepsItsTag}. */
+  @Test
+  void directoryWithAReusedInodeNumberAndHalfOfTheFilesGetsNoTag() throws Exception {
+    tagDirectoryOfTwoFiles();
+    long freedIdentity = readIdentity("a/trip");
+    runScript("cp -a a/trip b; rm -r a/trip; mkdir a/best; cp -p b/trip/1 a/best");
+    reportedIdentities.put(readIdentity("a/best"), freedIdentity);
+    scanAndHash(laptop);
+
+    assertThat(listTaggedPaths(laptop, "kept")).containsExactly("b/trip");
+  }
+
   @Test
   void busyDirectoryKeepsItsIdWithoutBirthTimes() throws Exception {
     laptop.fileSystems = TestFileSystems::openWithoutBirthTimes;
@@ -149,6 +197,14 @@ class AmbiguousIdentityTest extends IdentityTestBase {
     laptop.rescan();
 
     assertThat(laptop.getId("target/file")).isEqualTo(expectedId);
+  }
+
+  private void tagDirectoryOfTwoFiles() throws Exception {
+    reportIdentities(false);
+    runScript("mkdir -p a/trip; touch a/other; echo beach > a/trip/1; echo hotel room > a/trip/2");
+    addVolumes(laptop, "a", "b");
+    addTag(laptop, "a/trip", "kept");
+    scanAndHash(laptop);
   }
 
   private long readIdentity(String path) throws IOException {

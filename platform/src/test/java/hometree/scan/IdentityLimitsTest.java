@@ -183,23 +183,6 @@ class IdentityLimitsTest extends IdentityTestBase {
     expectFailure("b/all", () -> assertThat(listTaggedPaths(laptop, "deleted")).isEmpty());
   }
 
-  /** Only a new size or mtime makes the matcher search for a file's previous content. */
-  @Test
-  void reinstalledDeviceFollowsASwapOfEqualSizesAndMtimesWithoutInodes() throws Exception {
-    runScript("mkdir a; cd a; echo beach > first; echo hotel > second; touch -r first second");
-    addVolumes(laptop, "a");
-    addTag(laptop, "a/first", "kept");
-    scanAndHash(laptop);
-    laptop.close();
-    runScript("cd a; cp -p first x; cp -p second y; mv x second; mv y first");
-    TestDevice reinstalled = createSyncedDevice("reinstalled");
-    addVolumes(reinstalled, "a");
-    scanAndHash(reinstalled);
-
-    expectFailure(
-        "a/second", () -> assertThat(listTaggedPaths(reinstalled, "kept")).contains("a/second"));
-  }
-
   /** A sample holds no digests. */
   @Test
   void smallNamesakeDirectoryIsToldFromACopyWithoutMtimes() throws Exception {
@@ -236,6 +219,31 @@ class IdentityLimitsTest extends IdentityTestBase {
 
     expectFailure(
         "b/photo", () -> assertThat(listTaggedPaths(laptop, "kept")).containsExactly("a/photo"));
+  }
+
+  /** The next host does not know the skew of the clock that dated the target. */
+  @Test
+  void renamedMoveToADriveIsFollowedByItsNextHostDespiteClockSkew() throws Exception {
+    runScript("mkdir a b; touch a/other; echo beach > a/moved");
+    addVolumes(laptop, "a");
+    addTag(laptop, "a/moved", "moved");
+    scanAndHash(laptop);
+    TestDevice firstHost = createSyncedDevice("first");
+    runScript("cp -p a/moved b/target; rm a/moved");
+    setRecordAge(Duration.ofHours(2));
+    firstHost.addVolume(disk.resolveSibling("b"), "b", true);
+    setRecordAge(Duration.ZERO);
+    laptop.receiveFrom(firstHost);
+    firstHost.close();
+    TestDevice nextHost = createSyncedDevice("next");
+    nextHost.addVolume(disk.resolveSibling("b"), "b", true);
+    scanAndHash(laptop);
+    nextHost.receiveFrom(laptop);
+    scanAndHash(nextHost);
+
+    expectFailure(
+        "b/target",
+        () -> assertThat(listTaggedPaths(nextHost, "moved")).containsExactly("b/target"));
   }
 
   /** An hour between the two records is either the age of the copy or the skew of the clocks. */

@@ -121,6 +121,41 @@ class SparseEvidenceTest extends IdentityTestBase {
     assertThat(listTaggedPaths(reinstalled, "kept")).contains("a/x/second");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void reinstalledDeviceFollowsASwapOfEqualSizesAndMtimesWithoutInodes(boolean hasBirthTimes)
+      throws Exception {
+    runScript("cd a; echo coast > first; echo hotel > second; touch -r first second");
+    runScript("cp -p a/first a/duplicate");
+    if (!hasBirthTimes) {
+      laptop.fileSystems = TestFileSystems::openWithoutBirthTimes;
+    }
+    addVolumes(laptop, "a");
+    addTag(laptop, "a/first", "kept");
+    scanAndHash(laptop);
+    laptop.close();
+    runScript("cd a; cp -p first x; cp -p second y; mv x second; mv y first");
+    TestDevice reinstalled = createSyncedDevice("reinstalled");
+    reinstalled.fileSystems = laptop.fileSystems;
+    addVolumes(reinstalled, "a");
+    scanAndHash(reinstalled);
+
+    assertThat(listTaggedPaths(reinstalled, "kept"))
+        .contains("a/second")
+        .doesNotContain("a/duplicate");
+  }
+
+  @Test
+  void saveThatKeepsSizeAndMtimePassesNothingToARecentCopy() throws Exception {
+    laptop.fileSystems = TestFileSystems::openWithoutBirthTimes;
+    runScript("echo coast > a/first");
+    addVolumes(laptop, "a");
+    addTag(laptop, "a/first", "kept");
+    runAndScan("cp -p a/first a/copy", "echo hotel > new; touch -r a/first new; mv new a/first");
+
+    assertThat(listTaggedPaths(laptop, "kept")).containsExactly("a/first");
+  }
+
   @Test
   void swapAfterTheClockWasSetBackPassesNothingFromAnEarlierId() throws Exception {
     runScript("mkdir a/trip; mv a/photo a/trip");

@@ -5,6 +5,7 @@ import hometree.model.Body;
 import hometree.model.Id;
 import hometree.model.RecordType;
 import hometree.model.Revision;
+import hometree.scan.baseline.Baseline;
 import hometree.scan.disk.FileName;
 import hometree.scan.disk.FileStatus;
 import hometree.scan.disk.VolumePath;
@@ -25,6 +26,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the record whose inode has moved to an entry, or has returned there after its deletion. */
@@ -81,8 +83,7 @@ final class MoveDetector {
               ? (!hasLiveRecord || Records.isComponentMember(snapshot, id)) && canRevive(id, entry)
               : hasLeftPath(winner, entry);
       if (isFree
-          && (entry.status().hasUniqueIdentity()
-              || resemblesRecord(winner, entry.getPath(), entry.status()))
+          && (entry.status().hasUniqueIdentity() || isMovePlausible(winner, entry))
           && !formsCycle(id, entry)) {
         return winner;
       }
@@ -247,18 +248,59 @@ final class MoveDetector {
     if (rows.isEmpty()) {
       return hasName(winner, path.getName()) || hasSizeAndTime(body, status);
     }
+    return matchesHalfOfChildren(snapshot, rows, child -> containsChild(path, child.body()));
+  }
+
+  /**
+   * Returns whether {@code entry} is {@code winner}, and has not only reused its inode number. A
+   * rename keeps the inodes of a directory's children. If they differ, both directories must
+   * consist mostly of the same files, because an unrelated one may hold copies of some.
+   */
+  private boolean isMovePlausible(Revision winner, DiskEntry entry) {
+    VolumePath path = entry.getPath();
+    if (!resemblesRecord(winner, path, entry.status())) {
+      return false;
+    }
+    Id id = winner.key().subject();
+    ReplicaSnapshot snapshot = context.getSnapshot();
+    try {
+      return !entry.status().isDirectory()
+          || matchesHalfOfChildren(
+              snapshot, Records.listChildRows(snapshot, id), child -> containsInode(path, child))
+          || PoolDirectoryMoves.hasSameContent(context, id, path);
+    } catch (IOException reportedByTheListing) {
+      return false;
+    }
+  }
+
+  private static boolean matchesHalfOfChildren(
+      ReplicaSnapshot snapshot, IntList rows, Predicate<Revision> childTest) {
     int comparedCount = Math.min(rows.size(), MAX_COMPARED_CHILDREN);
     long presentCount =
         rows.intStream()
             .limit(comparedCount)
-            .filter(row -> containsChild(path, snapshot.getTable().readWinner(row).body()))
+            .filter(row -> childTest.test(snapshot.getTable().readWinner(row)))
             .count();
     return presentCount * 2 >= comparedCount;
   }
 
-  private boolean containsChild(VolumePath directory, Body child) {
+  /** As {@link #containsChild}, but rejects a copy of {@code child} if its inode is known. */
+  private boolean containsInode(VolumePath directory, Revision child) {
+    Baseline baseline = context.baselines().find(child.key().subject());
+    if (baseline == null || !baseline.isBoundTo(child.id())) {
+      return containsChild(directory, child.body());
+    }
+    FileStatus status = readChildStatus(directory, child.body());
+    return status != null && isSibling(child.body(), status);
+  }
+
+  private @Nullable FileStatus readChildStatus(VolumePath directory, Body child) {
     FileName name = new FileName(child.data());
-    FileStatus status = name.isValid() ? context.tryReadStatus(directory.resolve(name)) : null;
+    return name.isValid() ? context.tryReadStatus(directory.resolve(name)) : null;
+  }
+
+  private boolean containsChild(VolumePath directory, Body child) {
+    FileStatus status = readChildStatus(directory, child);
     return status != null
         && status.type() == child.type()
         && (status.isDirectory() || hasSizeAndTime(child, status) || isSibling(child, status));

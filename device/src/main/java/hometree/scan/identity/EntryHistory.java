@@ -229,6 +229,22 @@ public record EntryHistory(List<Revision> revisions) {
             || previous.modifiedMillis() != body.modifiedMillis());
   }
 
+  /** Returns whether the revision at {@code index} changed the content version but no metadata. */
+  boolean isRenewal(int index) {
+    return index < revisions.size() - 1
+        && !revisions.get(index).body().deleted()
+        && !isAppearance(index)
+        && !revisions.get(index).contentVersion().equals(revisions.get(index + 1).contentVersion());
+  }
+
+  /** Returns whether a renewal is within {@link #MOVE_WINDOW_MILLIS} of {@code timestampMillis}. */
+  boolean hasRenewalNear(long timestampMillis) {
+    return IntStream.range(0, revisions.size())
+        .filter(this::isRenewal)
+        .anyMatch(index ->
+            Math.abs(revisions.get(index).timestamp() - timestampMillis) <= MOVE_WINDOW_MILLIS);
+  }
+
   boolean isCreationRetained() {
     return revisions.getLast().id().equals(revisions.getLast().key().subject());
   }

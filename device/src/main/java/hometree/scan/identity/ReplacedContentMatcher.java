@@ -68,11 +68,48 @@ final class ReplacedContentMatcher {
         if (source != null && !isSaveProvenByInode(source)) {
           matchContent(source, save.body().modifiedMillis(), Long.MAX_VALUE);
         }
+      } else if (history.isRenewal(index - 1)) {
+        matchSwap(row, save, new EntryHistory(revisions.subList(index, revisions.size())));
       }
     }
     if (!history.isCreationRetained()) {
       matchUnretainedContent(row, revisions.getLast());
     }
+  }
+
+  /**
+   * Matches the other file of a swap that changed no size or mtime. Only hashing reveals it, which
+   * renews the content versions of both files.
+   */
+  private void matchSwap(int row, Revision renewal, EntryHistory earlier) {
+    Source source =
+        describeContent(row, renewal.timestamp(), earlier.revisions().getFirst(), earlier);
+    String newDigest = context.findDigest(renewal.key().subject(), renewal.contentVersion());
+    if (source == null
+        || newDigest == null
+        || newDigest.equals(source.digest())
+        || isSaveProvenByInode(source)) {
+      return;
+    }
+    tracker.addSourceSize(snapshot, source);
+    EqualSizeFiles files = getFilesByVolume(source.size()).get(source.volume());
+    if (files == null) {
+      return;
+    }
+    for (int other : files.findRows(source, renewal.timestamp(), renewal.timestamp())) {
+      Candidate candidate = context.findCandidate(other, RecordType.FILE);
+      if (candidate != null && other != row && mayBeSwappedWith(source, candidate)) {
+        compareDigests(source, candidate);
+      }
+    }
+  }
+
+  /** An unhashed file is renewed when it is read. An unchanged copy keeps its content version. */
+  private boolean mayBeSwappedWith(Source source, Candidate candidate) {
+    Revision winner = candidate.getWinner();
+    return source.hasModifiedMillis(winner.body().modifiedMillis())
+        && (context.findDigest(candidate.getId(), winner.contentVersion()) == null
+            || candidate.history().hasRenewalNear(source.deletionMillis()));
   }
 
   /** A scanner that took another file for a save restores the earlier version, and deletes it. */
