@@ -159,6 +159,7 @@ but the first fix below changes the random draws of each run with a full disk, s
 | 97000093 | Shortly after `e835de51` | [A directory reused an inode number](bug-reused-directory-inode-takes-id.md) |
 | 110001266 | `299f956d` | **Open:** [a renamed move to a drive, with skewed clocks and a change of host](bug-undecidable-moves.md#a-renamed-move-from-a-device-whose-clock-is-ahead) |
 | 110002836 | `299f956d` | **Open**, in the oracle. A file was swapped and trashed between two scans, which passed for a save. When it returned, `AssumedSaves` gave it its note back. The oracle also requires the note on the other file, which had shown it meanwhile |
+| 110007755 | `299f956d` | **Open**, in the oracle. A device was restored while a drive moved, and recorded a file again before it synced. The smaller ID stayed and the other resolves to it, as designed, but `IdsAreStable` allows no change in that round |
 
 ## Earlier sweeps
 
