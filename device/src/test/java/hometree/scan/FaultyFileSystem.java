@@ -162,6 +162,11 @@ public class FaultyFileSystem implements VolumeFileSystem {
   }
 
   @Override
+  public boolean isMarkerOnSameDisk(FileStatus rootStatus) throws IOException {
+    return disk.isMarkerOnSameDisk(rootStatus);
+  }
+
+  @Override
   public List<byte[]> readEnclosingMarkers(VolumePath directory) throws IOException {
     return disk.readEnclosingMarkers(directory);
   }
