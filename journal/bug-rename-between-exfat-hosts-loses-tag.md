@@ -8,6 +8,7 @@ Its tag is then listed as missing, and `missing attach` returns it. If another f
 **Cause.** exFAT has no persistent inodes for [`.hometree/inodes`](bug-rename-between-hosts-moves-tags.md), so only the size and the mtime remain.
 `RenameMatcher` refuses an mtime in whole seconds, and a reused name counts as a save.
 
-**Open.**
+**Open.** Accepting whole seconds in `RenameMatcher` made the tag follow the rename. It also put the tag of a deleted file on an unrelated new one with that size and second, so it was undone.
+The reused name took the tag either way, and no other fix was attempted: without an inode or a digest, the records are those of `cp -p f g` and a save of `f`.
 
 **Test.** `cases/identity/rename_between_exfat_hosts_loses_tag.py` and `cases/identity/reused_name_between_exfat_hosts_takes_tag.py`, both expected failures.

@@ -20,15 +20,7 @@ def find_violation(fixture):
     (drive.path / "draft").write_text("the tagged file")
     os.utime(drive.path / "draft", (1_600_000_000, 1_600_000_000))
     drive.scan_on(home)
-    home.edit_entry("/Devices/travel/draft", add_tags=["kept"])
-    (drive.path / "draft").rename(drive.path / "report")
-    (drive.path / "draft").write_text("an unrelated file")
-    drive.compare_on(cabin, home, cabin)
-
-    if tags := cabin.stat_path("/Devices/travel/draft")["tags"]:
-        return f"the unrelated file has the tags {tags}"
-    if cabin.stat_path("/Devices/travel/report")["tags"] != ["kept"]:
-        return "the renamed file lacks its tag"
+    return drive.find_rename_violation("draft", home, cabin)
 
 
 run_case(find_violation)

@@ -58,3 +58,14 @@ class PortableDrive:
                 device.rescan_volumes()
             wait_for_convergence(first, second)
         first.call_api("POST", "sync/pause")
+
+    def find_rename_violation(self, path, first, second):
+        """Tags `path` on `first` while the drive is away, renames the file, reuses `path`, and scans on `second`."""
+        first.edit_entry(f"/Devices/travel/{path}", add_tags=["kept"])
+        (self.path / path).rename(self.path / "report")
+        (self.path / path).write_text("an unrelated file")
+        self.compare_on(second, first, second)
+        if tags := second.stat_path(f"/Devices/travel/{path}")["tags"]:
+            return f"the unrelated file has the tags {tags}"
+        if second.stat_path("/Devices/travel/report")["tags"] != ["kept"]:
+            return "the renamed file lacks its tag"

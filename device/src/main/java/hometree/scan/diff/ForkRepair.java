@@ -47,16 +47,18 @@ final class ForkRepair {
     InodeRecords.forEachIdentity(
         context.getSnapshot(),
         (id, identity) -> {
-          if (context.baselines().find(id) == null && !hasSuccessor(context.getSnapshot(), id)) {
+          if (context.baselines().find(id) == null
+              && context.baselines().findByIdentity(identity).isEmpty()
+              && !hasSuccessor(context.getSnapshot(), id)) {
             adoptIdentity(context, id, identity);
           }
         });
     context.batch().commit();
   }
 
-  /** Gives {@code id} a baseline with {@code identity}, unless an entry already has that. */
+  /** Gives {@code id} a baseline with {@code identity}, if it is in the volume. */
   static void adoptIdentity(ScanContext context, Id id, long identity) {
-    if (context.baselines().findByIdentity(identity).isEmpty() && context.findPath(id) != null) {
+    if (context.findPath(id) != null) {
       context.batch().putBaseline(id, new Baseline(identity, 0, 0, Baseline.UNVERIFIED));
       context.batch().commitIfDue();
     }

@@ -94,8 +94,12 @@ public final class InodeFile {
     }
   }
 
-  /** Gives the entries whose current revision this device has not scanned their identities. */
-  void adoptIdentities(long rootIdentity) {
+  /**
+   * Gives the entries whose current revision this device has not scanned their identities.
+   *
+   * @param isNewRoot whether the baselines, if any, are those of another copy of the volume
+   */
+  void adoptIdentities(long rootIdentity, boolean isNewRoot) {
     if (!context.isPortable()) {
       return;
     }
@@ -109,7 +113,9 @@ public final class InodeFile {
       for (long identity = input.readLong(); identity != 0; identity = input.readLong()) {
         Entry entry =
             new Entry(identity, new Id(input.readLong(), input.readInt()), input.readInt());
-        if (entry.isCurrent(snapshot) && findEntry(snapshot, entry.id()) == null) {
+        if (entry.isCurrent(snapshot)
+            && (isNewRoot || findEntry(snapshot, entry.id()) == null)
+            && !hasLiveEntry(snapshot, identity)) {
           ForkRepair.adoptIdentity(context, entry.id(), identity);
         }
       }
@@ -117,6 +123,11 @@ public final class InodeFile {
       logger.debug("cannot read the inode file of {}", root, e);
     }
     context.batch().commit();
+  }
+
+  private boolean hasLiveEntry(ReplicaSnapshot snapshot, long identity) {
+    return context.baselines().findByIdentity(identity).stream()
+        .anyMatch(id -> !Records.isDeleted(snapshot, id));
   }
 
   private @Nullable Entry findEntry(ReplicaSnapshot snapshot, Id id) {

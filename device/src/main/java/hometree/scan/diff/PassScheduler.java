@@ -190,7 +190,7 @@ public final class PassScheduler implements Pass.PendingChanges {
     rules.reloadFiles();
     Baseline rootBaseline = context.baselines().find(context.volume());
     if (rootBaseline == null || (mayHaveForks && context.isPortable())) {
-      inodeFile.adoptIdentities(root.getStatus().identity());
+      inodeFile.adoptIdentities(root.getStatus().identity(), root.isCopy());
       ForkRepair.adoptRecordedIdentities(context);
     }
     if (root.isCopy()
