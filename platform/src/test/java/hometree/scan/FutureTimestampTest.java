@@ -38,6 +38,14 @@ class FutureTimestampTest extends IdentityTestBase {
   }
 
   @Test
+  void movedFileKeepsItsTagWhenANewFileTakesItsPath() throws Exception {
+    addVolumes(laptop, "b");
+    runAndScan("cp -p a/photo b/rotated; echo unrelated > new; mv new a/photo");
+
+    assertThat(listTaggedPaths(laptop, "file")).contains("b/rotated");
+  }
+
+  @Test
   void pathThatWasVacantForAnHourDoesNotMatch() throws Exception {
     setRecordAge(Duration.ofHours(1));
     laptop.clockOffset = Duration.ofHours(-1);

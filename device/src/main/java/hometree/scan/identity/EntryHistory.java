@@ -76,11 +76,25 @@ public record EntryHistory(List<Revision> revisions) {
   /** Searches the losing leaves too, which hold what the scans before a restore had recorded. */
   public static @Nullable Revision findPropertyBefore(
       ReplicaSnapshot snapshot, RecordKey key, long endMillis) {
+    return findLatestProperty(snapshot, key, revision -> revision.timestamp() < endMillis);
+  }
+
+  /** The timestamp of {@code end} may be in the future, so the order of its stream counts too. */
+  static @Nullable Revision findPropertyBefore(
+      ReplicaSnapshot snapshot, RecordKey key, Revision end) {
+    return findLatestProperty(
+        snapshot,
+        key,
+        revision -> revision.timestamp() < end.timestamp() && !isLaterInStream(revision, end));
+  }
+
+  private static @Nullable Revision findLatestProperty(
+      ReplicaSnapshot snapshot, RecordKey key, Predicate<Revision> filter) {
     RecordState state = snapshot.findState(key);
     return state == null
         ? null
         : Stream.concat(state.leaves().stream(), state.history().stream())
-            .filter(revision -> !revision.body().deleted() && revision.timestamp() < endMillis)
+            .filter(revision -> !revision.body().deleted() && filter.test(revision))
             .max(Comparator.naturalOrder())
             .orElse(null);
   }

@@ -62,7 +62,7 @@ final class ReplacedContentMatcher {
         Source source =
             describeContent(
                 row,
-                save.timestamp(),
+                save,
                 revisions.get(index),
                 new EntryHistory(revisions.subList(index, revisions.size())));
         if (source != null && !isSaveProvenByInode(source)) {
@@ -82,8 +82,7 @@ final class ReplacedContentMatcher {
    * renews the content versions of both files.
    */
   private void matchSwap(int row, Revision renewal, EntryHistory earlier) {
-    Source source =
-        describeContent(row, renewal.timestamp(), earlier.revisions().getFirst(), earlier);
+    Source source = describeContent(row, renewal, earlier.revisions().getFirst(), earlier);
     String newDigest = context.findDigest(renewal.key().subject(), renewal.contentVersion());
     if (source == null
         || newDigest == null
@@ -142,8 +141,7 @@ final class ReplacedContentMatcher {
       if (anchor.timestamp() < oldest.timestamp()
           && (replaced.size() != save.body().size()
               || replaced.modifiedMillis() != save.body().modifiedMillis())) {
-        Source source =
-            describeContent(row, save.timestamp(), anchor, new EntryHistory(List.of(oldest)));
+        Source source = describeContent(row, save, anchor, new EntryHistory(List.of(oldest)));
         if (source != null
             && (save.equals(oldest) || !hasKeptInode(source, save))
             && !BackupNames.isBackupName(new Anchor(replaced).getName())
@@ -154,15 +152,12 @@ final class ReplacedContentMatcher {
     }
   }
 
-  /**
-   * Returns the content before {@code savedMillis}, or null if it is unhashed or on another device.
-   */
+  /** Returns the content before {@code save}, or null if it is unhashed or on another device. */
   private @Nullable Source describeContent(
-      int row, long savedMillis, Revision replaced, EntryHistory earlier) {
+      int row, Revision save, Revision replaced, EntryHistory earlier) {
     Body body = replaced.body();
     Id id = snapshot.getTable().getRecordId(snapshot.getTable().getRecord(row));
-    Revision digest =
-        findDigest(new RecordKey(id, Fields.SHA256), replaced.contentVersion(), savedMillis);
+    Revision digest = findDigest(new RecordKey(id, Fields.SHA256), replaced.contentVersion(), save);
     Anchor anchor = digest == null ? null : Anchor.findLatest(snapshot, id);
     VolumePath path = anchor == null ? null : Source.parsePath(anchor.getPath());
     if (digest == null
@@ -175,7 +170,7 @@ final class ReplacedContentMatcher {
     }
     // A save before the first annotation has no recorded inode, and counts as one in place.
     Revision inode =
-        EntryHistory.findPropertyBefore(snapshot, new RecordKey(id, Fields.INODE), savedMillis);
+        EntryHistory.findPropertyBefore(snapshot, new RecordKey(id, Fields.INODE), save);
     return new Source(
         id,
         row,
@@ -188,20 +183,20 @@ final class ReplacedContentMatcher {
         HexFormat.of().formatHex(digest.body().data()),
         true,
         earlier,
-        Math.min(savedMillis, context.nowMillis()));
+        Math.min(save.timestamp(), context.nowMillis()));
   }
 
   /**
    * Returns the digest of {@code contentVersion}, which another host's clock may have stamped. An
    * unhashed version may be a rewrite of the same bytes, so the last earlier digest counts then.
    */
-  private @Nullable Revision findDigest(RecordKey key, Id contentVersion, long savedMillis) {
+  private @Nullable Revision findDigest(RecordKey key, Id contentVersion, Revision save) {
     return Stream.ofNullable(snapshot.findState(key))
         .flatMap(state -> Stream.concat(state.leaves().stream(), state.history().stream()))
         .filter(digest ->
             !digest.body().deleted() && digest.body().contentVersion().equals(contentVersion))
         .findFirst()
-        .orElseGet(() -> EntryHistory.findPropertyBefore(snapshot, key, savedMillis));
+        .orElseGet(() -> EntryHistory.findPropertyBefore(snapshot, key, save));
   }
 
   /** The owner records a new inode with {@code anchor}, so without one the save was in place. */
