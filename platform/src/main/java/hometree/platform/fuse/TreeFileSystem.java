@@ -3,6 +3,7 @@ package hometree.platform.fuse;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.util.Objects.requireNonNull;
 
+import hometree.mount.ChangingFiles;
 import hometree.mount.DirectoryHandle;
 import hometree.mount.DirectoryPaths;
 import hometree.mount.MountSource;
@@ -100,8 +101,8 @@ final class TreeFileSystem {
   /** The opens of files that kept changing, until the kernel has repeated them. */
   private final Set<Opener> refusedOpeners = ConcurrentHashMap.newKeySet();
 
-  /** By path, the recent opens that the kernel may repeat for an anonymous caller. */
-  private final Map<String, Integer> anonymousReopenCounts = new ConcurrentHashMap<>();
+  /** The files whose opens the kernel may be repeating for an anonymous caller. */
+  private final ChangingFiles changingFiles = new ChangingFiles(System::nanoTime);
 
   /** The files that {@link #preopenFile} has attached to their nodes, until they are opened. */
   private final Map<Node, OpenFile> preopenedFiles = new ConcurrentHashMap<>();
@@ -170,7 +171,7 @@ final class TreeFileSystem {
     Opener opener = new Opener(readThreadId(request), path);
     EntryParameters parameters = new EntryParameters(request.arena());
     Node node = nodes.addPendingLookup(opener);
-    if (opener.isAnonymous() && !entry.directory() && anonymousReopenCounts.containsKey(path)) {
+    if (opener.isAnonymous() && !entry.directory() && changingFiles.containsPath(path)) {
       node = preopenFile(opener, entry);
       parameters.setTimeout(0); // Every other caller then needs a lookup of its own.
     }
@@ -199,7 +200,8 @@ final class TreeFileSystem {
     Entry opened = openedAttributes.recordOpen(entry, file.getSize(), file.getModified());
     Node node = nodes.addExclusiveLookup(opener.path(), opened, file);
     preopenedFiles.put(node, file);
-    runAfterReopenTimeout(() -> closePreopenedFile(node));
+    changingFiles.recordVersion(opener.path(), file.getVersion());
+    runAfterDelay(ChangingFiles.RETENTION, () -> closePreopenedFile(node));
     return node;
   }
 
@@ -366,11 +368,8 @@ final class TreeFileSystem {
         if (opener.isAnonymous()) {
           // Its repetition looks like a later open, which must not get this version.
           nodes.retireNode(node);
+          changingFiles.recordVersion(opener.path(), file.getVersion());
           file.close();
-          anonymousReopenCounts.merge(opener.path(), 1, Integer::sum);
-          runAfterReopenTimeout(() ->
-              anonymousReopenCounts.computeIfPresent(
-                  opener.path(), (_, count) -> count == 1 ? null : count - 1));
         } else {
           keepForReopen(opener, opened, file);
         }
@@ -401,7 +400,7 @@ final class TreeFileSystem {
         if (attemptCount == MAX_OPEN_ATTEMPTS) {
           if (!opener.isAnonymous()) {
             refusedOpeners.add(opener);
-            runAfterReopenTimeout(() -> refusedOpeners.remove(opener));
+            runAfterDelay(REOPEN_TIMEOUT, () -> refusedOpeners.remove(opener));
           }
           throw e;
         }
@@ -409,20 +408,22 @@ final class TreeFileSystem {
     }
   }
 
-  private static void runAfterReopenTimeout(Runnable task) {
+  private static void runAfterDelay(Duration delay, Runnable task) {
     CompletableFuture.delayedExecutor(
-            REOPEN_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS, Thread::startVirtualThread)
+            delay.toMillis(), TimeUnit.MILLISECONDS, Thread::startVirtualThread)
         .execute(task);
   }
 
   /** The kernel repeats an open only once, and a file that grows could have changed again. */
   private void keepForReopen(Opener opener, Entry opened, OpenFile file) {
     nodes.addPendingFile(opener, opened, file);
-    runAfterReopenTimeout(() -> {
-      if (nodes.cancelPendingFile(file)) {
-        file.close();
-      }
-    });
+    runAfterDelay(
+        REOPEN_TIMEOUT,
+        () -> {
+          if (nodes.cancelPendingFile(file)) {
+            file.close();
+          }
+        });
   }
 
   private int readFile(Request request) {
