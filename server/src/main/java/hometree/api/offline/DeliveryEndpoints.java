@@ -104,7 +104,9 @@ public final class DeliveryEndpoints implements Endpoints {
     Grant grant = exchange.getGrant();
     String action = body.requireString("action");
     Id id = action.equals("create_folder") ? Id.NONE : resolveSubject(view, grant, body);
-    TreeEditor editor = deliveryEditor.withBindings(view.listBindings(List.of(id)));
+    List<Id> editedIds =
+        Stream.concat(Stream.of(id), copyEdits.stream().map(edit -> edit.copy().id())).toList();
+    TreeEditor editor = deliveryEditor.withBindings(view.listBindings(editedIds));
     switch (action) {
       case "annotate" ->
           editor.applyEdits(
