@@ -7,4 +7,4 @@
 - **Rejected.** Requiring the inodes always: a driver that invents inode numbers may retain the directory's and forget those of its files.
 - **Cost.** Up to 16 more status reads per renamed directory on such a disk, and a bounded comparison of the subtree if the inodes differ.
   A new directory still takes the ID if it is mostly a copy of the old one, or if the copied files reuse the inode numbers of their originals too. A rename leaves the same disk.
-- **Tests.** `AmbiguousIdentityTest.directoryWithAReusedInodeAndACopiedFileTakesNoId` and `renamedDirectoryWhoseFilesGotNewInodesKeepsItsId`.
+- **Tests.** `AmbiguousIdentityTest.directoryWithAReusedInodeAndACopiedFileTakesNoId` and `renamedDirectoryWhoseFilesGotNewInodesKeepsItsId`. `completeCopyWithAReusedInodeTakesNoId` is an expected failure.

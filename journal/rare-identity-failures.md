@@ -160,6 +160,7 @@ but the first fix below changes the random draws of each run with a full disk, s
 | 110001266 | `299f956d` | **Open:** [a renamed move to a drive, with skewed clocks and a change of host](bug-undecidable-moves.md#a-renamed-move-from-a-device-whose-clock-is-ahead) |
 | 110002836 | `299f956d` | **Open**, in the oracle. A file was swapped and trashed between two scans, which passed for a save. When it returned, `AssumedSaves` gave it its note back. The oracle also requires the note on the other file, which had shown it meanwhile |
 | 110007755 | `299f956d` | **Open**, in the oracle. A device was restored while a drive moved, and recorded a file again before it synced. The smaller ID stayed and the other resolves to it, as designed, but `IdsAreStable` allows no change in that round |
+| 110027839, and 110028258 and 110029511 of `FILES` | `299f956d` | **Open**, and not examined: `AnnotationsFollowEntries` |
 
 ## Earlier sweeps
 
@@ -174,3 +175,4 @@ but the first fix below changes the random draws of each run with a full disk, s
 | `RECORDS` | `298e23a`, `eb50bef`, `d0b9654` | 2,000 each, from 1,000,000 | 2 failed, because the oracle lacked a rule for salvaged edits. They pass with it |
 | `RECORDS` | `7d986fa0` to `e2ca90a5` | 36,000 in four ranges, from 80,000,000 | 4 failed, all with a damaged index: a false conflict, an exit of the process, and two gaps in the oracle. All four are fixed |
 | `FILES`, `DISKS` | `3823776e` | 1,000 each, from 81,000,000 | 1 of `DISKS` failed: a hard link's ID changed with the drive's host. It passes with the later fix |
+| `RECORDS`, `FILES`, `DISKS` | `5ebc067d` | 100,000, about 88,000 and about 76,000, from 90,000,000 | 2, 18 and 49 failed. Those of `RECORDS` were a wrong error code with a damaged index and a gap in the oracle, and pass with their fixes |

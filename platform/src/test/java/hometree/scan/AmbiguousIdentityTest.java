@@ -1,5 +1,6 @@
 package hometree.scan;
 
+import static hometree.testing.KnownIssues.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hometree.model.Id;
@@ -97,6 +98,21 @@ class AmbiguousIdentityTest extends IdentityTestBase {
 
     assertThat(getId(laptop, "a/mixed")).isNotEqualTo(moved);
     assertThat(listTaggedPaths(laptop, "kept")).containsExactly("b/trip");
+  }
+
+  /** Volume {@code a} ends as in {@link #renamedDirectoryWhoseFilesGotNewInodesKeepsItsId}. */
+  @Test
+  void completeCopyWithAReusedInodeTakesNoId() throws Exception {
+    reportIdentities(false);
+    runScript("mkdir -p a/trip b; touch a/other; echo beach > a/trip/photo");
+    addVolumes(laptop, "a", "b");
+    Id moved = getId(laptop, "a/trip");
+    runScript("cp -a a/trip a/copy");
+    reportedIdentities.put(readIdentity("a/copy"), readIdentity("a/trip"));
+    runAndScan("cp -a a/trip b; rm -r a/trip");
+
+    Id copy = getId(laptop, "a/copy");
+    expectFailure("not to be equal", () -> assertThat(copy).isNotEqualTo(moved));
   }
 
   @Test
