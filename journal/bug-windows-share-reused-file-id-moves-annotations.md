@@ -11,4 +11,4 @@ its ctime.
 
 **Cost.** The first scan of a share after the upgrade matches its entries by path, and compared files get a new content version.
 
-**Test.** `cases/identity/windows_share_reused_file_id_moves_annotations.py`, under Wine.
+**Test.** `cases/identity/windows_share_reused_file_id_moves_annotations.py`, under Wine. Its share is an image of its own, because on the shared temporary directory the set-up once did not get the freed inode.

@@ -2,8 +2,8 @@
 
 Cause: WindowsAttributes.toStatus takes the file ID as unique over time whenever the file system's name is "NTFS".
 Samba reports that name by default and returns inode numbers, which ext4 reuses. Wine does the same, so a Wine drive
-of the type "network" stands for the share. `--control` keeps the deleted file's inode allocated. The temporary
-directory must reuse inode numbers. Runs the portable archive under Wine, as WineMachine does;
+of the type "network" stands for the share. `--control` keeps the deleted file's inode allocated. The share is
+an ext4 image, so that no other process takes that inode. Runs the portable archive under Wine, as WineMachine does;
 HOMETREE_WINDOWS_PACKAGES must be set (see .ci/run).
 
 Found by: the independent test of outside specifications, on bf24f69.
@@ -19,6 +19,7 @@ import zipfile
 from pathlib import Path
 
 from household import Device, run_case, wait_until
+from network_support import LoopFileSystem
 
 IS_CONTROL = "--control" in sys.argv
 CLASS_VERSION_OFFSET = 7
@@ -37,7 +38,7 @@ def enter_network_namespace():
         sys.exit(2)
     if "HOMETREE_CASE_NAMESPACE" not in os.environ:
         os.execvpe(
-            "unshare", ["unshare", "-rn", sys.executable, *sys.argv], {**os.environ, "HOMETREE_CASE_NAMESPACE": "1"}
+            "unshare", ["unshare", "-n", sys.executable, *sys.argv], {**os.environ, "HOMETREE_CASE_NAMESPACE": "1"}
         )
     subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
 
@@ -87,7 +88,6 @@ class WindowsDevice(Device):
         self.run_program("wine", "wineboot", "--init")
         self.run_program("wine", "winecfg", "-v", "win10")
         share = self.drive_c.parent.parent / "share"
-        share.mkdir()
         (self.drive_c.parent / "dosdevices/n:").symlink_to(share)
         self.run_program("wine", "reg", "add", "HKLM\\Software\\Wine\\Drives", "/v", "n:", "/d", "network", "/f")
         # Wine reads the drive types when it starts.
@@ -132,6 +132,7 @@ class WindowsDevice(Device):
 @contextlib.contextmanager
 def start_windows_device(name, inviter=None):
     with tempfile.TemporaryDirectory() as directory:
+        share = LoopFileSystem(Path(directory) / "share")
         device = WindowsDevice(Path(directory), name)
         try:
             device.install_product()
@@ -142,6 +143,7 @@ def start_windows_device(name, inviter=None):
             yield device
         finally:
             device.kill_process()
+            share.unmount_image()
 
 
 def find_violation():
