@@ -258,6 +258,21 @@ class IndexDamageTest {
     assertThat(tree.getView().search("name:holid*", request).entries()).hasSize(1);
   }
 
+  @Test
+  void aNewVolumeMakesAKnownRuleReadNoUnrelatedColumn() {
+    Id volume = createVolume();
+    network.write(
+        device,
+        transaction -> transaction.create(TreeFixture.createFileBody(volume, "holiday", 1)));
+    Tree tree = new Tree(device.replica);
+    PageRequest request = PageRequest.ofFirst(SortKey.SIZE, false, 10);
+    assertThat(tree.getView().search("size:>1MB", request).entries()).isEmpty();
+    createVolume();
+    device.allocator.damageText("holiday");
+
+    assertThat(tree.getView().search("size:>1MB", request).entries()).isEmpty();
+  }
+
   private Id createVolume() {
     DeviceId id = device.replica.getDeviceId();
     return network.write(

@@ -48,13 +48,20 @@ public final class RuleEvaluator {
     }
     FULL_SCANS.acquireUninterruptibly();
     try {
-      RoaringBitmap rows = scanRows(0);
-      // Filters read single columns, and the hashes of returned rows reveal no omitted one.
-      snapshot.getTable().verifyPages(() -> {});
-      return rows;
+      return scanRows(0);
     } finally {
       FULL_SCANS.release();
     }
+  }
+
+  /**
+   * Scans all rows and then verifies the index, because filters read single columns and the hashes
+   * of returned rows reveal no omitted one.
+   */
+  public RoaringBitmap findVerifiedRows() {
+    RoaringBitmap rows = findMatchingRows(0);
+    snapshot.getTable().verifyPages(() -> {});
+    return rows;
   }
 
   private RoaringBitmap scanRows(int fromRow) {

@@ -104,7 +104,7 @@ public final class FolderTree {
       }
     }
     StoredFolders stored = new StoredFolders(snapshot, links, tree.records);
-    RoaringBitmap affectedRecords = stored.collectSubtrees(changedRecords, _ -> true);
+    RoaringBitmap affectedRecords = findAffectedRecords(table, stored, changedRecords);
     tree.liveFolders.putAll(liveFolders);
     tree.coveredRecords.or(RoaringBitmap.andNot(coveredRecords, affectedRecords));
     for (int record : affectedRecords) {
@@ -175,6 +175,25 @@ public final class FolderTree {
       }
     }
     return changedRecords;
+  }
+
+  /**
+   * Returns {@code changedRecords} and the descendants whose status may have changed. A folder that
+   * stays live below the same parent passes on no deletion, and changes no cycle.
+   */
+  private RoaringBitmap findAffectedRecords(
+      RecordTable table, StoredFolders stored, RoaringBitmap changedRecords) {
+    RoaringBitmap roots = changedRecords.clone();
+    for (int record : changedRecords) {
+      FolderRecord previous = liveFolders.get(table.getRecordId(record));
+      if (previous != null
+          && stored.containsRecord(record)
+          && stored.readFolder(record).parent().equals(previous.parent())
+          && stored.computeStatus(record).isLive()) {
+        roots.remove(record);
+      }
+    }
+    return RoaringBitmap.or(changedRecords, stored.collectSubtrees(roots, _ -> true));
   }
 
   private Map<Id, List<FolderRecord>> findShownChildren(RecordTable table, StoredFolders stored) {

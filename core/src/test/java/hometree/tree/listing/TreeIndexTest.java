@@ -25,6 +25,8 @@ import hometree.tree.TreeView;
 import hometree.tree.order.Bitmaps;
 import hometree.tree.page.CursorStore;
 import hometree.tree.rule.Rule;
+import hometree.tree.structure.FolderRecord;
+import hometree.tree.structure.FolderTree;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -65,6 +67,25 @@ class TreeIndexTest {
     TreeIndex index = createIndex(LARGE_HEAP_BYTES);
     index.runMaintenance(() -> false);
     assertThat(index.getState().cache.copySlots()).isEmpty();
+  }
+
+  @Test
+  void anEditOfALiveFolderDecodesNoSubfolderAgain() {
+    Id parent = log.create(0, BodyCodec.encodeFolder(Id.NONE, new Folder("Albums", "", List.of())));
+    Id child = log.create(0, BodyCodec.encodeFolder(parent, new Folder("Italy", "", List.of())));
+    snapshot = log.createSnapshot();
+    TreeIndex index = createIndex(LARGE_HEAP_BYTES);
+    FolderRecord decoded = index.getState().folders.findNode(child).getDefinition();
+
+    log.put(
+        0,
+        RecordKey.ofEntity(parent),
+        BodyCodec.encodeFolder(Id.NONE, new Folder("Trips", "", List.of())));
+    snapshot = log.createSnapshot();
+
+    FolderTree.Node node = index.getState().folders.findNode(child);
+    assertThat(node.getPath()).isEqualTo("/Trips/Italy");
+    assertThat(node.getDefinition()).isSameAs(decoded);
   }
 
   @Test
