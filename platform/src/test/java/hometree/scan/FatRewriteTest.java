@@ -127,6 +127,21 @@ class FatRewriteTest extends ScanTestBase {
         .isNotEqualTo(listed.contentVersion());
   }
 
+  @Test
+  void rewriteWithinMtimeRoundingWhileStoppedIsServedWithItsOwnMtime() throws IOException {
+    modifiedMillis = 1_600_000_010_500L;
+    laptop.rescan();
+    Revision listed = laptop.findEntry(FILE.toString());
+    laptop.close();
+    writeFile(FILE.toString(), "new");
+    modifiedMillis = 1_600_000_012_000L;
+    laptop.start();
+    laptop.rescan();
+
+    assertFailure(ErrorCode.REVISION_CHANGED, () -> laptop.open(listed));
+    assertThat(laptop.findEntry(FILE.toString()).body().modifiedMillis()).isEqualTo(modifiedMillis);
+  }
+
   private void rewriteWithQueuedNotification() throws IOException {
     writeFile(FILE.toString(), "new");
     laptop.faults.queuedNotifications.add(listener -> listener.onFileWritten(FILE));

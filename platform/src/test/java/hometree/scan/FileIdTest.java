@@ -264,7 +264,7 @@ class FileIdTest extends ScanTestBase {
   }
 
   @Test
-  void roundedMtimesOnCopyPublishNoChange() throws IOException {
+  void roundedMtimesOnCopyKeepIds() throws IOException {
     writeFile("a/file", "text");
     setModifiedMillis("a/file", 1_600_000_001_234L);
     attachFiles();
@@ -274,17 +274,20 @@ class FileIdTest extends ScanTestBase {
     Files.move(copy, disk);
     setModifiedMillis("a/file", 1_600_000_002_000L);
     laptop.rescan();
+    Revision file = laptop.findEntry("a/file");
     laptop.rescan();
 
-    assertThat(laptop.listEntries()).isEqualTo(before);
+    assertThat(file.key()).isEqualTo(before.get("a/file").key());
+    assertThat(laptop.listEntries()).isEqualTo(Map.of("a", before.get("a"), "a/file", file));
   }
 
   @Test
-  void rewriteThatLooksLikeRoundingIsServedWithItsOwnMtime() throws IOException {
+  void rewriteThatLooksLikeRoundingIsListedWithItsOwnMtime() throws IOException {
     attachFiles("a/even", "a/odd");
     setModifiedMillis("a/even", 1_600_000_001_000L);
     setModifiedMillis("a/odd", 1_600_000_000_000L);
     laptop.rescan();
+    Revision original = laptop.findEntry("a/even");
     Path copy = copyDisk("copy");
     deleteTree(disk);
     Files.move(copy, disk);
@@ -292,9 +295,8 @@ class FileIdTest extends ScanTestBase {
     setModifiedMillis("a/odd", 1_600_000_001_000L);
     laptop.rescan();
     assertThat(laptop.findEntry("a/odd").body().modifiedMillis()).isEqualTo(1_600_000_001_000L);
-
-    assertFailure(ErrorCode.REVISION_CHANGED, () -> laptop.open(laptop.findEntry("a/even")));
     assertThat(laptop.findEntry("a/even").body().modifiedMillis()).isEqualTo(1_600_000_002_000L);
+    assertFailure(ErrorCode.REVISION_CHANGED, () -> laptop.open(original));
   }
 
   @Test

@@ -237,7 +237,7 @@ public final class EntryRecorder {
       return true;
     }
     if (body.modifiedMillis() != status.modifiedMillis()) {
-      // A remount or a copy rounds an mtime. A file that was watched throughout has had neither.
+      // FAT rounds an mtime in a remount or a copy. A file watched throughout has had neither.
       boolean hasChangedWhileWatched =
           baseline != null
               && baseline.hasFlag(Baseline.WATCHED)
@@ -246,7 +246,7 @@ public final class EntryRecorder {
               && isAt(winner, entry);
       boolean isRounded =
           !hasChangedWhileWatched
-              && (entry.directory().isCopy() || !status.hasChangeTime())
+              && !status.hasChangeTime()
               && isRoundedFrom(body.modifiedMillis(), status.modifiedMillis());
       return !isRounded;
     }
