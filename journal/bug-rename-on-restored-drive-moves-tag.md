@@ -7,7 +7,9 @@ Its ID changes, and an unrelated file under its old name gets the tag.
 
 **Cause.** The restore changes the inodes, but neither the revisions nor the root. The second host so prefers its own inodes to those in [`.hometree/inodes`](bug-rename-between-hosts-moves-tags.md).
 
-**Open.** The [fix for a copied drive](bug-outdated-baseline-blocks-inode-adoption.md) does not cover it, and no other was attempted. The file does not say whether it is newer than a host's last scan.
-Always preferring it would discard the right inodes of a host that could not write it.
+**Fix.** `InodeFile` stores the hash of the file that its host last adopted or wrote. A file with another hash is newer than that host's last scan, and replaces its inodes.
+Always preferring the file would discard the right inodes of a host that could not write it.
 
-**Test.** `cases/identity/rename_on_restored_drive_moves_tag.py`, an expected failure.
+**Cost.** One synced write of 8 bytes to the store for each new version of the file. The rule applies from a host's second scan after the upgrade.
+
+**Test.** `cases/identity/rename_on_restored_drive_moves_tag.py`.

@@ -1,10 +1,9 @@
 """An unrelated file gets the tag of a restored file that had its name, if only the other host saw the restore.
 
-Cause: a restore into the same root changes inodes but no revisions, so the second host keeps its outdated inodes.
+Cause: a restore into the same root changes inodes but no revisions, so the second host kept its outdated inodes.
 --control does not restore the file.
 Found by: the independent test of portable drives.
 """
-# Expected failure: the unrelated file has the tags
 
 from drive_support import PortableDrive
 from network_support import IS_CONTROL, run_case, run_command

@@ -1,12 +1,16 @@
 package hometree.scan.diff;
 
+import hometree.codec.ByteReader;
+import hometree.codec.ByteWriter;
 import hometree.index.RecordTable;
 import hometree.index.ReplicaSnapshot;
+import hometree.model.HometreeException;
 import hometree.model.Id;
 import hometree.model.VersionVector;
 import hometree.scan.DriveBundles;
 import hometree.scan.baseline.Baseline;
 import hometree.scan.record.Records;
+import hometree.store.KeySpace;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
@@ -88,6 +92,7 @@ public final class InodeFile {
       if (hashSum != readHashSum()) {
         drive.replaceInodeFile(root, output -> writeFile(output, snapshot, hashSum, rootIdentity));
       }
+      storeKnownHashSum(hashSum);
       comparedVector = snapshot.getVector();
     } catch (IOException e) {
       logger.debug("cannot write the inode file of {}", root, e);
@@ -95,7 +100,8 @@ public final class InodeFile {
   }
 
   /**
-   * Gives the entries whose current revision this device has not scanned their identities.
+   * Gives the entries whose current revision this device has not scanned their identities. A file
+   * that another host has written since the last scan replaces the other baselines too.
    *
    * @param isNewRoot whether the baselines, if any, are those of another copy of the volume
    */
@@ -105,24 +111,50 @@ public final class InodeFile {
     }
     ReplicaSnapshot snapshot = context.getSnapshot();
     try (DataInputStream input = openFile()) {
-      input.skipNBytes(Long.BYTES);
+      long hashSum = input.readLong();
       // A copy of the drive, or another driver, has other identities.
       if (input.readLong() != rootIdentity) {
         return;
       }
+      Long knownHashSum = findKnownHashSum();
+      boolean areBaselinesOutdated = isNewRoot || (knownHashSum != null && knownHashSum != hashSum);
       for (long identity = input.readLong(); identity != 0; identity = input.readLong()) {
         Entry entry =
             new Entry(identity, new Id(input.readLong(), input.readInt()), input.readInt());
         if (entry.isCurrent(snapshot)
-            && (isNewRoot || findEntry(snapshot, entry.id()) == null)
+            && (areBaselinesOutdated || findEntry(snapshot, entry.id()) == null)
             && !hasLiveEntry(snapshot, identity)) {
           ForkRepair.adoptIdentity(context, entry.id(), identity);
         }
       }
+      context.batch().commit();
+      storeKnownHashSum(hashSum);
     } catch (IOException e) {
       logger.debug("cannot read the inode file of {}", root, e);
     }
     context.batch().commit();
+  }
+
+  /** Returns the sum in the file that this device last adopted or wrote, or null. */
+  private @Nullable Long findKnownHashSum() {
+    byte[] value = context.replica().getStore().get(createKey());
+    return value == null ? null : new ByteReader(value).readLong();
+  }
+
+  private void storeKnownHashSum(long hashSum) {
+    if (!Objects.equals(findKnownHashSum(), hashSum)) {
+      byte[] value = new ByteWriter().writeLong(hashSum).toByteArray();
+      try {
+        context.replica().getStore().putDurably(createKey(), value);
+      } catch (HometreeException e) {
+        // A full state directory must not stop a scan that has nothing else to store.
+        logger.debug("cannot store the hash of the inode file of {}", root, e);
+      }
+    }
+  }
+
+  private byte[] createKey() {
+    return KeySpace.SCAN.startKey().writeByte('i').writeId(context.volume()).toByteArray();
   }
 
   private boolean hasLiveEntry(ReplicaSnapshot snapshot, long identity) {
