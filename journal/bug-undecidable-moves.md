@@ -52,7 +52,8 @@ The seeds are those of `5ebc067d`.
 | History | Looks like | Result | Test |
 |---|---|---|---|
 | An edit, and at once a move to another volume | A deletion, and an unrelated file of that name | Missing | `editFollowedByAMoveIsToldFromADeletionAndANamesake` |
-| `rsync --backup-dir` replaces a file at the top of its destination, on FAT, or with a `--suffix` | A move, and at once a new file | On the backup only | `backupInAnotherDirectoryIsToldFromAMoveAndANewFile` |
+| `rsync --backup-dir` replaces a file at the top of its destination | A move, and at once a new file | On the backup only | `backupInAnotherDirectoryIsToldFromAMoveAndANewFile` |
+| `rsync --backup-dir` on FAT, which has no ctimes | A move to an archive, and a later import | On the backup only | `backupByRsyncIsToldFromAMoveAndAnImportWithoutCtimes` |
 | `inbox/f` moves to `archive/inbox/f`, and a newer `inbox/f` follows within 10 ms | `rsync --backup-dir` | Shared | `importInTheClockTickOfAMoveIsToldFromABackupByRsync` |
 | `f` is swapped with a `d/f` that is under 10 s old and unscanned (`FILES` 90031111) | A save that keeps the original | Shared | `rotationIsToldFromASaveThatKeepsTheOriginal` |
 | An unscanned swap, a branch switch, and the switch back over 10 s later (`FILES` 90033588) | Two saves, and a new copy of a template | On the other file | `tagFollowsASwappedFileWhoseContentReturnsLater` |

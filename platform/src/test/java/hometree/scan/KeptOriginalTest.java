@@ -87,17 +87,19 @@ class KeptOriginalTest extends IdentityTestBase {
   }
 
   /** The steps of {@code rsync -a -b --backup-dir}. */
-  @Test
-  void originalInAMirrorOfItsDirectorySharesAnnotations() throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"", "~", ".bak", "_2020-01-02"})
+  void originalInAMirrorOfItsDirectorySharesAnnotations(String suffix) throws Exception {
     tagPhoto();
     runSteps(
         """
         echo new > .f.jpg.Xy12; touch -d 2020-01-01 .f.jpg.Xy12
-        mkdir ../other/trip; ln f.jpg ../other/trip; mv .f.jpg.Xy12 f.jpg
-        """);
+        mkdir ../other/trip; ln f.jpg ../other/trip/f.jpg%s; mv .f.jpg.Xy12 f.jpg
+        """
+            .formatted(suffix));
 
     assertThat(listTaggedPaths(laptop, "kept"))
-        .containsExactly("a/other/trip/f.jpg", "a/trip/f.jpg");
+        .containsExactly("a/other/trip/f.jpg" + suffix, "a/trip/f.jpg");
   }
 
   /** Cameras reuse the names of directories and files. */

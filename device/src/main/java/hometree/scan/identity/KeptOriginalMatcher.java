@@ -140,11 +140,14 @@ final class KeptOriginalMatcher {
     return null;
   }
 
-  /** Returns whether only an ancestor above the parent differs, as in a backup directory. */
+  /**
+   * Returns whether only a suffix or an ancestor above the parent differs, as in a backup
+   * directory.
+   */
   private static boolean isInMirror(ReplicaSnapshot snapshot, Body body, VolumePath formerPath) {
     Revision parent = snapshot.findWinner(RecordKey.ofEntity(body.parent()));
     return parent != null
-        && Arrays.equals(body.data(), formerPath.getName().bytes())
+        && body.decodeText().startsWith(formerPath.getName().toString())
         && Arrays.equals(parent.body().data(), formerPath.getParent().getName().bytes());
   }
 
