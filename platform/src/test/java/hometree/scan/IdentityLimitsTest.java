@@ -4,6 +4,7 @@ import static hometree.testing.KnownIssues.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hometree.model.Id;
+import hometree.scan.disk.FileStatus;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -125,6 +126,40 @@ class IdentityLimitsTest extends IdentityTestBase {
         () -> assertThat(listTaggedPaths(laptop, "saved")).contains("a/inbox/saved"));
   }
 
+  /** Without ctimes, as on FAT, nothing dates a rename or a copy that keeps its mtime. */
+  @Test
+  void backupByRsyncIsToldFromAMoveAndAnImportWithoutCtimes() throws Exception {
+    laptop.faults.statusFilter =
+        status ->
+            new FileStatus(
+                status.type(),
+                status.size(),
+                status.modifiedMillis(),
+                status.identity(),
+                status.changeStamp(),
+                status.mountId(),
+                FileStatus.NO_CHANGE_TIME,
+                /* hasUniqueIdentity= */ false,
+                /* placeholder= */ false);
+    runScript(
+        """
+        echo from the camera > new; touch -d 2020-01-01 new; mkdir -p a/inbox a/old/inbox
+        cd a/inbox; echo first > saved; echo second > moved; touch -d 2019-01-01 saved moved
+        """);
+    addVolumes(laptop, "a");
+    addTag(laptop, "a/inbox/saved", "saved");
+    addTag(laptop, "a/inbox/moved", "moved");
+    runAndScan(
+        "true",
+        "cp -p new a/inbox/.saved; mv a/inbox/saved a/old/inbox; mv a/inbox/.saved a/inbox/saved",
+        "mv a/inbox/moved a/old/inbox; cp -p new a/inbox/moved");
+
+    assertThat(listTaggedPaths(laptop, "moved")).containsExactly("a/old/inbox/moved");
+    expectFailure(
+        "a/inbox/saved",
+        () -> assertThat(listTaggedPaths(laptop, "saved")).contains("a/inbox/saved"));
+  }
+
   /** Within one clock tick, a move and a new file get equal ctimes, as from rsync's one rename. */
   @Test
   void importInTheClockTickOfAMoveIsToldFromABackupByRsync() throws Exception {
@@ -203,22 +238,6 @@ class IdentityLimitsTest extends IdentityTestBase {
 
     expectFailure(
         directory.toString(), () -> assertThat(getId(laptop, "a/trip/moved")).isEqualTo(directory));
-  }
-
-  @Test
-  void restoringAVolumeSeparatesAFileThatWasOnceInTheTrashFromItsCopy() throws Exception {
-    runScript("mkdir a b; echo beach > a/photo; cp -p a/photo b");
-    addVolumes(laptop, "a", "b");
-    runAndScan("mv a/photo trash", "mv trash a/photo");
-    addTag(laptop, "a/photo", "kept");
-    scanAndHash(laptop);
-    laptop.volumes.removeVolume("a");
-    scanAndHash(laptop);
-    laptop.volumes.restoreVolume("a");
-    scanAndHash(laptop);
-
-    expectFailure(
-        "b/photo", () -> assertThat(listTaggedPaths(laptop, "kept")).containsExactly("a/photo"));
   }
 
   /** The next host does not know the skew of the clock that dated the target. */

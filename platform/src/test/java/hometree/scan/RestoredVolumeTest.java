@@ -40,6 +40,31 @@ class RestoredVolumeTest extends IdentityTestBase {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"trip/photo", "trip"})
+  void restoringAVolumeSeparatesAnEntryThatWasOnceInTheTrashFromItsCopy(String path)
+      throws Exception {
+    runAndScan("mv b/%s trash".formatted(path), "mv trash b/" + path);
+    addTag(laptop, "b/" + path, "kept");
+    removeBackupVolume();
+    assertThat(listTaggedPaths(laptop, "kept")).containsExactly("a/" + path);
+    restoreBackupVolume();
+
+    assertThat(listTaggedPaths(laptop, "kept")).containsExactly("b/" + path);
+  }
+
+  @Test
+  void fileThatLeftTheRemovedVolumeKeepsItsTagIfItIsCopiedBackLater() throws Exception {
+    runAndScan("echo hotel room > b/second");
+    addTag(laptop, "b/second", "kept");
+    removeBackupVolume();
+    runAndScan("cp -p b/second a; rm b/second");
+    restoreBackupVolume();
+    runAndScan("true", "cp -p a/second b");
+
+    assertThat(listTaggedPaths(laptop, "kept")).containsExactly("a/second", "b/second");
+  }
+
   @Test
   void copyKeepsANoteThatWasEditedOnIt() {
     putNote(laptop, getId(laptop, "b/trip/photo"), "first");

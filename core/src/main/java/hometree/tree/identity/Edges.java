@@ -28,9 +28,9 @@ public final class Edges {
 
   /** An entry, with the size and mtime that it had when it was matched. */
   public record Endpoint(Id id, long size, long modifiedMillis) {
-    private Body createHalf(byte[] data) {
+    private Body createHalf(byte[] data, Id revision) {
       return new Body(
-          RecordType.PROPERTY, false, id, data, size, modifiedMillis, Body.NO_DATE, Id.NONE);
+          RecordType.PROPERTY, false, id, data, size, modifiedMillis, Body.NO_DATE, revision);
     }
   }
 
@@ -63,16 +63,16 @@ public final class Edges {
 
   /**
    * As {@link #connectEntries}, for a match that later evidence can refute. Each half records the
-   * size and mtime of the other endpoint.
+   * size and mtime of the other endpoint, and the target's half {@code sourceRevision} too.
    */
   public static boolean connectProvisionally(
-      Transaction transaction, Endpoint source, Endpoint target) {
+      Transaction transaction, Endpoint source, Id sourceRevision, Endpoint target) {
     return connectEntries(
         transaction,
         source.id(),
         target.id(),
-        target.createHalf(new byte[0]),
-        source.createHalf(PROVISIONAL_DATA));
+        target.createHalf(new byte[0], Id.NONE),
+        source.createHalf(PROVISIONAL_DATA, sourceRevision));
   }
 
   /** Returns {@code entry} as it was when it got its provisional edge to {@code neighbor}. */

@@ -126,6 +126,16 @@ public record EntryHistory(List<Revision> revisions) {
     return hasAppearedBetween(startMillis, Long.MAX_VALUE);
   }
 
+  /** Returns whether {@code startRevision}, or a retained one that is not older, is a deletion. */
+  boolean hasDeletionSince(Id startRevision) {
+    for (Revision revision : revisions) {
+      if (revision.body().deleted() || revision.id().equals(startRevision)) {
+        return revision.body().deleted();
+      }
+    }
+    return false;
+  }
+
   /** Returns the latest rename if it made the entry a backup, else null. */
   public @Nullable BackupRename findBackupRename() {
     Revision renamed = null;

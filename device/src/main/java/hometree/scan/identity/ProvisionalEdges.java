@@ -36,6 +36,7 @@ record ProvisionalEdges(MatchContext context, Consumer<Consumer<Transaction>> ed
     Edges.connectProvisionally(
         transaction,
         new Edges.Endpoint(source.id(), source.size(), source.modifiedMillis()),
+        source.history().revisions().getFirst().id(),
         new Edges.Endpoint(target.getId(), body.size(), body.modifiedMillis()));
   }
 
@@ -61,7 +62,8 @@ record ProvisionalEdges(MatchContext context, Consumer<Consumer<Transaction>> ed
     for (Revision half : component.listProvisionalEdges()) {
       Id source = half.body().parent();
       Id target = half.key().subject();
-      if (((isBackWithVolume(source, target) && !isSavedSinceMatch(component, source, target))
+      if (((isBackWithVolume(source, half.body().contentVersion(), target)
+                  && !isSavedSinceMatch(component, source, target))
               || (component.listLiveMembers().size() == 1 && isMovedCopy(source, target)))
           && !component.hasEditAcrossEdge(source, target)) {
         edits.accept(transaction -> {
@@ -77,13 +79,12 @@ record ProvisionalEdges(MatchContext context, Consumer<Consumer<Transaction>> ed
    * Reads the disk, because the entry may have left it, or been replaced, while its volume was
    * removed.
    */
-  private boolean isBackWithVolume(Id source, Id target) {
+  private boolean isBackWithVolume(Id source, Id matchedRevision, Id target) {
     ReplicaSnapshot snapshot = context.snapshot();
     int row = snapshot.findRow(RecordKey.ofEntity(source));
     Candidate entry =
         context.roles().isCandidate(snapshot, row) ? Candidate.readFrom(snapshot, row) : null;
-    if (entry == null
-        || entry.history().revisions().stream().anyMatch(revision -> revision.body().deleted())) {
+    if (entry == null || entry.history().hasDeletionSince(matchedRevision)) {
       return false;
     }
     Body body = entry.getWinner().body();
