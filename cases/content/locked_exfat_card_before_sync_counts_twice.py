@@ -1,11 +1,9 @@
 """A file on one exFAT card is one copy if a host hashes it locked and another unlocked before they sync.
 
-Cause: UnmarkedDiskMatcher runs when a file is hashed, and neither host knows the other's volume then.
+Cause: UnmarkedDiskMatcher ran only when a file was hashed, and neither host knew the other's volume then.
 --control does not lock the card.
 Found by: the developer of the content fixes, by reading the code.
 """
-
-# Expected failure: 3 files are listed as 4 copies
 
 import shutil
 import subprocess
@@ -29,6 +27,7 @@ def find_violation():
                 device.wait_for_comparison()
         laptop.run_cli("sync", "resume")
         wait_for_convergence(laptop, desktop)
+        laptop.wait_for_comparison()
         (group,) = laptop.call_api("GET", "duplicates")["groups"]
         if len(group["entries"]) != 3:
             return f"3 files are listed as {len(group['entries'])} copies"

@@ -36,7 +36,7 @@ public record Fingerprint(long sampleHash, int inodeHash, boolean isOnNetworkMou
   /** A hard disk reads this much in the time that it takes to seek to the samples. */
   public static final long MAX_UNSAMPLED_BYTES = 4 << 20;
 
-  static final int UNKNOWN_INODE = 0;
+  public static final int UNKNOWN_INODE = 0;
 
   private static final int SAMPLE_HASH_BYTES = 5;
   private static final int STORAGE_BITS = Long.SIZE - SAMPLE_HASH_BYTES * Byte.SIZE;

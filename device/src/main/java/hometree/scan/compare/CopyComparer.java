@@ -1,5 +1,6 @@
 package hometree.scan.compare;
 
+import hometree.scan.volume.UnmarkedDiskSearch;
 import static hometree.index.RecordTable.NONE;
 
 import hometree.index.ReplicaSnapshot;
@@ -70,6 +71,7 @@ public final class CopyComparer {
   private final BooleanSupplier isPaused;
   private final LongSupplier monotonicMillis;
   private final ComparisonQueue queue;
+  private final UnmarkedDiskSearch unmarkedDisks;
   private final NavigableSet<Id> requestedFiles = new ConcurrentSkipListSet<>();
 
   /** The jobs that a step left unfinished, so that a huge file delays only its own kind. */
@@ -93,6 +95,7 @@ public final class CopyComparer {
     this.isPaused = isPaused;
     this.monotonicMillis = monotonicMillis;
     this.queue = new ComparisonQueue(getView, localFiles, monotonicMillis);
+    this.unmarkedDisks = new UnmarkedDiskSearch(replica, getView);
   }
 
   /**
@@ -109,6 +112,7 @@ public final class CopyComparer {
     return !isWorking
         && requestedFiles.isEmpty()
         && !queue.isBehind(replica.getSnapshot())
+        && !unmarkedDisks.isBehind(replica.getSnapshot())
         && !isWorking;
   }
 
@@ -120,6 +124,7 @@ public final class CopyComparer {
       queue.releaseReplacedTable(snapshot);
       return false;
     }
+    unmarkedDisks.connectVolumes();
     isWorking = findNextPurpose() != null || queue.isBehind(snapshot);
     try {
       queue.updateRows(snapshot);

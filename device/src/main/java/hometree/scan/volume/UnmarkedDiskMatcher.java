@@ -26,18 +26,26 @@ public final class UnmarkedDiskMatcher {
   private final Replica replica;
   private final ReplicaSnapshot snapshot;
   private final Id volume;
-  private final List<FileName> rootNames = new ArrayList<>();
+  private final List<List<FileName>> roots;
   private final List<Candidate> candidates = new ArrayList<>();
 
   /** Call it after {@link VolumeOrigins#recordMarkers}. */
   public UnmarkedDiskMatcher(Replica replica, Attachment attachment) {
+    this(
+        replica, attachment.volume(), List.of(Attachment.decodeRootNames(attachment.encodeValue())));
+  }
+
+  private UnmarkedDiskMatcher(Replica replica, Id volume, List<List<String>> roots) {
     this.replica = replica;
     snapshot = replica.getSnapshot();
-    volume = attachment.volume();
-    attachment.root().forEach(name -> rootNames.add(FileName.of(name.toString())));
+    this.volume = volume;
+    this.roots =
+        roots.stream()
+            .map(root -> root.stream().map(FileName::of).filter(FileName::isValid).toList())
+            .toList();
     List<String> origins = VolumeOrigins.listOrigins(snapshot, volume);
     for (Id other : VolumeRegistrar.listActiveVolumes(snapshot.getHousehold()).keySet()) {
-      if (isUnmarked(other) && !isUnmarked(volume) && !origins.contains(other.toString())) {
+      if (VolumeOrigins.isUnmarked(snapshot, other) && !VolumeOrigins.isUnmarked(snapshot, volume) && !origins.contains(other.toString())) {
         candidates.add(
             new Candidate(
                 other,
@@ -51,22 +59,31 @@ public final class UnmarkedDiskMatcher {
    * Records the volumes that may list the file at {@code path}. It must precede its fingerprint.
    */
   public void recordOrigins(VolumePath path, FileStatus status) {
-    for (Candidate candidate : List.copyOf(candidates)) {
-      if (listPaths(candidate, path).stream()
-          .anyMatch(other -> hasFile(candidate, other, status))) {
-        VolumeOrigins.addOrigins(
-            replica, volume, new TreeSet<>(Set.of(candidate.volume().toString())));
-        candidates.remove(candidate);
-      }
+    for (Id other : takeMatches(path, status)) {
+      VolumeOrigins.addOrigins(replica, volume, new TreeSet<>(Set.of(other.toString())));
     }
   }
 
-  private boolean isUnmarked(Id id) {
-    return VolumeOrigins.listOrigins(snapshot, id).contains(Id.NONE.toString());
+  /** Returns a matcher for a volume that need not be attached to this device. */
+  static UnmarkedDiskMatcher ofRecordedRoots(Replica replica, Id volume) {
+    return new UnmarkedDiskMatcher(replica, volume, new AttachmentRecords(replica).listRoots(volume));
+  }
+
+  /** Returns the volumes that may list the file at {@code path}, except those returned before. */
+  List<Id> takeMatches(VolumePath path, FileStatus status) {
+    List<Candidate> matches =
+        candidates.stream()
+            .filter(candidate ->
+                roots.stream()
+                    .flatMap(rootNames -> listPaths(candidate, rootNames, path).stream())
+                    .anyMatch(other -> hasFile(candidate, other, status)))
+            .toList();
+    candidates.removeAll(matches);
+    return matches.stream().map(Candidate::volume).toList();
   }
 
   /** Returns {@code path} relative to each ancestor that may be the root of {@code candidate}. */
-  private List<VolumePath> listPaths(Candidate candidate, VolumePath path) {
+  private static List<VolumePath> listPaths(Candidate candidate, List<FileName> rootNames, VolumePath path) {
     List<FileName> names = new ArrayList<>(rootNames);
     names.addAll(path.getNames());
     List<VolumePath> paths = new ArrayList<>();

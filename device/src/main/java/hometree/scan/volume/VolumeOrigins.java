@@ -64,6 +64,11 @@ public final class VolumeOrigins {
             .allMatch(isMounted);
   }
 
+  /** Returns whether {@code volume} has had a file without a ctime that no marker enclosed. */
+  static boolean isUnmarked(ReplicaSnapshot snapshot, Id volume) {
+    return listOrigins(snapshot, volume).contains(Id.NONE.toString());
+  }
+
   static List<String> listOrigins(ReplicaSnapshot snapshot, Id volume) {
     Revision property = snapshot.findWinner(new RecordKey(volume, Fields.ORIGIN));
     return property == null ? List.of() : List.of(property.body().decodeText().split(" ", -1));
