@@ -13,10 +13,14 @@ Otherwise the layer number is removed from the upper bits of the inode number: `
 
 Windows and macOS share no inode numbers, so the marker also holds its directory's birth time, which decides if only one side has an inode number. This was tested on the marker alone, without either system.
 
-**Still open.** A copied-up file keeps the lower file's number, so it counts twice beside an upper directory that the device cannot locate: `cases/content/overlay_beside_relative_upper_directory_counts_twice.py`.
-Joining such files by name and mtime would hide the real copies in every container's root.
-A second volume that was added over a marker of 0.2.0, as on NTFS between Windows and macOS, also counts twice: `ReleasedMarkerTest`. Its records equal those of a backup with a copied marker, and the first marker is overwritten.
+A marker of 0.2.0 has neither. It counts as the same disk's unless its file was created after its mtime, which only a copy is.
 
-**Cost.** Markers of 0.2.0 and of Windows have no inode number. A backup that includes one, on a file system with ctimes and without birth times, counts as no copy. So does a copy between Windows and another system that keeps the marker and its birth time.
+A copied-up file keeps the lower file's number, and no system call reports the upper one. If no accessible layer has a file, and its handle from `name_to_handle_at` names a lower layer, it is joined by name and mtime like a file on a network mount.
+Doing so for every file would hide the real copies in every container's root; the handle exempts those that were created in the overlay.
 
-**Test.** `ReportTest.countsADiskUnderTwoDriversOnce`, `WindowsMarkerTest` and `cases/content/overlay_beside_lower_directory_counts_twice.py`. The kernel's driver and fuse2fs were run by hand, in both orders.
+**Still open.** Linux gives such handles from 6.6 on. Before that, a copied-up file counts twice beside an upper directory that the device cannot locate.
+
+**Cost.** Markers of 0.2.0 and of Windows have no inode number. A backup that includes one, on a file system with ctimes and without birth times, counts as no copy. So does a copy between Windows and another system that keeps the marker and its birth time, and one that has a marker of 0.2.0 without its mtime (`cp -r`).
+A file from a lower layer of an overlay without accessible layers is no copy of another with its name and mtime.
+
+**Test.** `ReportTest.countsADiskUnderTwoDriversOnce`, `WindowsMarkerTest`, `ReleasedMarkerTest`, `cases/content/overlay_beside_lower_directory_counts_twice.py` and `overlay_beside_relative_upper_directory_counts_twice.py`. The kernel's driver and fuse2fs were run by hand, in both orders.

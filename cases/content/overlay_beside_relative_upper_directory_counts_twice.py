@@ -5,8 +5,6 @@ Cause: the overlay reports the lower file's inode number, and a relative path do
 Found by: the developer of the fixes for copies, by reading the code.
 """
 
-# Expected failure: counts as two copies
-
 from disk_support import IS_CONTROL, create_drive, enter_mount_namespace, run_case, start_household, write_file
 from overlay_support import mount_overlay
 

@@ -1,6 +1,6 @@
 package hometree.scan;
 
-import static hometree.testing.KnownIssues.expectFailure;
+import java.nio.file.Path;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hometree.scan.disk.FileStatus;
@@ -13,6 +13,16 @@ import org.junit.jupiter.api.Test;
 class ReleasedMarkerTest extends IdentityTestBase {
   @Test
   void diskWithOtherIdentitiesOnASecondSystemCountsOnce() throws Exception {
+    assertThat(countCopiesAfterAdding(disk)).isEqualTo(1);
+  }
+
+  @Test
+  void backupThatKeepsMtimesCountsAsACopy() throws Exception {
+    assertThat(countCopiesAfterAdding(disk.resolveSibling("backup"))).isEqualTo(2);
+  }
+
+  /** A second system adds {@code root}, which is the disk or its backup. */
+  private long countCopiesAfterAdding(Path root) throws Exception {
     runScript("mkdir -p disk; echo beach > disk/photo; cp -p disk/photo disk/copy");
     addVolumes(laptop, "disk");
     scanAndHash(laptop);
@@ -27,7 +37,8 @@ class ReleasedMarkerTest extends IdentityTestBase {
                 status.identity() + 2,
                 status.changeStamp());
     runScript("sed -i '/directory_/d;/file_identity/d' disk/.hometree/volume");
-    mac.addVolume(disk, "ntfs", false);
+    runScript("sleep 0.02; cp -a disk backup"); // A birth time has the resolution of a tick.
+    mac.addVolume(root, "ntfs", false);
     scanAndHash(mac);
     laptop.syncWith(mac);
 
@@ -35,7 +46,7 @@ class ReleasedMarkerTest extends IdentityTestBase {
       TreeView view = tree.getView();
       Copies copies =
           Copies.locateFile(view, view.resolveId(getId(laptop, "disk/photo").toString()));
-      expectFailure("but was: 2", () -> assertThat(copies.fileCount()).isEqualTo(1));
+      return copies.fileCount();
     }
   }
 }

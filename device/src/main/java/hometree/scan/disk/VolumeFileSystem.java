@@ -271,6 +271,11 @@ public interface VolumeFileSystem {
     return null;
   }
 
+  /** Returns whether an overlay's file is known to be on a lower layer, or copied up from one. */
+  default boolean hasLowerLayerOrigin(VolumePath path) throws IOException {
+    return false;
+  }
+
   /** Returns the status of a pool's file on the branch that stores it, or null if unknown. */
   default @Nullable FileStatus readBranchStatus(VolumePath path) throws IOException {
     return null;

@@ -1,5 +1,6 @@
 package hometree.scan.read;
 
+import org.jspecify.annotations.Nullable;
 import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
 import hometree.model.Id;
@@ -60,9 +61,10 @@ final class DiskStorageProbe implements LocalFiles.StorageProbe {
               location.volume(), _ -> scanner.getFileSystem().listMounts());
       VolumePath mountPoint = findMountPoint(mounts, path.getParent());
       VolumeMount.Kind kind = findMountKind(mounts, path);
+      FileStatus layerStatus = readLayerStatus(scanner, mountPoint, path, status);
       FileStatus stored =
           switch (kind) {
-            case LOCAL, AUTOMOUNT -> readLayerStatus(scanner, mountPoint, path, status);
+            case LOCAL, AUTOMOUNT -> layerStatus != null ? layerStatus : Objects.requireNonNullElse(scanner.getFileSystem().readStatusWithoutLayerNumber(path), status);
             case POOL -> scanner.getFileSystem().readBranchStatus(path);
             case FOREIGN, HOMETREE -> null;
           };
@@ -86,6 +88,8 @@ final class DiskStorageProbe implements LocalFiles.StorageProbe {
       }
       boolean mayBeAlias =
           stored == null
+              // A copied-up file has the lower file's inode number, not that of the upper one.
+              || (layerStatus == null && scanner.getFileSystem().hasLowerLayerOrigin(path))
               || (kind == VolumeMount.Kind.POOL && hasBranchInVolume(scanner, mountPoint));
       return new LocalFiles.Storage(
           inode.hasChangeTime() ? inode.identity() : 0, mayBeAlias, status.placeholder());
@@ -106,8 +110,8 @@ final class DiskStorageProbe implements LocalFiles.StorageProbe {
                     || scanner.getFileSystem().isInOverlay(mount.getKey()));
   }
 
-  /** Returns {@code status}, or that of the file behind it: an overlay changes inode numbers. */
-  private FileStatus readLayerStatus(
+  /** Returns {@code status}, or that of the file behind it: an overlay changes inode numbers. Returns null for an overlay's file that no accessible layer has. */
+  private @Nullable FileStatus readLayerStatus(
       ScannedVolume scanner, VolumePath mountPoint, VolumePath path, FileStatus status)
       throws IOException {
     VolumeFileSystem fileSystem = scanner.getFileSystem();
@@ -124,7 +128,7 @@ final class DiskStorageProbe implements LocalFiles.StorageProbe {
         return stored;
       }
     }
-    return Objects.requireNonNullElse(fileSystem.readStatusWithoutLayerNumber(path), status);
+    return null;
   }
 
   /** A file changes its branch, and so its inode, without a notification from the pool. */

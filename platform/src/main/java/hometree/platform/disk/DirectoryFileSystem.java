@@ -103,6 +103,12 @@ public abstract class DirectoryFileSystem implements VolumeFileSystem {
       return false;
     }
     String text = new String(content, StandardCharsets.ISO_8859_1);
+    if (!text.contains(INODE_KEY) && !text.contains(BIRTH_TIME_KEY)) {
+      // Version 0.2.0 recorded neither. Only a copy of a file can be created after its mtime.
+      BasicFileAttributes marker =
+          Files.readAttributes(markerFile, BasicFileAttributes.class, NOFOLLOW_LINKS);
+      return marker.creationTime().compareTo(marker.lastModifiedTime()) <= 0;
+    }
     String inodeLine = formatInodeLine(markerDirectory);
     if (inodeLine.isEmpty() == text.contains(INODE_KEY)) {
       // Windows and another system agree on birth times, but not on inode numbers.

@@ -143,6 +143,16 @@ public final class LinuxFileSystem extends UnixFileSystem {
     }
   }
 
+  @Override
+  public boolean hasLowerLayerOrigin(VolumePath path) throws IOException {
+    int descriptor = requireSuccess(openPath(path, O_PATH | O_NOFOLLOW), path);
+    try {
+      return OverlayHandles.namesLowerLayer(descriptor);
+    } finally {
+      closeDescriptor(descriptor);
+    }
+  }
+
   private @Nullable FileStatus lookUpStatus(VolumePath path) throws IOException {
     if (path.isRoot()) {
       fileSystemMagics.clear();
