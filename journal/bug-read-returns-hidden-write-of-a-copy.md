@@ -10,6 +10,8 @@
 
 **Cost.** On tmpfs, overlayfs, FAT, Windows and macOS, a local copy saves no transfer, and the first read through a copy after a start waits for its digest. A file that exceeds the checksums' capacity (8 GB at 256 MB) is hashed at every request.
 
-**Still open.** If another device caches the copy itself after the hidden write, and both owners then leave, that cache entry serves the original. No reachable device knows that its bytes were never compared.
+**A second case.** Another device cached the copy after the hidden write, and served that entry for the original once both owners had left.
+A cache entry does not record whether its file may hide writes, so a copy that its owner did not confirm is now hashed by the reader.
+The entry retains the digest until its next write, so this costs one pass over the cached file per start.
 
-**Test.** `CopyFallbackTest`: `readsFromTheOwnerIfItsOwnCopyMayHideWrites` and `refusesACopyAfterAHiddenWrite`; `refusesACopyThatWasCachedAfterAHiddenWrite` is an expected failure.
+**Test.** `CopyFallbackTest`: `readsFromTheOwnerIfItsOwnCopyMayHideWrites`, `refusesACopyAfterAHiddenWrite` and `refusesACopyThatWasCachedAfterAHiddenWrite`.

@@ -1,5 +1,8 @@
 package hometree.content;
 
+import hometree.model.Sha256;
+import java.security.MessageDigest;
+import org.jspecify.annotations.Nullable;
 import hometree.content.cache.ChunkRun;
 
 /** Reads verified chunks of one content version. Not thread-safe. */
@@ -23,6 +26,26 @@ public interface ChunkReader extends AutoCloseable {
    */
   default boolean mayHideWrites() {
     return false;
+  }
+
+  /**
+   * Returns the SHA-256 of the bytes if they come from a cache whose owner did not answer the open,
+   * or else null. It may read all of them.
+   */
+  default byte @Nullable [] hashUnconfirmedBytes() {
+    return null;
+  }
+
+  /** Reads the whole file, which has {@code size} bytes, and returns its SHA-256. */
+  default byte[] computeDigest(long size) {
+    MessageDigest digest = Sha256.createDigest();
+    long position = 0;
+    while (position < size) {
+      ChunkRun run = read(position, position + ChunkRun.MAX_BYTES);
+      digest.update(run.data());
+      position = run.getEnd();
+    }
+    return digest.digest();
   }
 
   @Override

@@ -104,11 +104,7 @@ public final class ContentProvider {
    */
   public byte[] verifyDigest(ContentKey key) {
     try (ChunkReader reader = openAttached(key).reader()) {
-      MessageDigest digest = Sha256.createDigest();
-      for (long position = 0; position < key.size(); position += ChunkRun.MAX_BYTES) {
-        digest.update(reader.read(position, position + ChunkRun.MAX_BYTES).data());
-      }
-      byte[] value = digest.digest();
+      byte[] value = reader.computeDigest(key.size());
       ReplicaSnapshot snapshot = replica.getSnapshot();
       Predicate<byte[]> isExpected =
           Fingerprint.findDigestTest(snapshot, key.file(), key.version());

@@ -216,10 +216,14 @@ final class CopyFallback {
       Function<ContentKey, byte[]> hasher,
       ReadDeadline deadline) {
     try {
+      byte[] cachedDigest = opened.reader().hashUnconfirmedBytes();
       boolean isUnchanged =
           ContentKey.of(opened.revision()).equals(copy.getKey())
-              && !opened.reader().mayHideWrites();
-      if (!isUnchanged && !hasSameContent(file, copy, opened.revision(), hasher, deadline)) {
+              && !opened.reader().mayHideWrites()
+              && cachedDigest == null;
+      Function<ContentKey, byte[]> digestLoader =
+          key -> cachedDigest != null ? cachedDigest : loadDigest(copy, key, hasher, deadline);
+      if (!isUnchanged && !hasSameContent(file, copy, opened.revision(), digestLoader)) {
         throw new HometreeException(
             ErrorCode.REVISION_CHANGED, "the copy has changed since it was compared");
       }
@@ -239,9 +243,7 @@ final class CopyFallback {
   private boolean hasSameContent(
       ListedFile file,
       ListedFile copy,
-      Revision current,
-      Function<ContentKey, byte[]> hasher,
-      ReadDeadline deadline) {
+      Revision current, Function<ContentKey, byte[]> digestLoader) {
     ReplicaSnapshot snapshot = tree.getView().getSnapshot();
     int row = findFingerprintedRow(snapshot, file.getKey().file(), file.getKey().version());
     Fingerprint expected = row == NONE ? null : Fingerprint.findCurrent(snapshot, row);
@@ -251,12 +253,16 @@ final class CopyFallback {
         || current.body().modifiedMillis() != copy.revision().body().modifiedMillis()) {
       return false;
     }
+    return expected.matchesDigest(digestLoader.apply(key));
+  }
+
+  /** Returns the digest that the owner of {@code copy} has for {@code key}. */
+  private byte[] loadDigest(ListedFile copy, ContentKey key, Function<ContentKey, byte[]> hasher, ReadDeadline deadline) {
     DeviceId host = copy.volume().host();
-    return expected.matchesDigest(
-        reachability.getVolumeAvailability(copy.volumeId(), host) == Availability.LOCAL
+    return reachability.getVolumeAvailability(copy.volumeId(), host) == Availability.LOCAL
             ? hasher.apply(key)
             : new SourceSearch(pool, reachability, copy, deadline)
-                .fetchResult(PeerRequest.ofDigest(key)));
+                .fetchResult(PeerRequest.ofDigest(key));
   }
 
   private Availability getAvailability(ListedFile file) {

@@ -143,10 +143,17 @@ class CopyFallbackTest extends CopyTestBase {
     phone.readFile(databaseCopy);
     laptop.setConnected(false);
 
-    Throwable failure = catchThrowable(() -> phone.readFile(database));
-    expectFailure(
-        "the edited copy was served",
-        () -> assertThat(failure).withFailMessage("the edited copy was served").isNotNull());
+    assertFailure(() -> phone.readFile(database), ErrorCode.OWNER_UNREACHABLE, "device \"nas\"");
+  }
+
+  @Test
+  void readsAnUnchangedCachedCopyWhileBothOwnersAreUnreachable() {
+    runRound();
+    phone.readFile(copy);
+    laptop.setConnected(false);
+
+    assertThat(phone.readFile(original)).isEqualTo(bytes);
+    assertThat(phone.readFile(original)).as("with the retained digest").isEqualTo(bytes);
   }
 
   @Test

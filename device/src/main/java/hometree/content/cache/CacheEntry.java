@@ -51,6 +51,9 @@ final class CacheEntry {
   /** Whether it has chunks of an earlier process that were neither synced nor verified. */
   volatile boolean mayBeTorn;
 
+  /** The SHA-256 of all chunks, if it was computed in this process since the last write. */
+  volatile byte @Nullable [] digest;
+
   int leaseCount;
   @Nullable ChunkFile openFile;
 

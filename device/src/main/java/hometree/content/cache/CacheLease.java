@@ -1,5 +1,6 @@
 package hometree.content.cache;
 
+import java.util.function.Supplier;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -68,8 +69,20 @@ public final class CacheLease implements AutoCloseable {
       writeFailed = true;
       LOG.warn("cannot write {} to the cache: {}", entry.key, e.toString());
     } finally {
+      entry.digest = null;
       cache.finishWrite(entry, file, run.data().length);
     }
+  }
+
+  /** Returns the result of {@code hasher}, which a complete entry retains until its next write. */
+  public byte[] computeDigestIfAbsent(Supplier<byte[]> hasher) {
+    byte[] retained = entry.digest;
+    if (retained != null && isComplete()) {
+      return retained;
+    }
+    byte[] digest = hasher.get();
+    entry.digest = isComplete() ? digest : null;
+    return digest;
   }
 
   public int getPermissions() {

@@ -86,7 +86,7 @@ public final class RemoteFiles {
     CacheLease lease = cache.acquireCompleteLease(file.getKey());
     return lease == null
         ? null
-        : createOpenedFile(file, lease.getPermissions(), false, lease, null);
+        : createOpenedFile(file, lease.getPermissions(), /* isConfirmedByOwner= */ false, /* mayHideWrites= */ false, lease, null);
   }
 
   public SourceSearch startSearch(ListedFile file, ReadDeadline deadline) {
@@ -124,10 +124,10 @@ public final class RemoteFiles {
         lease.setPermissions(permissions);
         if (lease.isComplete()) {
           pool.releaseConnection(connection);
-          return createOpenedFile(current, permissions, mayHideWrites, lease, null);
+          return createOpenedFile(current, permissions, isOwner, mayHideWrites, lease, null);
         }
       }
-      return createOpenedFile(current, permissions, mayHideWrites, lease, connection);
+      return createOpenedFile(current, permissions, isOwner, mayHideWrites, lease, connection);
     } catch (RuntimeException e) {
       connection.close();
       throw e;
@@ -137,11 +137,12 @@ public final class RemoteFiles {
   private OpenedFile createOpenedFile(
       ListedFile file,
       int permissions,
+      boolean isConfirmedByOwner,
       boolean mayHideWrites,
       @Nullable CacheLease lease,
       @Nullable PeerConnection connection) {
     return new OpenedFile(
         file.revision(),
-        new RemoteReader(this, pool, file, permissions, mayHideWrites, lease, connection));
+        new RemoteReader(this, pool, file, permissions, isConfirmedByOwner, mayHideWrites, lease, connection));
   }
 }

@@ -22,6 +22,7 @@ final class RemoteReader implements ChunkReader {
   private final ListedFile file;
   private final ContentKey key;
   private final int permissions;
+  private final boolean isConfirmedByOwner;
   private final @Nullable CacheLease lease;
   private @Nullable PeerConnection connection;
 
@@ -34,6 +35,7 @@ final class RemoteReader implements ChunkReader {
       ConnectionPool pool,
       ListedFile file,
       int permissions,
+      boolean isConfirmedByOwner,
       boolean mayHideWrites,
       @Nullable CacheLease lease,
       @Nullable PeerConnection connection) {
@@ -42,6 +44,7 @@ final class RemoteReader implements ChunkReader {
     this.file = file;
     this.key = file.getKey();
     this.permissions = permissions;
+    this.isConfirmedByOwner = isConfirmedByOwner;
     this.mayHideWrites = mayHideWrites;
     this.lease = lease;
     this.connection = connection;
@@ -71,6 +74,16 @@ final class RemoteReader implements ChunkReader {
   @Override
   public boolean mayHideWrites() {
     return mayHideWrites;
+  }
+
+  @Override
+  public byte @Nullable [] hashUnconfirmedBytes() {
+    if (isConfirmedByOwner) {
+      return null;
+    }
+    return lease == null
+        ? computeDigest(key.size())
+        : lease.computeDigestIfAbsent(() -> computeDigest(key.size()));
   }
 
   @Override
