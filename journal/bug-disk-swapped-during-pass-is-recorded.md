@@ -12,9 +12,9 @@
 | A listing | Only afterwards, when the right disk could be back | The directory's identity is compared before it too |
 | The mtime of a renewed content version | Never | It is used only if the inode is the baseline's |
 
-**Open.** A disk that is swapped and swapped back between a check and the next commit, at most 2 s later, can still leave an entry until the next scan of its directory.
-No check by path can exclude that; reading through the handle of a verified directory was not tried. `nameIsNotRecordedFromADiskThatLeavesBeforeTheCommit` is an expected failure.
+A disk that was swapped and swapped back between a check and the next commit still left an entry. `readChildStatus` now reads a single name through a descriptor of its directory, whose identity it tests.
+Other systems test the directory by path directly after the reading, as a listing does. All FAT roots have one identity, so there the scan after the unmount's notification removes the entry.
 
-**Cost.** One `stat` for each listed directory, and one read of the marker for each commit. Not measured.
+**Cost.** One `stat` for each listed directory and notified name, and one read of the marker for each commit. Not measured.
 
 **Test.** `OutdatedObservationTest`. The added system calls change a seed's random draws, so the seeds prove nothing.

@@ -1,5 +1,6 @@
 package hometree.scan;
 
+import java.util.function.Predicate;
 import hometree.scan.disk.FileName;
 import hometree.scan.disk.FileStatus;
 import hometree.scan.disk.VolumeFileSystem;
@@ -65,6 +66,13 @@ public class FaultyFileSystem implements VolumeFileSystem {
   public @Nullable FileStatus readStatus(VolumePath path) throws IOException {
     faults.beforeReadingStatus.run(path);
     FileStatus status = disk.readStatus(path);
+    return status == null ? null : faults.statusFilter.apply(status);
+  }
+
+  @Override
+  public @Nullable FileStatus readChildStatus(VolumePath path, Predicate<FileStatus> isExpectedParent) throws IOException {
+    faults.beforeReadingStatus.run(path);
+    FileStatus status = disk.readChildStatus(path, parent -> isExpectedParent.test(faults.statusFilter.apply(parent)));
     return status == null ? null : faults.statusFilter.apply(status);
   }
 

@@ -93,7 +93,7 @@ class OutdatedObservationTest extends ScanTestBase {
     notifyChange("foreign");
 
     waitUntil("the later file is recorded", () -> laptop.findEntry("later") != null);
-    expectFailure("foreign", () -> assertThat(laptop.listEntries()).doesNotContainKey("foreign"));
+    assertThat(laptop.listEntries()).doesNotContainKey("foreign");
   }
 
   @Test

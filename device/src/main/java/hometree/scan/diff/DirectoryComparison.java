@@ -1,5 +1,6 @@
 package hometree.scan.diff;
 
+import java.nio.file.NoSuchFileException;
 import static hometree.index.RecordTable.NONE;
 
 import hometree.model.Id;
@@ -125,7 +126,7 @@ final class DirectoryComparison implements EditBatch.CommitListener {
     Set<FileName> absentNames = new HashSet<>();
     for (FileName name : names) {
       try {
-        FileStatus status = context.fileSystem().readStatus(directory.getPath().resolve(name));
+        FileStatus status = context.fileSystem().readChildStatus(directory.getPath().resolve(name), parent -> parent.identity() == directory.getStatus().identity());
         RecordType presentType = null;
         if (status != null
             && new DiskEntry(directory, name, status).findIgnoreReason(scope) == null) {
@@ -143,6 +144,8 @@ final class DirectoryComparison implements EditBatch.CommitListener {
             findings.addMissing(Records.getId(records.getTable(), row));
           }
         }
+      } catch (NoSuchFileException replacedDirectory) {
+        findings.rechecks.add(new Findings.Recheck(directory, name));
       } catch (IOException e) {
         if (scope.findReason(name, true, true) == null) {
           context.reportUnreadable(directory.getPath().resolve(name), e);

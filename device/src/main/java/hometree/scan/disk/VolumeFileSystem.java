@@ -1,5 +1,6 @@
 package hometree.scan.disk;
 
+import java.util.function.Predicate;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -122,6 +123,15 @@ public interface VolumeFileSystem {
 
   /** Returns the status of {@code path}, or null if no entry has its name in that letter case. */
   @Nullable FileStatus readStatus(VolumePath path) throws IOException;
+
+  /**
+   * As {@link #readStatus}, but never reads a directory that has replaced the parent of {@code path}.
+   *
+   * @throws java.nio.file.NoSuchFileException if the parent is absent or fails {@code isExpectedParent}
+   */
+  default @Nullable FileStatus readChildStatus(VolumePath path, Predicate<FileStatus> isExpectedParent) throws IOException {
+    return readStatus(path);
+  }
 
   /** Returns the status of {@code path}, or null if nothing is there or it cannot be read. */
   default @Nullable FileStatus tryReadStatus(VolumePath path) {

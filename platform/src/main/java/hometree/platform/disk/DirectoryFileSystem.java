@@ -1,5 +1,7 @@
 package hometree.platform.disk;
 
+import java.nio.file.NoSuchFileException;
+import java.util.function.Predicate;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
 import hometree.scan.disk.FileStatus;
@@ -43,6 +45,20 @@ public abstract class DirectoryFileSystem implements VolumeFileSystem {
     this.root = root;
     markerDirectory = root.resolve(MARKER_DIRECTORY);
     markerFile = markerDirectory.resolve(MARKER_NAME);
+  }
+
+  /** Without directory descriptors, the parent is tested directly after the reading. */
+  @Override
+  public @Nullable FileStatus readChildStatus(VolumePath path, Predicate<FileStatus> isExpectedParent) throws IOException {
+    FileStatus status = readStatus(path);
+    requireParent(path, readStatus(path.getParent()), isExpectedParent);
+    return status;
+  }
+
+  protected static void requireParent(VolumePath path, @Nullable FileStatus parent, Predicate<FileStatus> isExpectedParent) throws NoSuchFileException {
+    if (parent == null || !isExpectedParent.test(parent)) {
+      throw new NoSuchFileException(path.getParent().toString());
+    }
   }
 
   @Override

@@ -1,5 +1,6 @@
 package hometree.platform.linux;
 
+import java.util.function.Predicate;
 import static hometree.platform.disk.Syscall.closeDescriptor;
 import static hometree.platform.disk.Syscall.isAbsence;
 import static hometree.platform.disk.Syscall.requireSuccess;
@@ -125,7 +126,23 @@ public final class LinuxFileSystem extends UnixFileSystem {
 
   @Override
   public @Nullable FileStatus readStatus(VolumePath path) throws IOException {
-    FileStatus status = lookUpStatus(path);
+    return filterByLetterCase(path, lookUpStatus(path));
+  }
+
+  @Override
+  public @Nullable FileStatus readChildStatus(VolumePath path, Predicate<FileStatus> isExpectedParent) throws IOException {
+    VolumePath parent = path.getParent();
+    int directory = requireSuccess(openPath(parent, O_PATH | O_DIRECTORY), parent);
+    try {
+      requireParent(path, readStatus(directory, parent), isExpectedParent);
+      long child = openAt(directory, path.getName().bytes(), O_PATH | O_NOFOLLOW, RESOLVE_NO_SYMLINKS);
+      return filterByLetterCase(path, readStatusAndClose(child, path));
+    } finally {
+      closeDescriptor(directory);
+    }
+  }
+
+  private @Nullable FileStatus filterByLetterCase(VolumePath path, @Nullable FileStatus status) throws IOException {
     return status == null
             || LetterCase.isStoredDifferently(path, this::lookUpStatus, this::listNames)
         ? null
@@ -157,7 +174,11 @@ public final class LinuxFileSystem extends UnixFileSystem {
     if (path.isRoot()) {
       fileSystemMagics.clear();
     }
-    long descriptor = openPath(path, O_PATH | O_NOFOLLOW);
+    return readStatusAndClose(openPath(path, O_PATH | O_NOFOLLOW), path);
+  }
+
+  /** {@code descriptor} may be a negated error code. */
+  private @Nullable FileStatus readStatusAndClose(long descriptor, VolumePath path) throws IOException {
     if (isAbsence(descriptor)) {
       return null;
     }
