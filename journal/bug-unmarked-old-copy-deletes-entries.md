@@ -10,7 +10,7 @@
 
 **A second case, fixed.** A marked copy that a device changed and scanned more often than the original before they synced became the current disk, because the positions only count scans.
 The marker now also holds the last generation of each device, as a version vector. If an active device has a later position on another root, and the disk lacks a recorded entry, the volume is `old_copy`.
-All FAT roots have one identity, so a copy from one FAT root to another is not covered. The roots are compared because two hosts of one network share overwrite each other's vectors.
+Except [on FAT](bug-concurrent-fat-copy-deletes-entries.md), the roots are compared because two hosts of one network share overwrite each other's vectors.
 
 **Cost.** Both disks are then `old_copy` until `volume accept`. One marker line for each host.
 

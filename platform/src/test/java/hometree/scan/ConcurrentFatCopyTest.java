@@ -31,6 +31,6 @@ class ConcurrentFatCopyTest extends ScanTestBase {
       desktop.rescan();
     }
 
-    expectFailure("\"new\"", () -> assertThat(desktop.listEntries()).containsKey("new"));
+    assertThat(desktop.listEntries()).containsKey("new");
   }
 }

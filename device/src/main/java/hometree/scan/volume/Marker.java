@@ -76,8 +76,12 @@ record Marker(
 
   /**
    * Returns whether another active device has scanned a copy since that left this disk's history.
+   *
+   * @param mayBeShared whether two hosts may write this very marker, as on a network share
    */
-  boolean hasConcurrentScan(ReplicaSnapshot snapshot, FileStatus root) {
+  boolean hasConcurrentScan(ReplicaSnapshot snapshot, FileStatus root, boolean mayBeShared) {
+    // All FAT roots have one identity.
+    boolean mayHaveEqualRoot = !root.hasUniqueIdentity() && !mayBeShared;
     for (Revision revision : ScanPosition.listRevisions(snapshot, volume)) {
       DeviceId author = snapshot.getAuthor(revision.id());
       ScanPosition other = ScanPosition.decodeBody(revision.body());
@@ -85,7 +89,7 @@ record Marker(
           && !generations.isEmpty()
           && !author.equals(writer)
           && snapshot.getHousehold().isActive(author)
-          && other.rootIdentity() != root.identity()
+          && (mayHaveEqualRoot || other.rootIdentity() != root.identity())
           && other.generation() > generations.getOrDefault(author, 0L)) {
         return true;
       }

@@ -380,7 +380,7 @@ public final class VolumeGuard {
                     snapshot.getHousehold().getDeviceName(volume.host()),
                     remedy));
       }
-      boolean isForked = !isOutdated && marker.hasConcurrentScan(snapshot, root);
+      boolean isForked = !isOutdated && marker.hasConcurrentScan(snapshot, root, mounts.hasIndirectStorage());
       if (isForked && !(fileSystem.canReplaceMarker() && hasAllRecordedEntries(snapshot))) {
         throw new ScanStoppedException(
             State.OLD_COPY,
