@@ -8,9 +8,9 @@
 
 **Fix.** The `retired` property has the value `marker_replaced` if that made the removal final, and only then does the marker count. Earlier versions read that value as final.
 
-**Still open.** A host that never had the removed volume attached does not know its directory, and leaves it restorable, as in 0.2.0. `volume remove` ends the double listing, and nothing is lost.
-No fix was tried. A search for the nested marker would also match a FAT backup or a clone, and end the restorability of the original with its annotations.
+A host that never had the removed volume attached does not know its directory. `VolumeOverlaps` looks for its marker above the added directory, and below it at each suffix of a recorded root.
+That also matches a FAT backup or a clone, so it records `marker_replaced`: a host whose drive has no active volume's marker at, above or below the root can still restore it.
 
-**Cost.** None.
+**Cost.** After such a backup is added, the restoration needs the drive.
 
-**Test.** `VolumeManagerTest.volumeWhoseParentAnotherHostAddedCannotBeRestored`, and the expected failure `volumeWhoseParentANewHostAddedCannotBeRestored`.
+**Test.** `VolumeManagerTest`: the three tests `volumeWhose…CannotBeRestored`, and `removedFatVolumeIsRestorableAfterACopyOfItsParentIsAdded`.

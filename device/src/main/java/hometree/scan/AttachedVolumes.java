@@ -1,5 +1,6 @@
 package hometree.scan;
 
+import hometree.scan.volume.VolumeOverlaps;
 import static hometree.model.ErrorCode.ALREADY_EXISTS;
 import static hometree.model.ErrorCode.INVALID_PATH;
 import static hometree.model.ErrorCode.NOT_FOUND;
@@ -59,6 +60,7 @@ final class AttachedVolumes implements VolumeManager {
   private final Map<Id, VolumeScanner> scanners = new ConcurrentHashMap<>();
   private final IdentityService identities;
   private final AttachmentRecords records;
+  private final VolumeOverlaps overlaps;
   private final AtomicBoolean isReconciliationScheduled = new AtomicBoolean();
   private final Consumer<ReplicaSnapshot> commitListener;
 
@@ -81,6 +83,7 @@ final class AttachedVolumes implements VolumeManager {
     this.fileSystems = fileSystems;
     identities = new IdentityService(replica, environment, scanners, isRecovering);
     records = new AttachmentRecords(replica);
+    overlaps = new VolumeOverlaps(records, fileSystems);
     commitListener = _ -> scheduleReconciliation();
     for (Attachment attachment : Attachment.loadAll(replica.getStore())) {
       startScanner(attachment, fileSystems.apply(attachment.root()));
@@ -246,8 +249,8 @@ final class AttachedVolumes implements VolumeManager {
     for (Id id : snapshot.getHousehold().retiredVolumes()) {
       VolumeScanner scanner =
           VolumeRetirement.hasReplacedMarker(snapshot, id) ? scanners.get(id) : null;
-      // An addition replaces the marker, so the one that made the removal final was of a copy.
-      if (scanner != null && AttachmentRecords.hasMarker(scanner.getFileSystem(), id)) {
+      // Without a new marker at, above or below the root, the addition was that of a copy.
+      if (scanner != null && AttachmentRecords.hasMarker(scanner.getFileSystem(), id) && !overlapsActiveVolume(scanner.getAttachment().root())) {
         volumes.computeIfAbsent(id, snapshot.getHousehold().volumes()::get);
       }
     }
@@ -478,6 +481,18 @@ final class AttachedVolumes implements VolumeManager {
         detachVolume(scanner.getAttachment(), false);
       }
     }
+    // A drive has another path on each host. Its marker may be a copy's, so this can be undone.
+    VolumeRetirement.listRestorableVolumes(replica.getSnapshot())
+        .forEach((id, volume) -> {
+          if (volume.portable() && overlaps.overlapsRoot(id, root)) {
+            VolumeRetirement.recordReplacedMarker(replica, id);
+          }
+        });
+  }
+
+  private boolean overlapsActiveVolume(Path root) {
+    return VolumeRegistrar.listActiveVolumes(getHousehold()).keySet().stream()
+        .anyMatch(volume -> overlaps.overlapsRoot(volume, root));
   }
 
   private synchronized void followMovedDrives() {

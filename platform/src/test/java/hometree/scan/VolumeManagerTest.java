@@ -216,7 +216,34 @@ class VolumeManagerTest extends ScanTestBase {
   void volumeWhoseParentANewHostAddedCannotBeRestored() throws IOException {
     Set<Id> volumes = listRestorableAfterParentIsAdded(/* isAttachedFirst= */ false);
 
-    expectFailure("Expecting empty", () -> assertThat(volumes).isEmpty());
+    assertThat(volumes).isEmpty();
+  }
+
+  @Test
+  void volumeWhoseSubdirectoryANewHostAddedCannotBeRestored() throws IOException {
+    writeFile("photos/photo", "photo");
+    laptop.addVolume(disk, "travel", true);
+    laptop.volumes.removeVolume("travel");
+    TestDevice nas = createSyncedDevice("nas");
+    Path drive = unplugDisk();
+
+    nas.addVolume(drive.resolve("photos"), "photos", true);
+    laptop.syncWith(nas);
+    Files.move(drive, disk);
+
+    assertThat(laptop.volumes.listRestorableVolumes()).isEmpty();
+  }
+
+  @Test
+  void removedFatVolumeIsRestorableAfterACopyOfItsParentIsAdded() throws IOException {
+    laptop.faults.statusFilter = SwappedDiskTest::removeDirectoryIdentity;
+    writeFile("photos/photo", "photo");
+    Id volume = laptop.addVolume(disk.resolve("photos"), "photos", true).id();
+    laptop.volumes.removeVolume("photos");
+
+    laptop.addVolume(copyDisk("backup"), "backup", false);
+
+    assertThat(laptop.volumes.listRestorableVolumes()).containsOnlyKeys(volume);
   }
 
   /** With {@code isAttachedFirst}, the host that adds the parent has had the removed volume. */
