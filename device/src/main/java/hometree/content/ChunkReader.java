@@ -42,7 +42,7 @@ public interface ChunkReader extends AutoCloseable {
     long position = 0;
     while (position < size) {
       ChunkRun run = read(position, position + ChunkRun.MAX_BYTES);
-      digest.update(run.data());
+      digest.update(run.data(), (int) (position - run.position()), (int) (run.getEnd() - position));
       position = run.getEnd();
     }
     return digest.digest();
