@@ -6,6 +6,9 @@
 
 **Cause.** exFAT has no ctime, so each host withdraws the files' fingerprints, hashes them and records them again. The digest covers the IDs of those revisions.
 
-**Open.** No fix was attempted. Without the withdrawal, a rewritten file would stay a confirmed copy. A digest without those IDs would no longer cover every current revision.
+**Fix.** The withdrawal must stay, or a rewritten file would remain a confirmed copy. No client sees a fingerprint's revision ID, so `tree_digest` covers its key and value instead, through a second sum in the index.
+Peers, `verify` and the simulator still compare the sum over all revision IDs, and the protocol is unchanged.
 
-**Test.** `cases/sync/exfat_drive_never_equalizes_digests.py`, an expected failure.
+**Cost.** The apply thread decodes and hashes each fingerprint once more. Not measured.
+
+**Test.** `cases/sync/exfat_drive_never_equalizes_digests.py`.

@@ -1,5 +1,6 @@
 package hometree.index;
 
+import hometree.model.Revision;
 import static hometree.index.RecordTable.NONE;
 
 /**
@@ -62,6 +63,11 @@ final class RowAppender {
     return row < firstPendingRow
         ? table.getRevisionHash(row)
         : (int) block.revisionHashes[toIndex(row)];
+  }
+
+  /** Returns the winner of {@code row}, which may be pending. */
+  Revision readWinner(int row) {
+    return row < firstPendingRow ? table.readWinner(row) : block.readWinner(toIndex(row));
   }
 
   /** Returns the flags of {@code row}, which may be pending. */

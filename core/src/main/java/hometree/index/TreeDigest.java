@@ -23,11 +23,11 @@ final class TreeDigest {
     this.sum = sum;
   }
 
-  static String computeDigest(ReplicaSnapshot snapshot) {
+  static String computeDigest(ReplicaSnapshot snapshot, long leafHashSum) {
     Household household = snapshot.getHousehold();
     TreeDigest digest =
         new TreeDigest(
-            snapshot, snapshot.getLeafHashSum() + household.referenceDate().toEpochDay());
+            snapshot, leafHashSum + household.referenceDate().toEpochDay());
     for (Map.Entry<Id, Volume> volume : household.volumes().entrySet()) {
       if (volume.getValue().portable()) {
         digest.removeDriveLocation(volume.getKey(), volume.getValue().name());

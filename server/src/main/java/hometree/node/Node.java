@@ -265,7 +265,7 @@ public final class Node implements AutoCloseable {
         scanning,
         volumes.isMatching() || !comparer.isIdle(),
         countFiles(snapshot),
-        snapshot.getDigest(),
+        snapshot.getTreeDigest(),
         local.addresses(),
         all.stream().filter(device -> !device.local() && !device.retired()).toList(),
         warnings);
