@@ -1,9 +1,12 @@
 """A copied-up file that is indexed through an overlay and in its upper directory has one copy.
 
+A copy that was created in the overlay still counts.
 Cause: the overlay reports the lower file's inode number, and a relative path does not locate the upper directory.
 --control mounts with absolute paths.
 Found by: the developer of the fixes for copies, by reading the code.
 """
+
+import shutil
 
 from disk_support import IS_CONTROL, create_drive, enter_mount_namespace, run_case, start_household, write_file
 from overlay_support import mount_overlay
@@ -19,6 +22,12 @@ def find_violation():
             nas.wait_for_comparison()
             if nas.call_api("GET", "duplicates")["groups"]:
                 return "the upper file counts as two copies"
+            write_file(root / "disk/original.raw", 5000)
+            shutil.copy2(root / "disk/original.raw", root / "merged")
+            nas.add_volume(root / "disk")
+            nas.wait_for_comparison()
+            if nas.stat_path("/Devices/nas/disk/original.raw")["copy_count"] != 2:
+                return "a copy that was created in the overlay does not count"
 
 
 enter_mount_namespace()

@@ -1,5 +1,6 @@
 package hometree.scan;
 
+import java.util.function.Predicate;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hometree.index.OffHeapPageAllocator;
@@ -115,6 +116,11 @@ class LargeDirectoryTest extends ScanTestBase {
       return number >= deletedCount && getName(number).equals(path.getName())
           ? getStatus(number)
           : null;
+    }
+
+    @Override
+    public @Nullable FileStatus readChildStatus(VolumePath path, Predicate<FileStatus> isExpectedParent) throws IOException {
+      return readStatus(path);
     }
 
     @Override
