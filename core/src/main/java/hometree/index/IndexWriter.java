@@ -157,7 +157,8 @@ public final class IndexWriter {
   public ReplicaSnapshot createSnapshot() {
     return new ReplicaSnapshot(
         table,
-        new ReplicaSnapshot.Totals(rowCount, catalog.getRecordCount(), fileCount, leafHashSum, fingerprintOffsetSum),
+        new ReplicaSnapshot.Totals(
+            rowCount, catalog.getRecordCount(), fileCount, leafHashSum, fingerprintOffsetSum),
         liveRows.freeze(),
         conflictedRows.freeze(),
         positions.freeze(),
@@ -265,7 +266,8 @@ public final class IndexWriter {
     }
     accountForRow(appender, row, 1, isPresence);
     if (Fields.FINGERPRINT.equals(field)) {
-      fingerprintOffsetSum += computeValueOffset(appender, row) - computeValueOffset(appender, previous);
+      fingerprintOffsetSum +=
+          computeValueOffset(appender, row) - computeValueOffset(appender, previous);
     }
   }
 

@@ -25,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  * to the newer one.
  */
 public final class ReplicaSnapshot {
-  record Totals(int rowCount, int recordCount, long fileCount, long leafHashSum, long fingerprintOffsetSum) {}
+  record Totals(
+      int rowCount, int recordCount, long fileCount, long leafHashSum, long fingerprintOffsetSum) {}
 
   private final RecordTable table;
   private final RecordCatalog catalog;
@@ -78,7 +79,8 @@ public final class ReplicaSnapshot {
   }
 
   /**
-   * As {@link #getDigest}, but covers fingerprints by their values alone. Each host of a drive without ctimes withdraws them and records the same values again.
+   * As {@link #getDigest}, but covers fingerprints by their values alone. Each host of a drive
+   * without ctimes withdraws them and records the same values again.
    */
   public String getTreeDigest() {
     return TreeDigest.computeDigest(this, totals.leafHashSum() + totals.fingerprintOffsetSum());
@@ -276,7 +278,8 @@ public final class ReplicaSnapshot {
             mapping.countRetainedBefore(rowCount),
             totals.recordCount(),
             totals.fileCount(),
-            totals.leafHashSum(), totals.fingerprintOffsetSum()),
+            totals.leafHashSum(),
+            totals.fingerprintOffsetSum()),
         liveRows.mapRows(mapping),
         conflictedRows.mapRows(mapping),
         positions,

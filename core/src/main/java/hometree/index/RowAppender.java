@@ -1,7 +1,8 @@
 package hometree.index;
 
-import hometree.model.Revision;
 import static hometree.index.RecordTable.NONE;
+
+import hometree.model.Revision;
 
 /**
  * Appends rows of one {@link RowBlock} to a table, a column at a time. See {@code

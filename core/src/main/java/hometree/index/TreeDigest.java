@@ -26,8 +26,7 @@ final class TreeDigest {
   static String computeDigest(ReplicaSnapshot snapshot, long leafHashSum) {
     Household household = snapshot.getHousehold();
     TreeDigest digest =
-        new TreeDigest(
-            snapshot, leafHashSum + household.referenceDate().toEpochDay());
+        new TreeDigest(snapshot, leafHashSum + household.referenceDate().toEpochDay());
     for (Map.Entry<Id, Volume> volume : household.volumes().entrySet()) {
       if (volume.getValue().portable()) {
         digest.removeDriveLocation(volume.getKey(), volume.getValue().name());

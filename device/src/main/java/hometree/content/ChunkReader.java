@@ -1,9 +1,9 @@
 package hometree.content;
 
+import hometree.content.cache.ChunkRun;
 import hometree.model.Sha256;
 import java.security.MessageDigest;
 import org.jspecify.annotations.Nullable;
-import hometree.content.cache.ChunkRun;
 
 /** Reads verified chunks of one content version. Not thread-safe. */
 public interface ChunkReader extends AutoCloseable {

@@ -243,7 +243,8 @@ final class CopyFallback {
   private boolean hasSameContent(
       ListedFile file,
       ListedFile copy,
-      Revision current, Function<ContentKey, byte[]> digestLoader) {
+      Revision current,
+      Function<ContentKey, byte[]> digestLoader) {
     ReplicaSnapshot snapshot = tree.getView().getSnapshot();
     int row = findFingerprintedRow(snapshot, file.getKey().file(), file.getKey().version());
     Fingerprint expected = row == NONE ? null : Fingerprint.findCurrent(snapshot, row);
@@ -257,12 +258,13 @@ final class CopyFallback {
   }
 
   /** Returns the digest that the owner of {@code copy} has for {@code key}. */
-  private byte[] loadDigest(ListedFile copy, ContentKey key, Function<ContentKey, byte[]> hasher, ReadDeadline deadline) {
+  private byte[] loadDigest(
+      ListedFile copy, ContentKey key, Function<ContentKey, byte[]> hasher, ReadDeadline deadline) {
     DeviceId host = copy.volume().host();
     return reachability.getVolumeAvailability(copy.volumeId(), host) == Availability.LOCAL
-            ? hasher.apply(key)
-            : new SourceSearch(pool, reachability, copy, deadline)
-                .fetchResult(PeerRequest.ofDigest(key));
+        ? hasher.apply(key)
+        : new SourceSearch(pool, reachability, copy, deadline)
+            .fetchResult(PeerRequest.ofDigest(key));
   }
 
   private Availability getAvailability(ListedFile file) {

@@ -1,6 +1,5 @@
 package hometree.scan;
 
-import hometree.scan.volume.VolumeOverlaps;
 import static hometree.model.ErrorCode.ALREADY_EXISTS;
 import static hometree.model.ErrorCode.INVALID_PATH;
 import static hometree.model.ErrorCode.NOT_FOUND;
@@ -28,6 +27,7 @@ import hometree.scan.volume.AttachmentRecords;
 import hometree.scan.volume.DriveLocator;
 import hometree.scan.volume.VolumeMounts;
 import hometree.scan.volume.VolumeNames;
+import hometree.scan.volume.VolumeOverlaps;
 import hometree.scan.volume.VolumeRegistrar;
 import hometree.scan.volume.VolumeRetirement;
 import hometree.store.KeyValueStore.Mutation;
@@ -250,7 +250,9 @@ final class AttachedVolumes implements VolumeManager {
       VolumeScanner scanner =
           VolumeRetirement.hasReplacedMarker(snapshot, id) ? scanners.get(id) : null;
       // Without a new marker at, above or below the root, the addition was that of a copy.
-      if (scanner != null && AttachmentRecords.hasMarker(scanner.getFileSystem(), id) && !overlapsActiveVolume(scanner.getAttachment().root())) {
+      if (scanner != null
+          && AttachmentRecords.hasMarker(scanner.getFileSystem(), id)
+          && !overlapsActiveVolume(scanner.getAttachment().root())) {
         volumes.computeIfAbsent(id, snapshot.getHousehold().volumes()::get);
       }
     }

@@ -1,9 +1,7 @@
 package hometree.content;
 
 import static hometree.content.ContentHousehold.createBytes;
-import static hometree.testing.KnownIssues.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import hometree.content.cache.ContentKey;
 import hometree.index.ReplicaSnapshot;

@@ -1,6 +1,5 @@
 package hometree.scan;
 
-import java.util.function.Predicate;
 import hometree.scan.disk.FileName;
 import hometree.scan.disk.FileStatus;
 import hometree.scan.disk.VolumeFileSystem;
@@ -18,6 +17,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -70,9 +70,12 @@ public class FaultyFileSystem implements VolumeFileSystem {
   }
 
   @Override
-  public @Nullable FileStatus readChildStatus(VolumePath path, Predicate<FileStatus> isExpectedParent) throws IOException {
+  public @Nullable FileStatus readChildStatus(
+      VolumePath path, Predicate<FileStatus> isExpectedParent) throws IOException {
     faults.beforeReadingStatus.run(path);
-    FileStatus status = disk.readChildStatus(path, parent -> isExpectedParent.test(faults.statusFilter.apply(parent)));
+    FileStatus status =
+        disk.readChildStatus(
+            path, parent -> isExpectedParent.test(faults.statusFilter.apply(parent)));
     return status == null ? null : faults.statusFilter.apply(status);
   }
 

@@ -1,6 +1,5 @@
 package hometree.scan;
 
-import static hometree.testing.KnownIssues.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;

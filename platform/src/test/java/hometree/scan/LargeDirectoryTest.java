@@ -1,6 +1,5 @@
 package hometree.scan;
 
-import java.util.function.Predicate;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hometree.index.OffHeapPageAllocator;
@@ -24,6 +23,7 @@ import java.util.BitSet;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -119,7 +119,8 @@ class LargeDirectoryTest extends ScanTestBase {
     }
 
     @Override
-    public @Nullable FileStatus readChildStatus(VolumePath path, Predicate<FileStatus> isExpectedParent) throws IOException {
+    public @Nullable FileStatus readChildStatus(
+        VolumePath path, Predicate<FileStatus> isExpectedParent) throws IOException {
       return readStatus(path);
     }
 

@@ -1,12 +1,12 @@
 package hometree.scan;
 
-import java.nio.file.Path;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hometree.scan.disk.FileStatus;
 import hometree.tree.Tree;
 import hometree.tree.TreeView;
 import hometree.tree.report.Copies;
+import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 
 /** A marker of version 0.2.0 has neither the inode number nor the birth time of its directory. */

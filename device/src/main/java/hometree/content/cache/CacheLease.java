@@ -1,7 +1,7 @@
 package hometree.content.cache;
 
-import java.util.function.Supplier;
 import java.io.IOException;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

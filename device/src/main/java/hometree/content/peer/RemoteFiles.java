@@ -86,7 +86,13 @@ public final class RemoteFiles {
     CacheLease lease = cache.acquireCompleteLease(file.getKey());
     return lease == null
         ? null
-        : createOpenedFile(file, lease.getPermissions(), /* isConfirmedByOwner= */ false, /* mayHideWrites= */ false, lease, null);
+        : createOpenedFile(
+            file,
+            lease.getPermissions(),
+            /* isConfirmedByOwner= */ false,
+            /* mayHideWrites= */ false,
+            lease,
+            null);
   }
 
   public SourceSearch startSearch(ListedFile file, ReadDeadline deadline) {
@@ -143,6 +149,7 @@ public final class RemoteFiles {
       @Nullable PeerConnection connection) {
     return new OpenedFile(
         file.revision(),
-        new RemoteReader(this, pool, file, permissions, isConfirmedByOwner, mayHideWrites, lease, connection));
+        new RemoteReader(
+            this, pool, file, permissions, isConfirmedByOwner, mayHideWrites, lease, connection));
   }
 }

@@ -1,6 +1,5 @@
 package hometree.scan.compare;
 
-import hometree.scan.volume.UnmarkedDiskSearch;
 import static hometree.index.RecordTable.NONE;
 
 import hometree.index.ReplicaSnapshot;
@@ -13,6 +12,7 @@ import hometree.replica.Replica;
 import hometree.scan.LocalFiles;
 import hometree.scan.LocalFiles.Storage;
 import hometree.scan.LocalFiles.UnverifiedFile;
+import hometree.scan.volume.UnmarkedDiskSearch;
 import hometree.tree.TreeView;
 import hometree.tree.column.Digests;
 import hometree.tree.copies.Fingerprint;

@@ -1,6 +1,5 @@
 package hometree.scan.diff;
 
-import java.nio.file.NoSuchFileException;
 import static hometree.index.RecordTable.NONE;
 
 import hometree.model.Id;
@@ -18,6 +17,7 @@ import hometree.scan.record.KnownEntries;
 import hometree.scan.record.Records;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
@@ -126,7 +126,12 @@ final class DirectoryComparison implements EditBatch.CommitListener {
     Set<FileName> absentNames = new HashSet<>();
     for (FileName name : names) {
       try {
-        FileStatus status = context.fileSystem().readChildStatus(directory.getPath().resolve(name), parent -> parent.identity() == directory.getStatus().identity());
+        FileStatus status =
+            context
+                .fileSystem()
+                .readChildStatus(
+                    directory.getPath().resolve(name),
+                    parent -> parent.identity() == directory.getStatus().identity());
         RecordType presentType = null;
         if (status != null
             && new DiskEntry(directory, name, status).findIgnoreReason(scope) == null) {

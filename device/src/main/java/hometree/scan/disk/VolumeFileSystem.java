@@ -1,12 +1,12 @@
 package hometree.scan.disk;
 
-import java.util.function.Predicate;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -125,11 +125,14 @@ public interface VolumeFileSystem {
   @Nullable FileStatus readStatus(VolumePath path) throws IOException;
 
   /**
-   * As {@link #readStatus}, but never reads a directory that has replaced the parent of {@code path}.
+   * As {@link #readStatus}, but never reads a directory that has replaced the parent of {@code
+   * path}.
    *
-   * @throws java.nio.file.NoSuchFileException if the parent is absent or fails {@code isExpectedParent}
+   * @throws java.nio.file.NoSuchFileException if the parent is absent or fails {@code
+   *     isExpectedParent}
    */
-  default @Nullable FileStatus readChildStatus(VolumePath path, Predicate<FileStatus> isExpectedParent) throws IOException {
+  default @Nullable FileStatus readChildStatus(
+      VolumePath path, Predicate<FileStatus> isExpectedParent) throws IOException {
     return readStatus(path);
   }
 

@@ -1,6 +1,5 @@
 package hometree.scan.read;
 
-import org.jspecify.annotations.Nullable;
 import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
 import hometree.model.Id;
@@ -24,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Finds the storage of files on attached volumes, reading each volume's mounts once. */
 final class DiskStorageProbe implements LocalFiles.StorageProbe {
@@ -64,7 +64,11 @@ final class DiskStorageProbe implements LocalFiles.StorageProbe {
       FileStatus layerStatus = readLayerStatus(scanner, mountPoint, path, status);
       FileStatus stored =
           switch (kind) {
-            case LOCAL, AUTOMOUNT -> layerStatus != null ? layerStatus : Objects.requireNonNullElse(scanner.getFileSystem().readStatusWithoutLayerNumber(path), status);
+            case LOCAL, AUTOMOUNT ->
+                layerStatus != null
+                    ? layerStatus
+                    : Objects.requireNonNullElse(
+                        scanner.getFileSystem().readStatusWithoutLayerNumber(path), status);
             case POOL -> scanner.getFileSystem().readBranchStatus(path);
             case FOREIGN, HOMETREE -> null;
           };
@@ -110,7 +114,10 @@ final class DiskStorageProbe implements LocalFiles.StorageProbe {
                     || scanner.getFileSystem().isInOverlay(mount.getKey()));
   }
 
-  /** Returns {@code status}, or that of the file behind it: an overlay changes inode numbers. Returns null for an overlay's file that no accessible layer has. */
+  /**
+   * Returns {@code status}, or that of the file behind it: an overlay changes inode numbers.
+   * Returns null for an overlay's file that no accessible layer has.
+   */
   private @Nullable FileStatus readLayerStatus(
       ScannedVolume scanner, VolumePath mountPoint, VolumePath path, FileStatus status)
       throws IOException {

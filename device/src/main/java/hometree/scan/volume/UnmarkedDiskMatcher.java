@@ -32,7 +32,9 @@ public final class UnmarkedDiskMatcher {
   /** Call it after {@link VolumeOrigins#recordMarkers}. */
   public UnmarkedDiskMatcher(Replica replica, Attachment attachment) {
     this(
-        replica, attachment.volume(), List.of(Attachment.decodeRootNames(attachment.encodeValue())));
+        replica,
+        attachment.volume(),
+        List.of(Attachment.decodeRootNames(attachment.encodeValue())));
   }
 
   private UnmarkedDiskMatcher(Replica replica, Id volume, List<List<String>> roots) {
@@ -45,7 +47,9 @@ public final class UnmarkedDiskMatcher {
             .toList();
     List<String> origins = VolumeOrigins.listOrigins(snapshot, volume);
     for (Id other : VolumeRegistrar.listActiveVolumes(snapshot.getHousehold()).keySet()) {
-      if (VolumeOrigins.isUnmarked(snapshot, other) && !VolumeOrigins.isUnmarked(snapshot, volume) && !origins.contains(other.toString())) {
+      if (VolumeOrigins.isUnmarked(snapshot, other)
+          && !VolumeOrigins.isUnmarked(snapshot, volume)
+          && !origins.contains(other.toString())) {
         candidates.add(
             new Candidate(
                 other,
@@ -66,7 +70,8 @@ public final class UnmarkedDiskMatcher {
 
   /** Returns a matcher for a volume that need not be attached to this device. */
   static UnmarkedDiskMatcher ofRecordedRoots(Replica replica, Id volume) {
-    return new UnmarkedDiskMatcher(replica, volume, new AttachmentRecords(replica).listRoots(volume));
+    return new UnmarkedDiskMatcher(
+        replica, volume, new AttachmentRecords(replica).listRoots(volume));
   }
 
   /** Returns the volumes that may list the file at {@code path}, except those returned before. */
@@ -83,7 +88,8 @@ public final class UnmarkedDiskMatcher {
   }
 
   /** Returns {@code path} relative to each ancestor that may be the root of {@code candidate}. */
-  private static List<VolumePath> listPaths(Candidate candidate, List<FileName> rootNames, VolumePath path) {
+  private static List<VolumePath> listPaths(
+      Candidate candidate, List<FileName> rootNames, VolumePath path) {
     List<FileName> names = new ArrayList<>(rootNames);
     names.addAll(path.getNames());
     List<VolumePath> paths = new ArrayList<>();

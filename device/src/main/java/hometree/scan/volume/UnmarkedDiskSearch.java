@@ -43,8 +43,8 @@ public final class UnmarkedDiskSearch {
   /** Returns whether {@code snapshot} has fingerprints that may connect two volumes. */
   public boolean isBehind(ReplicaSnapshot snapshot) {
     Set<Id> volumes = snapshot.getHousehold().volumes().keySet();
-    return volumes.stream().anyMatch(this::isHostedHere) && volumes.stream()
-            .anyMatch(volume -> VolumeOrigins.isUnmarked(snapshot, volume))
+    return volumes.stream().anyMatch(this::isHostedHere)
+        && volumes.stream().anyMatch(volume -> VolumeOrigins.isUnmarked(snapshot, volume))
         && streamNewFileRows(snapshot).findAny().isPresent();
   }
 

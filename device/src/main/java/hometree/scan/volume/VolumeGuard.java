@@ -380,7 +380,8 @@ public final class VolumeGuard {
                     snapshot.getHousehold().getDeviceName(volume.host()),
                     remedy));
       }
-      boolean isForked = !isOutdated && marker.hasConcurrentScan(snapshot, root, mounts.hasIndirectStorage());
+      boolean isForked =
+          !isOutdated && marker.hasConcurrentScan(snapshot, root, mounts.hasIndirectStorage());
       if (isForked && !(fileSystem.canReplaceMarker() && hasAllRecordedEntries(snapshot))) {
         throw new ScanStoppedException(
             State.OLD_COPY,

@@ -11,8 +11,11 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Function;
 
-/** Finds the marker of a volume above or below a directory, without an attachment of that volume. */
-public record VolumeOverlaps(AttachmentRecords records, Function<Path, VolumeFileSystem> fileSystems) {
+/**
+ * Finds the marker of a volume above or below a directory, without an attachment of that volume.
+ */
+public record VolumeOverlaps(
+    AttachmentRecords records, Function<Path, VolumeFileSystem> fileSystems) {
   /**
    * Returns whether {@code volume} is at an ancestor of {@code root}, or below it at a suffix of a
    * path at which some host has attached it.
@@ -24,7 +27,9 @@ public record VolumeOverlaps(AttachmentRecords records, Function<Path, VolumeFil
       }
     }
     for (List<String> names : records.listRoots(volume)) {
-      for (int start = names.size() - 1; start >= 0 && FileName.of(names.get(start)).isValid(); start--) {
+      for (int start = names.size() - 1;
+          start >= 0 && FileName.of(names.get(start)).isValid();
+          start--) {
         if (hasOriginalMarker(root, names.subList(start, names.size()), volume)) {
           return true;
         }

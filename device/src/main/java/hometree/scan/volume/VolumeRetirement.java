@@ -24,7 +24,10 @@ public final class VolumeRetirement {
     writeRecord(replica, volume, Body.ofText(isRestorable ? RESTORABLE : ""));
   }
 
-  /** Makes the removal of {@code volume} final because a new volume has a marker at, above or below its root. */
+  /**
+   * Makes the removal of {@code volume} final because a new volume has a marker at, above or below
+   * its root.
+   */
   public static void recordReplacedMarker(Replica replica, Id volume) {
     writeRecord(replica, volume, MARKER_REPLACED);
   }

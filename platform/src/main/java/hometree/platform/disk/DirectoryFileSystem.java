@@ -1,7 +1,5 @@
 package hometree.platform.disk;
 
-import java.nio.file.NoSuchFileException;
-import java.util.function.Predicate;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
 import hometree.scan.disk.FileStatus;
@@ -14,12 +12,14 @@ import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.NotDirectoryException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -49,13 +49,16 @@ public abstract class DirectoryFileSystem implements VolumeFileSystem {
 
   /** Without directory descriptors, the parent is tested directly after the reading. */
   @Override
-  public @Nullable FileStatus readChildStatus(VolumePath path, Predicate<FileStatus> isExpectedParent) throws IOException {
+  public @Nullable FileStatus readChildStatus(
+      VolumePath path, Predicate<FileStatus> isExpectedParent) throws IOException {
     FileStatus status = readStatus(path);
     requireParent(path, readStatus(path.getParent()), isExpectedParent);
     return status;
   }
 
-  protected static void requireParent(VolumePath path, @Nullable FileStatus parent, Predicate<FileStatus> isExpectedParent) throws NoSuchFileException {
+  protected static void requireParent(
+      VolumePath path, @Nullable FileStatus parent, Predicate<FileStatus> isExpectedParent)
+      throws NoSuchFileException {
     if (parent == null || !isExpectedParent.test(parent)) {
       throw new NoSuchFileException(path.getParent().toString());
     }

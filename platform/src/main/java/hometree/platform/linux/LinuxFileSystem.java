@@ -1,6 +1,5 @@
 package hometree.platform.linux;
 
-import java.util.function.Predicate;
 import static hometree.platform.disk.Syscall.closeDescriptor;
 import static hometree.platform.disk.Syscall.isAbsence;
 import static hometree.platform.disk.Syscall.requireSuccess;
@@ -30,6 +29,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -130,19 +130,22 @@ public final class LinuxFileSystem extends UnixFileSystem {
   }
 
   @Override
-  public @Nullable FileStatus readChildStatus(VolumePath path, Predicate<FileStatus> isExpectedParent) throws IOException {
+  public @Nullable FileStatus readChildStatus(
+      VolumePath path, Predicate<FileStatus> isExpectedParent) throws IOException {
     VolumePath parent = path.getParent();
     int directory = requireSuccess(openPath(parent, O_PATH | O_DIRECTORY), parent);
     try {
       requireParent(path, readStatus(directory, parent), isExpectedParent);
-      long child = openAt(directory, path.getName().bytes(), O_PATH | O_NOFOLLOW, RESOLVE_NO_SYMLINKS);
+      long child =
+          openAt(directory, path.getName().bytes(), O_PATH | O_NOFOLLOW, RESOLVE_NO_SYMLINKS);
       return filterByLetterCase(path, readStatusAndClose(child, path));
     } finally {
       closeDescriptor(directory);
     }
   }
 
-  private @Nullable FileStatus filterByLetterCase(VolumePath path, @Nullable FileStatus status) throws IOException {
+  private @Nullable FileStatus filterByLetterCase(VolumePath path, @Nullable FileStatus status)
+      throws IOException {
     return status == null
             || LetterCase.isStoredDifferently(path, this::lookUpStatus, this::listNames)
         ? null
@@ -178,7 +181,8 @@ public final class LinuxFileSystem extends UnixFileSystem {
   }
 
   /** {@code descriptor} may be a negated error code. */
-  private @Nullable FileStatus readStatusAndClose(long descriptor, VolumePath path) throws IOException {
+  private @Nullable FileStatus readStatusAndClose(long descriptor, VolumePath path)
+      throws IOException {
     if (isAbsence(descriptor)) {
       return null;
     }
