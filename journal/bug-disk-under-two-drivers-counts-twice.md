@@ -17,6 +17,7 @@ A marker of 0.2.0 has neither. It counts as the same disk's unless its file was 
 
 A copied-up file keeps the lower file's number, and no system call reports the upper one. If no accessible layer has a file, and its handle from `name_to_handle_at` names a lower layer, it is joined by name and mtime like a file on a network mount.
 Doing so for every file would hide the real copies in every container's root; the handle exempts those that were created in the overlay.
+That alone also joined a copied-up file with its lower file, a real copy. A relative layer is therefore first tried below each ancestor of the mount point, and accepted if the file has the same ctime there.
 
 **Still open.** Linux gives such handles from 6.6 on. Before that, a copied-up file counts twice beside an upper directory that the device cannot locate.
 

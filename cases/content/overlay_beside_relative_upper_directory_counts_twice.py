@@ -1,8 +1,8 @@
 """A copied-up file that is indexed through an overlay and in its upper directory has one copy.
 
 A copy that was created in the overlay still counts.
-Cause: the overlay reports the lower file's inode number, and a relative path does not locate the upper directory.
---control mounts with absolute paths.
+Cause: the overlay reports the lower file's inode number, and a relative or outdated path located no upper directory.
+--control mounts with absolute paths, and does not rename the upper directory.
 Found by: the developer of the fixes for copies, by reading the code.
 """
 
@@ -12,12 +12,13 @@ from disk_support import IS_CONTROL, create_drive, enter_mount_namespace, run_ca
 from overlay_support import mount_overlay
 
 
-def find_violation():
+def find_violation(is_upper_renamed):
     with start_household("nas") as (root, nas), create_drive(root / "base") as lower, create_drive(root / "top") as top:
         write_file(lower / "photos/copied.raw")
         with mount_overlay(root, has_relative_paths=not IS_CONTROL):
             (root / "merged/photos/copied.raw").open("r+b").close()
-            nas.add_volume(top / "upper/photos")
+            upper = (top / "upper").rename(top / "renamed") if is_upper_renamed else top / "upper"
+            nas.add_volume(upper / "photos")
             nas.add_volume(root / "merged")
             nas.wait_for_comparison()
             if nas.call_api("GET", "duplicates")["groups"]:
@@ -31,4 +32,4 @@ def find_violation():
 
 
 enter_mount_namespace()
-run_case(find_violation)
+run_case(lambda: find_violation(is_upper_renamed=False) or find_violation(is_upper_renamed=not IS_CONTROL))

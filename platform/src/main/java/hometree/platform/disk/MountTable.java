@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** The mounts of this process at one moment. Reading it touches no mounted file system. */
@@ -65,7 +66,7 @@ public final class MountTable {
         if (fields.get(separator + 1).equals("overlay")) {
           layersByMountPoint.put(
               splitNames(decodeEscapes(fields.get(MOUNT_POINT_FIELD))),
-              parseLayers(fields.getLast(), fields.get(ROOT_FIELD)));
+              parseLayers(fields.getLast(), fields.get(ROOT_FIELD), fields.get(MOUNT_POINT_FIELD)));
         }
       }
     }
@@ -93,24 +94,40 @@ public final class MountTable {
     return layersByMountPoint.containsKey(findEnclosingNames(splitNames(path)));
   }
 
-  /** Returns {@code path} on each layer of the overlay that holds it, or an empty list. */
+  /**
+   * Returns {@code path} on each possible layer of its overlay, except those that the overlay
+   * hides.
+   */
   List<Path> listLayerPaths(Path path) {
     List<FileName> names = splitNames(path);
     List<FileName> mountPoint = findEnclosingNames(names);
     return layersByMountPoint.getOrDefault(mountPoint, List.of()).stream()
+        .filter(layer -> !findEnclosingNames(splitNames(layer)).equals(mountPoint))
         .map(layer -> NativePaths.resolve(layer, names.subList(mountPoint.size(), names.size())))
         .toList();
   }
 
-  private static List<Path> parseLayers(String options, String mountRoot) {
+  private static List<Path> parseLayers(String options, String mountRoot, String mountPoint) {
     return Stream.of("upperdir=", "lowerdir=", "lowerdir+=")
         .flatMap(key ->
             Stream.of(options.split(",", -1))
                 .filter(option -> option.startsWith(key))
                 .flatMap(option -> Stream.of(option.substring(key.length()).split(":", -1))))
-        .filter(layer -> layer.startsWith("/"))
+        .filter(layer -> !layer.isEmpty())
+        .flatMap(layer -> streamAbsolutePaths(layer, mountPoint))
         .map(layer -> parsePath(decodeEscapes(layer + mountRoot)))
         .toList();
+  }
+
+  /**
+   * Linux does not record the base of a relative {@code layer}, so each ancestor is a candidate.
+   */
+  private static Stream<String> streamAbsolutePaths(String layer, String mountPoint) {
+    return layer.startsWith("/")
+        ? Stream.of(layer)
+        : IntStream.range(0, mountPoint.length())
+            .filter(index -> mountPoint.charAt(index) == '/')
+            .mapToObj(index -> mountPoint.substring(0, index + 1) + layer);
   }
 
   /** Returns whether {@code root} is that of a local file system without nested mounts. */
