@@ -83,7 +83,7 @@ final class AttachedVolumes implements VolumeManager {
     this.fileSystems = fileSystems;
     identities = new IdentityService(replica, environment, scanners, isRecovering);
     records = new AttachmentRecords(replica);
-    overlaps = new VolumeOverlaps(records, fileSystems);
+    overlaps = new VolumeOverlaps(records);
     commitListener = _ -> scheduleReconciliation();
     for (Attachment attachment : Attachment.loadAll(replica.getStore())) {
       startScanner(attachment, fileSystems.apply(attachment.root()));
@@ -125,7 +125,7 @@ final class AttachedVolumes implements VolumeManager {
         requireAbsentElsewhere(known, root);
         attachment = registrar.adoptVolume(known, root, options);
       }
-      forgetRemovedVolumes(root);
+      forgetRemovedVolumes(root, fileSystem);
       stopScanner(attachment.volume());
       VolumeScanner scanner = startScanner(attachment, fileSystem);
 
@@ -252,7 +252,7 @@ final class AttachedVolumes implements VolumeManager {
       // Without a new marker at, above or below the root, the addition was that of a copy.
       if (scanner != null
           && AttachmentRecords.hasMarker(scanner.getFileSystem(), id)
-          && !overlapsActiveVolume(scanner.getAttachment().root())) {
+          && !overlapsActiveVolume(scanner.getFileSystem())) {
         volumes.computeIfAbsent(id, snapshot.getHousehold().volumes()::get);
       }
     }
@@ -474,7 +474,7 @@ final class AttachedVolumes implements VolumeManager {
   }
 
   /** Restoring a volume that overlaps {@code root} would list its files twice. */
-  private void forgetRemovedVolumes(Path root) {
+  private void forgetRemovedVolumes(Path root, VolumeFileSystem fileSystem) {
     for (Id id : getHousehold().retiredVolumes()) {
       VolumeScanner scanner = scanners.get(id);
       if (scanner != null
@@ -486,15 +486,15 @@ final class AttachedVolumes implements VolumeManager {
     // A drive has another path on each host. Its marker may be a copy's, so this can be undone.
     VolumeRetirement.listRestorableVolumes(replica.getSnapshot())
         .forEach((id, volume) -> {
-          if (volume.portable() && overlaps.overlapsRoot(id, root)) {
+          if (volume.portable() && overlaps.overlapsRoot(id, fileSystem)) {
             VolumeRetirement.recordReplacedMarker(replica, id);
           }
         });
   }
 
-  private boolean overlapsActiveVolume(Path root) {
+  private boolean overlapsActiveVolume(VolumeFileSystem fileSystem) {
     return VolumeRegistrar.listActiveVolumes(getHousehold()).keySet().stream()
-        .anyMatch(volume -> overlaps.overlapsRoot(volume, root));
+        .anyMatch(volume -> overlaps.overlapsRoot(volume, fileSystem));
   }
 
   private synchronized void followMovedDrives() {

@@ -6,44 +6,34 @@ import hometree.scan.disk.FileStatus;
 import hometree.scan.disk.VolumeFileSystem;
 import hometree.scan.disk.VolumePath;
 import java.io.IOException;
-import java.nio.file.InvalidPathException;
-import java.nio.file.Path;
 import java.util.List;
-import java.util.function.Function;
 
-/**
- * Finds the marker of a volume above or below a directory, without an attachment of that volume.
- */
-public record VolumeOverlaps(
-    AttachmentRecords records, Function<Path, VolumeFileSystem> fileSystems) {
+/** Finds the marker of a volume above or below a root, without an attachment of that volume. */
+public record VolumeOverlaps(AttachmentRecords records) {
   /**
-   * Returns whether {@code volume} is at an ancestor of {@code root}, or below it at a suffix of a
-   * path at which some host has attached it.
+   * Returns whether {@code volume} encloses the root of {@code fileSystem}, or is below it at a
+   * suffix of a path at which some host has attached it. An evidently copied marker does not count.
    */
-  public boolean overlapsRoot(Id volume, Path root) {
-    for (Path ancestor = root.getParent(); ancestor != null; ancestor = ancestor.getParent()) {
-      if (hasOriginalMarker(ancestor, List.of(), volume)) {
-        return true;
-      }
-    }
-    for (List<String> names : records.listRoots(volume)) {
-      for (int start = names.size() - 1;
-          start >= 0 && FileName.of(names.get(start)).isValid();
-          start--) {
-        if (hasOriginalMarker(root, names.subList(start, names.size()), volume)) {
+  public boolean overlapsRoot(Id volume, VolumeFileSystem fileSystem) {
+    for (List<String> root : records.listRoots(volume)) {
+      List<FileName> names = root.stream().map(FileName::of).filter(FileName::isValid).toList();
+      for (int start = 0; start < names.size(); start++) {
+        if (enclosesDirectory(volume, fileSystem, VolumePath.ofSuffix(names, start))) {
           return true;
         }
       }
     }
-    return false;
+    return enclosesDirectory(volume, fileSystem, VolumePath.ROOT);
   }
 
-  private boolean hasOriginalMarker(Path base, List<String> names, Id volume) {
+  private static boolean enclosesDirectory(
+      Id volume, VolumeFileSystem fileSystem, VolumePath path) {
     try {
-      VolumeFileSystem fileSystem = fileSystems.apply(base.resolve(String.join("/", names)));
-      FileStatus root = fileSystem.readStatus(VolumePath.ROOT);
-      return root != null && volume.equals(AttachmentRecords.findOriginalVolume(fileSystem, root));
-    } catch (IOException | InvalidPathException e) {
+      FileStatus status = fileSystem.readStatus(path);
+      return status != null
+          && status.isDirectory()
+          && VolumeOrigins.listMarkedVolumes(fileSystem, path).contains(volume.toString());
+    } catch (IOException e) {
       return false;
     }
   }
