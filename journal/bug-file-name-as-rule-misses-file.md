@@ -7,10 +7,10 @@
 **Cause.** `PastedName` recognized a name only by an extension of at most 7 characters that starts with a letter. Otherwise a dash negates the next word.
 
 **Fix.** Text with a longer extension, or one of three digits, also matches the files of exactly that name.
-A search with a negation and no keyed term also matches the entry whose whole name is its text, such as `Budget -final`. Only `Rule.parseSearch` adds that name, so a folder's rule still needs quotes.
+A search with a negation and no keyed term also matches the entry whose whole name is its text, such as `Budget -final`.
 
-**Rejected.** Adding the exact name to every rule with a negation: `a -b` and `-b a` would become different rules, which splits merged folders.
+**Still open.** Only `Rule.parseSearch` adds that name, so a folder's rule needs quotes. Adding it to every rule with a negation would make `a -b` and `-b a` different rules, which splits merged folders.
 
-**Cost.** None measured.
+**Cost.** A stored rule such as `backup -old.001` now also lists the files of exactly that name.
 
-**Test.** `SearchTest.pastedNameFindsItsFile`, `nameWithANegationAndNoExtensionFindsItsFile` and `nameWithANegationFindsItsDirectory`.
+**Test.** `SearchTest.pastedNameFindsItsFile`, `nameWithANegationAndNoExtensionFindsItsFile` and `nameWithANegationFindsItsDirectory`. `nameWithANegationAndNoExtensionFindsItsFileInAFolder` is expected to fail.

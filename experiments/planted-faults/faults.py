@@ -71,6 +71,11 @@ PROMISE_FAULTS = {
         "content/peer/SourceSearch.java", "throw reachability.createRefusal(file, ownerRefusal);",
         "java.util.concurrent.locks.LockSupport.parkNanos(3_000_000_000L);"
         " throw reachability.createRefusal(file, ownerRefusal);", CHECK),
+    "resume-into-another-version": Fault(
+        "content/AbortedTransfers.java", "each.isReported = true); return false;",
+        "each.isReported = true); return true;", CHECK),
+    "refuse-range-of-same-version": Fault(
+        "content/AbortedTransfers.java", "&& !version.equals(current.version)", "", CHECK),
     "acknowledge-without-waiting": Fault(
         "tree/edit/ReplicaEditor.java", "runTransaction(state, transaction -> { action.accept(transaction);",
         "replica.submit(transaction -> { action.accept(transaction);", CHECK),
@@ -195,6 +200,12 @@ DISK_FAULTS = {
     "skip-check-after-read": create_test_fault(
         "scan/read/VerifiedFiles.java", "== chunk.capacity() && isUnchanged();", "== chunk.capacity();",
         "LocalFilesTest"),
+    "trust-future-timestamp": create_test_fault(
+        "scan/identity/WriteTimes.java", "if (stored != null)", "if (false)", "HostClockSkewTest"),
+    "count-symbolic-link-as-file": create_test_fault(
+        "tree/report/DiskUsage.java", "entry.type() == EntryType.FILE ?", "true ?", "ReportTest"),
+    "follow-fingerprint-cycle": create_test_fault(
+        "tree/copies/FingerprintChains.java", "if (previous >= node)", "if (false)", "FingerprintChainsTest"),
     "hide-clock-skew": create_test_fault(
         "node/DeviceStatus.java", "skew.abs().compareTo(MAX_CLOCK_SKEW)", "skew.compareTo(MAX_CLOCK_SKEW)",
         "DeviceStatusTest"),

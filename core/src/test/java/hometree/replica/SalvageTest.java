@@ -115,6 +115,19 @@ class SalvageTest {
   }
 
   @Test
+  void editWhoseOnlyBatchIsDamagedReachesAPeer() {
+    network.runFor(1000);
+    absent.isRunning = false;
+    network.setNote(author, "note", "superseded");
+    damagedChange = network.setNote(author, "note", "acknowledged");
+    salvageEdits();
+
+    List<String> leaves = readNoteLeaves();
+    KnownIssues.expectFailure(
+        "superseded", () -> assertThat(leaves).containsExactly("acknowledged"));
+  }
+
+  @Test
   void folderIsListedTwiceUntilItsSalvagerReceivesTheOriginal() {
     Id original = createFolder(Id.NONE, "Trip");
     salvageEdits();
@@ -293,17 +306,21 @@ class SalvageTest {
 
   @Test
   void salvagedMarkerSupersedesTheDamagedParentThatArrivesLater() {
-    RecordKey key = new RecordKey(files.get(0), Fields.NOTE);
-    network.runFor(1000);
-    damagedChange = putBody(absent, key, Body.ofText("parent"));
-    network.runFor(1000);
-    author.isRunning = false;
-    putBody(author, new RecordKey(files.get(1), Fields.NOTE), Body.ofText("replacement"));
-    putBody(author, key, Body.MARKER);
-    salvageEdits();
+    RecordKey key = salvageMarkerWithDamagedParent();
     reconnectAbsentPeer();
 
     assertThat(peer.replica.getSnapshot().findWinner(key).body()).isEqualTo(Body.MARKER);
+  }
+
+  @Test
+  void salvagedMarkerSupersedesTheDamagedParentWhileItsSalvagerIsAway() {
+    RecordKey key = salvageMarkerWithDamagedParent();
+    author.isRunning = false;
+    reconnectAbsentPeer();
+
+    Body winner = peer.replica.getSnapshot().findWinner(key).body();
+    KnownIssues.expectFailure(
+        "parent", () -> assertThat(winner.decodeText()).isNotEqualTo("parent"));
   }
 
   @Test
@@ -550,6 +567,18 @@ class SalvageTest {
     author.isRunning = false;
     putBody(author, key, Body.ofText("salvaged"));
     salvageEdits();
+  }
+
+  private RecordKey salvageMarkerWithDamagedParent() {
+    RecordKey key = new RecordKey(files.get(0), Fields.NOTE);
+    network.runFor(1000);
+    damagedChange = putBody(absent, key, Body.ofText("parent"));
+    network.runFor(1000);
+    author.isRunning = false;
+    putBody(author, new RecordKey(files.get(1), Fields.NOTE), Body.ofText("replacement"));
+    putBody(author, key, Body.MARKER);
+    salvageEdits();
+    return key;
   }
 
   private void salvageEdits() {

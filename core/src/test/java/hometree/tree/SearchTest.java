@@ -1,5 +1,6 @@
 package hometree.tree;
 
+import static hometree.testing.KnownIssues.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hometree.codec.BodyCodec;
@@ -201,6 +202,17 @@ class SearchTest extends TreeFixture {
     createPath(name + " 2");
     createPath("Budget.txt");
     assertThat(searchPaths(name)).containsExactlyInAnyOrder(name, "Budget.txt");
+  }
+
+  @Test
+  void nameWithANegationAndNoExtensionFindsItsFileInAFolder() {
+    createPath("Budget -final");
+    editor.putFolder("/Quoted", "\"Budget -final\"", List.of());
+    editor.putFolder("/Unquoted", "Budget -final", List.of());
+
+    assertThat(listNames("/Quoted")).containsExactly("Budget -final");
+    List<String> names = listNames("/Unquoted");
+    expectFailure("Budget -final", () -> assertThat(names).contains("Budget -final"));
   }
 
   @Test

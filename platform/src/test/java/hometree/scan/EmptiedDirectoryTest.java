@@ -1,5 +1,6 @@
 package hometree.scan;
 
+import static hometree.testing.KnownIssues.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -22,6 +23,20 @@ class EmptiedDirectoryTest extends ScanTestBase {
 
     assertThat(reinstalled.rescan().problems()).hasSize(1);
     assertThat(reinstalled.listEntries()).containsKey("inbox/photo");
+  }
+
+  @Test
+  void reinstalledDeviceDeletesEntriesThatOnlyTheReleaseScanned() throws IOException {
+    removeMountPointsMark(attachFiles("inbox/photo", "album/other").id());
+
+    TestDevice reinstalled = emptyDirectoryAndReinstall();
+    reinstalled.rescan();
+
+    expectFailure(
+        "inbox/photo",
+        () -> assertThat(reinstalled.listEntries()).doesNotContainKey("inbox/photo"));
+    reinstalled.volumes.acceptVolume("disk");
+    assertMatchesDisk(reinstalled);
   }
 
   @Test

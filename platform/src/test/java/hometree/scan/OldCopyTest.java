@@ -35,6 +35,19 @@ class OldCopyTest extends ScanTestBase {
     assertThat(laptop.rescan().state()).isEqualTo(State.IDLE);
   }
 
+  @Test
+  void restoredBackupThatSetsAFileBackIsScanned() throws IOException {
+    restoreMarkerAfterScanningNewFile();
+    writeFile("old", "the version of the backup");
+    setModifiedMillis("old", 1_000_000);
+
+    State state = laptop.rescan().state();
+
+    expectFailure("OLD_COPY", () -> assertThat(state).isEqualTo(State.IDLE));
+    assertThat(laptop.volumes.acceptVolume("disk").state()).isEqualTo(State.IDLE);
+    assertMatchesDisk(laptop);
+  }
+
   /** Hard links preserve the inodes and birth times, as a block-level clone does. */
   @Test
   void cloneFromBeforeADeletionIsAnOldCopy() throws IOException {

@@ -182,6 +182,29 @@ class RestoredAccessTest extends PairedClientFixture {
   }
 
   @Test
+  void invitationStaysUsedAfterTheRollbackOfAFileSystemSnapshot() throws IOException {
+    String code = device.node().createInvitation(Node.DEFAULT_INVITATION_LIFETIME);
+    Path backup = createBackup();
+    Node.join(temporary.resolve("laptop"), code, "laptop");
+    rollBackSnapshot(backup);
+
+    expectFailure(
+        "to raise a throwable",
+        () -> assertThatThrownBy(() -> Node.join(temporary.resolve("other"), code, "other")));
+  }
+
+  @Test
+  void restoredDeviceWithoutAPeerShowsNoOlderFolderToAClientWithoutASession() throws IOException {
+    Path backup = createBackup();
+    owner.send("DELETE", "/v1/folders?path=/Shared/Songs", "").requireJson();
+    assertThat(owner.get("/v1/list?path=/Shared").requireJson().toString()).doesNotContain("Songs");
+    restoreInPlace(backup);
+
+    String listing = owner.get("/v1/list?path=/Shared").getText();
+    expectFailure("Songs", () -> assertThat(listing).doesNotContain("Songs"));
+  }
+
+  @Test
   void rollbackThatAPeerRevealsRevivesNeitherAPhoneNorAnInvitation() throws IOException {
     TestClient tablet = pairTablet(CHILD_FOLDERS);
     String code = device.node().createInvitation(Node.DEFAULT_INVITATION_LIFETIME);

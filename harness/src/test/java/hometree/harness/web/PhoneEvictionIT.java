@@ -3,6 +3,7 @@ package hometree.harness.web;
 import static hometree.testing.KnownIssues.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.net.URI;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.openqa.selenium.Keys;
@@ -19,6 +20,22 @@ class PhoneEvictionIT extends PairedPhoneFixture {
   @Test
   void pendingEditSurvivesTheEvictionOfAllStorage() {
     queueNoteAndClearStorage("indexeddb,local_storage");
+
+    Object outbox = runScript("return JSON.stringify(await database.readValues('outbox'))");
+    String note = readNote();
+    expectFailure("window", () -> assertThat(outbox + note).contains("window"));
+  }
+
+  @Test
+  void pendingEditSurvivesAChangeOfThePort() {
+    queueNote();
+    String oldUrl = getPageUrl();
+    browser.evaluateScript("return location.href = 'about:blank'");
+    client.sendRequest("DELETE", "/v1/lan", null).requireSuccess();
+    phone = Phone.enableListener(phone.device(), phone.homeDirectory());
+    browser.blockUrls();
+    phone.pairAndSync(browser);
+    assertThat(URI.create(getPageUrl()).getPort()).isNotEqualTo(URI.create(oldUrl).getPort());
 
     Object outbox = runScript("return JSON.stringify(await database.readValues('outbox'))");
     String note = readNote();

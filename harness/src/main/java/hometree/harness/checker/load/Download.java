@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
 /** The part of a response that arrived, even if the connection then failed. */
 final class Download {
   private final ByteArrayOutputStream body = new ByteArrayOutputStream();
+  private final long startMicros = Event.getCurrentMicros();
+  private long endMicros;
   private volatile @Nullable ResponseInfo head;
   private volatile long firstByteMicros;
   private volatile long progressMicros;
@@ -36,6 +38,7 @@ final class Download {
     } catch (InterruptedException e) {
       throw Concurrency.restoreInterrupt(e);
     }
+    download.endMicros = Event.getCurrentMicros();
     return download;
   }
 
@@ -64,6 +67,14 @@ final class Download {
         firstByteMicros = progressMicros;
       }
     }
+  }
+
+  long getStartMicros() {
+    return startMicros;
+  }
+
+  long getEndMicros() {
+    return endMicros;
   }
 
   /** Returns when the first bytes of file content arrived, or 0. */

@@ -1,7 +1,6 @@
 package hometree.harness.checker.load;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import hometree.harness.checker.history.Event;
 import hometree.harness.checker.history.Event.Failure;
 import hometree.harness.checker.history.Event.Read;
 import hometree.harness.client.ApiClient;
@@ -12,6 +11,7 @@ import java.time.format.DateTimeFormatter;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 
 /** Reads content files, whole or in ranges, and compares every byte that arrives. */
@@ -19,9 +19,14 @@ final class ReadClient {
   /** A request; {@code length} is 0 for the whole file and {@code ifRange} may be empty. */
   private record Range(int offset, int length, String ifRange) {}
 
+  /** With more, the device's table of 1,024 responses may evict a model's last one. */
+  private static final int MAX_REMEMBERED_MODEL_COUNT = 250;
+
   private final CheckedDevice device;
   private final Random random;
   private final Map<ContentFile, String> lastEntityTags = new HashMap<>();
+  private final Map<String, ResumptionModel> modelsByUrl = new HashMap<>();
+  private int modelCount;
 
   ReadClient(CheckedDevice device, Random random) {
     this.device = device;
@@ -57,11 +62,7 @@ final class ReadClient {
     if (details == null) {
       return ContentFile.UNKNOWN_VERSION;
     }
-    // The device would take a range for the resumption of the same program's earlier download.
-    ApiClient client =
-        device
-            .getClient(CheckedDevice.getToken(details))
-            .withHeader("User-Agent", "checker-" + Event.getCurrentMicros());
+    ApiClient client = device.getClient(CheckedDevice.getToken(details));
     if (range.length() > 0) {
       client =
           client.withHeader(
@@ -71,24 +72,31 @@ final class ReadClient {
       client = client.withHeader("If-Range", range.ifRange());
     }
     int incarnation = device.getIncarnation();
-    long startMicros = Event.getCurrentMicros();
-    Download download = Download.fetch(client, (usesWebDav ? "/dav" : "/v1/content?path=") + path);
-    long endMicros = Event.getCurrentMicros();
+    String url = (usesWebDav ? "/dav" : "/v1/content?path=") + path;
+    ResumptionModel model = modelsByUrl.containsKey(url) ? modelsByUrl.get(url) : replaceModel(url);
+    Download download = Download.fetch(client.withHeader("User-Agent", model.userAgent), url);
+    boolean mayResume = range.length() > 0 && range.ifRange().isEmpty();
+    if (mayResume && ResumptionModel.isRefusal(download)) {
+      // Another User-Agent must get the range, and its entity tag shows whether the file changed.
+      Download refusal = download;
+      ResumptionModel refusedModel = model;
+      model = replaceModel(url);
+      download = Download.fetch(client.withHeader("User-Agent", model.userAgent), url);
+      if (!refusedModel.allowsRefusal(download.getHeader("ETag"))) {
+        recordFailure(file, path, refusal, incarnation);
+      }
+    }
+    boolean isSpliced =
+        mayResume
+            && range.offset() > 0
+            && modelCount <= MAX_REMEMBERED_MODEL_COUNT
+            && model.requiresRefusal(download.getHeader("ETag"), device.getIncarnation());
+    if (range.ifRange().isEmpty()) {
+      model.addResponse(download, incarnation);
+    }
     String code = download.findFailureCode();
     if (code != null) {
-      device.recorder.recordEvent(
-          new Failure(
-              device.index,
-              device.confirmIncarnation(incarnation),
-              download.hasContent() ? "transfer" : "read",
-              false,
-              code,
-              path + ": " + download.describeFailure(),
-              file.owner(),
-              download.hasContent() ? download.getBody().length : 0,
-              startMicros,
-              Math.max(startMicros, download.getProgressMicros()),
-              endMicros));
+      recordFailure(file, path, download, incarnation);
     }
     if (!download.hasContent()
         || (code != null && download.getBody().length < ContentFile.MIN_RANGE_BYTES)) {
@@ -111,11 +119,36 @@ final class ReadClient {
             entityTag,
             version,
             body.length,
-            describeMismatch(file, version, range, download),
-            startMicros,
+            isSpliced
+                ? "a range without If-Range follows a response of another version"
+                : describeMismatch(file, version, range, download),
+            download.getStartMicros(),
             download.getFirstByteMicros(),
-            endMicros));
+            download.getEndMicros()));
     return code == null ? version : ContentFile.UNKNOWN_VERSION;
+  }
+
+  private ResumptionModel replaceModel(String url) {
+    ResumptionModel model = new ResumptionModel();
+    modelsByUrl.put(url, model);
+    modelCount++;
+    return model;
+  }
+
+  private void recordFailure(ContentFile file, String path, Download download, int incarnation) {
+    device.recorder.recordEvent(
+        new Failure(
+            device.index,
+            device.confirmIncarnation(incarnation),
+            download.hasContent() ? "transfer" : "read",
+            false,
+            Objects.requireNonNull(download.findFailureCode()),
+            path + ": " + download.describeFailure(),
+            file.owner(),
+            download.hasContent() ? download.getBody().length : 0,
+            download.getStartMicros(),
+            Math.max(download.getStartMicros(), download.getProgressMicros()),
+            download.getEndMicros()));
   }
 
   private static String describeMismatch(
