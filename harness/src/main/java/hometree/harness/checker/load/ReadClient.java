@@ -11,7 +11,6 @@ import java.time.format.DateTimeFormatter;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Random;
 
 /** Reads content files, whole or in ranges, and compares every byte that arrives. */
@@ -21,6 +20,9 @@ final class ReadClient {
 
   /** With more, the device's table of 1,024 responses may evict a model's last one. */
   private static final int MAX_REMEMBERED_MODEL_COUNT = 250;
+
+  /** A failure code that no fault explains. */
+  private static final String UNCHANGED_FILE_REFUSED = "unchanged_file_refused";
 
   private final CheckedDevice device;
   private final Random random;
@@ -83,7 +85,7 @@ final class ReadClient {
       model = replaceModel(url);
       download = Download.fetch(client.withHeader("User-Agent", model.userAgent), url);
       if (!refusedModel.allowsRefusal(download.getHeader("ETag"))) {
-        recordFailure(file, path, refusal, incarnation);
+        recordFailure(file, path, refusal, UNCHANGED_FILE_REFUSED, incarnation);
       }
     }
     boolean isSpliced =
@@ -96,7 +98,7 @@ final class ReadClient {
     }
     String code = download.findFailureCode();
     if (code != null) {
-      recordFailure(file, path, download, incarnation);
+      recordFailure(file, path, download, code, incarnation);
     }
     if (!download.hasContent()
         || (code != null && download.getBody().length < ContentFile.MIN_RANGE_BYTES)) {
@@ -135,14 +137,15 @@ final class ReadClient {
     return model;
   }
 
-  private void recordFailure(ContentFile file, String path, Download download, int incarnation) {
+  private void recordFailure(
+      ContentFile file, String path, Download download, String code, int incarnation) {
     device.recorder.recordEvent(
         new Failure(
             device.index,
             device.confirmIncarnation(incarnation),
             download.hasContent() ? "transfer" : "read",
             false,
-            Objects.requireNonNull(download.findFailureCode()),
+            code,
             path + ": " + download.describeFailure(),
             file.owner(),
             download.hasContent() ? download.getBody().length : 0,

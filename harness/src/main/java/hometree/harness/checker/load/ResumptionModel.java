@@ -31,9 +31,13 @@ final class ResumptionModel {
     entityTags.add(lastEntityTag);
   }
 
-  /** {@code entityTag} is that of the current version, or empty if it is unknown. */
+  /**
+   * Returns false if all responses had the current {@code entityTag}. A first request may be
+   * refused, because {@code HttpClient} silently repeats one whose connection closed without a
+   * response.
+   */
   boolean allowsRefusal(String entityTag) {
-    return hasUnknownResponse || entityTags.stream().anyMatch(tag -> !tag.equals(entityTag));
+    return hasUnknownResponse || !entityTags.equals(Set.of(entityTag));
   }
 
   boolean requiresRefusal(String entityTag, int incarnation) {
