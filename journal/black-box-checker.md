@@ -47,8 +47,13 @@ device had finished rejoining, by returning the listed revision. The demand now 
 | Acknowledge without waiting for the write | 8 | P1: an acknowledged note is missing |
 | Ignore the session token | 394 | P3: a session went back |
 | Take each page from the newest snapshot | 24 | P1: the final listing skipped entries |
+| Resume a range into another version | 12 | P2: wrong bytes |
+| Refuse a range of an unchanged file | 6 | P2 |
 | Drop a loser | 82 | P1 |
 | No fsync (`setSync(false)`), 5 machines, 7 power losses | 1,652 | P1, and 864 of P3 |
+
+The reader once sent a new `User-Agent` with each request, so no run reached the guard against spliced downloads. `ResumptionModel` now keeps one until it is refused.
+A first version recorded a needless refusal as `revision_changed` and missed its planted fault, because a nearby rewrite or outage excused each one.
 
 ## What it does not cover
 

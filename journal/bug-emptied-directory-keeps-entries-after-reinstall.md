@@ -10,4 +10,4 @@
 
 **Still open.** Records that only 0.2.0 has scanned cannot tell the two cases apart. Such a directory is listed as a problem, and `volume accept` deletes its entries.
 
-**Test.** `EmptiedDirectoryTest`.
+**Test.** `EmptiedDirectoryTest`. Its `reinstalledDeviceDeletesEntriesThatOnlyTheReleaseScanned` is expected to fail.

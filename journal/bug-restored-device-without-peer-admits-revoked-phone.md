@@ -10,4 +10,5 @@
 - **Still open.** The rollback of a snapshot or image keeps every inode, so its state equals that of a device that was switched off at the time of the snapshot. Only refusing phones after every start without a peer would cover it.
   Nor is a restore detected on a file system without birth times, or from a backup of 0.2.0. A first peer that also lacks the revocation ends the suspicion.
   A copy of a running device that is restored in place is missed too if that same run ended in a crash, because the file was not created anew in between.
-- **Tests.** `RestoredAccessTest`. Its `revocationSurvivesTheRollbackOfAFileSystemSnapshot` is expected to fail.
+  A local client without a session token sees the older tree even after a detected restore. A moved state directory looks the same, and must list without a peer.
+- **Tests.** `RestoredAccessTest`. Its two tests of a snapshot's rollback without a peer and `restoredDeviceWithoutAPeerShowsNoOlderFolderToAClientWithoutASession` are expected to fail.

@@ -6,7 +6,9 @@
 
 **Cause.** The guard compared only the marker's position.
 
-**Fix.** On the recorded root of the volume's host, an outdated marker is replaced if every recorded entry is present, each file with its size and mtime. If a file differs, the state remains `old_copy`.
+**Fix.** On the recorded root of the volume's host, an outdated marker is replaced if every recorded entry is present, each file with its size and mtime.
+
+**Still open.** If a file differs, the state remains `old_copy`: `OldCopyTest.restoredBackupThatSetsAFileBackIsScanned` is expected to fail.
 
 **Cost.** One status read of each entry. A rollback of that root is [told apart by the marker's inode](bug-old-clone-replaces-current-disk.md).
 

@@ -44,3 +44,4 @@ If the salvaged edit is itself a marker, the parent wins its own record, and sho
 
 A salvage now needs damage to [both copies](mirrored-store.md), so one damaged place reaches none of the cases above. Orphaned batches with a marker are also kept, and applied
 when the damaged parent reaches the salvaging device, so the parent wins only until then, or if that device's own stream has a gap too. The false conflict and the duplicate folder remain until the same moment.
+`SalvageTest` has an expected failure for each of the three, and for the edit that is lost with both copies of its batch.

@@ -202,6 +202,9 @@ DISK_FAULTS = {
         "LocalFilesTest"),
     "trust-future-timestamp": create_test_fault(
         "scan/identity/WriteTimes.java", "if (stored != null)", "if (false)", "HostClockSkewTest"),
+    "require-equal-ctimes-of-backup": create_test_fault(
+        "scan/identity/KeptOriginalMatcher.java", "MAX_CLOCK_TICK_MILLIS = 10;", "MAX_CLOCK_TICK_MILLIS = 0;",
+        "KeptOriginalTest"),
     "count-symbolic-link-as-file": create_test_fault(
         "tree/report/DiskUsage.java", "entry.type() == EntryType.FILE ?", "true ?", "ReportTest"),
     "follow-fingerprint-cycle": create_test_fault(

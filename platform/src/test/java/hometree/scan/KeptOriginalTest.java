@@ -102,6 +102,35 @@ class KeptOriginalTest extends IdentityTestBase {
         .containsExactly("a/other/trip/f.jpg" + suffix, "a/trip/f.jpg");
   }
 
+  /** Where it cannot link, rsync renames twice. The filter puts one clock tick between the two. */
+  @Test
+  void originalThatIsRenamedIntoAMirrorSharesAnnotations() throws Exception {
+    tagPhoto();
+    long renamedMillis = System.currentTimeMillis();
+    laptop.faults.statusFilter =
+        status ->
+            status.isDirectory()
+                ? status
+                : new FileStatus(
+                    status.type(),
+                    status.size(),
+                    status.modifiedMillis(),
+                    status.identity(),
+                    status.changeStamp(),
+                    status.mountId(),
+                    renamedMillis + (status.size() == "new\n".length() ? 10 : 0),
+                    status.hasUniqueIdentity(),
+                    status.placeholder());
+    runSteps(
+        """
+        echo new > .f.jpg.Xy12; touch -d 2020-01-01 .f.jpg.Xy12
+        mkdir ../other/trip; mv f.jpg ../other/trip; mv .f.jpg.Xy12 f.jpg
+        """);
+
+    assertThat(listTaggedPaths(laptop, "kept"))
+        .containsExactly("a/other/trip/f.jpg", "a/trip/f.jpg");
+  }
+
   /** Cameras reuse the names of directories and files. */
   @ParameterizedTest
   @CsvSource({
