@@ -79,3 +79,6 @@ Since [the correction of future timestamps](bug-future-timestamp-hides-a-save.md
 
 `EditsSupersedeWhatTheySaw` expected a salvaged duplicate among an edit's parents only while its superseded counterpart was in the bounded history (`RECORDS` seed 90052941 on `5ebc067d`).
 It now expects it afterwards too, if the model's revisions have equal keys, timestamps and bodies, and still requires exactly the expected parents.
+
+A directory's files count as evidence only if the editing device lists them in it. In 1,500 `FILES` seeds from 130,000,000 that condition applied to 196 of 21,400 edits of directories,
+all of which had lost that evidence already, and every seed passed without it.
