@@ -32,4 +32,25 @@ class PinnedDirectoryTest extends IdentityTestBase {
     List<Id> members = Component.of(laptop.replica.getSnapshot(), directory).listMembers();
     assertThat(members).hasSize(expectedMemberCount);
   }
+
+  @ParameterizedTest
+  @CsvSource({
+    "cp -r a/Trip b; rm -r a/Trip, 2",
+    "rm -r a/Trip; mkdir b/Trip; echo unrelated > b/Trip/other, 1"
+  })
+  void pinThatArrivesAfterTheDeletionFollowsOnlyAMove(String script, int expectedMemberCount)
+      throws Exception {
+    runScript("mkdir -p a/Trip; echo beach > a/Trip/beach; echo kept > a/kept");
+    addVolumes(laptop, "a", "b");
+    Id directory = laptop.findEntry("Trip").key().subject();
+    TestDevice tablet = createSyncedDevice("tablet");
+
+    tablet.replica.write(transaction -> PinnedDirectories.writeMarker(transaction, directory));
+    runAndScan("true", script);
+    laptop.syncWith(tablet);
+    runAndScan("true", "true");
+
+    List<Id> members = Component.of(laptop.replica.getSnapshot(), directory).listMembers();
+    assertThat(members).hasSize(expectedMemberCount);
+  }
 }

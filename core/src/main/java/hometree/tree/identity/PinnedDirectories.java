@@ -3,6 +3,7 @@ package hometree.tree.identity;
 import hometree.index.RecordTable;
 import hometree.index.ReplicaSnapshot;
 import hometree.model.Body;
+import hometree.model.Fields;
 import hometree.model.Id;
 import hometree.model.RecordKey;
 import hometree.replica.Transaction;
@@ -23,6 +24,11 @@ public final class PinnedDirectories {
 
   /** Returns the ID of the marker's revision. */
   public static Id writeMarker(Transaction transaction, Id directory) {
+    // The owner cannot sample a directory that it has deleted before the marker arrives.
+    if (transaction.findState(new RecordKey(directory, Fields.SAMPLE)) == null) {
+      DirectorySample.sampleDirectory(transaction.getSnapshot(), directory)
+          .writeTo(transaction, directory);
+    }
     return transaction.putResolved(new RecordKey(directory, FIELD), Body.ofText(""));
   }
 }

@@ -28,7 +28,7 @@ final class MatchVetoes {
       Candidate candidate,
       Evidence evidence) {
     boolean hasCoexisted = source.hasCoexistedWith(candidate);
-    // A directory that moved before its owner learned of its pin has no sample.
+    // A pinned directory without recorded files has no sample.
     boolean isMove =
         evidence.compareTo(Evidence.CONTENT) <= 0
             || (evidence == Evidence.NAME
