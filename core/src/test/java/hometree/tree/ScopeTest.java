@@ -304,6 +304,42 @@ class ScopeTest extends TreeFixture {
     }
   }
 
+  @Test
+  void searchWarnsEquallyOfAbsentPathsAndPathsOutsideTheScope() {
+    createPath("Divorce/Pets/cat.jpg");
+    editor.addLinks("/Album", List.of(resolveId("/Divorce/Pets")));
+
+    for (String path : List.of(MEDIA, MEDIA + "/Divorce", MEDIA + "/Absent")) {
+      assertThat(openScopedView("/Album").summarizeSearch("tag:absent under:" + path).warnings())
+          .singleElement()
+          .asString()
+          .contains("names no directory");
+    }
+    assertThat(openScopedView(MEDIA + "/Divorce").summarizeSearch("under:" + MEDIA).warnings())
+        .isEmpty();
+    assertThat(searchPaths(openScopedView(MEDIA + "/Divorce"), "under:" + MEDIA)).isNotEmpty();
+  }
+
+  @Test
+  void omittedCopiesIncludeThoseWithAnotherSpellingOfATag() {
+    Id first = createComparedFile(volume, "first.pdf", "same");
+    Id second = createComparedFile(volume, "second.pdf", "same");
+    editor.applyEdits(
+        List.of(
+            new Edit(first, Map.of(), List.of("Beach"), List.of(), Map.of()),
+            new Edit(second, Map.of(), List.of("beach"), List.of(), Map.of())));
+    editor.createFolder("/Best", "tag:beach", List.of());
+    TreeReader view = openScopedView("/Best");
+    Id listed = view.iterate("/Best", 0).next().recordId();
+
+    for (String tag : List.of("Beach", "beach", "BEACH")) {
+      assertThat(view.listOmittedCopies(listed, Fields.TAG_PREFIX + tag))
+          .extracting(TreeReader.OmittedCopy::id)
+          .containsExactly(listed.equals(first) ? second : first);
+    }
+    assertThat(view.listOmittedCopies(listed, Fields.TAG_PREFIX + "other")).isEmpty();
+  }
+
   private static List<String> searchPaths(TreeReader view, String rule) {
     return view.search(rule, PageRequest.ofFirst(SortKey.NAME, false, 10)).entries().stream()
         .map(entry -> String.valueOf(entry.path()))

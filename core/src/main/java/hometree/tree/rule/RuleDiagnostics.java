@@ -35,6 +35,24 @@ public record RuleDiagnostics(
         .toList();
   }
 
+  /** As {@link #describeUnknownNames}, but only for the paths that fail {@code pathTest}. */
+  public static List<String> describeUnknownPaths(Rule rule, Predicate<String> pathTest) {
+    return rule.getExpression()
+        .streamTerms()
+        .distinct()
+        .filter(term ->
+            term instanceof Literal(Key key, String path)
+                && key == Key.UNDER
+                && !pathTest.test(path))
+        .map(RuleDiagnostics::describeUnknownPath)
+        .toList();
+  }
+
+  private static String describeUnknownPath(Term term) {
+    return CanonicalForm.formatExpression(term)
+        + " names no directory: write a whole path without wildcards, or use path: for a part";
+  }
+
   /** Returns one line per term of {@code rule} that is stricter than it may look. */
   public static List<String> explainEmptyResult(Rule rule) {
     Expression expression = rule.getTypedExpression();
@@ -86,9 +104,7 @@ public record RuleDiagnostics(
   private String describeUnknownName(Term term) {
     String text = CanonicalForm.formatExpression(term);
     return switch (term.key()) {
-      case UNDER ->
-          text
-              + " names no directory: write a whole path without wildcards, or use path: for a part";
+      case UNDER -> describeUnknownPath(term);
       case TAG -> text + " names no tag: write a whole tag, or * for the rest of it";
       default ->
           "%s names no %s: the household has %s"

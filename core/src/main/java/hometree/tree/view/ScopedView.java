@@ -1,6 +1,5 @@
 package hometree.tree.view;
 
-import hometree.index.RecordTable;
 import hometree.model.ErrorCode;
 import hometree.model.Fields;
 import hometree.model.HometreeException;
@@ -11,6 +10,7 @@ import hometree.tree.EntryDetails;
 import hometree.tree.RevisionInfo;
 import hometree.tree.RuleSummary;
 import hometree.tree.TreeView;
+import hometree.tree.column.Names;
 import hometree.tree.export.TreeWalker;
 import hometree.tree.identity.Component;
 import hometree.tree.identity.ContentBinding;
@@ -25,6 +25,7 @@ import hometree.tree.listing.TreeState;
 import hometree.tree.name.TreePaths;
 import hometree.tree.page.CursorStore;
 import hometree.tree.rule.Rule;
+import hometree.tree.rule.RuleDiagnostics;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.List;
@@ -105,9 +106,15 @@ final class ScopedView extends AbstractView {
     return RuleSummary.EMPTY;
   }
 
+  /** Warns only of paths, because the other warnings depend on entries outside the scope. */
   @Override
   public RuleSummary summarizeSearch(String rule) {
-    return RuleSummary.EMPTY;
+    return new RuleSummary(
+        false, 0, RuleDiagnostics.describeUnknownPaths(Rule.parseSearch(rule), this::showsPath));
+  }
+
+  private boolean showsPath(String path) {
+    return resolver.findLocation(path) != null && findLocation(path) != null;
   }
 
   @Override
@@ -142,27 +149,36 @@ final class ScopedView extends AbstractView {
     if (!(Identities.findLocation(state, id) instanceof Location.OfRow file)) {
       return List.of();
     }
-    Revision shown = findValue(file.row(), field);
+    List<Revision> shownValues = listValues(file.row(), field);
     List<OmittedCopy> copies = new ArrayList<>();
     for (int row : state.getCopyGroups().getMembers(file.row())) {
-      Revision value = findValue(row, field);
-      if (shown != null
-          && value != null
-          && !value.id().equals(shown.id())
-          && value.body().equals(shown.body())
-          && scope.isOmittedCopy(row)
-          && !canEditWidenScope(row)) {
-        Id copy = state.table.getRecordId(state.table.getRecord(row));
-        copies.add(new OmittedCopy(copy, value.id(), shown.id()));
+      for (Revision value : listValues(row, field)) {
+        Revision shown =
+            shownValues.stream()
+                .filter(each -> each.body().equals(value.body()))
+                .findFirst()
+                .orElse(null);
+        if (shown != null
+            && shownValues.stream().map(Revision::id).noneMatch(value.id()::equals)
+            && scope.isOmittedCopy(row)
+            && !canEditWidenScope(row)) {
+          Id copy = state.table.getRecordId(state.table.getRecord(row));
+          copies.add(new OmittedCopy(copy, value.id(), shown.id()));
+        }
       }
     }
     return copies;
   }
 
-  private @Nullable Revision findValue(int row, String field) {
-    int valueRow =
-        Component.ofRecord(state.snapshot, state.table.getRecord(row)).findValueRow(field);
-    return valueRow == RecordTable.NONE ? null : state.table.readWinner(valueRow);
+  /** Returns the live values of {@code field}. A tag has one for each spelling. */
+  private List<Revision> listValues(int row, String field) {
+    String foldedField = Names.foldText(field);
+    List<Revision> values = new ArrayList<>();
+    Component.ofRecord(state.snapshot, state.table.getRecord(row))
+        .forEachValueRow(
+            other -> Names.foldText(other).equals(foldedField),
+            valueRow -> values.add(state.table.readWinner(valueRow)));
+    return values;
   }
 
   /**

@@ -4,6 +4,7 @@ import hometree.model.Fields;
 import hometree.model.Id;
 import hometree.tree.Edit;
 import hometree.tree.TreeReader;
+import hometree.tree.view.Attributes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -27,7 +28,7 @@ public record CopyEdit(TreeReader.OmittedCopy copy, Edit edit) {
     }
     for (String tag : original.removeTags()) {
       editsByField.put(
-          Fields.TAG_PREFIX + tag,
+          Fields.TAG_PREFIX + Attributes.normalizeTag(tag),
           copy -> new Edit(copy, Map.of(), List.of(), List.of(tag), Map.of()));
     }
     List<CopyEdit> copyEdits = new ArrayList<>();
