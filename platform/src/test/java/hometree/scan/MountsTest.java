@@ -31,6 +31,7 @@ class MountsTest extends ScanTestBase {
       strings = {
         "mountedDiskAppearsWithoutRescan",
         "portableDriveIsFoundAtNewMountPoint",
+        "portableDriveIsFoundAfterAScanUnderAnotherDriver",
         "absentDiskStaysListedWithoutBaselines",
         "otherDiskAtMountPointDeletesNothing",
         "otherFatDiskAtMountPointDeletesNothing",
@@ -105,6 +106,26 @@ class MountsTest extends ScanTestBase {
     assertThat(laptop.rescan().path()).endsWith("DRIVE1/Photos");
     assertThat(laptop.listIds()).isEqualTo(before);
     assertThat(laptop.readText("photo")).isEqualTo("Photos/photo");
+  }
+
+  void portableDriveIsFoundAfterAScanUnderAnotherDriver() throws Exception {
+    Path drive = createDrive("drive", "photo");
+    bindDirectory(drive, disk.resolve("DRIVE"));
+    laptop.addVolume(disk.resolve("DRIVE"), "travel", true);
+    runCommand("umount", "-l", disk.resolve("DRIVE").toString());
+    TestDevice desktop = createSyncedDevice("desktop");
+    desktop.faults.statusFilter = SwappedDiskTest::removeDirectoryIdentity;
+    desktop.addVolume(drive, "travel", true);
+    desktop.close();
+    laptop.syncWith(desktop);
+    runCommand("cp", "-a", drive.toString(), drive + "-copy");
+    bindDirectory(Path.of(drive + "-copy"), disk.resolve("BACKUP"));
+    assertThat(laptop.rescan().path()).endsWith("DRIVE");
+
+    bindDirectory(drive, disk.resolve("DRIVE1"));
+
+    assertThat(laptop.rescan().path()).endsWith("DRIVE1");
+    assertThat(laptop.readText("photo")).isEqualTo("photo");
   }
 
   void absentDiskStaysListedWithoutBaselines() throws Exception {

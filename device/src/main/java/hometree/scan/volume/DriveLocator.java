@@ -1,6 +1,7 @@
 package hometree.scan.volume;
 
 import hometree.model.Id;
+import hometree.model.Revision;
 import hometree.replica.Replica;
 import hometree.scan.disk.FileStatus;
 import hometree.scan.disk.VolumeFileSystem;
@@ -37,10 +38,29 @@ public final class DriveLocator {
       FileStatus root = fileSystem.readStatus(VolumePath.ROOT);
       ScanPosition latest = ScanPosition.findLatest(replica.getSnapshot(), volume);
       return root != null
-          && (root.identity() == marker.position().rootIdentity() || !root.hasChangeTime())
+          && (root.identity() == marker.position().rootIdentity()
+              || !root.hasChangeTime()
+              || isLastScannedRoot(replica, volume, fileSystem, root))
           && marker.position().compareTo(latest) >= 0;
     } catch (IOException e) {
       return false;
     }
+  }
+
+  /**
+   * Returns whether this device last scanned {@code root}, and the marker is no copy. The driver of
+   * the marker's writer may report another identity for that root.
+   */
+  private static boolean isLastScannedRoot(
+      Replica replica, Id volume, VolumeFileSystem fileSystem, FileStatus root) throws IOException {
+    Revision revision =
+        replica.getSnapshot().findWinner(ScanPosition.createKey(volume, replica.getDeviceId()));
+    ScanPosition position = revision == null ? null : ScanPosition.decodeBody(revision.body());
+    return position != null
+        && position.rootIdentity() == root.identity()
+        && (root.hasUniqueIdentity()
+            ? VolumeOrigins.listMarkedVolumes(fileSystem, VolumePath.ROOT)
+                .contains(volume.toString())
+            : fileSystem.isMarkerOnSameDisk(root));
   }
 }
