@@ -42,6 +42,7 @@ import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.bouncycastle.util.IPAddress;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A certificate authority whose name constraints permit only private names and addresses, so that
@@ -76,7 +77,10 @@ record CertificateAuthority(String text, X509Certificate certificate, PrivateKey
 
   private static final Duration CLOCK_TOLERANCE = Duration.ofDays(2);
 
-  /** Creates an authority for the private hosts, and for {@code names} and their subdomains. */
+  /**
+   * Creates an authority for the private hosts, {@code names}, and the subdomains of those with a
+   * dot.
+   */
   static CertificateAuthority generate(List<String> names)
       throws GeneralSecurityException, IOException {
     KeyPair keys = generateKeyPair();
@@ -91,12 +95,29 @@ record CertificateAuthority(String text, X509Certificate certificate, PrivateKey
         startCertificate(subject, subject, keys.getPublic(), AUTHORITY_START, AUTHORITY_VALIDITY)
             .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
             .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign))
-            .addExtension(Extension.nameConstraints, true, new NameConstraints(permitted, null));
+            .addExtension(
+                Extension.nameConstraints,
+                true,
+                new NameConstraints(permitted, encodeExcludedSubtrees(names)));
     Base64.Encoder encoder = Base64.getEncoder();
     return parse(
         encoder.encodeToString(signCertificate(builder, keys.getPrivate()).getEncoded())
             + " "
             + encoder.encodeToString(keys.getPrivate().getEncoded()));
+  }
+
+  /** A host name such as "cloud" would also permit the top-level domain. Returns null for none. */
+  private static GeneralSubtree @Nullable [] encodeExcludedSubtrees(List<String> names) {
+    GeneralSubtree[] excluded =
+        names.stream()
+            .filter(name -> name.matches("[^.:]+") && !PRIVATE_HOSTS.contains(name))
+            .map(name -> "." + name)
+            .filter(suffix ->
+                Stream.concat(PRIVATE_HOSTS.stream(), names.stream())
+                    .noneMatch(name -> name.endsWith(suffix)))
+            .map(suffix -> new GeneralSubtree(encodeHost(suffix)))
+            .toArray(GeneralSubtree[]::new);
+    return excluded.length == 0 ? null : excluded;
   }
 
   static CertificateAuthority parse(String text) throws GeneralSecurityException {
@@ -128,7 +149,7 @@ record CertificateAuthority(String text, X509Certificate certificate, PrivateKey
 
   /** Returns the DNS names that the name constraints permit. */
   List<String> listPermittedNames() {
-    return Stream.of(getPermittedSubtrees())
+    return Stream.of(getNameConstraints().getPermittedSubtrees())
         .map(GeneralSubtree::getBase)
         .filter(name -> name.getTagNo() == GeneralName.dNSName)
         .map(name -> name.getName().toString())
@@ -138,9 +159,14 @@ record CertificateAuthority(String text, X509Certificate certificate, PrivateKey
   /** Returns whether the name constraints permit the name or IP address {@code host}. */
   boolean permitsHost(String host) {
     PKIXNameConstraintValidator validator = new PKIXNameConstraintValidator();
-    validator.intersectPermittedSubtree(getPermittedSubtrees());
+    NameConstraints constraints = getNameConstraints();
+    validator.intersectPermittedSubtree(constraints.getPermittedSubtrees());
+    Stream.ofNullable(constraints.getExcludedSubtrees())
+        .flatMap(Stream::of)
+        .forEach(validator::addExcludedSubtree);
     try {
       validator.checkPermitted(encodeHost(host));
+      validator.checkExcluded(encodeHost(host));
       return true;
     } catch (NameConstraintValidatorException _) {
       return false;
@@ -175,10 +201,9 @@ record CertificateAuthority(String text, X509Certificate certificate, PrivateKey
     return "CertificateAuthority[" + getFingerprint() + "]";
   }
 
-  private GeneralSubtree[] getPermittedSubtrees() {
+  private NameConstraints getNameConstraints() {
     byte[] extension = certificate.getExtensionValue(Extension.nameConstraints.getId());
-    return NameConstraints.getInstance(ASN1OctetString.getInstance(extension).getOctets())
-        .getPermittedSubtrees();
+    return NameConstraints.getInstance(ASN1OctetString.getInstance(extension).getOctets());
   }
 
   private static byte[] decodePart(String text, int index) {

@@ -38,6 +38,16 @@ class CertificateAuthorityTest {
   }
 
   @Test
+  void nameWithoutDotsPermitsNoTopLevelDomain() throws Exception {
+    CertificateAuthority authority =
+        CertificateAuthority.generate(List.of("cloud", "home", "vpn", "nas.vpn"));
+
+    assertThat(List.of("cloud", "home", "nas.home", "vpn", "nas.vpn"))
+        .allMatch(authority::permitsHost);
+    assertThat(authority.permitsHost("bank.cloud")).isFalse();
+  }
+
+  @Test
   void certificateFollowsAddressesAndTheDate() throws Exception {
     CertificateAuthority authority = CertificateAuthority.generate(List.of());
     AtomicReference<List<String>> hosts = new AtomicReference<>(List.of("192.168.1.5"));
