@@ -22,6 +22,7 @@ import java.util.regex.Pattern;
 import javax.jmdns.ServiceEvent;
 import javax.jmdns.ServiceInfo;
 import javax.jmdns.ServiceListener;
+import javax.jmdns.impl.DNSOutgoing;
 import javax.jmdns.impl.JmDNSImpl;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -140,6 +141,14 @@ public final class Discovery implements AutoCloseable {
             public void recover() {
               if (responders.containsValue(this)) {
                 scheduleReplacement(host);
+              }
+            }
+
+            // JmDNS goes on querying and announcing for seconds while it closes.
+            @Override
+            public void send(DNSOutgoing message) throws IOException {
+              if (hosts.contains(host)) {
+                super.send(message);
               }
             }
           };
