@@ -8,6 +8,6 @@
 
 **Fix.** It first tries the old name below the parent's current path.
 
-**Cost.** One more lookup after a rename. A linked directory that is itself renamed or unlinked still continues at its canonical path.
+**Cost.** One more lookup after a rename. [A later fix](bug-open-directory-leaves-album-when-renamed.md) covers renames on the disk.
 
 **Test.** `cases/content/open_directory_leaves_renamed_album.py`.

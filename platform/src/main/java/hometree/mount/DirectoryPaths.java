@@ -2,6 +2,8 @@ package hometree.mount;
 
 import hometree.mount.MountSource.Entry;
 import hometree.mount.NodeTable.Node;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps the node of a directory on that directory through renames. Thread-safe. */
@@ -37,16 +39,34 @@ public final class DirectoryPaths {
     return path;
   }
 
-  /** Prefers the path below its parent, because the canonical one also lists hidden entries. */
+  /** Prefers a path below an ancestor, because the canonical one also lists hidden entries. */
   private @Nullable String findNewPath(Node directory, String oldPath) {
-    Node parent = directory.parent;
-    if (parent != null && findCurrentPath(parent) != null) {
-      String path = parent.resolvePath(oldPath.substring(oldPath.lastIndexOf('/') + 1));
-      if (isAtPath(directory, path)) {
-        return path;
+    String canonicalPath = source.findPath(directory.getEntry().id());
+    List<String> relativePaths = new ArrayList<>();
+    relativePaths.add(oldPath.substring(oldPath.lastIndexOf('/') + 1));
+    if (canonicalPath != null) {
+      for (int index = canonicalPath.lastIndexOf('/');
+          index > 0;
+          index = canonicalPath.lastIndexOf('/', index - 1)) {
+        relativePaths.add(canonicalPath.substring(index + 1));
       }
     }
-    return source.findPath(directory.getEntry().id());
+    Node parent = directory.parent;
+    if (parent != null && findCurrentPath(parent) != null) {
+      for (String ancestor = parent.getPath();
+          !ancestor.isEmpty();
+          ancestor = ancestor.substring(0, ancestor.lastIndexOf('/'))) {
+        if (canonicalPath != null && canonicalPath.startsWith(ancestor + "/")) {
+          break;
+        }
+        for (String relativePath : relativePaths) {
+          if (isAtPath(directory, ancestor + "/" + relativePath)) {
+            return ancestor + "/" + relativePath;
+          }
+        }
+      }
+    }
+    return canonicalPath;
   }
 
   private boolean isAtPath(Node directory, String path) {
