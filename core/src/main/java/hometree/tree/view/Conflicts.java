@@ -26,6 +26,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -99,10 +100,14 @@ public final class Conflicts {
         if (!Identities.isAlias(state, state.table.getParentRecord(row))) {
           entries.add(state.table.getParentRecord(row));
         }
-      } else if (Fields.isVisible(field) && isListed(state, readConflict(state, row))) {
+      } else if (Fields.isVisible(field)) {
         conflicted.add(row);
       }
     }
+    Predicate<RecordState> mayHaveDuplicate =
+        MergedConflicts.createDuplicateFilter(
+            state, conflicted.intStream().mapToObj(state.table::readState));
+    conflicted.removeIf((int row) -> !isListed(state, readConflict(state, row), mayHaveDuplicate));
     Component.forEachComponent(
         snapshot,
         entries,
@@ -113,10 +118,12 @@ public final class Conflicts {
     return conflicted;
   }
 
-  private static boolean isListed(TreeState state, RecordState record) {
+  private static boolean isListed(
+      TreeState state, RecordState record, Predicate<RecordState> mayHaveDuplicate) {
     return !record.conflicts().isEmpty()
-        && MergedConflicts.listDuplicates(state, record).stream()
-            .allMatch(other -> record.key().subject().compareTo(other.key().subject()) < 0);
+        && (!mayHaveDuplicate.test(record)
+            || MergedConflicts.listDuplicates(state, record).stream()
+                .allMatch(other -> record.key().subject().compareTo(other.key().subject()) < 0));
   }
 
   private static RecordState readConflict(TreeState state, int row) {

@@ -14,6 +14,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** An edit of a merged folder writes each of its records, so their conflicts are one conflict. */
@@ -21,7 +24,35 @@ public final class MergedConflicts {
   /** Merged records can differ in their parents' IDs and in the case of their names. */
   private record Value(boolean isDeleted, String foldedParentPath, String text) {}
 
+  private record ConflictKey(String field, Set<Value> values) {}
+
   private MergedConflicts() {}
+
+  /**
+   * Returns a test that is false only for a conflict without {@linkplain #listDuplicates
+   * duplicates}, whose search visits every folder. {@code conflicts} must include those of all
+   * folders.
+   */
+  static Predicate<RecordState> createDuplicateFilter(
+      TreeState state, Stream<RecordState> conflicts) {
+    Predicate<RecordState> isFolder =
+        conflict ->
+            state.folders.records.contains(state.table.findRecord(conflict.key().subject()));
+    Function<RecordState, ConflictKey> createKey =
+        conflict -> new ConflictKey(conflict.key().field(), collectValues(state, conflict));
+    Map<ConflictKey, List<RecordKey>> recordsByKey =
+        conflicts
+            .filter(isFolder)
+            .collect(
+                Collectors.groupingBy(
+                    createKey, Collectors.mapping(RecordState::key, Collectors.toList())));
+    return isFolder.and(conflict -> {
+      ConflictKey key = createKey.apply(conflict);
+      // A single value can equal that of a record without a conflict.
+      return key.values().size() == 1
+          || !recordsByKey.getOrDefault(key, List.of()).stream().allMatch(conflict.key()::equals);
+    });
+  }
 
   /**
    * Returns the conflicts between the same values in the records that are merged with that of
