@@ -1,4 +1,4 @@
-# A placeholder's rename counts as a deletion
+# A placeholder's rename counted as a deletion
 
 **Found by** the independent test of the core.
 
@@ -6,6 +6,10 @@
 
 **Cause.** One record holds the name and the deleted flag, so the rename is stored as a deletion with another name.
 
-**Open.** No fix was implemented. A restore that writes `edited` would keep the links, but would also override every concurrent deletion. A rename that creates a new folder would change the ID that pins and phones refer to. A full fix needs separate fields for the location and the deletion.
+**Fix.** The property `placeholder_move` marks such a revision, and the rename no longer repeats the deletion's vector. A conflict shows a marked revision by its path. If a restore has cleared the vector, that revision is live, also after a resolution that keeps it.
 
-**Test.** `MergedFoldersTest.conflictOfAPlaceholderShowsBothNames` and `renameOfAPlaceholderKeepsAConcurrentRestore`, as expected failures.
+**Rejected.** A restore that writes `edited` would override every concurrent deletion. A rename that creates a new folder would change the ID that pins and phones refer to.
+
+**Cost.** One property for each moved placeholder. Earlier renames have no marker. A placeholder that leaves a deleted ancestor, or that was deleted both itself and with an ancestor, gets a new vector, and so still needs a second restore.
+
+**Test.** `MergedFoldersTest.conflictOfAPlaceholderShowsBothNames`, `renameOfAPlaceholderKeepsAConcurrentRestore`, `renameOfAPlaceholderKeepsAConcurrentlyRestoredRule` and `keepingTheNewNameOfAPlaceholderKeepsAConcurrentRestore`.

@@ -16,7 +16,6 @@ import hometree.replica.Replica;
 import hometree.replica.Transaction;
 import hometree.store.MemoryKeyValueStore;
 import hometree.store.log.Batch;
-import hometree.testing.KnownIssues;
 import hometree.tree.ConcurrentFoldersTest.Device;
 import java.util.List;
 import java.util.concurrent.FutureTask;
@@ -339,9 +338,9 @@ class MergedFoldersTest {
     syncDevices();
     RevisionInfo loser = desktop.listConflicts().getFirst().losers().getFirst();
 
-    KnownIssues.expectFailure(
-        "losing name",
-        () -> assertThat(loser.value()).as("losing name").isEqualTo("/Photos/Italy"));
+    assertThat(loser.value()).as("losing name").isEqualTo("/Photos/Italy");
+    keepLosingRevision();
+    assertThat(desktop.listNames("/Photos/Italy")).containsExactly("New");
   }
 
   @Test
@@ -365,9 +364,55 @@ class MergedFoldersTest {
     syncDevices();
     List<String> names = desktop.listNames("/Photos/Italy");
 
-    KnownIssues.expectFailure("first.jpg", () -> assertThat(names).contains("first.jpg"));
+    assertThat(names).containsExactly("New", "first.jpg", "second.jpg");
     keepLosingRevision();
     assertThat(desktop.listNames("/Photos/Trip")).containsExactly("New", "first.jpg", "second.jpg");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void keepingTheNewNameOfAPlaceholderKeepsAConcurrentRestore(boolean isRenameLater) {
+    Id deleted = deleteWhileCreating("/Photos/Trip", "/Photos/Trip/New");
+    List<Runnable> edits =
+        List.of(
+            () -> desktop.editor().restoreFolder(deleted),
+            () -> laptop.editor().moveFolder("/Photos/Trip", "/Photos/Italy"));
+    (isRenameLater ? edits : edits.reversed()).forEach(Runnable::run);
+    syncDevices();
+    Conflict conflict = desktop.listConflicts().getFirst();
+
+    if (isRenameLater) {
+      desktop
+          .editor()
+          .resolveConflict(
+              conflict.winner().revision(), List.of(conflict.losers().getFirst().revision()));
+    } else {
+      keepLosingRevision();
+    }
+
+    assertThat(desktop.listNames("/Photos/Italy"))
+        .containsExactly("New", "first.jpg", "second.jpg");
+    assertThat(desktop.listConflicts()).isEmpty();
+    Id deletedAgain = desktop.editor().deleteFolder("/Photos/Italy");
+    assertThat(desktop.listNames("/Photos")).isEmpty();
+    desktop.editor().restoreFolder(deletedAgain);
+    assertThat(desktop.listNames("/Photos/Italy"))
+        .containsExactly("New", "first.jpg", "second.jpg");
+  }
+
+  @Test
+  void renameOfAPlaceholderKeepsAConcurrentlyRestoredRule() {
+    desktop.editor().createFolder("/Photos/Late", "name:late.jpg", List.of());
+    syncDevices();
+    desktop.editor().restoreFolder(deleteWhileCreating("/Photos/Late", "/Photos/Late/New"));
+    laptop.editor().moveFolder("/Photos/Late", "/Photos/Last");
+    syncDevices();
+    assertThat(desktop.listNames("/Photos/Last")).containsExactly("New", "late.jpg");
+
+    Id parent = desktop.editor().deleteFolder("/Photos");
+    assertThat(desktop.listFolders("")).isEmpty();
+    desktop.editor().restoreFolder(parent);
+    assertThat(desktop.listNames("/Photos/Last")).containsExactly("New", "late.jpg");
   }
 
   private Id deleteWhileCreating(String deletedPath, String createdPath) {

@@ -12,6 +12,7 @@ import hometree.model.Revision;
 import hometree.replica.Transaction;
 import hometree.tree.identity.AnnotationWriter;
 import hometree.tree.listing.TreeState;
+import hometree.tree.structure.PlaceholderMoves;
 import hometree.tree.view.Conflicts;
 import hometree.tree.view.MergedConflicts;
 import java.util.ArrayList;
@@ -70,7 +71,15 @@ final class ConflictResolver {
 
   private static void resolveRecord(
       TreeState state, Transaction transaction, RecordState conflict, Id keep, List<Id> discard) {
+    Id resolution = transaction.getNextId();
     writeResolution(transaction, conflict.key(), keep, discard);
+    if (conflict.key().isEntity()
+        && conflict.leaves().stream()
+            .anyMatch(
+                leaf -> leaf.id().equals(keep) && PlaceholderMoves.isMove(state.snapshot, leaf))) {
+      PlaceholderMoves.writeMarker(transaction, resolution);
+      return;
+    }
     // A choice between two names of a placeholder deletes nothing more.
     if (conflict.key().isEntity()
         && conflict.leaves().stream()

@@ -14,6 +14,7 @@ import hometree.tree.listing.TreeState;
 import hometree.tree.structure.FolderRecord;
 import hometree.tree.structure.FolderTree;
 import hometree.tree.structure.FolderTree.Node;
+import hometree.tree.structure.PlaceholderMoves;
 import hometree.tree.structure.StoredFolders;
 import java.util.List;
 import java.util.Map;
@@ -88,7 +89,7 @@ final class FolderPlacement {
     Id id = kept.key().subject();
     Body body = kept.body();
     Body winner = readLocation(id).winner().body();
-    if (body.deleted() || body.equals(winner)) {
+    if (PlaceholderMoves.isDeleted(state.snapshot, kept) || body.equals(winner)) {
       return;
     }
     Node folder = state.folders.findNode(id);

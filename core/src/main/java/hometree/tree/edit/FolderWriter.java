@@ -25,6 +25,7 @@ import hometree.tree.rule.Rule;
 import hometree.tree.structure.FolderRecord;
 import hometree.tree.structure.FolderTree.Node;
 import hometree.tree.structure.GroupLevel;
+import hometree.tree.structure.PlaceholderMoves;
 import hometree.tree.view.Attributes;
 import hometree.tree.view.DeletedFolders;
 import java.util.ArrayList;
@@ -518,20 +519,26 @@ final class FolderWriter {
    * Moves a shown record. A placeholder stays deleted, also outside the ancestor that was deleted.
    */
   private void moveRecord(FolderRecord record, Id parent, String name) {
-    if (record.deleted()) {
-      writeDeletedEdits(record.id(), state.openStoredFolders().computeDeletedEdits(record.id()));
+    if (!record.deleted()) {
+      writeLocation(record.id(), parent, name, false);
+      return;
     }
-    writeLocation(record.id(), parent, name, record.deleted());
+    VersionVector deletedEdits = state.openStoredFolders().computeDeletedEdits(record.id());
+    // Repeating the vector would override a concurrent restore, which clears it.
+    if (!deletedEdits.equals(record.deletedEdits())) {
+      writeDeletedEdits(record.id(), deletedEdits);
+    }
+    PlaceholderMoves.writeMarker(transaction, writeLocation(record.id(), parent, name, true));
   }
 
   private void writeDeletedEdits(Id id, VersionVector edits) {
     VectorProperties.writeVector(transaction, new RecordKey(id, Fields.DELETED_EDITS), edits);
   }
 
-  private void writeLocation(Id id, Id parent, String name, boolean isDeleted) {
+  private Id writeLocation(Id id, Id parent, String name, boolean isDeleted) {
     Folder initial = FolderRecord.decodeInitialDefinition(readBody(id));
     Body body = BodyCodec.encodeFolder(parent, new Folder(name, initial.rule(), initial.groupBy()));
-    transaction.put(RecordKey.ofEntity(id), isDeleted ? body.asDeleted() : body);
+    return transaction.put(RecordKey.ofEntity(id), isDeleted ? body.asDeleted() : body);
   }
 
   private void writeProperty(Id id, String field, String value) {

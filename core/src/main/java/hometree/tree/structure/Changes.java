@@ -95,8 +95,14 @@ public final class Changes {
         || field.equals(Fields.INERT_EDITS)
         || field.equals(FolderRecord.COPIED_LINKS)
         || field.equals(Fields.MOVED)
+        || field.equals(PlaceholderMoves.FIELD)
         || field.equals(Fields.DELETED_EDITS)) {
       folderRecords.add(table.getParentRecord(row));
+    } else if (old != null
+        && (field.startsWith(Fields.SALVAGED_PREFIX)
+            || field.startsWith(Fields.SUPERSEDED_PREFIX))) {
+      // Provenance can put an earlier link, into any folder, under that folder's deletion.
+      folderRecords.or(old.folders.records);
     }
   }
 

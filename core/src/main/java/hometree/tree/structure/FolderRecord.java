@@ -92,7 +92,14 @@ public record FolderRecord(
             Fields.GROUP_BY,
             groupingEdit == null ? id : groupingEdit.id());
     return new FolderRecord(
-        id, revisions, body.parent(), body.deleted(), folder, rule, levels, deletedEdits);
+        id,
+        revisions,
+        body.parent(),
+        PlaceholderMoves.isDeleted(snapshot, winner),
+        folder,
+        rule,
+        levels,
+        deletedEdits);
   }
 
   /** Returns the folder with a null {@link #rule}. */

@@ -22,6 +22,7 @@ import hometree.tree.listing.TreeState;
 import hometree.tree.name.TreePaths;
 import hometree.tree.structure.FolderRecord;
 import hometree.tree.structure.FolderTree;
+import hometree.tree.structure.PlaceholderMoves;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -29,7 +30,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
 
 /** Describes the attributes, conflicts and history of the entries of one state. */
 public final class Inspector {
@@ -99,7 +99,9 @@ public final class Inspector {
             : revision.key().field();
     return new RevisionInfo(
         field,
-        describeValue(revision.key(), revision.body()),
+        revision.body().deleted() && !PlaceholderMoves.isMove(state.snapshot, revision)
+            ? null
+            : describeValue(revision.key(), revision.body()),
         revision.id(),
         state.household.getDeviceName(state.snapshot.getAuthor(revision.id())),
         revision.timestamp());
@@ -133,10 +135,7 @@ public final class Inspector {
     return records;
   }
 
-  private @Nullable String describeValue(RecordKey key, Body body) {
-    if (body.deleted()) {
-      return null;
-    }
+  private String describeValue(RecordKey key, Body body) {
     return switch (body.type()) {
       case FILE, SYMLINK ->
           Names.decodeName(body.data())

@@ -1,0 +1,61 @@
+package hometree.tree.structure;
+
+import hometree.index.ReplicaSnapshot;
+import hometree.model.Body;
+import hometree.model.Fields;
+import hometree.model.Id;
+import hometree.model.RecordKey;
+import hometree.model.RecordState;
+import hometree.model.RecordType;
+import hometree.model.Revision;
+import hometree.replica.Transaction;
+import java.util.stream.Stream;
+
+/** Tells the renames and moves of a placeholder from deletions. Both have a deleted body. */
+public final class PlaceholderMoves {
+  /** A folder's property, whose {@link Body#modifiedMillis} is the timestamp of such a move. */
+  static final String FIELD = "placeholder_move";
+
+  private PlaceholderMoves() {}
+
+  /**
+   * Marks {@code move}, a revision in {@code transaction}. A salvage keeps its timestamp, but not
+   * its ID.
+   */
+  public static void writeMarker(Transaction transaction, Id move) {
+    Revision revision = transaction.listRevisionsFrom(move).getFirst();
+    transaction.putResolved(
+        new RecordKey(revision.key().subject(), FIELD),
+        new Body(
+            RecordType.PROPERTY,
+            false,
+            Id.NONE,
+            new byte[0],
+            0,
+            revision.timestamp(),
+            Body.NO_DATE,
+            Id.NONE));
+  }
+
+  public static boolean isMove(ReplicaSnapshot snapshot, Revision revision) {
+    return revision.body().type() == RecordType.FOLDER
+        && Stream.ofNullable(snapshot.findState(new RecordKey(revision.key().subject(), FIELD)))
+            .flatMap(
+                markers -> Stream.concat(markers.leaves().stream(), markers.history().stream()))
+            .anyMatch(marker ->
+                marker.body().modifiedMillis() == revision.timestamp()
+                    && snapshot.getAuthor(marker.id()).equals(snapshot.getAuthor(revision.id())));
+  }
+
+  /**
+   * Returns whether {@code revision} of a folder is deleted, and no move whose deletion was undone.
+   */
+  public static boolean isDeleted(ReplicaSnapshot snapshot, Revision revision) {
+    if (!revision.body().deleted() || !isMove(snapshot, revision)) {
+      return revision.body().deleted();
+    }
+    RecordState deletions =
+        snapshot.findState(new RecordKey(revision.key().subject(), Fields.DELETED_EDITS));
+    return deletions == null || !FolderRecord.joinVectors(deletions).getEntries().isEmpty();
+  }
+}
