@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import hometree.model.Id;
 import hometree.model.RecordKey;
 import hometree.store.KeyValueStore;
+import hometree.testing.KnownIssues;
 import hometree.testing.Waiting;
 import java.time.Duration;
 import java.util.Set;
@@ -67,6 +68,36 @@ class ReplacedNameTest extends IdentityTestBase {
     scanAndHash(laptop);
 
     assertThat(getId(laptop, "a/trip/photo")).isEqualTo(id);
+  }
+
+  @Test
+  void saveKeepsItsIdBesideARecentHardLinkInAnotherVolume() throws Exception {
+    Id id = getId(laptop, "a/trip/photo");
+    addVolumes(laptop, "backup");
+    runAndScan("cp -al a/trip backup", "cd a/trip; echo saved > photo.tmp; mv photo.tmp photo");
+    // AssumedSaves checks its saves at most twice a second.
+    Thread.sleep(600);
+    scanAndHash(laptop);
+
+    assertThat(getId(laptop, "a/trip/photo")).isEqualTo(id);
+    assertThat(listTaggedPaths(laptop, "file")).containsExactly("a/trip/photo");
+  }
+
+  @Test
+  void saveWhileStoppedKeepsItsTagBesideARecentHardLinkInAnotherVolume() throws Exception {
+    addVolumes(laptop, "backup");
+    runAndScan("cp -al a/trip backup");
+    laptop.close();
+    runScript("cd a/trip; echo saved > photo.tmp; mv photo.tmp photo");
+    laptop.start();
+    scanAndHash(laptop);
+    // AssumedSaves checks its saves at most twice a second.
+    Thread.sleep(600);
+    scanAndHash(laptop);
+
+    KnownIssues.expectFailure(
+        "backup/trip/photo",
+        () -> assertThat(listTaggedPaths(laptop, "file")).containsExactly("a/trip/photo"));
   }
 
   /** The link arrives with its directory, which leaves the ctime of the file as it was recorded. */

@@ -62,8 +62,7 @@ public final class AssumedSaves {
       saves.removeFirst();
     }
     // The scanner of another volume may have seen the target of a move first.
-    long moveStartMillis =
-        context.environment().getWallClockMillis() - EntryHistory.MOVE_WINDOW_MILLIS;
+    long moveStartMillis = computeEarliestMoveMillis(context);
     List<Id> links =
         streamLiveEntries(context, baseline.identity())
             .filter(id ->
@@ -98,6 +97,16 @@ public final class AssumedSaves {
         saves.add(save);
       }
     }
+  }
+
+  /** An inode cannot have left this volume before its records were last known to be current. */
+  private static long computeEarliestMoveMillis(ScanContext context) {
+    long nowMillis = context.environment().getWallClockMillis();
+    long windowStartMillis = nowMillis - EntryHistory.MOVE_WINDOW_MILLIS;
+    long lastSeenMillis = context.report().getLastSeenMillis();
+    return lastSeenMillis > nowMillis
+        ? windowStartMillis
+        : Math.max(windowStartMillis, lastSeenMillis);
   }
 
   private static @Nullable Id findMoveTarget(ScanContext context, Save save) {
