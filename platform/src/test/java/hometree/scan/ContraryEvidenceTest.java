@@ -301,6 +301,20 @@ class ContraryEvidenceTest extends IdentityTestBase {
     assertThat(listTaggedPaths(laptop, "kept")).containsExactly("a/photo");
   }
 
+  @Test
+  void copiesThatWereDetachedInTurnStayDetachedFromEachOther() throws Exception {
+    runAndScan("cp -p a/trip/photo a; cp -p a/trip/photo b");
+    addTag(laptop, "a/trip/photo", "shared");
+    runAndScan("true", "rm a/trip/photo");
+    detachEntry("a/photo");
+    detachEntry("b/photo");
+    addTag(laptop, "a/photo", "own");
+    setRecordAge(Duration.ZERO);
+    runAndScan("true", "rm a/photo");
+
+    assertThat(listTaggedPaths(laptop, "own")).isEmpty();
+  }
+
   private void detachEntry(String path) {
     Id id = getId(laptop, path);
     laptop.replica.write(transaction -> {

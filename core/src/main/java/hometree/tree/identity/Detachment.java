@@ -115,7 +115,11 @@ public final class Detachment {
         }
       }
     }
-    neighbors.forEach(neighbor -> Edges.rejectEdge(transaction, entry, neighbor));
+    // An existing member must stay detached if it later leaves the component of the neighbors.
+    Stream.concat(neighbors.stream(), component.listLiveMembers().stream())
+        .filter(member -> !member.equals(entry))
+        .distinct()
+        .forEach(member -> Edges.rejectEdge(transaction, entry, member));
     AnnotationWriter.writeMarkers(transaction, droppedLeaves);
   }
 
