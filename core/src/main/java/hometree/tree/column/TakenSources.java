@@ -4,7 +4,9 @@ import hometree.index.ReplicaSnapshot;
 import hometree.model.Body;
 import hometree.model.Id;
 import hometree.model.RecordKey;
+import hometree.model.RecordType;
 import hometree.model.Revision;
+import java.nio.charset.StandardCharsets;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -19,10 +21,25 @@ public final class TakenSources {
     return new RecordKey(file, "taken_source");
   }
 
+  /**
+   * Returns the property's value. {@code correctedSeconds} is the embedded date that an XMP sidecar
+   * has replaced, or {@link Body#NO_DATE}.
+   */
+  public static Body encodeSource(String source, long correctedSeconds) {
+    byte[] data = source.getBytes(StandardCharsets.UTF_8);
+    return new Body(RecordType.PROPERTY, false, Id.NONE, data, 0, 0, correctedSeconds, Id.NONE);
+  }
+
+  /** Returns the result of {@link #encodeSource} that {@code file} has, or null. */
+  public static @Nullable Body findProperty(ReplicaSnapshot snapshot, Id file) {
+    Revision source = snapshot.findWinner(getKey(file));
+    return source == null || source.body().deleted() ? null : source.body();
+  }
+
   /** Returns {@code sidecar} or {@code name}, or null if {@code file} has no such date. */
   public static @Nullable String findExternalSource(ReplicaSnapshot snapshot, Id file) {
-    Revision source = snapshot.findWinner(getKey(file));
-    return source == null || source.body().deleted() ? null : source.body().decodeText();
+    Body property = findProperty(snapshot, file);
+    return property == null ? null : property.decodeText();
   }
 
   /** Returns {@code metadata}, {@code sidecar}, {@code name} or {@code modified}. */

@@ -42,9 +42,7 @@ public final class CaptureDateReader {
    */
   public @Nullable CaptureDate readDate(String name, long modifiedMillis, MediaSource source)
       throws IOException {
-    DateCollector dates = new DateCollector(zone);
-    parseLeniently(() -> collectEmbeddedDates(source, dates));
-    source.rethrowReadFailure();
+    DateCollector dates = readEmbeddedDates(source);
     if (sidecars != null) {
       collectSidecarDates(sidecars, name, dates);
     }
@@ -53,6 +51,11 @@ public final class CaptureDateReader {
     }
     CaptureDate date = dates.findBest();
     return isMtimeMorePrecise(zone, date, modifiedMillis) ? null : date;
+  }
+
+  /** Returns the date in the bytes of {@code source}, or null. */
+  public @Nullable CaptureDate readEmbeddedDate(MediaSource source) throws IOException {
+    return readEmbeddedDates(source).findBest();
   }
 
   /** Returns the date that the sidecar {@code name} holds for other files, or null. */
@@ -76,6 +79,13 @@ public final class CaptureDateReader {
     return date != null
         && date.evidence() == Evidence.NAME_DAY
         && date.time().toLocalDate().equals(modifiedDay);
+  }
+
+  private DateCollector readEmbeddedDates(MediaSource source) throws IOException {
+    DateCollector dates = new DateCollector(zone);
+    parseLeniently(() -> collectEmbeddedDates(source, dates));
+    source.rethrowReadFailure();
+    return dates;
   }
 
   private static void collectSidecarDates(SidecarLookup sidecars, String name, DateCollector dates)

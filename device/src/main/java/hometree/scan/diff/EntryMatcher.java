@@ -50,6 +50,7 @@ final class EntryMatcher {
         && table.getSize(row) == status.size()
         // A pending edit may move the record to a new hard link.
         && !context.batch().isPending(id)) {
+      recorder.retryCaptureDate(id);
       return;
     }
     Revision winner = Records.findWinner(context.getSnapshot(), id);

@@ -130,6 +130,16 @@ public final class EntryRecorder {
         && Math.abs(observedMillis - recordedMillis) < stepMillis;
   }
 
+  /**
+   * Queues the unchanged {@code file} if its date is still unread, as after a read during a move of
+   * its directory. A full pass ends by queueing all such files.
+   */
+  void retryCaptureDate(Id file) {
+    if (!isFullPass) {
+      context.baselines().requeueCaptureDate(file);
+    }
+  }
+
   void recordNewEntry(DiskEntry entry) {
     FileStatus status = entry.status();
     if (status.isDirectory()) {

@@ -4,6 +4,7 @@ import hometree.index.ReplicaSnapshot;
 import hometree.media.MediaSource;
 import hometree.media.date.CaptureDate;
 import hometree.media.date.CaptureDateReader;
+import hometree.media.date.Evidence;
 import hometree.media.date.Sidecars;
 import hometree.model.Body;
 import hometree.model.Id;
@@ -37,9 +38,11 @@ final class CaptureDateJob {
 
   /**
    * A date, or null if the file has none; and the status that the file had after the read. {@code
-   * sidecarSeconds} is the date that a sidecar holds for other files.
+   * sidecarSeconds} is the date that a sidecar holds for other files, and {@code correctedSeconds}
+   * the embedded date that an XMP sidecar has replaced.
    */
-  record Reading(FileStatus status, @Nullable CaptureDate date, long sidecarSeconds) {}
+  record Reading(
+      FileStatus status, @Nullable CaptureDate date, long sidecarSeconds, long correctedSeconds) {}
 
   /** What was read for {@code revision} in {@code directory}; null if the read failed. */
   record Result(Revision revision, VolumePath directory, @Nullable Reading reading) {}
@@ -210,22 +213,35 @@ final class CaptureDateJob {
       }
       String text = name.toString();
       if (status.placeholder() || !CaptureDatePass.mayHoldDate(text, status.size())) {
-        return new Reading(status, null, Body.NO_DATE);
+        return new Reading(status, null, Body.NO_DATE, Body.NO_DATE);
       }
       try (OpenFile file = directory.openFile(name)) {
         MediaSource source = createSource(file, body.size());
         if (!Kind.isMediaFile(text, status.size())) {
-          CaptureDate date = reader.readSidecarDate(text, source);
-          long seconds = date == null ? Body.NO_DATE : date.time().toEpochSecond(ZoneOffset.UTC);
-          return new Reading(file.readStatus(), null, seconds);
+          long seconds = toTakenSeconds(reader.readSidecarDate(text, source));
+          return new Reading(file.readStatus(), null, seconds, Body.NO_DATE);
         }
         CaptureDate date = reader.readDate(text, body.modifiedMillis(), source);
-        return new Reading(file.readStatus(), date, Body.NO_DATE);
+        long correctedSeconds = readCorrectedSeconds(reader, source, date);
+        return new Reading(file.readStatus(), date, Body.NO_DATE, correctedSeconds);
       }
     } catch (IOException e) {
       logger.debug("cannot read the capture date of {}", name, e);
       return null;
     }
+  }
+
+  static long toTakenSeconds(@Nullable CaptureDate date) {
+    return date == null ? Body.NO_DATE : date.time().toEpochSecond(ZoneOffset.UTC);
+  }
+
+  private static long readCorrectedSeconds(
+      CaptureDateReader reader, MediaSource source, @Nullable CaptureDate date) throws IOException {
+    if (date == null || date.evidence() != Evidence.XMP_SIDECAR) {
+      return Body.NO_DATE;
+    }
+    long embeddedSeconds = toTakenSeconds(reader.readEmbeddedDate(source));
+    return embeddedSeconds == toTakenSeconds(date) ? Body.NO_DATE : embeddedSeconds;
   }
 
   private byte @Nullable [] readSidecar(VolumePath path) throws IOException {

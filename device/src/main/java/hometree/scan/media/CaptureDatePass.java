@@ -21,7 +21,6 @@ import hometree.store.KeyValueStore.Mutation;
 import hometree.tree.column.Kind;
 import hometree.tree.column.TakenSources;
 import java.time.Duration;
-import java.time.ZoneOffset;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -129,7 +128,9 @@ public final class CaptureDatePass implements AutoCloseable {
       job.results.forEach(result -> directories.add(result.revision().body().parent()));
     }
     hasSidecarsByDirectory.keySet().retainAll(directories);
-    if (!job.skippedFiles.isEmpty()) {
+    // A pending edit may create a skipped file, or move the directory of one that was not found.
+    if (!job.skippedFiles.isEmpty()
+        || job.results.stream().anyMatch(result -> result.reading() == null)) {
       context.batch().commit();
     }
     for (Id file : job.skippedFiles) {
@@ -193,13 +194,17 @@ public final class CaptureDatePass implements AutoCloseable {
         context.baselines().requeueCaptureDate(file);
       }
     } else {
-      recordDate(winner, reading.date(), baseline.withoutFlag(NEEDS_CAPTURE_DATE));
+      recordDate(winner, reading, baseline.withoutFlag(NEEDS_CAPTURE_DATE));
     }
   }
 
-  /** Returns whether the date of {@code winner}, from {@code oldSource}, outranks {@code date}. */
-  private boolean keepsExternalDate(Revision winner, String oldSource, @Nullable CaptureDate date) {
+  /**
+   * Returns whether the date of {@code winner}, whose source is {@code oldProperty}, outranks
+   * {@code date}.
+   */
+  private boolean keepsExternalDate(Revision winner, Body oldProperty, @Nullable CaptureDate date) {
     Body body = winner.body();
+    String oldSource = oldProperty.decodeText();
     boolean isFromName = oldSource.equals(Evidence.NAME_DAY.getSourceName());
     if (date == null) {
       return !isFromName
@@ -216,9 +221,10 @@ public final class CaptureDatePass implements AutoCloseable {
               ? Evidence.NAME_DAY
               : Evidence.NAME_TIME;
     } else {
-      // New bytes may hold a later correction than the sidecar did.
+      // New bytes with another date may hold a later correction than the sidecar did.
       oldEvidence =
           winner.id().equals(winner.contentVersion())
+                  && CaptureDateJob.toTakenSeconds(date) != oldProperty.takenSeconds()
               ? Evidence.OTHER_SIDECAR
               : Evidence.XMP_SIDECAR;
     }
@@ -227,23 +233,27 @@ public final class CaptureDatePass implements AutoCloseable {
         && oldEvidence.compareTo(date.evidence()) < 0;
   }
 
-  private void recordDate(Revision winner, @Nullable CaptureDate date, Baseline baseline) {
+  private void recordDate(Revision winner, Reading reading, Baseline baseline) {
     Id file = winner.key().subject();
-    String oldSource = TakenSources.findExternalSource(context.getSnapshot(), file);
-    long takenSeconds = date == null ? Body.NO_DATE : date.time().toEpochSecond(ZoneOffset.UTC);
-    if (oldSource != null && keepsExternalDate(winner, oldSource, date)) {
+    CaptureDate date = reading.date();
+    Body oldProperty = TakenSources.findProperty(context.getSnapshot(), file);
+    long takenSeconds = CaptureDateJob.toTakenSeconds(date);
+    if (oldProperty != null && keepsExternalDate(winner, oldProperty, date)) {
       // A file that is renamed, or moved away from its sidecar, keeps its date.
       context.batch().putBaseline(file, baseline);
       return;
     }
-    String source =
-        date == null || date.evidence().isEmbedded() ? null : date.evidence().getSourceName();
-    if (!Objects.equals(source, oldSource)) {
+    Body property =
+        date == null || date.evidence().isEmbedded()
+            ? null
+            : TakenSources.encodeSource(
+                date.evidence().getSourceName(), reading.correctedSeconds());
+    if (!Objects.equals(property, oldProperty)) {
       context
           .batch()
           .putResolved(
               TakenSources.getKey(file),
-              source == null ? Body.ofTombstone(RecordType.PROPERTY) : Body.ofText(source));
+              property == null ? Body.ofTombstone(RecordType.PROPERTY) : property);
     }
     if (takenSeconds == winner.body().takenSeconds()) {
       context.batch().putBaseline(file, baseline);

@@ -20,6 +20,7 @@ import hometree.tree.column.TakenSources;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Instant;
@@ -180,6 +181,49 @@ class CaptureDateTest extends ScanTestBase {
     laptop.rescan();
 
     assertThat(laptop.findEntry("a.jpg").body().takenSeconds()).isEqualTo(SECONDS);
+  }
+
+  @Test
+  void correctionOfAbsentSidecarLastsUntilTheEmbeddedDateChanges() throws IOException {
+    writeXmpSidecar("a.xmp", "1999-01-01T10:00:00");
+    Files.write(disk.resolve("a.jpg"), createJpeg(EXIF_DATE));
+    attachFiles();
+    moveEntry("a.jpg", "b.jpg");
+    laptop.rescan();
+    laptop.close();
+
+    // Like the first read after the rename, this makes a new content version.
+    Files.setLastModifiedTime(disk.resolve("b.jpg"), FileTime.fromMillis(SECONDS * 1000));
+    laptop.start();
+    laptop.rescan();
+    assertThat(getSource("b.jpg")).isEqualTo("sidecar");
+
+    Files.write(disk.resolve("b.jpg"), createJpeg("2019:12:31 23:30:01"));
+    laptop.rescan();
+    assertThat(laptop.findEntry("b.jpg").body().takenSeconds()).isEqualTo(SECONDS + 1);
+  }
+
+  @Test
+  void dateIsReadAgainOnceTheMoveOfItsDirectoryIsNotified() throws IOException {
+    Files.write(
+        Files.createDirectory(disk.resolve("staging")).resolve("a.jpg"), createJpeg(EXIF_DATE));
+    laptop.faults.isWatched = true;
+    laptop.faults.beforeOpening =
+        path -> {
+          if (path.toString().equals("staging/a.jpg")) {
+            throw new NoSuchFileException(path.toString());
+          }
+        };
+    attachFiles();
+    assertThat(getSource("staging/a.jpg")).isEqualTo("modified");
+
+    moveEntry("staging", "trip");
+
+    waitUntil(
+        "the date is recorded",
+        () ->
+            laptop.listEntries().values().stream()
+                .anyMatch(entry -> entry.body().takenSeconds() == SECONDS));
   }
 
   private void writeXmpSidecar(String name, String date) throws IOException {
