@@ -8,8 +8,11 @@
 
 **Fix.** When a name is written, renamed, deleted or notified as new, `ScanContext.recheckHardLinks` queues each link on any volume of the device that has a digest or fingerprint and an outdated change stamp.
 
-**Still open.** A write through a link that is in no volume, or that is created and deleted before a pass sees it, waits for the next full scan or read: `cases/content/write_through_unindexed_link_keeps_copy.py` and `HardLinkRewriteTest.writeThroughALinkThatIsRemovedBeforeAScanRenewsTheHashedFile`.
-The notification has no inode and goes only to the written name's directory. The alternative, a watch for each compared file, exceeds the inotify limit, since any file can get a link later.
+A link that is created, written and deleted before a pass sees it leaves a notification without an inode. `HashedFileSweep` then compares the change stamp of every hashed file of that volume, for about 20 ms in every 2 s. Any short-lived temporary file starts it too.
+
+**Still open.** A write through a link outside the file's volume that no scan sees waits for the next full scan or read: `cases/content/write_through_unindexed_link_keeps_copy.py`.
+In [an experiment](../experiments/write-detection/probe_write_detection.py), the file's directory got no event for the link, the write or the removal; only a watch on the inode did.
+Any file can get a link later, so that would need a watch for each compared file, out of a limit that the user's other programs share. Polling would keep the disk from sleeping.
 
 **Cost.** A `chmod`, or a link that is added or removed, makes all links of a compared file be hashed at once, instead of after the next full scan. Not measured.
 

@@ -14,6 +14,7 @@ import hometree.scan.diff.AbsentDriveRepair;
 import hometree.scan.diff.AssumedSaves;
 import hometree.scan.diff.DirectoryLister;
 import hometree.scan.diff.EntryRecorder;
+import hometree.scan.diff.HashedFileSweep;
 import hometree.scan.diff.InodeFile;
 import hometree.scan.diff.Pass;
 import hometree.scan.diff.PassScheduler;
@@ -106,6 +107,7 @@ final class VolumeScanner implements ScannedVolume, ScannerLoop.Handler, AutoClo
             dirtyPaths,
             new HashSet<>(),
             new UnscannedCopies(),
+            new HashedFileSweep(),
             new VolumeWatcher(fileSystem, dirtyPaths),
             new ScanReport());
     lister = new DirectoryLister(context, loop::post);
@@ -414,6 +416,7 @@ final class VolumeScanner implements ScannedVolume, ScannerLoop.Handler, AutoClo
     } else if (schedule.takeDueRetry()) {
       context.report().listProblemPaths().forEach(dirtyPaths::onEntryChanged);
     }
+    context.hashedFileSweep().runStep(context);
     scheduler.updateLastSeen();
   }
 

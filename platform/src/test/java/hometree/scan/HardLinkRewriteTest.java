@@ -1,8 +1,6 @@
 package hometree.scan;
 
-import static hometree.testing.KnownIssues.expectFailure;
 import static java.util.Objects.requireNonNull;
-import static org.assertj.core.api.Assertions.assertThat;
 
 import hometree.model.Id;
 import hometree.model.RecordKey;
@@ -81,10 +79,8 @@ class HardLinkRewriteTest extends IdentityTestBase {
         "the notifications are processed",
         () -> !getContentVersion("a/sentinel").equals(sentinelVersion));
 
-    expectFailure(
-        "not to be equal", () -> assertThat(getContentVersion(path)).isNotEqualTo(version));
-    scanAndHash(laptop);
-    assertThat(getContentVersion(path)).isNotEqualTo(version);
+    Waiting.waitUntil(
+        "the file has a new content version", () -> !getContentVersion(path).equals(version));
   }
 
   private Id getContentVersion(String path) {

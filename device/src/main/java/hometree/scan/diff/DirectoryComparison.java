@@ -143,11 +143,16 @@ final class DirectoryComparison implements EditBatch.CommitListener {
         if (presentType != RecordType.DIRECTORY) {
           context.report().removeProblemsWithin(directory.getPath().resolve(name));
         }
+        boolean hasVanishedUnseen = status == null;
         for (RecordType type : ENTRY_TYPES) {
           int row = type == presentType ? NONE : records.claimRow(name, type);
           if (row != NONE) {
             findings.addMissing(Records.getId(records.getTable(), row));
+            hasVanishedUnseen = false;
           }
+        }
+        if (hasVanishedUnseen) {
+          context.hashedFileSweep().requestSweep();
         }
       } catch (NoSuchFileException replacedDirectory) {
         findings.rechecks.add(new Findings.Recheck(directory, name));

@@ -52,6 +52,7 @@ public record ScanContext(
     DirtyPaths dirtyPaths,
     Set<Id> unlistedDirectories,
     UnscannedCopies unscannedCopies,
+    HashedFileSweep hashedFileSweep,
     VolumeWatcher watcher,
     ScanReport report) {
 
@@ -160,6 +161,22 @@ public record ScanContext(
       } else if (mayHaveOutdatedHash(winner, status)) {
         dirtyPaths.onEntryChanged(path);
       }
+    }
+  }
+
+  /** Queues {@code file} if it is on this volume and its inode has changed since it was hashed. */
+  void recheckHashedFile(Id file) {
+    Baseline baseline = baselines.find(file);
+    VolumePath path = baseline == null ? null : findPath(file);
+    Revision winner = path == null ? null : Records.findLiveWinner(getSnapshot(), file);
+    if (baseline == null || path == null || winner == null) {
+      return;
+    }
+    FileStatus status = tryReadStatus(path);
+    if (status != null
+        && (status.identity() == baseline.identity() || !status.hasUniqueIdentity())
+        && mayHaveOutdatedHash(winner, status)) {
+      dirtyPaths.onEntryChanged(path);
     }
   }
 

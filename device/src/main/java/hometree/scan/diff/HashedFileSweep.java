@@ -1,0 +1,45 @@
+package hometree.scan.diff;
+
+import hometree.index.RecordTable;
+import hometree.index.ReplicaSnapshot;
+import hometree.model.Fields;
+import java.time.Duration;
+
+/**
+ * Compares the change stamps of a volume's hashed files after a notified name has vanished unseen.
+ * That name may have been a hard link through which one was written. Not thread-safe.
+ */
+public final class HashedFileSweep {
+  /** A step runs at each probe, so a volume with constant temporary files costs 1% of a thread. */
+  private static final long STEP_NANOS = Duration.ofMillis(20).toNanos();
+
+  private boolean isRequested;
+
+  /** The running sweep has yet to visit the records below this index. */
+  private int remainingRecordCount;
+
+  void requestSweep() {
+    isRequested = true;
+  }
+
+  /** Continues the running sweep, or else starts a requested one. */
+  public void runStep(ScanContext context) {
+    ReplicaSnapshot snapshot = context.getSnapshot();
+    RecordTable table = snapshot.getTable();
+    if (remainingRecordCount == 0 && isRequested) {
+      isRequested = false;
+      remainingRecordCount = snapshot.getRecordCount();
+    }
+    // A rebuilt index can have fewer records.
+    remainingRecordCount = Math.min(remainingRecordCount, snapshot.getRecordCount());
+    long deadlineNanos = context.environment().getMonotonicNanos() + STEP_NANOS;
+    while (remainingRecordCount > 0
+        && context.environment().getMonotonicNanos() - deadlineNanos < 0) {
+      int record = --remainingRecordCount;
+      String field = table.getField(record);
+      if (field.equals(Fields.FINGERPRINT) || field.equals(Fields.SHA256)) {
+        context.recheckHashedFile(table.getRecordId(record));
+      }
+    }
+  }
+}
