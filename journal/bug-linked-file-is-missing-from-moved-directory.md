@@ -8,7 +8,7 @@
 
 **Fix.** Such a name is read again after the commit.
 
-**Open.** The ID and annotations still go to the link (`IdentityLimitsTest.fileInAMovedDirectoryKeepsItsTagBesideANewHardLink`). No fix was tried; the move would have to wait until the pass has listed all directories.
+**Open.** The ID still goes to the link, which [shares the annotations](bug-hard-link-takes-annotations-of-moved-directory.md) (`IdentityLimitsTest.fileInAMovedDirectoryKeepsItsTagBesideANewHardLink`). No fix was tried; the move would have to wait until the pass has listed all directories.
 
 **Cost.** One hash lookup per listed file. Not measured.
 

@@ -92,7 +92,7 @@ These are seeds of `298e23a` unless a commit is named.
 |---|---|
 | 1078933; 1205461 on `b21fe93` | A swap and a rotation leave the same disk as a save that keeps the original. The product shares the annotations, and the oracle forbids it |
 | 1069447 | Without birth times, two files with equal name, size and mtime were swapped. Inode numbers that a mount invents look the same, and must move no ID. Only the digests differ, and the scanner reads none |
-| Unknown | `ChainGrouper.regroupChains` never returned, probably on a cycle that a flipped bit had formed. Such a cycle is now reported as damage, but the seed was not replayed |
+| Unknown | `ChainGrouper.regroupChains` never returned, probably on a cycle that a flipped bit had formed. Each step of a chain must now lead to an earlier node, so the loop ends and a cycle is reported as damage (`FingerprintChainsTest`). The seed was not replayed |
 
 The fixes of 1090176, 1107484 and 1111452 need the moved file to be annotated already. A deleted file without annotations leaves a bare tombstone,
 so the fault of 1107484 was possible with such a second holder, until [its verdict was stored](bug-unannotated-second-holder-of-path.md).

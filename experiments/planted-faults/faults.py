@@ -155,7 +155,8 @@ REFUSAL_FAULTS = {
     "reuse-invitation": create_test_fault(
         "node/InvitationService.java", "grant.usedBy() != null &&", "false &&", "EnrolmentTest"),
     "ignore-invitation-expiry": create_test_fault(
-        "node/InvitationService.java", "clock.instant().isAfter(grant.expiry())", "false", "EnrolmentTest"),
+        "node/InvitationService.java", "if (clock.instant().isAfter(grant.expiry()))",
+        "if (true) { return grant; } if (false)", "EnrolmentTest"),
     "ignore-token": create_test_fault(
         "api/access/RequestGuard.java", "Credential.isSameSecret(token, credential.token())", "true", "GuardTest"),
     "ignore-host": create_test_fault(

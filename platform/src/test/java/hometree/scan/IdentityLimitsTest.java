@@ -73,9 +73,12 @@ class IdentityLimitsTest extends IdentityTestBase {
     runScript("mkdir -p a/trip; echo beach > a/trip/photo");
     addVolumes(laptop, "a");
     addTag(laptop, "a/trip/photo", "kept");
+    Id photo = getId(laptop, "a/trip/photo");
     runAndScan("true", "cd a; ln trip/photo link; mkdir archive; mv trip archive");
 
     assertThat(listTaggedPaths(laptop, "kept")).contains("a/archive/trip/photo");
+    Id moved = getId(laptop, "a/archive/trip/photo");
+    expectFailure(photo.toString(), () -> assertThat(moved).isEqualTo(photo));
   }
 
   /** A directory without files has only its name, and a move to another volume creates it anew. */
