@@ -437,7 +437,32 @@ final class AttachedVolumes implements VolumeManager {
         VolumeRetirement.retireVolume(replica, volume, false);
       }
     }
-    return reattachVolumes();
+    boolean isComplete = true;
+    for (VolumeScanner scanner : listActiveScanners()) {
+      // The root of a portable drive changes without its record; see followMovedDrives.
+      isComplete &= scanner.isPortable() || followRecordedRoot(scanner);
+    }
+    return reattachVolumes() && isComplete;
+  }
+
+  /** Returns false if another root is recorded for {@code scanner} and no root holds its disk. */
+  private boolean followRecordedRoot(VolumeScanner scanner) {
+    Attachment old = scanner.getAttachment();
+    List<Path> roots = records.listOtherRoots(old);
+    if (roots.isEmpty()
+        || DriveLocator.holdsDrive(replica, old.volume(), scanner.getFileSystem())) {
+      return true;
+    }
+    for (Path root : roots) {
+      if (listActiveScanners().stream()
+              .noneMatch(other -> !other.equals(scanner) && isNested(root, other))
+          && DriveLocator.holdsDrive(replica, old.volume(), fileSystems.apply(root))) {
+        Attachment moved = new Attachment(old.volume(), root, old.options());
+        restartScanner(replica.write(transaction -> records.writeAttachment(transaction, moved)));
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Returns whether every recorded attachment has a scanner afterwards. */

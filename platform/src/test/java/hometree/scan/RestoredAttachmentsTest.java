@@ -9,8 +9,11 @@ import hometree.model.HometreeException;
 import hometree.model.Id;
 import hometree.model.Revision;
 import hometree.scan.ignore.IgnoreOptions;
+import hometree.scan.volume.Attachment;
 import hometree.store.KeyValueStore;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -112,6 +115,56 @@ class RestoredAttachmentsTest extends ScanTestBase {
     waitUntil("the new file is listed", () -> laptop.findEntry("new") != null);
     assertThat(laptop.readText("old")).isEqualTo("old");
     assertThat(laptop.volumes.listWarnings()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void movedVolumeIsAttachedAtItsLaterRoot(boolean hasOldCopy) throws IOException {
+    Path newRoot = restoreFromBeforeMove();
+    if (hasOldCopy) {
+      Files.move(disk.resolveSibling("old-copy"), disk);
+    }
+
+    laptop.receiveFrom(nas);
+
+    laptop.volumes.rescanAll();
+    assertAttachedAt(newRoot);
+    assertThat(laptop.readText("new")).isEqualTo("new");
+  }
+
+  @Test
+  void laterRootIsAttachedOnlyOnceItHoldsTheVolume() throws IOException {
+    Path newRoot = restoreFromBeforeMove();
+    Path unplugged = Files.move(newRoot, disk.resolveSibling("unplugged"));
+    Files.createDirectory(newRoot);
+
+    laptop.receiveFrom(nas);
+
+    laptop.volumes.rescanAll();
+    assertAttachedAt(disk);
+    Files.delete(newRoot);
+    Files.move(unplugged, newRoot);
+    Files.writeString(newRoot.resolve("latest"), "latest");
+    waitUntil("the latest file is listed", () -> laptop.findEntry("latest") != null);
+  }
+
+  private void assertAttachedAt(Path root) {
+    assertThat(Attachment.loadAll(laptop.replica.getStore()))
+        .extracting(Attachment::root)
+        .containsExactly(root);
+  }
+
+  /** Returns the root to which the volume was copied after the backup. */
+  private Path restoreFromBeforeMove() throws IOException {
+    attachFiles("old");
+    KeyValueStore backup = laptop.copyStore();
+    Path newRoot = copyDisk("new-disk");
+    Files.move(disk, disk.resolveSibling("old-copy"));
+    Files.writeString(newRoot.resolve("new"), "new");
+    laptop.addVolume(newRoot, "disk", false);
+    laptop.rescan();
+    restoreLaptop(backup);
+    return newRoot;
   }
 
   @Test

@@ -14,6 +14,7 @@ import hometree.scan.disk.FileStatus;
 import hometree.scan.disk.VolumeFileSystem;
 import hometree.scan.ignore.IgnoreOptions;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -101,6 +102,20 @@ public final class AttachmentRecords {
         .filter(revision -> !revision.body().deleted())
         .map(revision -> Attachment.decodeRootNames(revision.body().data()))
         .distinct()
+        .toList();
+  }
+
+  /**
+   * Returns the recorded roots that differ from that of {@code attachment}. Losers count, because a
+   * restored backup of version 0.2.0 records its outdated root anew.
+   */
+  public List<Path> listOtherRoots(Attachment attachment) {
+    RecordState state = replica.getSnapshot().findState(createKey(attachment.volume()));
+    return Stream.ofNullable(state)
+        .flatMap(record -> record.leaves().stream())
+        .filter(leaf -> !leaf.body().deleted())
+        .map(leaf -> Attachment.decodeValue(leaf.body().data()).root())
+        .filter(root -> !root.equals(attachment.root()))
         .toList();
   }
 

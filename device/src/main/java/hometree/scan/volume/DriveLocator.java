@@ -29,7 +29,7 @@ public final class DriveLocator {
   }
 
   /** A backup has the marker too, but another root; scanning it would outdate the real drive. */
-  private static boolean holdsDrive(Replica replica, Id volume, VolumeFileSystem fileSystem) {
+  public static boolean holdsDrive(Replica replica, Id volume, VolumeFileSystem fileSystem) {
     try {
       Marker marker = Marker.readFrom(fileSystem);
       if (marker == null || !marker.volume().equals(volume)) {
