@@ -84,9 +84,7 @@ public final class Node implements AutoCloseable {
     KeyValueStore store =
         registerForClose(
             StoreOpener.openStore(
-                directory,
-                () -> Futures.awaitResult(key).getDeviceId(),
-                this::updateStoreWarnings));
+                directory, Futures.awaitResult(key).getDeviceId(), this::updateStoreWarnings));
     updateStoreWarnings();
 
     Environment environment =
@@ -372,6 +370,7 @@ public final class Node implements AutoCloseable {
           transport.refresh();
           presence.publishIfChanged(transport.getAddresses());
           devices.restoreOwnMemberRecord(publicKey);
+          updateStoreWarnings();
         });
     repeatJob(
         "saving members and retirements",

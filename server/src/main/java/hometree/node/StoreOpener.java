@@ -21,7 +21,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,8 +42,7 @@ final class StoreOpener {
   private StoreOpener() {}
 
   /** {@code onReplacement} runs whenever one copy is replaced, which changes the warnings. */
-  static KeyValueStore openStore(
-      StateDirectory directory, Supplier<DeviceId> owner, Runnable onReplacement) {
+  static KeyValueStore openStore(StateDirectory directory, DeviceId owner, Runnable onReplacement) {
     Path storePath = directory.getStorePath();
     Path salvaged = directory.getPath().resolve(SALVAGED_NAME);
     try {
@@ -88,20 +86,20 @@ final class StoreOpener {
   }
 
   private static KeyValueStore openCopies(
-      StateDirectory directory, Supplier<DeviceId> owner, Runnable onReplacement) {
-    Supplier<byte[]> ownerValue = () -> new ByteWriter().writeDeviceId(owner.get()).toByteArray();
+      StateDirectory directory, DeviceId owner, Runnable onReplacement) {
+    byte[] ownerValue = new ByteWriter().writeDeviceId(owner).toByteArray();
     KeyValueStore store =
         RocksStoreCopy.openMirroredStore(
             directory.getStorePath(),
             directory.getMirrorPath(),
             mirror -> {
               byte[] storedOwner = mirror.get(OWNER_KEY);
-              return storedOwner != null && !Arrays.equals(storedOwner, ownerValue.get());
+              return storedOwner != null && !Arrays.equals(storedOwner, ownerValue);
             },
             onReplacement);
     try {
-      if (!Arrays.equals(store.get(OWNER_KEY), ownerValue.get())) {
-        store.write(List.of(new Mutation(OWNER_KEY, ownerValue.get())), false);
+      if (!Arrays.equals(store.get(OWNER_KEY), ownerValue)) {
+        store.write(List.of(new Mutation(OWNER_KEY, ownerValue)), false);
       }
     } catch (HometreeException e) {
       LOG.debug("a later start records the owner of the store: {}", e.getMessage());
@@ -142,7 +140,7 @@ final class StoreOpener {
     }
   }
 
-  /** Invitations and client tokens are dropped, because their use or revocation may be lost. */
+  /** Invitations are dropped, because the record of their use may be lost. */
   private static void deleteCredentials(KeyValueStore store) {
     store.scan(
         KeySpace.NODE.startKey().toByteArray(),

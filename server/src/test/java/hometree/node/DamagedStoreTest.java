@@ -93,6 +93,37 @@ class DamagedStoreTest {
   }
 
   @Test
+  void damagedKeyReplacesNoCopy() throws IOException {
+    nas.close();
+    Path keyFile = household.getHome("nas").resolve("device.key");
+    byte[] key = Files.readAllBytes(keyFile);
+    byte[] damagedKey = key.clone();
+    damagedKey[key.length / 2] ^= 1;
+    Files.write(keyFile, damagedKey);
+
+    assertRefused(ErrorCode.DAMAGED_DATA, "device.key", () -> household.start("nas"));
+    Files.write(keyFile, key);
+
+    assertThat(household.startReady("nas").getStatus().warnings())
+        .noneMatch(line -> line.contains("damaged"));
+  }
+
+  @Test
+  void warningEndsOnceTheDamagedCopyIsDeleted() throws IOException {
+    nas.close();
+    Files.delete(household.getHome("nas").resolve("store/CURRENT"));
+    Node restarted = household.startReady("nas");
+    assertThat(restarted.getStatus().warnings()).anyMatch(line -> line.contains("damaged"));
+
+    DirectoryTrees.deleteRecursively(household.getHome("nas").resolve("store.damaged-copy"));
+
+    waitUntil(
+        "the warning ends",
+        () ->
+            restarted.getStatus().warnings().stream().noneMatch(line -> line.contains("damaged")));
+  }
+
+  @Test
   void ignoresTheMirrorOfAnotherDeviceAfterARestore() throws IOException {
     Node other = household.startFounder("other");
     // Its mirror has the higher version, as any mirror has against a backup of 0.2.0.
