@@ -40,6 +40,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class InodeFile {
   private static final Logger logger = LoggerFactory.getLogger(InodeFile.class);
+  private static final int HEADER_BYTES = 16;
   private static final int ENTRY_BYTES = 24;
 
   private record Entry(long identity, Id id, int revisionHash) {
@@ -89,7 +90,7 @@ public final class InodeFile {
     nextUpdateNanos = nowNanos + interval.toNanos();
     long hashSum = streamEntries(snapshot).mapToLong(Entry::computeHash).sum();
     try {
-      if (hashSum != readHashSum()) {
+      if (hashSum != readHashSum(rootIdentity)) {
         drive.replaceInodeFile(root, output -> writeFile(output, snapshot, hashSum, rootIdentity));
       }
       storeKnownHashSum(hashSum);
@@ -110,21 +111,19 @@ public final class InodeFile {
       return;
     }
     ReplicaSnapshot snapshot = context.getSnapshot();
+    long hashSum = readHashSum(rootIdentity);
+    if (hashSum == 0) {
+      return;
+    }
     try (DataInputStream input = openFile()) {
-      long hashSum = input.readLong();
-      // A copy of the drive, or another driver, has other identities.
-      if (input.readLong() != rootIdentity) {
-        return;
-      }
+      input.skipNBytes(HEADER_BYTES);
       Long knownHashSum = findKnownHashSum();
       boolean areBaselinesOutdated = isNewRoot || (knownHashSum != null && knownHashSum != hashSum);
-      for (long identity = input.readLong(); identity != 0; identity = input.readLong()) {
-        Entry entry =
-            new Entry(identity, new Id(input.readLong(), input.readInt()), input.readInt());
+      for (Entry entry = readEntry(input); entry != null; entry = readEntry(input)) {
         if (entry.isCurrent(snapshot)
             && (areBaselinesOutdated || findEntry(snapshot, entry.id()) == null)
-            && !hasLiveEntry(snapshot, identity)) {
-          ForkRepair.adoptIdentity(context, entry.id(), identity);
+            && !hasLiveEntry(snapshot, entry.identity())) {
+          ForkRepair.adoptIdentity(context, entry.id(), entry.identity());
         }
       }
       context.batch().commit();
@@ -179,13 +178,30 @@ public final class InodeFile {
         .filter(Objects::nonNull);
   }
 
-  /** Returns the sum of no entries, 0, if the file is absent or unreadable. */
-  private long readHashSum() {
+  /** Returns the sum of no entries, 0, if the file is absent, damaged or of another root. */
+  private long readHashSum(long rootIdentity) {
     try (DataInputStream input = openFile()) {
-      return input.readLong();
+      long expectedSum = input.readLong();
+      // A copy of the drive, or another driver, has other identities.
+      if (input.readLong() != rootIdentity) {
+        return 0;
+      }
+      long hashSum = 0;
+      for (Entry entry = readEntry(input); entry != null; entry = readEntry(input)) {
+        hashSum += entry.computeHash();
+      }
+      return hashSum == expectedSum ? hashSum : 0;
     } catch (IOException e) {
       return 0;
     }
+  }
+
+  /** Returns null after the last entry. */
+  private static @Nullable Entry readEntry(DataInputStream input) throws IOException {
+    long identity = input.readLong();
+    return identity == 0
+        ? null
+        : new Entry(identity, new Id(input.readLong(), input.readInt()), input.readInt());
   }
 
   private DataInputStream openFile() throws IOException {
