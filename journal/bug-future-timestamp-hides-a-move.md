@@ -8,6 +8,6 @@
 
 **Fix.** An inode or digest that follows the replacement in its stream is not the earlier one.
 
-**Cost.** None measured. If the device restarts between the two revisions, only their timestamps order them.
+**Cost.** None measured. Across streams, [content versions order them](bug-future-inode-record-hides-a-move.md).
 
 **Test.** `FutureTimestampTest.movedFileKeepsItsTagWhenANewFileTakesItsPath`.

@@ -263,9 +263,10 @@ public final class Salvager {
       }
     }
 
-    /** An anchor is valid without its content version. */
+    /** An anchor or an inode is valid without its content version. */
     private Body omitMissingVersion(RecordKey key, Body body) {
-      return key.field().equals(Fields.ANCHOR) && isMissing(body.contentVersion())
+      return Set.of(Fields.ANCHOR, Fields.INODE).contains(key.field())
+              && isMissing(body.contentVersion())
           ? new Body(
               body.type(),
               body.deleted(),

@@ -1,8 +1,13 @@
 package hometree.scan;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hometree.model.Body;
 import hometree.model.Id;
+import hometree.model.RecordKey;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -41,6 +46,47 @@ class FutureTimestampTest extends IdentityTestBase {
   void movedFileKeepsItsTagWhenANewFileTakesItsPath() throws Exception {
     addVolumes(laptop, "b");
     runAndScan("cp -p a/photo b/rotated; echo unrelated > new; mv new a/photo");
+
+    assertThat(listTaggedPaths(laptop, "file")).contains("b/rotated");
+  }
+
+  @Test
+  void movedFileKeepsATagThatWasSetInTheFuture() throws Exception {
+    setRecordAge(Duration.ofHours(-2));
+    runAndScan("echo mountain > a/later");
+    setRecordAge(Duration.ofHours(-3));
+    addTag(laptop, "a/later", "later");
+    scanAndHash(laptop);
+    setRecordAge(Duration.ZERO);
+    addVolumes(laptop, "b");
+    runAndScan("cp -p a/later b/rotated; echo unrelated > new; mv new a/later");
+
+    assertThat(listTaggedPaths(laptop, "later")).contains("b/rotated");
+  }
+
+  @Test
+  void movedFileKeepsItsTagIfTheNewInodeIsRecordedAfterARestart() throws Exception {
+    addVolumes(laptop, "b");
+    RecordKey key = RecordKey.ofEntity(getId(laptop, "a/photo"));
+    Body old = requireNonNull(laptop.replica.getSnapshot().findWinner(key)).body();
+    laptop.close();
+    runScript("cp -p a/photo b/rotated; echo unrelated > new; mv new a/photo");
+    Path path = disk.resolveSibling("a/photo");
+    long modifiedMillis = Files.getLastModifiedTime(path).toMillis();
+    Body save =
+        new Body(
+            old.type(),
+            false,
+            old.parent(),
+            old.data(),
+            Files.size(path),
+            modifiedMillis,
+            Body.NO_DATE,
+            Id.NONE);
+    // The scanner's commit, without the round of matching that follows it.
+    laptop.replica.write(transaction -> transaction.put(key, save));
+    laptop.start();
+    scanAndHash(laptop);
 
     assertThat(listTaggedPaths(laptop, "file")).contains("b/rotated");
   }

@@ -16,6 +16,7 @@ import java.util.Arrays;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -113,6 +114,18 @@ public record Fingerprint(long sampleHash, int inodeHash, boolean isOnNetworkMou
     }
     byte[] recorded = readProperty(snapshot, row, Fields.SHA256);
     return recorded.length < DIGEST_BYTES ? null : sha256 -> Arrays.equals(recorded, sha256);
+  }
+
+  /**
+   * Returns whether a fingerprint of {@code contentVersion}, superseded or not, has {@code sha256}.
+   */
+  public static boolean hasRetainedDigest(
+      ReplicaSnapshot snapshot, Id file, Id contentVersion, byte[] sha256) {
+    return Stream.ofNullable(snapshot.findState(new RecordKey(file, Fields.FINGERPRINT)))
+        .flatMap(state -> Stream.concat(state.leaves().stream(), state.history().stream()))
+        .filter(revision -> revision.body().contentVersion().equals(contentVersion))
+        .map(revision -> decodeData(revision.body().data(), () -> new byte[0]))
+        .anyMatch(fingerprint -> fingerprint != null && fingerprint.matchesDigest(sha256));
   }
 
   /** As {@link #findCurrent}, given the {@code data} that describes the listed content version. */

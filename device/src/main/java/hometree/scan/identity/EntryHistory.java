@@ -79,13 +79,28 @@ public record EntryHistory(List<Revision> revisions) {
     return findLatestProperty(snapshot, key, revision -> revision.timestamp() < endMillis);
   }
 
-  /** The timestamp of {@code end} may be in the future, so the order of its stream counts too. */
+  /**
+   * Returns the last value from before {@code save} superseded {@code replaced}. Timestamps may be
+   * in the future, so they decide only if neither the stream nor the content version does.
+   */
   static @Nullable Revision findPropertyBefore(
-      ReplicaSnapshot snapshot, RecordKey key, Revision end) {
+      ReplicaSnapshot snapshot, RecordKey key, Revision save, Revision replaced) {
+    int row = snapshot.findRow(RecordKey.ofEntity(key.subject()));
+    List<Id> laterVersions =
+        readFrom(snapshot.getTable(), row).revisions.stream()
+            .map(Revision::id)
+            .takeWhile(id -> !id.equals(replaced.id()))
+            .toList();
     return findLatestProperty(
         snapshot,
         key,
-        revision -> revision.timestamp() < end.timestamp() && !isLaterInStream(revision, end));
+        revision -> {
+          Id version = revision.body().contentVersion();
+          boolean isOfReplaced = !version.isNone() && version.equals(replaced.contentVersion());
+          return !isLaterInStream(revision, save)
+              && (isOfReplaced
+                  || (!laterVersions.contains(version) && revision.timestamp() < save.timestamp()));
+        });
   }
 
   private static @Nullable Revision findLatestProperty(
@@ -267,6 +282,13 @@ public record EntryHistory(List<Revision> revisions) {
         .filter(this::isRenewal)
         .anyMatch(index ->
             Math.abs(revisions.get(index).timestamp() - timestampMillis) <= MOVE_WINDOW_MILLIS);
+  }
+
+  /** Returns the content versions that a renewal has replaced. */
+  Stream<Id> streamRenewedVersions() {
+    return IntStream.range(0, revisions.size())
+        .filter(this::isRenewal)
+        .mapToObj(index -> revisions.get(index + 1).contentVersion());
   }
 
   boolean isCreationRetained() {

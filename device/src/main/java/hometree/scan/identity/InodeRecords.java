@@ -35,10 +35,13 @@ public final class InodeRecords {
     return decodeIdentity(snapshot.findWinner(new RecordKey(entry, Fields.INODE)));
   }
 
-  static void writeIdentity(Transaction transaction, Id entry, long identity) {
+  /** A file's record names the content version of {@code entry}, which orders it among saves. */
+  static void writeIdentity(Transaction transaction, Revision entry, long identity) {
+    byte[] data = new ByteWriter().writeLong(identity).toByteArray();
+    Id contentVersion = entry.body().type() == RecordType.FILE ? entry.contentVersion() : Id.NONE;
     transaction.putResolved(
-        new RecordKey(entry, Fields.INODE),
-        Body.of(RecordType.PROPERTY, Id.NONE, new ByteWriter().writeLong(identity).toByteArray()));
+        new RecordKey(entry.key().subject(), Fields.INODE),
+        new Body(RecordType.PROPERTY, false, Id.NONE, data, 0, 0, Body.NO_DATE, contentVersion));
   }
 
   public static long decodeIdentity(@Nullable Revision winner) {

@@ -218,7 +218,7 @@ final class MatchRound {
     if (identity != AttachedDisks.UNKNOWN_IDENTITY
         && !isOutdated
         && identity != InodeRecords.findIdentity(snapshot, id)) {
-      edits.accept(transaction -> InodeRecords.writeIdentity(transaction, id, identity));
+      edits.accept(transaction -> InodeRecords.writeIdentity(transaction, entry, identity));
     }
     if (entry.body().type() == RecordType.FILE
         && entry.body().size() > 0

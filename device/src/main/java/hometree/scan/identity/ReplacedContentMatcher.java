@@ -12,6 +12,7 @@ import hometree.model.RecordState;
 import hometree.model.RecordType;
 import hometree.model.Revision;
 import hometree.scan.disk.VolumePath;
+import hometree.tree.copies.Fingerprint;
 import hometree.tree.identity.Anchor;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -97,18 +98,27 @@ final class ReplacedContentMatcher {
     }
     for (int other : files.findRows(source, renewal.timestamp(), renewal.timestamp())) {
       Candidate candidate = context.findCandidate(other, RecordType.FILE);
-      if (candidate != null && other != row && mayBeSwappedWith(source, candidate)) {
+      if (candidate != null && other != row && mayBeSwappedWith(source, newDigest, candidate)) {
         compareDigests(source, candidate);
       }
     }
   }
 
-  /** An unhashed file is renewed when it is read. An unchanged copy keeps its content version. */
-  private boolean mayBeSwappedWith(Source source, Candidate candidate) {
+  /**
+   * An unhashed file is renewed when it is read. An unchanged copy keeps its content version. A
+   * file that had {@code newDigest} before may be verified any time apart from {@code source}.
+   */
+  private boolean mayBeSwappedWith(Source source, String newDigest, Candidate candidate) {
     Revision winner = candidate.getWinner();
     return source.hasModifiedMillis(winner.body().modifiedMillis())
         && (context.findDigest(candidate.getId(), winner.contentVersion()) == null
-            || candidate.history().hasRenewalNear(source.deletionMillis()));
+            || candidate.history().hasRenewalNear(source.deletionMillis())
+            || candidate
+                .history()
+                .streamRenewedVersions()
+                .anyMatch(version ->
+                    Fingerprint.hasRetainedDigest(
+                        snapshot, candidate.getId(), version, HexFormat.of().parseHex(newDigest))));
   }
 
   /** A scanner that took another file for a save restores the earlier version, and deletes it. */
@@ -157,7 +167,7 @@ final class ReplacedContentMatcher {
       int row, Revision save, Revision replaced, EntryHistory earlier) {
     Body body = replaced.body();
     Id id = snapshot.getTable().getRecordId(snapshot.getTable().getRecord(row));
-    Revision digest = findDigest(new RecordKey(id, Fields.SHA256), replaced.contentVersion(), save);
+    Revision digest = findDigest(new RecordKey(id, Fields.SHA256), replaced, save);
     Anchor anchor = digest == null ? null : Anchor.findLatest(snapshot, id);
     VolumePath path = anchor == null ? null : Source.parsePath(anchor.getPath());
     if (digest == null
@@ -170,7 +180,7 @@ final class ReplacedContentMatcher {
     }
     // A save before the first annotation has no recorded inode, and counts as one in place.
     Revision inode =
-        EntryHistory.findPropertyBefore(snapshot, new RecordKey(id, Fields.INODE), save);
+        EntryHistory.findPropertyBefore(snapshot, new RecordKey(id, Fields.INODE), save, replaced);
     return new Source(
         id,
         row,
@@ -187,16 +197,17 @@ final class ReplacedContentMatcher {
   }
 
   /**
-   * Returns the digest of {@code contentVersion}, which another host's clock may have stamped. An
+   * Returns the digest of {@code replaced}, which another host's clock may have stamped. An
    * unhashed version may be a rewrite of the same bytes, so the last earlier digest counts then.
    */
-  private @Nullable Revision findDigest(RecordKey key, Id contentVersion, Revision save) {
+  private @Nullable Revision findDigest(RecordKey key, Revision replaced, Revision save) {
     return Stream.ofNullable(snapshot.findState(key))
         .flatMap(state -> Stream.concat(state.leaves().stream(), state.history().stream()))
         .filter(digest ->
-            !digest.body().deleted() && digest.body().contentVersion().equals(contentVersion))
+            !digest.body().deleted()
+                && digest.body().contentVersion().equals(replaced.contentVersion()))
         .findFirst()
-        .orElseGet(() -> EntryHistory.findPropertyBefore(snapshot, key, save));
+        .orElseGet(() -> EntryHistory.findPropertyBefore(snapshot, key, save, replaced));
   }
 
   /** The owner records a new inode with {@code anchor}, so without one the save was in place. */
