@@ -18,6 +18,7 @@ import hometree.model.DeviceId;
 import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
 import hometree.model.Id;
+import hometree.model.Revision;
 import hometree.replica.Replica;
 import hometree.runtime.Job;
 import hometree.runtime.Scheduler;
@@ -165,6 +166,18 @@ public final class ContentService implements AutoCloseable {
    */
   public DerivedData getDigest(Id file, String path) {
     return derivations.getDigest(file, path);
+  }
+
+  /** Returns whether the content version of {@code revision} has had another name or parent. */
+  public boolean wasRenamed(Revision revision) {
+    return derivations.wasRenamed(revision);
+  }
+
+  /**
+   * Has a reachable owner replace the renamed {@code file}'s content version if it is unverified.
+   */
+  public void confirmRenamedFile(Id file) {
+    derivations.confirmRenamedFile(file);
   }
 
   /** As {@link #getDigest}, but the owner reads the file even if its digest is recorded. */

@@ -82,6 +82,11 @@ final class Derivations {
                             listed, deadline, source -> loadThumbnail(source, size, deadline))));
   }
 
+  void confirmRenamedFile(Id file) {
+    var _ =
+        confirmIfRenamed(ListedFile.resolve(replica.getSnapshot(), file), ReadDeadline.startNow());
+  }
+
   private DerivedData derive(
       Id file, String path, BiFunction<ListedFile, ReadDeadline, byte[]> loader) {
     return derive(file, path, (listed, _) -> listed, loader);
@@ -129,7 +134,7 @@ final class Derivations {
     }
   }
 
-  private boolean wasRenamed(Revision current) {
+  boolean wasRenamed(Revision current) {
     RecordState state = replica.getSnapshot().findState(current.key());
     return state != null
         && state.history().stream()

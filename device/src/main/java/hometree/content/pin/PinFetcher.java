@@ -4,10 +4,16 @@ import hometree.content.ContentService;
 import hometree.content.cache.ContentCache;
 import hometree.content.pin.PinPlan.Item;
 import hometree.content.pin.PinPlan.PlannedFile;
+import hometree.index.ReplicaSnapshot;
 import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
+import hometree.model.Id;
+import hometree.model.RecordKey;
+import hometree.model.Revision;
 import hometree.replica.Futures;
+import hometree.tree.copies.Fingerprint;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -56,6 +62,11 @@ final class PinFetcher {
   /** The versions whose owner has been asked again; it may have got a decoder meanwhile. */
   private final Set<Item> confirmedAbsences = ConcurrentHashMap.newKeySet();
 
+  /**
+   * The revisions of renamed files that their owners were asked to confirm. Confined to the job.
+   */
+  private final Set<Id> confirmedRenames = new HashSet<>();
+
   PinFetcher(ContentService content, Executor executor) {
     this.executor = executor;
     this.content = content;
@@ -93,6 +104,34 @@ final class PinFetcher {
     fetchFiles(plan, filesByIsCached.getOrDefault(true, List.of()), isCancelled);
     fetchFiles(plan, filesByIsCached.getOrDefault(false, List.of()), isCancelled);
     releaseUnneeded(plan);
+  }
+
+  /** A rename can hide an edit. The owner finds that by itself only if the file has a digest. */
+  void confirmRenamedFiles(PinPlan plan, BooleanSupplier isCancelled) {
+    ReplicaSnapshot snapshot = plan.getView().getSnapshot();
+    Set<Id> currentRenames = new HashSet<>();
+    for (PlannedFile file : plan.getFiles()) {
+      Id id = file.key().file();
+      Revision revision = snapshot.findWinner(RecordKey.ofEntity(id));
+      if (isCancelled.getAsBoolean()) {
+        return;
+      }
+      if (revision == null
+          || !content.wasRenamed(revision)
+          || Fingerprint.findDigestTest(snapshot, id, revision.contentVersion()) != null) {
+        continue;
+      }
+      currentRenames.add(revision.id());
+      if (file.isOwnerReachable() && !confirmedRenames.contains(revision.id())) {
+        try {
+          content.confirmRenamedFile(id);
+          confirmedRenames.add(revision.id());
+        } catch (HometreeException e) {
+          LOG.debug("cannot confirm pinned {}: {}", file.path(), e.getMessage());
+        }
+      }
+    }
+    confirmedRenames.retainAll(currentRenames);
   }
 
   private void fetchFiles(PinPlan plan, List<PlannedFile> files, BooleanSupplier isCancelled) {

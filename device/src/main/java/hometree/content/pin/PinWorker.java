@@ -165,13 +165,14 @@ final class PinWorker implements AutoCloseable {
       return;
     }
     long replanNanos = startNanos + REPLAN_INTERVAL.toNanos();
-    fetcher.applyPlan(
-        plan,
+    BooleanSupplier isCancelled =
         () ->
             closed
                 || hasNewPins.get()
                 || (System.nanoTime() - replanNanos > 0
-                    && views.get().getSnapshot() != view.getSnapshot()));
+                    && views.get().getSnapshot() != view.getSnapshot());
+    fetcher.applyPlan(plan, isCancelled);
+    fetcher.confirmRenamedFiles(plan, isCancelled);
     if (updateFailedItems(plan)) {
       scheduleRetry(true, System.nanoTime());
     }
