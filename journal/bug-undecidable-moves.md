@@ -31,13 +31,13 @@ It stays: without it, such a save leaves the annotations and album links on the 
 
 **Found by** the simulator.
 
-**Cause.** A file under another name matches only if it appeared within 10 minutes before the deletion. If the target's device learns of the deletion later than that, an hour of skew gives the same
+**Cause.** A file under another name matches only if it appeared within 10 minutes before the deletion. If the target's device learns of the deletion later than that, and has not [measured the skew](bug-clock-skew-hides-renamed-move.md), an hour of skew gives the same
 records as a copy that is an hour old: `renamedMoveFromADeviceWhoseClockIsAheadIsToldFromAnOldCopy`. The annotations are listed as missing.
 
 `FILES` seed 70045558 on `c69a42cf` fails on this. The target kept its name, but passed for a two-hour-old duplicate, and had a note that the source's removal would have overridden.
 
-`DISKS` seed 110001266 on `299f956d` is a variant: the target's host, whose clock was two hours behind, passed the drive on before the deletion arrived.
-The next host has the records of an old copy: `renamedMoveToADriveIsFollowedByItsNextHostDespiteClockSkew`. The former host could publish when the deletion arrived, which takes a new record. That was not tried.
+In a variant, the target's host, whose clock is behind, passes the drive on before the deletion arrives.
+A next host that was never connected to it has the records of an old copy: `renamedMoveToADriveIsFollowedByItsNextHostDespiteClockSkew`. The former host could publish when the deletion arrived, which takes a new record. That was not tried.
 
 ## A new directory with the name of one without files
 
@@ -59,6 +59,14 @@ The seeds are those of `5ebc067d`.
 | An unscanned swap, a branch switch, and the switch back over 10 s later (`FILES` 90033588) | Two saves, and a new copy of a template | On the other file | `tagFollowsASwappedFileWhoseContentReturnsLater` |
 | An unrelated file takes a path within 10 minutes, without notifications (`DISKS` 90006466) | A save whose first version was missed | Shared | `pathThatIsFilledAfterAMinuteIsToldFromASaveOnAnUnwatchedVolume` |
 | A directory is deleted whose files were copied from one that is under 10 minutes old (`DISKS` 90032576) | A move to that one, from a volume that was scanned late | Shared | `directoryIsToldFromTheNewOneFromWhichItsFilesWereCopied` |
+
+## A directory that returns to its inode number
+
+**Found by** the simulator: `FILES` seed 110029511 on `299f956d`.
+
+**Cause.** While its device was stopped, a directory moved to another device, got a note there, and moved back under a new name. It reused its inode number on a disk without birth times, and so kept its ID.
+A rename of the original and the deletion of an annotated copy leave the same records of both directories, and there the note must not pass to the original.
+The note is listed as missing: `AmbiguousIdentityTest.directoryThatReturnsUnseenToItsInodeNumberKeepsATagFromMeanwhile`. No fix was built.
 
 ## Not connecting them
 

@@ -103,6 +103,7 @@ public final class Replica {
 
   final IndexScrubber scrubber;
   private final CommitPacer commitPacer;
+  private final ClockSkews clockSkews = new ClockSkews();
   private final ReceivePipeline pipeline;
   private boolean isPacedCommitPending;
   final IdleMemoryReleaser memoryReleaser;
@@ -324,6 +325,10 @@ public final class Replica {
 
   public CommitPacer getCommitPacer() {
     return commitPacer;
+  }
+
+  public ClockSkews getClockSkews() {
+    return clockSkews;
   }
 
   /** A few edits wait for the pacer or the next local commit; a backlog does not. */

@@ -379,6 +379,9 @@ public final class SyncEngine {
 
   private void handleStatus(PeerSession peer, Status peerStatus) {
     peer.updateStatus(peerStatus, environment.wallClockMillis().getAsLong());
+    if (!peer.getSourceId().isBundle()) {
+      replica.getClockSkews().putSkewMillis(peer.device, peer.getClockSkewMillis());
+    }
     if (recovery.isAwaitingPeer() && !peerStatus.isRecovering()) {
       recovery.catchUpTo(peer.vector.getCompressed());
     }

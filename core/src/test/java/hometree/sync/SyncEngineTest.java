@@ -276,6 +276,8 @@ class SyncEngineTest {
     network.runFor(100);
     assertThat(correct.engine.getStatus().peers().get(member.id()).clockSkewMillis())
         .isBetween(3 * yearMillis - 100, 3 * yearMillis);
+    assertThat(correct.replica.getClockSkews().getSkewMillis(member.id()))
+        .isBetween(3 * yearMillis - 100, 3 * yearMillis);
     assertThat(ahead.replica.getSnapshot().findWinner(RecordKey.ofHousehold("n")).id())
         .isEqualTo(later);
   }

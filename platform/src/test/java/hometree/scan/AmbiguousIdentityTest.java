@@ -10,6 +10,7 @@ import hometree.scan.disk.VolumePath;
 import hometree.testing.Waiting;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -213,6 +214,25 @@ class AmbiguousIdentityTest extends IdentityTestBase {
     laptop.rescan();
 
     assertThat(laptop.getId("target/file")).isEqualTo(expectedId);
+  }
+
+  /** The records are those of a renamed directory, and of its copy that was deleted. */
+  @Test
+  void directoryThatReturnsUnseenToItsInodeNumberKeepsATagFromMeanwhile() throws Exception {
+    setRecordAge(Duration.ofHours(1));
+    tagDirectoryOfTwoFiles();
+    setRecordAge(Duration.ZERO);
+    long identity = readIdentity("a/trip");
+    runScript("cp -a a/trip b/away; rm -r a/trip; touch b/other");
+    laptop.volumes.rescanVolume("b");
+    addTag(laptop, "b/away", "meanwhile");
+    runScript("cp -a b/away a/back; rm -r b/away");
+    reportedIdentities.put(readIdentity("a/back"), identity);
+    scanAndHash(laptop);
+
+    assertThat(listTaggedPaths(laptop, "kept")).containsExactly("a/back");
+    expectFailure(
+        "a/back", () -> assertThat(listTaggedPaths(laptop, "meanwhile")).containsExactly("a/back"));
   }
 
   private void tagDirectoryOfTwoFiles() throws Exception {

@@ -3,10 +3,12 @@ package hometree.scan;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A volume's records were written by a host whose clock is ahead of the current host's. */
+/** Records were written by a device whose clock differs from that of a volume's current host. */
 class HostClockSkewTest extends IdentityTestBase {
   @ParameterizedTest
   @ValueSource(ints = {0, 3})
@@ -26,6 +28,55 @@ class HostClockSkewTest extends IdentityTestBase {
     runAndScan("rm a/x/photo", "echo hotel lobby > a/x/photo");
 
     assertThat(listTaggedPaths(laptop, "kept")).containsExactly("a/x/photo");
+  }
+
+  /** A measured skew of 9 hours is that of a clock that has jumped since the deletion. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 9})
+  void renamedMoveFromADeviceWhoseClockIsAheadMatchesOnlyAtTheMeasuredSkew(int measuredSkewHours)
+      throws Exception {
+    setRecordAge(Duration.ofHours(3));
+    runScript("mkdir a b; touch a/other; echo beach > a/moved; cp a/moved b/copy");
+    addVolumes(laptop, "a");
+    addTag(laptop, "a/moved", "kept");
+    scanAndHash(laptop);
+    TestDevice nas = createSyncedDevice("nas");
+    addVolumes(nas, "b");
+    setRecordAge(Duration.ofHours(2));
+    runScript("cp a/moved b/target");
+    nas.rescan();
+    setRecordAge(Duration.ofHours(1));
+    runAndScan("rm a/moved");
+    putMeasuredSkew(nas, laptop, Duration.ofHours(measuredSkewHours));
+    nas.receiveFrom(laptop);
+    scanAndHash(nas);
+
+    assertThat(listTaggedPaths(nas, "kept"))
+        .isEqualTo(measuredSkewHours == 1 ? List.of("b/target") : List.of());
+  }
+
+  @Test
+  void renamedMoveToADriveIsFollowedByAHostThatHasMeasuredTheFormerOnesSkew() throws Exception {
+    addTaggedFile(0);
+    TestDevice firstHost = createSyncedDevice("first");
+    runScript("mkdir b; cp -p a/x/photo b/target; rm a/x/photo");
+    setRecordAge(Duration.ofHours(2));
+    firstHost.addVolume(disk.resolveSibling("b"), "b", true);
+    setRecordAge(Duration.ZERO);
+    laptop.receiveFrom(firstHost);
+    firstHost.close();
+    TestDevice nextHost = createSyncedDevice("next");
+    putMeasuredSkew(nextHost, firstHost, Duration.ofHours(-2));
+    nextHost.addVolume(disk.resolveSibling("b"), "b", true);
+    scanAndHash(laptop);
+    nextHost.receiveFrom(laptop);
+    scanAndHash(nextHost);
+
+    assertThat(listTaggedPaths(nextHost, "kept")).containsExactly("b/target");
+  }
+
+  private static void putMeasuredSkew(TestDevice device, TestDevice peer, Duration skew) {
+    device.replica.getClockSkews().putSkewMillis(peer.replica.getDeviceId(), skew.toMillis());
   }
 
   private void addTaggedFile(int skewHours) throws Exception {

@@ -243,7 +243,7 @@ class IdentityLimitsTest extends IdentityTestBase {
         directory.toString(), () -> assertThat(getId(laptop, "a/trip/moved")).isEqualTo(directory));
   }
 
-  /** The next host does not know the skew of the clock that dated the target. */
+  /** The next host was never connected to the one that dated the target, so it lacks its skew. */
   @Test
   void renamedMoveToADriveIsFollowedByItsNextHostDespiteClockSkew() throws Exception {
     runScript("mkdir a b; touch a/other; echo beach > a/moved");
@@ -268,7 +268,7 @@ class IdentityLimitsTest extends IdentityTestBase {
         () -> assertThat(listTaggedPaths(nextHost, "moved")).containsExactly("b/target"));
   }
 
-  /** An hour between the two records is either the age of the copy or the skew of the clocks. */
+  /** Without a connection, an hour between the records is the age of the copy or clock skew. */
   @Test
   void renamedMoveFromADeviceWhoseClockIsAheadIsToldFromAnOldCopy() throws Exception {
     setRecordAge(Duration.ofHours(3));

@@ -6,14 +6,21 @@ import hometree.model.Id;
 import hometree.model.Revision;
 import hometree.scan.disk.FileName;
 
-/** A live entry on a hosted volume, in its current {@code row}. */
-record Candidate(int row, Id volume, EntryHistory history) {
-  static Candidate readFrom(ReplicaSnapshot snapshot, int row) {
+/**
+ * A live entry on a hosted volume, in its current {@code row}.
+ *
+ * @param localRecordMillis the time of its oldest retained revision on this device's clock
+ */
+record Candidate(int row, Id volume, EntryHistory history, long localRecordMillis) {
+  static Candidate readFrom(MatchContext context, int row) {
+    ReplicaSnapshot snapshot = context.snapshot();
     RecordTable table = snapshot.getTable();
+    EntryHistory history = EntryHistory.readFrom(table, row);
     return new Candidate(
         row,
         VolumeRoles.findVolume(snapshot, table.getRecord(row)),
-        EntryHistory.readFrom(table, row));
+        history,
+        context.computeLocalMillis(history.revisions().getLast()));
   }
 
   Revision getWinner() {

@@ -21,7 +21,9 @@ import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +48,7 @@ final class ContentMatcher {
   /** The sources that were deleted too soon after a write to be hashed, by their mtime. */
   private final Map<Long, List<Source>> unhashedSourcesByTime = new HashMap<>();
 
+  private final NavigableSet<Long> localDigestDeletionMillis = new TreeSet<>();
   private long earliestDigestDeletionMillis = Long.MAX_VALUE;
   private boolean isDigestPending;
 
@@ -103,6 +106,7 @@ final class ContentMatcher {
     if (source.digest() != null) {
       addSource(sourcesByDigest, source.digest(), source);
       earliestDigestDeletionMillis = source.deletionMillis();
+      localDigestDeletionMillis.add(source.localDeletionMillis());
     }
     // Whole seconds are too coarse to identify a file under another name.
     if (!source.isDigestCurrent()
@@ -116,8 +120,16 @@ final class ContentMatcher {
     Body body = candidate.getWinner().body();
     boolean mayBeMoved =
         candidate
-            .history()
-            .mayHaveAppearedSince(earliestDigestDeletionMillis - EntryHistory.MOVE_WINDOW_MILLIS);
+                .history()
+                .mayHaveAppearedSince(
+                    earliestDigestDeletionMillis - EntryHistory.MOVE_WINDOW_MILLIS)
+            || !localDigestDeletionMillis
+                .subSet(
+                    candidate.localRecordMillis() - EntryHistory.MOVE_WINDOW_MILLIS,
+                    true,
+                    candidate.localRecordMillis() + EntryHistory.MOVE_WINDOW_MILLIS,
+                    true)
+                .isEmpty();
     boolean isDecisive =
         body.size() == size
             && (mayBeMoved

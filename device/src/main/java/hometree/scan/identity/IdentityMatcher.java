@@ -181,7 +181,8 @@ public final class IdentityMatcher {
   private MatchContext createContext() {
     ReplicaSnapshot snapshot = replica.getSnapshot();
     VolumeRoles roles = VolumeRoles.readFrom(snapshot, replica.getDeviceId(), disks.getVolumes());
-    return new MatchContext(snapshot, roles, disks, arrivals, wallClockMillis.getAsLong());
+    return new MatchContext(
+        snapshot, roles, disks, arrivals, replica.getClockSkews(), wallClockMillis.getAsLong());
   }
 
   private void addEdit(Consumer<Transaction> edit) {

@@ -116,7 +116,8 @@ final class KeptOriginalMatcher {
               null,
               false,
               history,
-              Math.min(rename.timestampMillis(), context.nowMillis()));
+              Math.min(rename.timestampMillis(), context.nowMillis()),
+              rename.timestampMillis());
       matches.addMatch(original, successor, Matches.Evidence.PATH);
     }
   }

@@ -3,6 +3,8 @@ package hometree.scan.identity;
 import hometree.index.ReplicaSnapshot;
 import hometree.model.Id;
 import hometree.model.RecordType;
+import hometree.model.Revision;
+import hometree.replica.ClockSkews;
 import hometree.tree.column.Digests;
 import java.util.HexFormat;
 import org.jspecify.annotations.Nullable;
@@ -13,7 +15,15 @@ record MatchContext(
     VolumeRoles roles,
     AttachedDisks disks,
     DeletionArrivals arrivals,
+    ClockSkews clockSkews,
     long nowMillis) {
+  /**
+   * Returns the timestamp of {@code revision} less the last measured skew of its author's clock.
+   */
+  long computeLocalMillis(Revision revision) {
+    return revision.timestamp() - clockSkews.getSkewMillis(snapshot.getAuthor(revision.id()));
+  }
+
   /** Returns the SHA-256 of one content version in hexadecimal, or null if none is recorded. */
   @Nullable String findDigest(Id file, Id contentVersion) {
     byte[] digest = Digests.findDigest(snapshot, file, contentVersion);
@@ -29,7 +39,7 @@ record MatchContext(
   /** Returns the entry in {@code row} if it is a candidate of {@code type}, else null. */
   @Nullable Candidate findCandidate(int row, RecordType type) {
     return roles.isCandidate(snapshot, row) && snapshot.getTable().getType(row) == type
-        ? Candidate.readFrom(snapshot, row)
+        ? Candidate.readFrom(this, row)
         : null;
   }
 }

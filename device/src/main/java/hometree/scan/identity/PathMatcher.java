@@ -338,7 +338,7 @@ final class PathMatcher {
                 == context.disks().findIdentity(table.getRecordId(table.getRecord(row)));
     long startMillis =
         source.deletionMillis() - (hasSameInode ? MOVE_WINDOW_MILLIS : SAVE_WINDOW_MILLIS);
-    Candidate member = Candidate.readFrom(snapshot, row);
+    Candidate member = Candidate.readFrom(context, row);
     // Within a volume, a short-lived member is a temporary copy. A moved inode keeps its ID there,
     // so another entry with it is a hard link.
     // One with the same name was in a copy of the directory, which lives longer. Without

@@ -83,7 +83,7 @@ record ProvisionalEdges(MatchContext context, Consumer<Consumer<Transaction>> ed
     ReplicaSnapshot snapshot = context.snapshot();
     int row = snapshot.findRow(RecordKey.ofEntity(source));
     Candidate entry =
-        context.roles().isCandidate(snapshot, row) ? Candidate.readFrom(snapshot, row) : null;
+        context.roles().isCandidate(snapshot, row) ? Candidate.readFrom(context, row) : null;
     if (entry == null || entry.history().hasDeletionSince(matchedRevision)) {
       return false;
     }

@@ -193,7 +193,8 @@ final class ReplacedContentMatcher {
         HexFormat.of().formatHex(digest.body().data()),
         true,
         earlier,
-        Math.min(save.timestamp(), context.nowMillis()));
+        Math.min(save.timestamp(), context.nowMillis()),
+        save.timestamp());
   }
 
   /**

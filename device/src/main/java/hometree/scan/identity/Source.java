@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  * @param isDigestCurrent false if {@code digest} is that of an earlier content version with the
  *     same size, as after a rename; it then rules nothing out
  * @param deletionMillis never after this device's clock, with which candidates are stamped
+ * @param localDeletionMillis the time of the deletion, corrected by the measured clock skew
  */
 record Source(
     Id id,
@@ -40,7 +41,8 @@ record Source(
     @Nullable String digest,
     boolean isDigestCurrent,
     EntryHistory history,
-    long deletionMillis) {
+    long deletionMillis,
+    long localDeletionMillis) {
 
   /** Returns the entry {@code record} as a source, or null if it is live or undescribed. */
   static @Nullable Source findSource(MatchContext context, int record) {
@@ -88,7 +90,10 @@ record Source(
         history,
         Math.min(
             snapshot.isLive(row) ? deletionMillis : history.revisions().getFirst().timestamp(),
-            context.nowMillis()));
+            context.nowMillis()),
+        snapshot.isLive(row)
+            ? deletionMillis
+            : context.computeLocalMillis(history.revisions().getFirst()));
   }
 
   /** Returns whether two mtimes are equal, or a copy to FAT or over SMB rounds one to the other. */
@@ -102,12 +107,17 @@ record Source(
     return isSameTime(modifiedMillis, millis);
   }
 
-  /** Returns whether {@code candidate} existed beside this entry for longer than a move takes. */
+  /**
+   * Returns whether {@code candidate} existed beside this entry for longer than a move takes. A
+   * clock may have jumped before its skew was measured, so the corrected times must be close.
+   */
   boolean hasCoexistedWith(Candidate candidate) {
     return isPrecededBy(candidate)
-        || !candidate
-            .history()
-            .mayHaveAppearedSince(deletionMillis - EntryHistory.MOVE_WINDOW_MILLIS);
+        || (!candidate
+                .history()
+                .mayHaveAppearedSince(deletionMillis - EntryHistory.MOVE_WINDOW_MILLIS)
+            && Math.abs(candidate.localRecordMillis() - localDeletionMillis)
+                > EntryHistory.MOVE_WINDOW_MILLIS);
   }
 
   /** Returns whether {@code other} appeared when this entry left, or later, and outlived it. */
@@ -117,7 +127,12 @@ record Source(
       return !other.volume.equals(volume) || other.deletionMillis > deletionMillis;
     }
     return (!other.volume.equals(volume) || other.deletionMillis > deletionMillis)
-        && !hasCoexistedWith(new Candidate(other.row, other.volume, other.history));
+        && !hasCoexistedWith(
+            new Candidate(
+                other.row,
+                other.volume,
+                other.history,
+                other.history.revisions().getLast().timestamp()));
   }
 
   /** Returns whether {@code candidate} was in the volume, as it is now, when this entry came. */

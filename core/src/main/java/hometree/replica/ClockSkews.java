@@ -1,0 +1,19 @@
+package hometree.replica;
+
+import hometree.model.DeviceId;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** Each peer's clock minus this device's, as last measured by this process. Thread-safe. */
+public final class ClockSkews {
+  private final Map<DeviceId, Long> skewMillisByDevice = new ConcurrentHashMap<>();
+
+  public void putSkewMillis(DeviceId device, long skewMillis) {
+    skewMillisByDevice.put(device, skewMillis);
+  }
+
+  /** Returns 0 if {@code device} has not been connected. */
+  public long getSkewMillis(DeviceId device) {
+    return skewMillisByDevice.getOrDefault(device, 0L);
+  }
+}
