@@ -2,10 +2,13 @@ package hometree.scan;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hometree.model.Id;
 import hometree.scan.VolumeStatus.State;
 import hometree.store.KeyValueStore;
 import hometree.testing.KnownIssues;
+import hometree.tree.identity.Edges;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -72,6 +75,71 @@ class RestoredStateTest extends IdentityTestBase {
     syncAndRepair();
 
     assertThat(listTaggedPaths(laptop, "beach")).containsExactly("a/trip/photo");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void fileThatIsSavedWithABackupAfterALostRenameKeepsItsTag(boolean isSaveInLostScan)
+      throws Exception {
+    String save = "cd a/trip; mv renamed renamed.bak; echo new version > renamed";
+    runAndScan("mv a/trip/photo a/trip/renamed");
+    runScript(isSaveInLostScan ? save : "true");
+    scanAndRestore();
+    runScript(isSaveInLostScan ? "true" : save);
+    scanWithoutPeer();
+
+    syncAndRepair();
+
+    assertThat(listTaggedPaths(laptop, "beach")).containsExactly("a/trip/renamed");
+    assertThat(laptop.listEntries()).containsOnlyKeys("trip", "trip/renamed", "trip/renamed.bak");
+    assertThat(laptop.readText("trip/renamed")).isEqualTo("new version\n");
+    assertThat(laptop.readText("trip/renamed.bak")).isEqualTo("beach\n");
+  }
+
+  @Test
+  void tagThatTheRestoredDeviceHasPutOnTheBackupStaysThere() throws Exception {
+    runScript("mv a/trip/photo a/trip/renamed");
+    scanAndRestore();
+    runScript("cd a/trip; mv renamed renamed.bak; echo new version > renamed");
+    scanWithoutPeer();
+    addTag(laptop, "a/trip/renamed.bak", "outdated");
+
+    syncAndRepair();
+
+    assertThat(listTaggedPaths(laptop, "outdated")).containsExactly("a/trip/renamed.bak");
+  }
+
+  @Test
+  void muchLaterFileAtTheNameOfALostRenameGetsNoTag() throws Exception {
+    runScript("mv a/trip/photo a/trip/renamed");
+    scanAndRestore();
+    setRecordAge(Duration.ofDays(1));
+    runScript("mv a/trip/renamed a/trip/renamed.bak");
+    scanWithoutPeer();
+    setRecordAge(Duration.ZERO);
+    runAndScan("echo unrelated > a/trip/renamed");
+
+    syncAndRepair();
+
+    assertThat(listTaggedPaths(laptop, "beach")).containsExactly("a/trip/renamed.bak");
+  }
+
+  /** Each device has shown its own ID for the file, so they cannot agree and both keep theirs. */
+  @Test
+  void fileThatIsRecordedAgainWithoutAPeerKeepsItsIdOnBothDevices() throws Exception {
+    runScript("echo hotel > a/trip/new");
+    scanAndRestore();
+    scanWithoutPeer();
+    List<Id> shownIds = List.of(getId(nas, "a/trip/new"), getId(laptop, "a/trip/new"));
+
+    syncAndRepair();
+
+    Id keptId = getId(laptop, "a/trip/new");
+    assertThat(shownIds)
+        .allMatch(id ->
+            keptId.equals(id)
+                || keptId.equals(Edges.findAliasTarget(laptop.replica.getSnapshot(), id)));
+    KnownIssues.expectFailure("unexpected", () -> assertThat(shownIds).containsOnly(keptId));
   }
 
   @Test

@@ -34,6 +34,8 @@ final class ForkRepair {
     for (KnownEntries.Duplicate duplicate : entries.getDuplicates()) {
       ReusedPathRepair.repairRecord(context, duplicate.kept());
       ReusedPathRepair.repairRecord(context, duplicate.dropped());
+      ForkedSaveRepair.repairRecord(context, duplicate.kept());
+      ForkedSaveRepair.repairRecord(context, duplicate.dropped());
     }
     mergeDuplicates(context, new KnownEntries(context.getSnapshot(), directory).getDuplicates());
     return new KnownEntries(context.getSnapshot(), directory);
@@ -99,6 +101,7 @@ final class ForkRepair {
   static void finishFullPass(ScanContext context) {
     deleteOrphans(context);
     context.batch().commit();
+    repairSaves(context);
     ReplicaSnapshot snapshot = context.getSnapshot();
     RecordTable table = snapshot.getTable();
 
@@ -115,6 +118,19 @@ final class ForkRepair {
     }
     context.batch().commit();
     resolveOwnPosition(context);
+  }
+
+  private static void repairSaves(ScanContext context) {
+    ReplicaSnapshot snapshot = context.getSnapshot();
+    RecordTable table = snapshot.getTable();
+    for (int row = snapshot.nextConflictedRow(0);
+        row != NONE;
+        row = snapshot.nextConflictedRow(row + 1)) {
+      if (table.getType(row) == RecordType.FILE
+          && ForkedSaveRepair.repairRecord(context, Records.getId(table, row))) {
+        loadMergedEntries(context, table.readWinner(row).body().parent());
+      }
+    }
   }
 
   /** A restored or cloned device has written its own position on both sides of the fork. */
