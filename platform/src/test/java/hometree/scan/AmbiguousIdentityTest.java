@@ -235,6 +235,30 @@ class AmbiguousIdentityTest extends IdentityTestBase {
         "a/back", () -> assertThat(listTaggedPaths(laptop, "meanwhile")).containsExactly("a/back"));
   }
 
+  @Test
+  void firstHostKeepsTheIdThatTheSecondGaveToAReturnedDirectory() throws Exception {
+    reportIdentities(false);
+    runScript("cd disk; mkdir trip; touch other; echo beach > trip/photo");
+    laptop.addVolume(disk, "disk", true);
+    addTag(laptop, "disk/trip/photo", "beach");
+    runAndScan("true", "mv disk/trip trash");
+    TestDevice desktop = createSyncedDevice("desktop");
+    desktop.faults.statusFilter = laptop.faults.statusFilter;
+    laptop.close();
+    runScript("mv trash disk/trip");
+    desktop.addVolume(disk, "disk", true);
+    addTag(desktop, "disk/trip", "kept");
+    scanAndHash(desktop);
+    desktop.close();
+    runScript("mv disk/trip/photo disk/trip/renamed");
+    laptop.receiveFrom(desktop);
+    laptop.start();
+    scanAndHash(laptop);
+
+    assertThat(getId(laptop, "disk/trip")).isEqualTo(getId(desktop, "disk/trip"));
+    assertThat(listTaggedPaths(laptop, "kept")).containsExactly("disk/trip");
+  }
+
   private void tagDirectoryOfTwoFiles() throws Exception {
     reportIdentities(false);
     runScript("mkdir -p a/trip; touch a/other; echo beach > a/trip/1; echo hotel room > a/trip/2");

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import hometree.model.Id;
 import hometree.model.RecordState;
 import hometree.platform.disk.TestFileSystems;
+import hometree.testing.Waiting;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -356,6 +357,22 @@ class SaveOrMoveTest extends IdentityTestBase {
     laptop.rescan();
 
     assertThat(getId(laptop, "a/data/first")).isEqualTo(id);
+  }
+
+  @Test
+  void swappedFileThatReturnsFromTheTrashTakesItsTagBack() throws Exception {
+    runAndScan("mkdir a/old; echo hotel room > a/old/other");
+    runAndScan(
+        "cp -p a/old/other copy; mv a/data/first a/old/other; mv copy a/data/first; mv a/old trash");
+    assertThat(listTaggedPaths(laptop, "first")).containsExactly("a/data/first");
+    runAndScan("mv trash a/old");
+
+    Waiting.waitUntil(
+        "only the returned file has the tag",
+        () -> {
+          laptop.rescan();
+          return listTaggedPaths(laptop, "first").equals(List.of("a/old/other"));
+        });
   }
 
   private void advanceClocks(Duration offset) {

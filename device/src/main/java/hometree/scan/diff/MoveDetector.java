@@ -26,6 +26,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -271,6 +272,35 @@ final class MoveDetector {
     } catch (IOException reportedByTheListing) {
       return false;
     }
+  }
+
+  /**
+   * Returns whether {@code entry} has half of the children of {@code directory}, under any names.
+   */
+  boolean containsRenamedFiles(Revision directory, DiskEntry entry) {
+    ReplicaSnapshot snapshot = context.getSnapshot();
+    IntList rows = Records.listChildRows(snapshot, directory.key().subject());
+    return !rows.isEmpty()
+        && matchesHalfOfChildren(
+            snapshot, rows, child -> containsVersion(entry.getPath(), child.body()));
+  }
+
+  private boolean containsVersion(VolumePath directory, Body file) {
+    AtomicBoolean isFound = new AtomicBoolean();
+    try {
+      context
+          .fileSystem()
+          .listDirectory(
+              directory,
+              (_, status) -> {
+                if (!status.isDirectory() && hasSizeAndTime(file, status)) {
+                  isFound.set(true);
+                }
+              });
+    } catch (IOException reportedByTheListing) {
+      return false;
+    }
+    return isFound.get();
   }
 
   private static boolean matchesHalfOfChildren(

@@ -317,7 +317,9 @@ final class ReplacementResolver {
                 || isRevisedByOtherHost(known)
             : isSettledByOtherHost(known, entry.status())
                 && !MoveDetector.hasSizeAndTime(source.body(), entry.status());
-    return isSourceOutdated && moves.resemblesRecord(known, entry.getPath(), entry.status());
+    return isSourceOutdated
+        && (moves.resemblesRecord(known, entry.getPath(), entry.status())
+            || moves.containsRenamedFiles(known, entry));
   }
 
   /**
