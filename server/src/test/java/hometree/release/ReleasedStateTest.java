@@ -20,9 +20,15 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributeView;
+import java.nio.file.attribute.FileTime;
+import java.time.Instant;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -45,6 +51,18 @@ class ReleasedStateTest {
   @BeforeEach
   void extractArchive() throws IOException, InterruptedException {
     FixtureArchive.extractArchive(commit, root);
+    restoreLinkMtime();
+  }
+
+  /** The archives store whole seconds, and the release indexed the link with milliseconds. */
+  private void restoreLinkMtime() throws IOException {
+    Matcher modified =
+        Pattern.compile("/pictures/link \\{.*?\"modified\":\"([^\"]+)")
+            .matcher(Files.readString(root.resolve("desktop.records")));
+    assertThat(modified.find()).isTrue();
+    Files.getFileAttributeView(
+            root.resolve("pictures/link"), BasicFileAttributeView.class, LinkOption.NOFOLLOW_LINKS)
+        .setTimes(FileTime.from(Instant.parse(modified.group(1))), null, null);
   }
 
   @ParameterizedTest
