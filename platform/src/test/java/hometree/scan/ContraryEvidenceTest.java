@@ -315,6 +315,25 @@ class ContraryEvidenceTest extends IdentityTestBase {
     assertThat(listTaggedPaths(laptop, "own")).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "cp -a b/trip c; rm -r b/trip",
+        "mkdir c/trip; cp -a b/trip/day c/trip|cp -a b/trip/new* c/trip|rm -r b/trip"
+      })
+  void subdirectoryIntoWhichFilesWereSortedGetsNothingInASecondMove(String scripts)
+      throws Exception {
+    addVolumes(laptop, "c");
+    addTag(laptop, "a/trip", "kept");
+    runAndScan(
+        "true",
+        "cp -a a/trip b; rm -r a/trip",
+        "cd b/trip; mkdir day; mv photo second day; for i in 1 2 3; do seq 1$i > new$i; done");
+    runAndScan(scripts.split("\\|", -1));
+
+    assertThat(listTaggedPaths(laptop, "kept")).containsExactly("c/trip");
+  }
+
   private void detachEntry(String path) {
     Id id = getId(laptop, path);
     laptop.replica.write(transaction -> {

@@ -12,11 +12,13 @@ import hometree.model.RecordType;
 import hometree.model.Revision;
 import hometree.model.Volume;
 import hometree.scan.disk.FileName;
+import hometree.scan.record.Records;
 import hometree.tree.identity.Anchor;
 import hometree.tree.identity.Component;
 import hometree.tree.identity.DirectorySample;
 import hometree.tree.identity.DirectorySample.SampledFile;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -109,7 +111,8 @@ final class DirectoryMatcher {
                 : null;
         if (candidate != null
             && isCopyOf(source, files, candidate, latestArrivalMillis, deletionArrivalMillis)
-            && !hasSourceOfOwnName(source, candidate)) {
+            && !hasSourceOfOwnName(source, candidate)
+            && !isSubdirectoryOfOtherMember(source, files, candidate)) {
           // People move files out of a directory long after the directory itself was moved.
           boolean isLaterSelection =
               !candidate.getName().equals(source.path().getName())
@@ -135,6 +138,57 @@ final class DirectoryMatcher {
             sample.body().deleted()
                 && sample.timestamp() > source.deletionMillis()
                 && sample.timestamp() < candidate.history().getCreationMillis());
+  }
+
+  /**
+   * Returns whether {@code files} were sorted into a subdirectory of another member, and {@code
+   * candidate} is that subdirectory or its copy. Either the member still has them at the end of the
+   * candidate's path, or an ancestor of the candidate has the member's sample.
+   */
+  private boolean isSubdirectoryOfOtherMember(
+      Source source, List<SampledFile> files, Candidate candidate) {
+    if (candidate.getName().equals(source.path().getName())) {
+      return false;
+    }
+    RecordTable table = snapshot.getTable();
+    for (Id member : Component.of(snapshot, source.id()).listMembers()) {
+      int memberRow = snapshot.findRow(RecordKey.ofEntity(member));
+      if (memberRow == NONE || member.equals(source.id())) {
+        continue;
+      }
+      List<SampledFile> memberFiles = DirectorySample.readStored(snapshot, member).files();
+      List<FileName> names = new ArrayList<>();
+      for (int row = candidate.row();
+          row != NONE
+              && table.getType(row) == RecordType.DIRECTORY
+              && names.size() < Records.MAX_DEPTH;
+          row = snapshot.findRow(table.getParentRecord(row))) {
+        names.addFirst(new FileName(table.readData(row)));
+        if (containsMostFiles(memberRow, names, files)
+            || (row != candidate.row() && containsMostFiles(row, List.of(), memberFiles))) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  /**
+   * Looks for {@code files}, by path and size, below the path {@code names} of {@code
+   * directoryRow}.
+   */
+  private boolean containsMostFiles(
+      int directoryRow, List<FileName> names, List<SampledFile> files) {
+    long presentCount =
+        files.stream()
+            .filter(file -> {
+              List<FileName> path =
+                  Stream.concat(names.stream(), file.names().stream().map(FileName::new)).toList();
+              int row = children.findDescendant(directoryRow, path);
+              return row != NONE && snapshot.getTable().getSize(row) == file.size();
+            })
+            .count();
+    return presentCount * 2 > files.size();
   }
 
   /** Directories with equal files that move together stay apart, each with its own name. */
