@@ -79,6 +79,20 @@ class PinResumptionTest extends CopyTestBase {
     assertThat(laptop.getAvailability(file)).isEqualTo(Availability.OFFLINE);
   }
 
+  @Test
+  void fileThatArrivedAfterARefusalIsReadableOffline() throws IOException {
+    Id file = publishFile("a", BYTES);
+    laptop.readFile(file);
+    laptop.setConnected(false);
+    damageCacheFile(laptop);
+    assertFailure(() -> laptop.readFile(file), ErrorCode.OWNER_UNREACHABLE, "nas");
+    laptop.setConnected(true);
+    laptop.readFile(file);
+    laptop.setConnected(false);
+
+    assertThat(laptop.readFile(file)).isEqualTo(BYTES);
+  }
+
   private void failFirstDownload() {
     publishFile("a", BYTES);
     refuseOpens();

@@ -66,7 +66,7 @@ public final class RemoteFiles {
             : ChunkRun.alignUp(Math.min(readStart + FIRST_READ_BYTES, key.size()));
     DeviceId owner = file.volume().host();
     HometreeException refusal = unreachableFiles.findRefusal(key.file());
-    if (refusal != null && !pool.isResponsive(owner)) {
+    if (refusal != null && !pool.isResponsive(owner) && !cache.isComplete(key)) {
       throw refusal;
     }
     PeerRequest request =
