@@ -17,7 +17,7 @@ interface Stores {
 }
 
 type PinTarget = Pick<Pin, "path" | "thumbnails" | "entryId">;
-type PinDownload = { entry: Entry; operations: string[] };
+type PinDownload = { entry: StoredEntry; operations: string[] };
 type FileVersion = Pick<StoredEntry, "id" | "revision" | "contentVersion">;
 
 /** The device's manifest, and in camel case the circumstances of its sync. */
@@ -137,6 +137,8 @@ interface QueuedEdit {
     id?: string;
     folder?: string;
     folder_id?: string;
+    base_revisions?: string[];
+    base_deliveries?: string[];
   };
   /** What the folder of a link shows until the next sync. */
   entry?: StoredEntry;

@@ -24,6 +24,7 @@ HOST_NAME = "hometree.lan"
 PORT_RANGE = range(8000, 9000)
 IS_CONTROL = "--control" in sys.argv
 TAB_KEY, ENTER_KEY = "\ue004", "\ue007"
+SELECT_ALL_KEYS = "\ue009a\ue000"
 ELEMENT_KEY = "element-6066-11e4-a52e-4f735466cecf"
 CHROMIUM_ARGUMENTS = [
     "--headless",
@@ -102,6 +103,7 @@ class TcpProxy:
     def __init__(self, target_port):
         self.target_port, self.port = target_port, find_free_port()
         self.is_connected, self.response_delay_s, self.bytes_per_second, self.sockets = True, 0, None, set()
+        self.stalled_sockets = set()
         self.listener = socket.create_server(("127.0.0.1", self.port))
         threading.Thread(target=self.accept_connections, daemon=True).start()
 
@@ -125,14 +127,21 @@ class TcpProxy:
                 if is_response and (rate := self.bytes_per_second):
                     time.sleep(len(data) / rate)
                 time.sleep(self.response_delay_s if is_response else 0)
-                sink.sendall(data)
+                if sink not in self.stalled_sockets:
+                    sink.sendall(data)
+        if sink in self.stalled_sockets:
+            return
         with contextlib.suppress(OSError):
             sink.shutdown(socket.SHUT_RDWR)
         self.sockets.discard(source)
 
+    def stall_connections(self):
+        """Drops all further bytes of the open connections, and never closes them."""
+        self.stalled_sockets |= self.sockets
+
     def set_connected(self, is_connected):
         self.is_connected = is_connected
-        for connection in [] if is_connected else list(self.sockets):
+        for connection in [] if is_connected else self.sockets - self.stalled_sockets:
             with contextlib.suppress(OSError):
                 connection.shutdown(socket.SHUT_RDWR)
 
@@ -196,7 +205,7 @@ class Phone:
             *CHROMIUM_ARGUMENTS,
             f"--user-data-dir={self.profile_directory}",
             *(["--no-sandbox"] if os.geteuid() == 0 else []),
-            f"--host-resolver-rules=MAP {HOST_NAME} 127.0.0.1:{self.proxy.port}, MAP * ~NOTFOUND",
+            f"--host-resolver-rules=MAP {HOST_NAME} 127.0.0.1:{self.proxy.port}, MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
         ]
         capabilities = {
             "goog:chromeOptions": {"binary": shutil.which("chromium"), "args": arguments},
@@ -360,3 +369,14 @@ def start_phone(root, device, **grant):
         phone.start_browser()
         phone.pair_with_device(**grant)
         yield phone
+
+
+@contextlib.contextmanager
+def start_owner_browser(root, device):
+    """Signs a browser in on the loopback listener, as `hometree open` does."""
+    with contextlib.closing(Phone(root / "browser", device, enable_lan_listener(device))) as browser:
+        browser.start_browser()
+        browser.call_session("POST", "url", {"url": device.call_api("POST", "login-codes")["url"]})
+        require_condition(lambda: "/b/" in browser.call_session("GET", "url"), "the sign-in")
+        browser.wait_for_text(".entry", "Devices")
+        yield browser

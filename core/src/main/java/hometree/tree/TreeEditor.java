@@ -30,6 +30,9 @@ public interface TreeEditor {
    */
   boolean deliverEdit(Delivery delivery, Consumer<TreeEditor> edit);
 
+  /** Returns the lowest folder that {@code delivery} has created, which may be deleted, or null. */
+  @Nullable Id findCreatedFolder(DeliveryId delivery);
+
   /**
    * Runs {@code edit}, which calls one method of its first argument. Its second argument returns
    * the path that names a virtual folder in that call, whatever is moved concurrently, or throws
@@ -81,6 +84,9 @@ public interface TreeEditor {
 
   /** Removes the links of {@code ids}, which may be missing entries. */
   void removeLinks(String folderPath, List<Id> ids);
+
+  /** Removes a link from the deleted {@code folder}, so that it does not return with the folder. */
+  void removeLinkFromDeletedFolder(Id folder, Id id);
 
   /**
    * Supersedes the leaves {@code keep} and {@code discard} of one conflict with the value of {@code

@@ -896,6 +896,7 @@ paths:
                 remove_tags: { type: array, items: { type: string } }
                 folder: { type: string, description: A path }
                 folder_id: { type: string, description: "Replaces `folder` in `link` and `unlink`" }
+                folder_delivery: { type: string, description: "The `delivery_id` of a `create_folder`. If that created a folder, it replaces `folder` in `link` and `unlink`" }
                 seen_ancestor: { type: object, description: "`id` and `path` of a folder above `folder`. With it, `folder` follows a move of that folder" }
                 folder_revisions: { type: array, items: { type: string }, description: "The `attribute_revisions.location` of that folder and its ancestors. With it, a link also keeps a folder whose deletion the client had not seen and which is still shown for a subfolder" }
       responses:

@@ -121,6 +121,47 @@ class OfflineApiTest extends PairedClientFixture {
   }
 
   @Test
+  void queuedLinkFollowsTheRenameOfAQueuedFolder() {
+    String creation = "{'delivery_id':'%s/1','action':'create_folder','folder':'/Draft/Trip'}";
+    owner.sendJson("POST", "/v1/offline/edits", creation.formatted(queueId)).requireJson();
+    owner.sendJson("POST", "/v1/folders/move", "{'from':'/Draft/Trip','to':'/Rome'}").requireJson();
+
+    deliverEdit(
+        owner, 2, "'action':'link','folder':'/Draft/Trip','folder_delivery':'" + queueId + "/1'");
+
+    assertThat(getId("/Rome/story.txt")).isEqualTo(getId(STORY_FILE));
+  }
+
+  @Test
+  void queuedFolderIsCreatedBesideAGroupOfItsName() {
+    owner
+        .sendJson("PUT", "/v1/folders?path=/Audio", "{'rule':'ext:mp3','group_by':'ext'}")
+        .requireJson();
+
+    deliverEdit(owner, 1, "'action':'create_folder','folder':'/Audio/mp3'");
+    deliverEdit(owner, 2, "'action':'link','folder':'/Audio/mp3'");
+
+    assertThat(getId("/Audio/mp3/story.txt")).isEqualTo(getId(STORY_FILE));
+  }
+
+  @Test
+  void queuedRemovalAppliesToAFolderThatWasDeletedMeanwhile() {
+    String folderId = getId("/Shared/Songs");
+    deliverEdit(owner, 1, "'action':'link','folder_id':'" + folderId + "'");
+    owner.send("DELETE", "/v1/folders?path=/Shared/Songs", "").requireJson();
+    String removal = "'action':'unlink','folder_id':'" + folderId + "'";
+    TestClient tablet = pairTablet("'folders':['" + VOLUME + "/family/kids']");
+    sendDelivery(tablet, 2, getId(STORY_FILE), removal).assertProblem(404, "not_found");
+
+    deliverEdit(owner, 2, removal);
+
+    owner.get("/v1/list?path=/Shared/Songs").assertProblem(404, "not_found");
+    device.node().getTree().getEditor().restoreFolder(Id.parse(folderId));
+    assertThat(owner.get("/v1/list?path=/Shared/Songs").requireJson().findValuesAsText("name"))
+        .containsExactly("song.mp3");
+  }
+
+  @Test
   void repeatedDeliveryChangesNothingEvenAfterARestart() {
     TestClient tablet = pairTablet(CHILD_FOLDERS);
     assertThat(deliverEdit(tablet, 1, "'action':'annotate','set':{'note':'offline'}")).isTrue();

@@ -72,6 +72,15 @@ final class DeliveryReceipt {
     this.anchor = DeliveryAnchors.findAnchor(state, delivery);
   }
 
+  static @Nullable Id findCreatedFolder(TreeState state, DeliveryId id) {
+    return readRanges(state.snapshot, new RecordKey(Id.NONE, Fields.DELIVERY_PREFIX + id.queueId()))
+        .filter(range -> range.sequence() == id.sequence())
+        .flatMap(range -> Stream.iterate(range.first(), Id::next).limit(range.count()))
+        .filter(revision -> state.folders.records.contains(state.table.findRecord(revision)))
+        .max(Id::compareTo)
+        .orElse(null);
+  }
+
   /**
    * A later receipt proves nothing while the history is complete: this one may have been refused.
    */
@@ -148,7 +157,11 @@ final class DeliveryReceipt {
 
   /** A base that has left the bounded history is not superseded, and so stays as a conflict. */
   private Stream<Range> readRanges(UUID queueId) {
-    RecordState state = snapshot.findState(createKey(queueId));
+    return readRanges(snapshot, createKey(queueId));
+  }
+
+  private static Stream<Range> readRanges(ReplicaSnapshot snapshot, RecordKey key) {
+    RecordState state = snapshot.findState(key);
     return state == null
         ? Stream.empty()
         : Stream.concat(state.leaves().stream(), state.history().stream())

@@ -12,11 +12,13 @@ import hometree.model.Revision;
 import hometree.replica.Replica;
 import hometree.replica.Transaction;
 import hometree.tree.Delivery;
+import hometree.tree.DeliveryId;
 import hometree.tree.Edit;
 import hometree.tree.FolderEdit;
 import hometree.tree.TreeEditor;
 import hometree.tree.clutter.ClutterPattern;
 import hometree.tree.clutter.ClutterSettings;
+import hometree.tree.identity.AnnotationWriter;
 import hometree.tree.identity.Component;
 import hometree.tree.identity.ContentBinding;
 import hometree.tree.identity.Detachment;
@@ -24,6 +26,7 @@ import hometree.tree.identity.Side;
 import hometree.tree.listing.TreeState;
 import hometree.tree.structure.DeletionDependencies;
 import hometree.tree.structure.FolderTree;
+import hometree.tree.view.DeletedFolders;
 import hometree.tree.view.Identities;
 import java.util.List;
 import java.util.Map;
@@ -91,6 +94,11 @@ public final class ReplicaEditor implements TreeEditor {
     } finally {
       folderLock.unlock();
     }
+  }
+
+  @Override
+  public @Nullable Id findCreatedFolder(DeliveryId delivery) {
+    return DeliveryReceipt.findCreatedFolder(getState.get(), delivery);
   }
 
   @Override
@@ -189,6 +197,25 @@ public final class ReplicaEditor implements TreeEditor {
   public void removeLinks(String folderPath, List<Id> ids) {
     List<Id> entries = resolveEntries(ids, true);
     changeFolders(writer -> writer.removeLinks(folderPath, entries));
+  }
+
+  @Override
+  public void removeLinkFromDeletedFolder(Id folder, Id id) {
+    Id entry = resolveEntries(List.of(id), true).getFirst();
+    TreeState state = getState.get();
+    // It may have been restored since the caller's check. An ID of no folder fails here.
+    if (state.folders.isLive(folder)
+        || !state.folders.records.contains(state.table.findRecord(folder))) {
+      removeLinks(getFolderPath(state, folder), List.of(id));
+      return;
+    }
+    write(
+        state,
+        transaction -> {
+          AnnotationWriter writer = new AnnotationWriter(transaction, entry);
+          DeletedFolders.listDeletedTogether(state, folder)
+              .forEach(record -> writer.removeValue(Fields.LINK_PREFIX + record));
+        });
   }
 
   @Override

@@ -71,6 +71,7 @@ public final class DeliveryEndpoints implements Endpoints {
             "remove_tags",
             "folder",
             "folder_id",
+            "folder_delivery",
             "folder_revisions");
     // A restored store may lack this delivery's receipt.
     sessions.awaitConfirmedState();
@@ -116,24 +117,28 @@ public final class DeliveryEndpoints implements Endpoints {
                   .toList());
       case "link" -> {
         Id entry = authorizeEntry(view, exchange, id);
-        String folderId = body.findString("folder_id");
-        if (folderId != null && !grant.isScoped() && isDeletedMeanwhile(Id.parse(folderId), body)) {
-          editor.addLinkToDeletedFolder(Id.parse(folderId), entry);
-        } else if (folderId != null && tree.getView().findById(Id.parse(folderId)) == null) {
+        Id folderId = findFolderId(body, editor);
+        if (folderId != null && !grant.isScoped() && isDeletedMeanwhile(folderId, body)) {
+          editor.addLinkToDeletedFolder(folderId, entry);
+        } else if (folderId != null && tree.getView().findById(folderId) == null) {
           // Reviving the folder would let a limited client undo the withdrawal of its files.
-          view.authorizeDeletedFolder(Id.parse(folderId));
-          editor.addInertLink(Id.parse(folderId), entry);
+          view.authorizeDeletedFolder(folderId);
+          editor.addInertLink(folderId, entry);
         } else {
           writeLinks(view, body, editor, (writer, path) -> writer.addLinks(path, List.of(entry)));
         }
       }
-      case "unlink" ->
+      case "unlink" -> {
+        Id entry = authorizeEntry(view, exchange, id);
+        Id folderId = findFolderId(body, editor);
+        if (folderId != null && tree.getView().findById(folderId) == null) {
+          view.authorizeDeletedFolder(folderId);
+          editor.removeLinkFromDeletedFolder(folderId, entry);
+        } else {
           writeLinks(
-              view,
-              body,
-              editor,
-              (writer, path) ->
-                  writer.removeLinks(path, List.of(authorizeEntry(view, exchange, id))));
+              view, body, editor, (writer, path) -> writer.removeLinks(path, List.of(entry)));
+        }
+      }
       case "create_folder" -> {
         String path = resolveFolderPath(view, body);
         if (grant.isScoped()) {
@@ -141,7 +146,8 @@ public final class DeliveryEndpoints implements Endpoints {
               ErrorCode.FORBIDDEN,
               "this client is limited to chosen folders and cannot create " + path);
         }
-        if (view.find(path) == null) {
+        // A group or a listed disk entry may have that name.
+        if (view.find(path) == null || view.stat(path).folder() == null) {
           editor.createFolder(path, "", List.of());
         }
       }
@@ -175,13 +181,28 @@ public final class DeliveryEndpoints implements Endpoints {
 
   private static void writeLinks(
       TreeReader view, JsonObject body, TreeEditor editor, BiConsumer<TreeEditor, String> edit) {
-    if (body.hasMember("seen_ancestor")) {
-      String path = resolveFolderPath(view, body);
-      view.authorizeLinks(path);
-      edit.accept(editor, path);
-    } else {
+    Id folderId = findFolderId(body, editor);
+    if (body.hasMember("folder_id")) {
       FolderEndpoints.writeLinks(view, body, editor, edit);
+      return;
     }
+    String path =
+        folderId == null
+            ? resolveFolderPath(view, body)
+            : Objects.requireNonNull(view.resolveId(folderId.toString()).path());
+    view.authorizeLinks(path);
+    edit.accept(editor, path);
+  }
+
+  private static @Nullable Id findFolderId(JsonObject body, TreeEditor editor) {
+    String id = body.findString("folder_id");
+    if (id != null) {
+      return Id.parse(id);
+    }
+    String delivery = body.findString("folder_delivery");
+    return delivery == null
+        ? null
+        : editor.findCreatedFolder(parseDeliveryId("folder_delivery", delivery));
   }
 
   /** Returns {@code folder}, below the present path of {@code seen_ancestor} if that exists. */

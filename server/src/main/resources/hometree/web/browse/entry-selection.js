@@ -8,6 +8,8 @@ const MAX_SELECTED_COUNT = 10_000;
 const MAX_CHECK_PAGE_SIZE = 500;
 const MAX_CONCURRENT_CHECKS = 4;
 const CHECK_PAUSE_FACTOR = 3;
+/** Entries loaded on each side of a range, for those that have arrived inside it. */
+const RANGE_MARGIN_COUNT = 1000;
 
 /** The selected entries of one listing. They are kept by ID, so they need not be in the window. */
 export class EntrySelection {
@@ -151,12 +153,10 @@ export class EntrySelection {
   async extendTo(index) {
     const changeCount = ++this.#changeCount;
     this.#focusIndex(index);
+    const target = { id: this.focusedEntry?.id, index };
     const origin = this.#originId ? await this.#window.locateEntry(this.#originId) : null;
     if (!origin?.entry) return this.selectIndex(index);
-    const ids = await this.#loadIds(
-      Math.min(origin.index, index),
-      Math.max(origin.index, index) + 1,
-    );
+    const ids = await this.#loadRangeIds({ id: origin.entry.id, index: origin.index }, target);
     if (changeCount === this.#changeCount)
       this.#setIds(this.isToggling ? [...this.ids, ...ids] : ids);
   }
@@ -165,6 +165,29 @@ export class EntrySelection {
     const changeCount = ++this.#changeCount;
     const ids = await this.#loadIds(0, this.#window.totalCount);
     if (changeCount === this.#changeCount) this.#setIds(ids);
+  }
+
+  /**
+   * Finds both ends by ID in one response, because their indexes may be of older listings.
+   * @param {Anchor} origin
+   * @param {{id?: string, index: number}} target has no ID while it is outside the window
+   */
+  async #loadRangeIds(origin, target) {
+    const distance = target.index - origin.index;
+    const count = Math.abs(distance) + 1;
+    checkCount(count);
+    let ids = this.#window.entries.map((entry) => entry.id);
+    if (!ids.includes(origin.id) || !ids.includes(target.id ?? "")) {
+      const margin = Math.min(RANGE_MARGIN_COUNT, (MAX_SELECTED_COUNT - count) >> 1);
+      const offset = Math.max(0, Math.min(origin.index, target.index) - margin);
+      const page = await this.#window.loadPage(offset, count + 2 * margin, [origin]);
+      ids = page.entries.map((entry) => entry.id);
+    }
+    const originIndex = ids.indexOf(origin.id);
+    const targetIndex = target.id ? ids.indexOf(target.id) : Math.max(0, originIndex + distance);
+    if (originIndex < 0 || targetIndex < 0)
+      throw new Error("The listing has just changed. Select the range again.");
+    return ids.slice(Math.min(originIndex, targetIndex), Math.max(originIndex, targetIndex) + 1);
   }
 
   /**

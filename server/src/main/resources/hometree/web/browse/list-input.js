@@ -1,5 +1,6 @@
 // Turns clicks and keys on a list into changes of its selection.
 /** @import { EntryList } from "./entry-list.js" */
+/** @import { EntrySelection } from "./entry-selection.js" */
 import { runAction } from "../ui/controls.js";
 
 /**
@@ -42,7 +43,7 @@ export function installListInput(list, { handleClick, handleOpen }) {
     if (key === "Escape") return () => selection.selectIndex(-1);
     if (key === "Enter" || key === " ")
       return () => selection.focusedEntry && handleOpen(selection.focusedEntry);
-    const index = findTargetIndex(list, key, selection.focusedIndex);
+    const index = findTargetIndex(list, key, selection);
     if (index === undefined) return undefined;
     return () =>
       shiftKey
@@ -54,11 +55,13 @@ export function installListInput(list, { handleClick, handleOpen }) {
 /**
  * @param {EntryList} list
  * @param {string} key
- * @param {number} focusedIndex
+ * @param {EntrySelection} selection
  */
-function findTargetIndex({ scroller }, key, focusedIndex) {
+function findTargetIndex({ scroller }, key, { focusedIndex, isFocusUnlisted }) {
   const addStep = (/** @type {number} */ step) =>
-    focusedIndex < 0 ? scroller.firstVisibleIndex : focusedIndex + step;
+    focusedIndex < 0
+      ? scroller.firstVisibleIndex
+      : focusedIndex + step - Number(isFocusUnlisted && step > 0);
   return new Map([
     ["ArrowLeft", addStep(-1)],
     ["ArrowRight", addStep(1)],

@@ -133,6 +133,19 @@ function showEntry(container, target, source, signal) {
   const history = createElement("details", { class: "history" });
   let editor = /** @type {ReturnType<typeof createAttributeEditor> | null} */ (null);
   let pictureKey = "";
+  let shownId = "";
+
+  /** Another directory can take a path, but not while the editor of the shown one has the focus. */
+  async function loadTarget() {
+    const details = await getJson("stat", target, signal);
+    if ("id" in target || details.id === shownId) return details;
+    if (editorSlot.contains(document.activeElement))
+      return getJson("stat", { id: shownId }, signal);
+    shownId = details.id;
+    editor = null;
+    editorSlot.replaceChildren();
+    return details;
+  }
 
   /**
    * @param {Details} details
@@ -171,10 +184,7 @@ function showEntry(container, target, source, signal) {
 
   const loadDetails = coalesceCalls(async () => {
     try {
-      const [details, pins] = await Promise.all([
-        getJson("stat", target, signal),
-        getJson("pins", {}, signal),
-      ]);
+      const [details, pins] = await Promise.all([loadTarget(), getJson("pins", {}, signal)]);
       if (signal.aborted) return;
       renderDetails(details, pins);
       container.inert = false;

@@ -21,6 +21,15 @@ export function getTags(details) {
   );
 }
 
+/**
+ * Returns the element of `tags` that differs from `tag` at most in case.
+ * @param {string[]} tags
+ * @param {string} tag
+ */
+export function findTagSpelling(tags, tag) {
+  return tags.includes(tag) ? tag : tags.find((other) => other.toLowerCase() === tag.toLowerCase());
+}
+
 /** @param {Details} details */
 export function getRating(details) {
   const ratings = [details, ...details.annotated_copies].map((file) => file.attributes.rating);
@@ -32,10 +41,10 @@ export function getRating(details) {
  * @param {Details} details
  * @param {Changes} changes
  */
-export function buildEdit({ id, attribute_revisions: revisions }, changes) {
+export function buildEdit({ id, tags, attribute_revisions: revisions }, changes) {
   const { add_tags: addedTags = [], remove_tags: removedTags = [], set = {} } = changes;
   const fields = [
-    ...[...addedTags, ...removedTags].map((tag) => `tag:${tag}`),
+    ...[...addedTags, ...removedTags].map((tag) => `tag:${findTagSpelling(tags, tag) ?? tag}`),
     ...Object.keys(set),
   ];
   return {

@@ -26,7 +26,9 @@ export function createTextAttribute(field, element, applyEdit) {
   let baseText = "";
   let baseRevision = /** @type {string | null} */ (null);
   let latestDetails = /** @type {Details | null} */ (null);
-  const hasDraft = () => element.value !== baseText;
+  let pendingSaveCount = 0;
+  // During a save, `baseText` itself is a change.
+  const hasDraft = () => element.value !== baseText || pendingSaveCount > 0;
   let draftKey = "";
   const failureNotice = createElement(
     "div",
@@ -79,9 +81,14 @@ export function createTextAttribute(field, element, applyEdit) {
    * @param {() => string | null} getBaseRevision
    */
   async function saveText(text, getBaseRevision) {
-    const { isSaved, details } = await applyEdit({ set: { [field]: text } }, () => ({
-      [field]: getBaseRevision(),
-    }));
+    pendingSaveCount++;
+    let result;
+    try {
+      result = await applyEdit({ set: { [field]: text } }, () => ({ [field]: getBaseRevision() }));
+    } finally {
+      pendingSaveCount--;
+    }
+    const { isSaved, details } = result;
     latestDetails = details;
     // An earlier attempt whose outcome was unknown may have saved this very text.
     if (!isSaved && (details.attributes[field] ?? "") !== text) {

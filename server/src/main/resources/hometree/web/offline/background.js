@@ -3,7 +3,7 @@ import { getSessionToken, setTransport } from "../core/api.js";
 import { liveState, subscribe } from "../core/live.js";
 import { coalesceCalls, sleep } from "../core/tasks.js";
 import { readValues } from "./database.js";
-import { deliverEdits, isPending, readEdits } from "./outbox.js";
+import { deliverEdits, isPending, listDeliveredSequences, readEdits } from "./outbox.js";
 import { restoreOutbox } from "./outbox-store.js";
 import { syncPins } from "./phone-pins.js";
 import { pinState } from "./pin-store.js";
@@ -89,7 +89,10 @@ async function updateTree() {
   const { status, errorCode } = liveState;
   if (!status || errorCode) return;
   const startCount = changeCount;
-  const isCurrent = (await loadManifest())?.sessionToken === getSessionToken();
+  // A repeated delivery changes no token, but only a sync removes its edit from the queue.
+  const isCurrent =
+    (await loadManifest())?.sessionToken === getSessionToken() &&
+    (await listDeliveredSequences()).length === 0;
   if (isCurrent && pinState.isTreeCurrent && syncedChangeCount === startCount) return;
   const startResumeCount = resumeCount;
   const derivationMillis = await syncTree();

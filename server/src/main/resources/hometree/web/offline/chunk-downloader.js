@@ -1,5 +1,5 @@
-import { sendToDevice } from "../core/api.js";
 import { runTransaction } from "./database.js";
+import { startDownload } from "./download.js";
 
 /** Half of the browser's six connections stay free for browsing. */
 const CONCURRENT_DOWNLOADS = 3;
@@ -60,7 +60,7 @@ export class ChunkDownloader {
 
 /** @param {string[]} hashes */
 async function downloadChunks(hashes) {
-  const response = await sendToDevice("GET", "offline/chunks", {
+  const response = await startDownload("offline/chunks", {
     query: { hashes: hashes.join() },
   });
   const bytes = await response.arrayBuffer();

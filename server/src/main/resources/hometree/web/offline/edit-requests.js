@@ -109,7 +109,9 @@ async function convertLinks(view, action, { folder, folder_id: chosenId, ids }) 
     : await view.loadDetails({ path: folder });
   const target = {
     folder: path,
-    ...(folderId === path ? await describeAncestor(view, path) : { folder_id: folderId }),
+    ...(folderId === path
+      ? { ...(await describeAncestor(view, path)), folder_delivery: view.findFolderDelivery(path) }
+      : { folder_id: folderId }),
     folder_revisions: await listFolderRevisions(view, path),
   };
   return Promise.all(

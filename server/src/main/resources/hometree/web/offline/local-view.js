@@ -1,6 +1,6 @@
 // Answers reads from the stored snapshot and the queued edits that it lacks.
 import { ApiError, ignoreErrorCode } from "../core/api.js";
-import { getBaseName, getParentPath, joinPath, normalizePath } from "../core/paths.js";
+import { getBaseName, getParentPath, isWithin, joinPath, normalizePath } from "../core/paths.js";
 import { getRating, getTags, scopeDetails } from "../details/entry-edits.js";
 import { findTableValue } from "./chunks.js";
 import { findAnchorShift, sortEntries, wrapEntries } from "./entry-rows.js";
@@ -35,7 +35,7 @@ export class LocalView {
   /** @param {Query} query */
   async listPage(query) {
     const path = normalizePath(String(query.path ?? "/"));
-    const listing = await openListing(this.#manifest, path).catch(ignoreErrorCode("not_found"));
+    const listing = await this.#findListing(path);
     if (!listing && !this.#listNewFolders().includes(path))
       throw new ApiError("not_found", `this phone's copy of the tree has no folder ${path}`);
     const rows = listing ? await sortListing(listing, query) : wrapEntries([]);
@@ -105,9 +105,42 @@ export class LocalView {
   async #resolvePath(path) {
     if (path === "/") return createFolderEntry(path);
     return resolvePath(this.#manifest, path).catch((error) => {
+      const linkedPath = this.#findLinkedPath(path);
+      if (linkedPath) return resolvePath(this.#manifest, linkedPath);
       if (!this.#listNewFolders().includes(path)) throw error;
       return createFolderEntry(path);
     });
+  }
+
+  /** @param {string} path */
+  async #findListing(path) {
+    const listing = await openListing(this.#manifest, path).catch(ignoreErrorCode("not_found"));
+    const linkedPath = !listing && this.#findLinkedPath(path);
+    if (!linkedPath) return listing;
+    return Object.assign(await openListing(this.#manifest, linkedPath), { omitsHidden: true });
+  }
+
+  /**
+   * Returns the stored path of an entry that `path` names through a queued link, or null.
+   * @param {string} path
+   */
+  #findLinkedPath(path) {
+    for (const { request, entry } of this.#edits) {
+      if (request.action !== "link" || !entry?.details?.path) continue;
+      const linkPath = joinPath(request.folder ?? "/", entry.name);
+      if (isWithin(path, linkPath)) return entry.details.path + path.slice(linkPath.length);
+    }
+    return null;
+  }
+
+  /**
+   * Returns the delivery ID of the queued edit that creates the folder `path`.
+   * @param {string} path
+   */
+  findFolderDelivery(path) {
+    return this.#edits.find(
+      ({ request }) => request.action === "create_folder" && request.folder === path,
+    )?.deliveryId;
   }
 
   /** Returns the paths of the folders that queued edits create, with their ancestors. */

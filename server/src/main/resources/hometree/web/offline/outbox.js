@@ -1,6 +1,7 @@
 // The durable queue of edits. An edit stays until the stored tree includes it or, if the device
 // refuses it, until the user discards it.
 import { ApiError, apiEvents, sendToDevice } from "../core/api.js";
+import { findTagSpelling } from "../details/entry-edits.js";
 import { isStorageFull, readValues } from "./database.js";
 import { readOutbox, writeOutbox } from "./outbox-store.js";
 
@@ -91,14 +92,37 @@ export function sendEdit(request, deliveryId, isSilent) {
 export function deliverEdits() {
   return navigator.locks.request("outbox", async () => {
     try {
-      for (const [index, edit] of (await readEdits()).filter(isPending).entries()) {
-        unstoredEdits.set(edit.sequence, { ...edit, ...(await deliverEdit(edit)) });
+      const edits = await readEdits();
+      const editsById = new Map(edits.map((edit) => [edit.deliveryId, edit]));
+      for (const [index, queued] of edits.filter(isPending).entries()) {
+        const edit = { ...queued, request: inheritRefusedBases(queued.request, editsById) };
+        Object.assign(edit, await deliverEdit(edit));
+        editsById.set(edit.deliveryId, edit);
+        unstoredEdits.set(edit.sequence, edit);
         if ((index + 1) % MAX_UNSTORED_OUTCOMES === 0) await storeOutcomes();
       }
     } finally {
       await storeOutcomes();
     }
   });
+}
+
+/**
+ * A refused edit wrote no revision, so its correction supersedes what it would have superseded.
+ * @param {QueuedEdit["request"]} request
+ * @param {Map<string, QueuedEdit>} editsById by delivery ID
+ */
+function inheritRefusedBases(request, editsById) {
+  const refused = (request.base_deliveries ?? [])
+    .map((id) => editsById.get(id))
+    .flatMap((edit) => (edit?.error ? edit.request : []));
+  if (refused.length === 0) return request;
+  const requests = [request, ...refused];
+  return {
+    ...request,
+    base_revisions: [...new Set(requests.flatMap((other) => other.base_revisions ?? []))],
+    base_deliveries: [...new Set(requests.flatMap((other) => other.base_deliveries ?? []))],
+  };
 }
 
 /** @param {QueuedEdit} edit */
@@ -180,9 +204,8 @@ export function applyQueuedEdits(original, edits) {
       if (value === null || value === "") delete details.attributes[field];
       else details.attributes[field] = String(value);
     }
-    details.tags = [...new Set([...details.tags, ...added])].filter(
-      (tag) => !removed.includes(tag),
-    );
+    const newTags = added.filter((tag) => !findTagSpelling(details.tags, tag));
+    details.tags = [...details.tags, ...newTags].filter((tag) => !findTagSpelling(removed, tag));
     details.links = details.links
       .filter((link) => link !== folder)
       .concat(action === "link" ? [folder] : []);

@@ -1,7 +1,9 @@
 // The pins of the phone itself: it stores the files or thumbnails below each pinned path.
-import { hasErrorCode, sendToDevice } from "../core/api.js";
+import { hasErrorCode } from "../core/api.js";
 import { formatError } from "../core/format.js";
 import { deleteValues, readKeys, readValues, writeValue } from "./database.js";
+import { startDownload } from "./download.js";
+import { adoptCandidates, findCandidates, listFileKeys } from "./moved-files.js";
 import { PinPlanner, updatePinPaths } from "./pin-plan.js";
 import { createPin, updatePin } from "./pin-store.js";
 import { getFileKey, getKeyPrefix, replaceFile } from "./stored-files.js";
@@ -14,11 +16,16 @@ const PROGRESS_INTERVAL_MILLIS = 1000;
  * @param {boolean} isOnline
  */
 export async function syncPins(isOnline) {
-  const plans = await useLocalView((_, manifest) => planPins(manifest));
+  const { plans, candidates, retainedKeys } = await useLocalView((_, manifest) =>
+    planPins(manifest),
+  );
   for (const { pin } of plans) await updatePin(pin);
-  const downloadedKeys = new Set();
+  if (!isOnline) return;
+  const allDownloads = plans.flatMap((plan) => plan.downloads);
+  const downloadedKeys = new Set(await adoptCandidates(allDownloads, candidates));
+  await deleteValues("files", retainedKeys);
   for (const { pin, downloads } of plans) {
-    if (!isOnline || downloads.length === 0) continue;
+    if (downloads.length === 0) continue;
     try {
       await downloadFiles(pin, downloads, downloadedKeys);
     } catch (error) {
@@ -32,6 +39,7 @@ export async function syncPins(isOnline) {
 /**
  * Deletes the files that no pin needs, but only if the needs of every pin are known. A pin whose
  * path no longer exists needs the files of its last plan, or without one those that no other needs.
+ * The candidates for the bytes of a missing file stay until they have been compared.
  * @param {Manifest} manifest
  */
 async function planPins(manifest) {
@@ -66,10 +74,17 @@ async function planPins(manifest) {
   const hasNewPin = (await readValues("pins")).some(
     (pin) => thumbnailsByPath.get(pin.path) !== pin.thumbnails,
   );
-  if (isComplete && !hasNewPin) await deleteValues("files", unusedKeys);
+  const obsoleteKeys = isComplete && !hasNewPin ? unusedKeys : [];
+  const allDownloads = plans.flatMap((plan) => plan.downloads);
+  const candidates = await findCandidates(allDownloads, obsoleteKeys);
+  const candidateKeys = new Set([...candidates.values()].flat().flatMap(listFileKeys));
+  await deleteValues(
+    "files",
+    obsoleteKeys.filter((key) => !candidateKeys.has(key)),
+  );
   const text = JSON.stringify(prefixesByPath);
   if (isComplete && text !== storedText) await writeValue("state", text, "pin-prefixes");
-  return plans;
+  return { plans, candidates, retainedKeys: obsoleteKeys.filter((key) => candidateKeys.has(key)) };
 }
 
 /**
@@ -116,7 +131,7 @@ async function downloadFiles(pin, downloads, downloadedKeys) {
 async function downloadFile(operation, { id, revision }) {
   const query = operation === "content" ? { id, revision: revision ?? undefined } : { id };
   try {
-    const response = await sendToDevice("GET", operation, { query, cache: "no-store" });
+    const response = await startDownload(operation, { query, cache: "no-store" });
     return { blob: await response.blob(), headers: [...response.headers] };
   } catch (error) {
     const isLasting =

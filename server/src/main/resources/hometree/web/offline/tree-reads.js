@@ -4,6 +4,7 @@
 import { ApiError, SESSION_HEADER, hasErrorCode, sendToDevice } from "../core/api.js";
 import { liveState } from "../core/live.js";
 import { getParentPath, normalizePath } from "../core/paths.js";
+import { startDownload } from "./download.js";
 import { rememberCopies, rememberEntries } from "./listed-entries.js";
 import { openLocalView } from "./local-view.js";
 import { applyQueuedEdits, isPending, readEdits, selectLaterEdits } from "./outbox.js";
@@ -23,7 +24,7 @@ export async function readBeforeFirstSync(operation, options) {
   return navigator.locks.request(FIRST_SYNC_LOCK, { mode: "shared" }, async () => {
     if (await loadManifest().catch(() => null)) return null;
     const edits = (await readEdits().catch(() => [])).filter(isPending);
-    const json = await (await sendToDevice("GET", operation, options)).json();
+    const json = await (await startDownload(operation, options)).json();
     rememberResponse(null, json, options);
     return Response.json(operation === "stat" ? applyQueuedEdits(json, edits) : json);
   });

@@ -1,10 +1,11 @@
 // Copies the device's tree. Chunks are stored as they arrive, so an interrupted sync resumes, and
 // the manifest is replaced last, so the stored tree is always one complete snapshot.
-import { SESSION_HEADER, hasErrorCode, sendToDevice } from "../core/api.js";
+import { SESSION_HEADER, hasErrorCode } from "../core/api.js";
 import { notifyChange } from "../core/live.js";
 import { sleep } from "../core/tasks.js";
 import { ChunkDownloader } from "./chunk-downloader.js";
 import { deleteValues, isStorageFull, readKeys, readValues, runTransaction } from "./database.js";
+import { startDownload } from "./download.js";
 import { deleteEdits, listDeliveredSequences } from "./outbox.js";
 
 const PROGRESS_INTERVAL_MILLIS = 400;
@@ -96,12 +97,12 @@ async function fetchManifest(previous) {
   const syncMillis = Date.now();
   const includedSequences = await listDeliveredSequences();
   const [root, statusResponse] = await Promise.all([
-    sendToDevice("GET", "stat", { query: { path: "/" } }),
-    sendToDevice("GET", "status", {}),
+    startDownload("stat", { query: { path: "/" } }),
+    startDownload("status"),
   ]);
-  /** @type {Status} */
-  const status = await statusResponse.json();
-  const response = await sendToDevice("GET", "offline/manifest", {
+  /** @type {[Status, unknown]} */
+  const [status] = await Promise.all([statusResponse.json(), root.json()]);
+  const response = await startDownload("offline/manifest", {
     headers: previous?.coveringToken ? { [SESSION_HEADER]: previous.coveringToken } : {},
   });
   return {
@@ -150,7 +151,7 @@ async function prefetchChunks(request, downloader) {
   const settled = Promise.allSettled([request]);
   let storedHashes;
   while (!(await Promise.race([settled, sleep(PROGRESS_INTERVAL_MILLIS)]))) {
-    const { hashes } = await (await sendToDevice("GET", "offline/progress", {})).json();
+    const { hashes } = await (await startDownload("offline/progress")).json();
     downloader.requestChunks(new Set(hashes), (storedHashes ??= await readKeys("chunks")));
   }
 }

@@ -1,0 +1,103 @@
+// Reuses stored bytes for a file that has a new ID: it changed volume, or a rule lists its copy.
+import { hasErrorCode, sendToDevice } from "../core/api.js";
+import { deleteValues, readValues } from "./database.js";
+import { getFileKey, replaceFile } from "./stored-files.js";
+
+/** `crypto.subtle.digest` needs all bytes in memory. */
+const MAX_HASHED_BYTES = 64 << 20;
+const DIGEST_TIMEOUT_MILLIS = 60_000;
+
+/**
+ * Resolves to the files among `unusedKeys` that have the size of a missing one.
+ * @param {PinDownload[]} downloads
+ * @param {string[]} unusedKeys
+ * @returns {Promise<Map<number, FileVersion[]>>} by size
+ */
+export async function findCandidates(downloads, unusedKeys) {
+  const sizes = new Set(listMissingFiles(downloads).map(({ size }) => size));
+  const candidates = [];
+  for (const key of sizes.size > 0 ? unusedKeys : []) {
+    const [operation, id = "", revision = ""] = key.split(" ");
+    const [file] = operation === "content" ? await readValues("files", key) : [];
+    if (file && file.blob.size <= MAX_HASHED_BYTES && sizes.has(file.blob.size))
+      candidates.push({ id, revision, size: file.blob.size });
+  }
+  return Map.groupBy(candidates, ({ size }) => size);
+}
+
+/** @param {FileVersion} file */
+export function listFileKeys(file) {
+  return [getFileKey("content", file), getFileKey("thumbnail", file)];
+}
+
+/**
+ * Gives each missing file the candidate that has its SHA-256, and resolves to the new keys.
+ * @param {PinDownload[]} downloads
+ * @param {Map<number, FileVersion[]>} candidatesBySize
+ */
+export async function adoptCandidates(downloads, candidatesBySize) {
+  /** @type {Map<string, FileVersion>} */
+  const candidatesByDigest = new Map();
+  for (const candidate of [...candidatesBySize.values()].flat())
+    candidatesByDigest.set(await computeDigest(candidate).catch(() => ""), candidate);
+  const newKeys = [];
+  for (const entry of listMissingFiles(downloads)) {
+    const digest = candidatesBySize.has(entry.size) && (await fetchDigest(entry));
+    const source = digest && candidatesByDigest.get(digest);
+    if (!source) continue;
+    for (const operation of ["content", "thumbnail"]) {
+      const [file] = await readValues("files", getFileKey(operation, source));
+      if (file === undefined) continue;
+      await replaceFile(getFileKey(operation, entry), file && relabelFile(file, entry));
+      newKeys.push(getFileKey(operation, entry));
+    }
+    await deleteValues("files", [getFileKey("content", source)]);
+  }
+  return newKeys;
+}
+
+/** @param {PinDownload[]} downloads */
+function listMissingFiles(downloads) {
+  return downloads.flatMap(({ entry, operations }) =>
+    operations.includes("content") ? entry : [],
+  );
+}
+
+/** @param {FileVersion} candidate */
+async function computeDigest(candidate) {
+  const [file] = await readValues("files", getFileKey("content", candidate));
+  const bytes = await new Response(file?.blob).arrayBuffer();
+  const digest = new Uint8Array(await crypto.subtle.digest("SHA-256", bytes));
+  return Array.from(digest, (byte) => byte.toString(16).padStart(2, "0")).join("");
+}
+
+/**
+ * Resolves to null if the device gives this phone no digest of that version.
+ * @param {StoredEntry} entry
+ * @returns {Promise<string | null>}
+ */
+async function fetchDigest({ id, contentVersion }) {
+  try {
+    const options = {
+      query: { id },
+      isSilent: true,
+      signal: AbortSignal.timeout(DIGEST_TIMEOUT_MILLIS),
+    };
+    const json = await (await sendToDevice("POST", "digest", options)).json();
+    return json.content_version === contentVersion ? json.sha256 : null;
+  } catch (error) {
+    if (hasErrorCode(error, "unreachable")) throw error;
+    return null;
+  }
+}
+
+/**
+ * @param {NonNullable<Stores["files"]>} file
+ * @param {StoredEntry} entry
+ */
+function relabelFile(file, { revision, contentVersion }) {
+  const headers = new Headers(file.headers);
+  headers.set("ETag", `"${contentVersion}"`);
+  headers.set("Hometree-Revision", String(revision));
+  return { blob: file.blob, headers: [...headers] };
+}
