@@ -122,8 +122,9 @@ class OfflineApiTest extends PairedClientFixture {
 
   @Test
   void queuedLinkFollowsTheRenameOfAQueuedFolder() {
-    String creation = "{'delivery_id':'%s/1','action':'create_folder','folder':'/Draft/Trip'}";
-    owner.sendJson("POST", "/v1/offline/edits", creation.formatted(queueId)).requireJson();
+    String creation =
+        "{'delivery_id':'%s/1','action':'create_folder','folder':'/Draft/Trip'}".formatted(queueId);
+    owner.sendJson("POST", "/v1/offline/edits", creation).requireJson();
     owner.sendJson("POST", "/v1/folders/move", "{'from':'/Draft/Trip','to':'/Rome'}").requireJson();
 
     deliverEdit(
