@@ -11,3 +11,6 @@
 **Cost.** The metadata of a photo that has a date in an XMP sidecar is parsed twice. A photo that lost its sidecar before the upgrade has no such record.
 
 **Test.** `CaptureDateTest.correctionOfAbsentSidecarLastsUntilTheEmbeddedDateChanges`.
+
+**Open.** A trip through the trash still drops the date of an absent sidecar, because `EntryRecorder` revives a file without its date. No fix has been tried.
+The expected failure is `correctionOfAbsentSidecarSurvivesTheTrash`.

@@ -100,6 +100,18 @@ class ReplacedNameTest extends IdentityTestBase {
         () -> assertThat(listTaggedPaths(laptop, "file")).containsExactly("a/trip/photo"));
   }
 
+  @Test
+  void renameInARemovedVolumeKeepsTheId() throws Exception {
+    Id id = getId(laptop, "a/trip/second");
+    laptop.volumes.removeVolume("a");
+    runScript("mv a/trip/second a/renamed");
+    laptop.volumes.restoreVolume("a");
+    scanAndHash(laptop);
+
+    Id renamed = getId(laptop, "a/renamed");
+    KnownIssues.expectFailure(id.toString(), () -> assertThat(renamed).isEqualTo(id));
+  }
+
   /** The link arrives with its directory, which leaves the ctime of the file as it was recorded. */
   @Test
   void fileWithANewHardLinkIsListedInItsMovedDirectory() throws Exception {

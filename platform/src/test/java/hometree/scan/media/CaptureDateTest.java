@@ -226,6 +226,36 @@ class CaptureDateTest extends ScanTestBase {
                 .anyMatch(entry -> entry.body().takenSeconds() == SECONDS));
   }
 
+  @Test
+  void correctionOfAbsentSidecarSurvivesTheTrash() throws IOException {
+    writeXmpSidecar("a.xmp", "1999-01-01T10:00:00");
+    Path photo = Files.write(disk.resolve("a.jpg"), createJpeg(EXIF_DATE));
+    attachFiles();
+    Files.delete(disk.resolve("a.xmp"));
+    Path trashed = Files.move(photo, temporary.resolve("trashed.jpg"));
+    laptop.rescan();
+    Files.move(trashed, photo);
+    laptop.rescan();
+
+    KnownIssues.expectFailure(
+        "metadata", () -> assertThat(getSource("a.jpg")).isEqualTo("sidecar"));
+  }
+
+  @Test
+  void dateEditThatKeepsSizeAndMtimeInARemovedVolumeIsRead() throws IOException {
+    Path photo = Files.write(disk.resolve("a.jpg"), createJpeg(EXIF_DATE));
+    FileTime modified = Files.getLastModifiedTime(photo);
+    attachFiles();
+    laptop.volumes.removeVolume("disk");
+    Files.setLastModifiedTime(Files.write(photo, createJpeg("2019:12:31 23:30:01")), modified);
+    laptop.volumes.restoreVolume("disk");
+    laptop.rescan();
+
+    long takenSeconds = laptop.findEntry("a.jpg").body().takenSeconds();
+    KnownIssues.expectFailure(
+        Long.toString(SECONDS), () -> assertThat(takenSeconds).isEqualTo(SECONDS + 1));
+  }
+
   private void writeXmpSidecar(String name, String date) throws IOException {
     Files.writeString(
         disk.resolve(name),
