@@ -14,4 +14,4 @@ Shifting only the window's start was rejected: after a clock jump, every old cop
 
 **Limit.** A device that is reached only through a bundle or a third device [has no measured skew](bug-undecidable-moves.md#a-renamed-move-from-a-device-whose-clock-is-ahead).
 
-**Tests.** The two `renamedMove` tests of `HostClockSkewTest`.
+**Tests.** The two `renamedMove` tests of `HostClockSkewTest`, and `cases/identity/clock_skew_hides_renamed_move.py`.

@@ -45,6 +45,15 @@ A next host that was never connected to it has the records of an old copy: `rena
 
 **Cause.** A move to another volume is a `mkdir` and an `rmdir`: `newDirectoryIsToldFromAMovedOneWithoutFiles`.
 
+## An edit and a move to another volume
+
+**Found by** the simulator.
+
+**Cause.** If no scan runs between the two, the old inode is gone, and the new size, mtime and digest were never seen. Copying an unrelated file of that name from outside the volumes,
+and deleting the annotated one, leaves the same disks. `editFollowedByAMoveIsToldFromADeletionAndANamesake` runs both, so no rule on what a scan sees can serve both.
+
+A watched volume is also notified of the write, but not of what was written. A match by that and the name was not built.
+
 ## Other histories that leave the same records
 
 The seeds are those of `5ebc067d`.

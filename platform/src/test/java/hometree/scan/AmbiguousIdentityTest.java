@@ -259,6 +259,39 @@ class AmbiguousIdentityTest extends IdentityTestBase {
     assertThat(listTaggedPaths(laptop, "kept")).containsExactly("disk/trip");
   }
 
+  /** A host whose clock is ahead records the rotation, and does not hash the rotated file. */
+  @Test
+  void rotationThatWasRecordedWithAFutureTimestampIsFollowedByItsDigest() throws Exception {
+    reportIdentities(false);
+    runScript("mkdir a; echo beach > a/photo");
+    addVolumes(laptop, "a");
+    addTag(laptop, "a/photo", "kept");
+    scanAndHash(laptop);
+    laptop.volumes.setDigestRequester(_ -> {});
+    setRecordAge(Duration.ofHours(-1));
+    runScript("cd a; cp -p photo rotated; echo unrelated > new; mv new photo");
+    laptop.rescan();
+    setRecordAge(Duration.ZERO);
+    scanAndHash(laptop);
+
+    assertThat(listTaggedPaths(laptop, "kept")).contains("a/rotated");
+  }
+
+  /** Without its files, the copy looks like a new directory that has reused its inode number. */
+  @Test
+  void copyThatReplacesADirectoryLateAndIsEmptiedUnseenKeepsTheTag() throws Exception {
+    laptop.faults.reportsWatched = true;
+    setRecordAge(Duration.ofMinutes(1));
+    tagDirectoryOfTwoFiles();
+    runAndScan("cp -a a/trip a/copy", "rm -r a/trip");
+    assertThat(listTaggedPaths(laptop, "kept")).containsExactly("a/copy");
+    setRecordAge(Duration.ZERO);
+    runAndScan("mv a/copy a/trip; mv a/trip/1 a/trip/2 a; touch -d 2020-01-01 a/trip");
+
+    expectFailure(
+        "a/trip", () -> assertThat(listTaggedPaths(laptop, "kept")).containsExactly("a/trip"));
+  }
+
   private void tagDirectoryOfTwoFiles() throws Exception {
     reportIdentities(false);
     runScript("mkdir -p a/trip; touch a/other; echo beach > a/trip/1; echo hotel room > a/trip/2");

@@ -1,5 +1,6 @@
 package hometree.scan;
 
+import static hometree.testing.KnownIssues.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -28,6 +29,43 @@ class HostClockSkewTest extends IdentityTestBase {
     runAndScan("rm a/x/photo", "echo hotel lobby > a/x/photo");
 
     assertThat(listTaggedPaths(laptop, "kept")).containsExactly("a/x/photo");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3})
+  void lateTagFollowsAFileThatWasDeletedAndWrittenAgain(int skewHours) throws Exception {
+    TestDevice nas = tagOnUnsyncedDevice(skewHours);
+    runAndScan("rm a/x/photo", "echo hotel lobby > a/x/photo");
+    laptop.receiveFrom(nas);
+    scanAndHash(laptop);
+
+    assertThat(listTaggedPaths(laptop, "kept")).containsExactly("a/x/photo");
+  }
+
+  /** Only the host that wrote a deletion with a raised timestamp knows its time. */
+  @Test
+  void nextHostFollowsAFileThatWasDeletedAndWrittenAgain() throws Exception {
+    TestDevice nas = tagOnUnsyncedDevice(3);
+    runAndScan("rm a/x/photo", "echo hotel lobby > a/x/photo");
+    laptop.close();
+    nas.receiveFrom(laptop);
+    nas.addVolume(disk.resolveSibling("a"), "a", true);
+    scanAndHash(nas);
+
+    expectFailure(
+        "a/x/photo", () -> assertThat(listTaggedPaths(nas, "kept")).containsExactly("a/x/photo"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3})
+  void slowSaveThatKeepsItsBackupKeepsTheTagAfterAnEarlierSwap(int skewHours) throws Exception {
+    addTaggedFile(skewHours);
+    setRecordAge(Duration.ofHours(-skewHours));
+    runAndScan("echo hotel > a/x/other", "cd a/x; mv photo x; mv other photo; mv x other");
+    setRecordAge(Duration.ZERO);
+    runAndScan("mv a/x/other a/x/other~", "echo hotel lobby > a/x/other");
+
+    assertThat(listTaggedPaths(laptop, "kept")).containsExactly("a/x/other");
   }
 
   /** A measured skew of 9 hours is that of a clock that has jumped since the deletion. */
@@ -77,6 +115,16 @@ class HostClockSkewTest extends IdentityTestBase {
 
   private static void putMeasuredSkew(TestDevice device, TestDevice peer, Duration skew) {
     device.replica.getClockSkews().putSkewMillis(peer.replica.getDeviceId(), skew.toMillis());
+  }
+
+  private TestDevice tagOnUnsyncedDevice(int skewHours) throws Exception {
+    runScript("mkdir -p a/x; echo beach > a/x/photo");
+    setRecordAge(Duration.ofHours(-skewHours));
+    laptop.addVolume(disk.resolveSibling("a"), "a", true);
+    setRecordAge(Duration.ZERO);
+    TestDevice nas = createSyncedDevice("nas");
+    addTag(nas, "a/x/photo", "kept");
+    return nas;
   }
 
   private void addTaggedFile(int skewHours) throws Exception {

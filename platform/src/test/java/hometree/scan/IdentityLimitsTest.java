@@ -105,7 +105,7 @@ class IdentityLimitsTest extends IdentityTestBase {
         "true",
         """
         echo new version > a/moved; cp -p a/moved b; rm a/moved
-        echo unrelated > b/deleted; rm a/deleted
+        echo unrelated > deleted; cp -p deleted b; rm a/deleted
         """);
 
     assertThat(listTaggedPaths(laptop, "deleted")).isEmpty();

@@ -185,7 +185,7 @@ public record EntryHistory(List<Revision> revisions) {
   }
 
   /** Unlike the timestamps, this order holds when the clock is set back. */
-  static boolean isLaterInStream(Revision revision, Revision other) {
+  public static boolean isLaterInStream(Revision revision, Revision other) {
     return revision.id().stream() == other.id().stream()
         && revision.id().sequence() > other.id().sequence();
   }

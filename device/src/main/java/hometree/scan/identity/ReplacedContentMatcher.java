@@ -67,7 +67,15 @@ final class ReplacedContentMatcher {
                 revisions.get(index),
                 new EntryHistory(revisions.subList(index, revisions.size())));
         if (source != null && !isSaveProvenByInode(source)) {
-          matchContent(source, save.body().modifiedMillis(), Long.MAX_VALUE);
+          matchContent(
+              source, source.deletionMillis(), save.body().modifiedMillis(), Long.MAX_VALUE);
+          // A former host whose clock is ahead has stamped the target of a move too. A timestamp
+          // that
+          // was only raised above its predecessor's dates nothing.
+          if (save.timestamp()
+              > Math.max(context.nowMillis(), revisions.get(index).timestamp() + 1)) {
+            matchContent(source, save.timestamp(), save.body().modifiedMillis(), Long.MAX_VALUE);
+          }
         }
       } else if (history.isRenewal(index - 1)) {
         matchSwap(row, save, new EntryHistory(revisions.subList(index, revisions.size())));
@@ -156,7 +164,11 @@ final class ReplacedContentMatcher {
             && (save.equals(oldest) || !hasKeptInode(source, save))
             && !BackupNames.isBackupName(new Anchor(replaced).getName())
             && !isSaveProvenByInode(source)) {
-          matchContent(source, save.body().modifiedMillis(), save.timestamp() + MOVE_WINDOW_MILLIS);
+          matchContent(
+              source,
+              source.deletionMillis(),
+              save.body().modifiedMillis(),
+              save.timestamp() + MOVE_WINDOW_MILLIS);
         }
       }
     }
@@ -234,11 +246,11 @@ final class ReplacedContentMatcher {
   /**
    * {@code writtenMillis} is the mtime of the save; no match appears after {@code latestMillis}.
    */
-  private void matchContent(Source source, long writtenMillis, long latestMillis) {
+  private void matchContent(
+      Source source, long savedMillis, long writtenMillis, long latestMillis) {
     tracker.addSourceSize(snapshot, source);
     // A crawl records its saves last. A file that was recorded before the new content was written
     // has coexisted with the previous content, and is a copy.
-    long savedMillis = source.deletionMillis();
     long startMillis =
         Math.clamp(writtenMillis, savedMillis - MOVE_WINDOW_MILLIS, savedMillis)
             - SAVE_WINDOW_MILLIS;
@@ -265,7 +277,8 @@ final class ReplacedContentMatcher {
           && candidate
               .history()
               .hasAppearedBetween(
-                  startMillis, Math.min(latestMillis, computeEndMillis(source, candidate)))) {
+                  startMillis,
+                  Math.min(latestMillis, computeEndMillis(source, savedMillis, candidate)))) {
         compareDigests(source, candidate);
       }
     }
@@ -294,14 +307,14 @@ final class ReplacedContentMatcher {
   }
 
   /** Another volume has its own scanner, which may find the target of a move later. */
-  private static long computeEndMillis(Source source, Candidate candidate) {
+  private static long computeEndMillis(Source source, long savedMillis, Candidate candidate) {
     if (candidate.volume().equals(source.volume())) {
-      return source.deletionMillis() + SAVE_WINDOW_MILLIS;
+      return savedMillis + SAVE_WINDOW_MILLIS;
     }
     return candidate.getName().equals(source.path().getName())
             && source.hasModifiedMillis(candidate.getWinner().body().modifiedMillis())
         ? Long.MAX_VALUE
-        : source.deletionMillis() + MOVE_WINDOW_MILLIS;
+        : savedMillis + MOVE_WINDOW_MILLIS;
   }
 
   private void compareDigests(Source source, Candidate candidate) {

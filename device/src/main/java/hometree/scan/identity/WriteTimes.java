@@ -24,7 +24,7 @@ public final class WriteTimes {
 
   /** Stores {@code nowMillis} for the revision of {@code id} that was just given {@code body}. */
   public static void recordIfRaised(Transaction transaction, Id id, Body body, long nowMillis) {
-    if (body.deleted() ? body.isCompactTombstone() : !BackupNames.mayBeBackup(body.data())) {
+    if (!body.deleted() && !BackupNames.mayBeBackup(body.data())) {
       return;
     }
     Revision winner =
@@ -38,9 +38,13 @@ public final class WriteTimes {
   /** Returns {@code history} with each stored time in place of the revision's timestamp. */
   public static EntryHistory correctTimestamps(KeyValueStore store, EntryHistory history) {
     List<Revision> revisions = new ArrayList<>(history.revisions());
-    for (int index = 0; index < revisions.size() - 1; index++) {
+    for (int index = 0; index < revisions.size(); index++) {
       Revision revision = revisions.get(index);
-      boolean mayBeRaised = revision.timestamp() == revisions.get(index + 1).timestamp() + 1;
+      // A bare tombstone retains no predecessor.
+      boolean mayBeRaised =
+          index == revisions.size() - 1
+              ? revision.body().isCompactTombstone()
+              : revision.timestamp() == revisions.get(index + 1).timestamp() + 1;
       byte[] stored = mayBeRaised ? store.get(createKey(revision.id())) : null;
       if (stored != null) {
         long millis = new ByteReader(stored).readSignedVarint();

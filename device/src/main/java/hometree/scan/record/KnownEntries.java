@@ -22,6 +22,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -32,7 +33,7 @@ public final class KnownEntries {
   /** Two records of one entry, which forked histories produce. The smaller ID is kept. */
   public record Duplicate(Id kept, Id dropped) {}
 
-  private record Backup(int row, long renameMillis) {}
+  private record Backup(int row, long renameMillis, long uncorrectedMillis) {}
 
   /** Bounds the search for entries that have left the directory. */
   private static final int MAX_SEARCHED_ROWS = 65_536;
@@ -107,13 +108,16 @@ public final class KnownEntries {
   private Map<FileName, Backup> indexBackups(KeyValueStore store) {
     Map<FileName, Backup> backups = new HashMap<>();
     backupRows.forEach(row -> {
+      EntryHistory history = EntryHistory.readWithRecentRows(table, row);
       EntryHistory.BackupRename rename =
-          WriteTimes.correctTimestamps(store, EntryHistory.readWithRecentRows(table, row))
-              .findBackupRename();
+          WriteTimes.correctTimestamps(store, history).findBackupRename();
       if (rename != null && table.getType(row) == RecordType.FILE) {
         backups.merge(
             rename.originalName(),
-            new Backup(row, rename.timestampMillis()),
+            new Backup(
+                row,
+                rename.timestampMillis(),
+                Objects.requireNonNull(history.findBackupRename()).timestampMillis()),
             BinaryOperator.maxBy(Comparator.comparingLong(Backup::renameMillis)));
       }
     });
@@ -143,10 +147,16 @@ public final class KnownEntries {
           && table.getRecord(backup.row()) != table.getRecord(row)
           && !revision.body().deleted()
           && revision.body().parent().equals(directory)
-          && revision.timestamp() >= backup.renameMillis()) {
+          && isAfterRename(revision, backup)) {
         backups.remove(name);
       }
     }
+  }
+
+  /** The corrected time is on this process's clock, and a former host's may have been ahead. */
+  private boolean isAfterRename(Revision revision, Backup backup) {
+    boolean isLater = EntryHistory.isLaterInStream(revision, table.readWinner(backup.row()));
+    return revision.timestamp() >= (isLater ? backup.renameMillis() : backup.uncorrectedMillis());
   }
 
   private void addRow(int row) {

@@ -1,0 +1,13 @@
+# A former host's clock hid a save or a rotation
+
+**Found by** the simulator, in `DISKS` seeds of `c3b91d4c`.
+
+**Symptom.** A drive moved to a host whose clock was behind the former one's. Annotations were then listed as missing, or stayed on a backup or at a rotated name.
+
+| Seeds | Cause | Fix | Test |
+|---|---|---|---|
+| 130011355, 130017389, 130020288 | A bare tombstone got a raised timestamp, so a late annotation did not match the refilled path | `WriteTimes` stores its time too | `HostClockSkewTest.lateTagFollowsAFileThatWasDeletedAndWrittenAgain` |
+| 130009127 | An earlier holder of a name seemed to have taken it after the rename to `name~` | The corrected time is compared only with later revisions of the same stream | `HostClockSkewTest.slowSaveThatKeepsItsBackupKeepsTheTagAfterAnEarlierSwap` |
+| 130008983 | The former host recorded a rotation. The search for the rotated content ended at the present host's time | It also searches around the save's own timestamp | `AmbiguousIdentityTest.rotationThatWasRecordedWithAFutureTimestampIsFollowedByItsDigest` |
+
+**Cost.** One local key for each deleted entry whose previous timestamp was in the future.

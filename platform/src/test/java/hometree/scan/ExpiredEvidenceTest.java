@@ -1,0 +1,60 @@
+package hometree.scan;
+
+import static hometree.testing.KnownIssues.expectFailure;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+/** Later changes remove or outdate the evidence for a match before it is examined. */
+class ExpiredEvidenceTest extends IdentityTestBase {
+  /** The other file of the swap has left the directory in which it is searched for. */
+  @Test
+  void newFileGetsNoTagOfOneThatWasSwappedIntoASubdirectory() throws Exception {
+    runScript("mkdir -p a/d; echo beach > a/photo; echo hotel room > a/d/photo");
+    addVolumes(laptop, "a");
+    TestDevice nas = createSyncedDevice("nas");
+    addTag(nas, "a/photo", "kept");
+    runAndScan(
+        "cd a; mv photo x; mv d/photo photo; mv x d/photo",
+        "mv a/photo a/first; echo unrelated > a/photo",
+        "mkdir a/other; mv a/first a/other");
+    laptop.receiveFrom(nas);
+    scanAndHash(laptop);
+
+    assertThat(listTaggedPaths(laptop, "kept")).contains("a/d/photo");
+    expectFailure(
+        "a/photo", () -> assertThat(listTaggedPaths(laptop, "kept")).doesNotContain("a/photo"));
+  }
+
+  /** The directory is deleted before its sample is updated. */
+  @Test
+  void recentDirectoryGetsNoTagFromTheFormerDirectoryOfItsOnlyFile() throws Exception {
+    runScript("mkdir -p a/trip b/other; echo beach > a/trip/photo; touch a/other");
+    addVolumes(laptop, "a", "b");
+    addTag(laptop, "a/trip", "deleted");
+    runAndScan("true", "mv a/trip/photo a; rmdir a/trip", "cp -p a/photo b/other; rm a/photo");
+
+    expectFailure("b/other", () -> assertThat(listTaggedPaths(laptop, "deleted")).isEmpty());
+  }
+
+  /** The second copy takes the path over 10 s after the original has left it. */
+  @Test
+  void emptiedDirectoryThatIsReplacedTwiceBeforeItIsMatchedKeepsItsTag() throws Exception {
+    setRecordAge(Duration.ofMinutes(1));
+    laptop.faults.reportsWatched = true;
+    runScript("mkdir -p a/trip; echo beach > a/trip/photo");
+    addVolumes(laptop, "a");
+    TestDevice nas = createSyncedDevice("nas");
+    addTag(nas, "a/trip", "kept");
+    runAndScan("mv a/trip/photo a", "mkdir a/copy", "rmdir a/trip", "mv a/copy a/trip");
+    runAndScan("mkdir a/copy", "rmdir a/trip");
+    setRecordAge(Duration.ZERO);
+    runAndScan("mv a/copy a/trip");
+    laptop.receiveFrom(nas);
+    scanAndHash(laptop);
+
+    expectFailure(
+        "a/trip", () -> assertThat(listTaggedPaths(laptop, "kept")).containsExactly("a/trip"));
+  }
+}
