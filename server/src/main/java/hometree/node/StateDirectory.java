@@ -244,11 +244,28 @@ public final class StateDirectory implements AutoCloseable {
         channel.truncate(content.length);
         channel.force(true);
       }
-      moveFile(reserve, name);
+      renameOnFullDisk(reserve, name);
       return true;
     } catch (IOException e) {
       var _ = reserve.toFile().delete();
       return false;
+    }
+  }
+
+  /**
+   * XFS adds the new entry before it removes the old one, and needs a block if this directory has
+   * no room for both. {@code source} then leaves the directory first.
+   */
+  private void renameOnFullDisk(Path source, String name) throws IOException {
+    try {
+      moveFile(source, name);
+    } catch (IOException e) {
+      Path staged = getStorePath().resolve(RESERVE_FILE);
+      try {
+        moveFile(Files.move(source, staged, StandardCopyOption.ATOMIC_MOVE), name);
+      } finally {
+        Files.deleteIfExists(staged);
+      }
     }
   }
 
@@ -283,7 +300,7 @@ public final class StateDirectory implements AutoCloseable {
   public synchronized void recycleFile(String name) throws IOException {
     Path reserve = path.resolve(RESERVE_FILE);
     if (reserve.toFile().length() == 0 && Files.exists(path.resolve(name))) {
-      Files.move(path.resolve(name), reserve, StandardCopyOption.ATOMIC_MOVE);
+      renameOnFullDisk(path.resolve(name), RESERVE_FILE);
     }
     Files.deleteIfExists(path.resolve(name));
   }
