@@ -137,10 +137,10 @@ function showEntry(container, target, source, signal) {
 
   /** Another directory can take a path, but not while the editor of the shown one has the focus. */
   async function loadTarget() {
-    const details = await getJson("stat", target, signal);
+    const hasFocus = () => shownId !== "" && editorSlot.contains(document.activeElement);
+    const details = hasFocus() ? null : await getJson("stat", target, signal);
+    if (!details || hasFocus()) return getJson("stat", { id: shownId }, signal);
     if ("id" in target || details.id === shownId) return details;
-    if (editorSlot.contains(document.activeElement))
-      return getJson("stat", { id: shownId }, signal);
     shownId = details.id;
     editor = null;
     editorSlot.replaceChildren();
