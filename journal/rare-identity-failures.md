@@ -162,11 +162,13 @@ but the first fix below changes the random draws of each run with a full disk, s
 | 127000725 | `ee211a57` | [The first host revived a replaced directory](bug-first-host-revives-replaced-directory.md) |
 | 130008983, 130009127, 130011355, 130017389, 130020288 | `c3b91d4c` | [A former host's clock hid a change](bug-former-hosts-clock-hides-a-change.md) |
 | 110002836 | `299f956d` | **Open**, in the oracle. A swapped and trashed file passed for a save, and took its note back when it returned. The oracle also requires the note on the other file. `SaveOrMoveTest.swappedFileThatReturnsFromTheTrashTakesItsTagBack` passes |
-| 110007755 | `299f956d` | **Open.** A restored device recorded a file again before it synced. Both IDs had been shown, so one must change: `RestoredStateTest.fileThatIsRecordedAgainWithoutAPeerKeepsItsIdOnBothDevices` |
+| 110007755; 130031787 | `299f956d`; `c3b91d4c` | **Open.** A restored device recorded a file again before it synced. Both IDs had been shown, so one must change: `RestoredStateTest.fileThatIsRecordedAgainWithoutAPeerKeepsItsIdOnBothDevices` |
 | 110029511 of `FILES` | `299f956d` | **Open:** [a directory returned to its inode number](bug-undecidable-moves.md#a-directory-that-returns-to-its-inode-number) |
 | 130005879 | `c3b91d4c` | **Open**, no fix tried. A deleted directory's outdated sample matched the one to which its former file moved: `ExpiredEvidenceTest` |
 | 130006458 of `FILES` | `c3b91d4c` | **Open**, no fix tried. An emptied directory was replaced twice before it was matched: `ExpiredEvidenceTest` |
 | 130010707 of `FILES` | `c3b91d4c` | **Open**, no fix tried. A swap and a rotation passed for a save that keeps the original, because the other file had left the directory: `ExpiredEvidenceTest` |
+| 130034477 | `c3b91d4c` | **Open**, no fix tried. Of two files that shared annotations, one was rewritten just after a copy had replaced their directory: `ExpiredEvidenceTest` |
+| 130027486, 130034042 | `c3b91d4c` | Not examined. They pass with the fixes above |
 | 130008577 | `c3b91d4c` | **Open**, no fix tried. A drive changed hosts before a refilled path was matched, and only the former host knew the time of the deletion: `HostClockSkewTest.nextHostFollowsAFileThatWasDeletedAndWrittenAgain` |
 | 130025037 | `c3b91d4c` | **Open**, no fix tried. Without birth times, a directory's copy took its path and was emptied between two scans: `AmbiguousIdentityTest.copyThatReplacesADirectoryLateAndIsEmptiedUnseenKeepsTheTag` |
 

@@ -27,6 +27,23 @@ class ExpiredEvidenceTest extends IdentityTestBase {
         "a/photo", () -> assertThat(listTaggedPaths(laptop, "kept")).doesNotContain("a/photo"));
   }
 
+  /** The copy of the other file that shares the tag counts as the target of a move. */
+  @Test
+  void copyThatIsRewrittenBeforeItIsHashedKeepsASharedTag() throws Exception {
+    runScript("mkdir -p a/trip; echo beach > a/trip/log");
+    addVolumes(laptop, "a");
+    addTag(laptop, "a/trip/log", "kept");
+    runAndScan("true", "cd a/trip; mv log log.1; echo new version > log");
+    runAndScan(
+        "cd a; cp -a trip copy; echo hotel > copy/log.1; touch -r trip/log.1 copy/log.1",
+        "rm -r a/trip",
+        "mv a/copy a/trip");
+
+    assertThat(listTaggedPaths(laptop, "kept")).contains("a/trip/log");
+    expectFailure(
+        "a/trip/log.1", () -> assertThat(listTaggedPaths(laptop, "kept")).contains("a/trip/log.1"));
+  }
+
   /** The directory is deleted before its sample is updated. */
   @Test
   void recentDirectoryGetsNoTagFromTheFormerDirectoryOfItsOnlyFile() throws Exception {
