@@ -6,9 +6,7 @@
 
 **Cause.** exFAT has no ctime, so each host withdraws the files' fingerprints, hashes them and records them again. The digest covers the IDs of those revisions.
 
-**Fix.** The withdrawal must stay, or a rewritten file would remain a confirmed copy. No client sees a fingerprint's revision ID, so `tree_digest` covers its key and value instead, through a second sum in the index.
-Peers, `verify` and the simulator still compare the sum over all revision IDs, and the protocol is unchanged.
+**Open.** Without the withdrawal, a rewritten file would stay a confirmed copy, so the last host always has revisions that the other lacks.
+Covering fingerprints by key and value alone made the case pass. It was reverted, because `tree_digest` promises to cover the ID of every current revision.
 
-**Cost.** The apply thread decodes and hashes each fingerprint once more. Not measured.
-
-**Test.** `cases/sync/exfat_drive_never_equalizes_digests.py`.
+**Test.** `cases/sync/exfat_drive_never_equalizes_digests.py`, an expected failure.

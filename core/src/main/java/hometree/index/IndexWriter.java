@@ -40,9 +40,6 @@ public final class IndexWriter {
 
   private long leafHashSum;
 
-  /** The sum of {@link RevisionHashes#computeValueOffset} over the fingerprints with one leaf. */
-  private long fingerprintOffsetSum;
-
   /** Shared by consecutive snapshots until a record of the household changes. */
   private AtomicReference<@Nullable Household> householdCache = new AtomicReference<>();
 
@@ -157,8 +154,7 @@ public final class IndexWriter {
   public ReplicaSnapshot createSnapshot() {
     return new ReplicaSnapshot(
         table,
-        new ReplicaSnapshot.Totals(
-            rowCount, catalog.getRecordCount(), fileCount, leafHashSum, fingerprintOffsetSum),
+        new ReplicaSnapshot.Totals(rowCount, catalog.getRecordCount(), fileCount, leafHashSum),
         liveRows.freeze(),
         conflictedRows.freeze(),
         positions.freeze(),
@@ -199,7 +195,6 @@ public final class IndexWriter {
     int recordCount = fields.readCount(Integer.MAX_VALUE);
     fileCount = fields.readVarint();
     leafHashSum = fields.readLong();
-    fingerprintOffsetSum = fields.readLong();
     liveRows.readFrom(fields);
     conflictedRows.readFrom(fields);
     table.readFrom(image, rowCount, recordCount);
@@ -265,16 +260,6 @@ public final class IndexWriter {
       accountForRow(appender, previous, -1, isPresence);
     }
     accountForRow(appender, row, 1, isPresence);
-    if (Fields.FINGERPRINT.equals(field)) {
-      fingerprintOffsetSum +=
-          computeValueOffset(appender, row) - computeValueOffset(appender, previous);
-    }
-  }
-
-  private static long computeValueOffset(RowAppender appender, int row) {
-    return row == NONE || (appender.getFlags(row) & RecordTable.HAS_LOSERS) != 0
-        ? 0
-        : RevisionHashes.computeValueOffset(appender.readWinner(row));
   }
 
   /** Adds {@code row} to the sets and totals ({@code sign} 1) or removes it ({@code sign} -1). */

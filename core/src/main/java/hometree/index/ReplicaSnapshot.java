@@ -25,8 +25,7 @@ import org.jspecify.annotations.Nullable;
  * to the newer one.
  */
 public final class ReplicaSnapshot {
-  record Totals(
-      int rowCount, int recordCount, long fileCount, long leafHashSum, long fingerprintOffsetSum) {}
+  record Totals(int rowCount, int recordCount, long fileCount, long leafHashSum) {}
 
   private final RecordTable table;
   private final RecordCatalog catalog;
@@ -75,15 +74,7 @@ public final class ReplicaSnapshot {
 
   /** Returns a hash that is equal on replicas that show the same tree; see {@link TreeDigest}. */
   public String getDigest() {
-    return TreeDigest.computeDigest(this, totals.leafHashSum());
-  }
-
-  /**
-   * As {@link #getDigest}, but covers fingerprints by their values alone. Each host of a drive
-   * without ctimes withdraws them and records the same values again.
-   */
-  public String getTreeDigest() {
-    return TreeDigest.computeDigest(this, totals.leafHashSum() + totals.fingerprintOffsetSum());
+    return TreeDigest.computeDigest(this);
   }
 
   /**
@@ -278,8 +269,7 @@ public final class ReplicaSnapshot {
             mapping.countRetainedBefore(rowCount),
             totals.recordCount(),
             totals.fileCount(),
-            totals.leafHashSum(),
-            totals.fingerprintOffsetSum()),
+            totals.leafHashSum()),
         liveRows.mapRows(mapping),
         conflictedRows.mapRows(mapping),
         positions,
@@ -296,7 +286,6 @@ public final class ReplicaSnapshot {
                 .writeVarint(positions.getSequence(stream.index())));
     image.fields.writeVarint(rowCount).writeVarint(totals.recordCount());
     image.fields.writeVarint(totals.fileCount()).writeLong(totals.leafHashSum());
-    image.fields.writeLong(totals.fingerprintOffsetSum());
     liveRows.writeTo(image.fields);
     conflictedRows.writeTo(image.fields);
     table.writeTo(image, rowCount, totals.recordCount());

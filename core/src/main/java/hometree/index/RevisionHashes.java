@@ -24,12 +24,6 @@ public final class RevisionHashes {
     return sum;
   }
 
-  /** Returns what to add to a sum so that it covers only the key and the body of {@code leaf}. */
-  static long computeValueOffset(Revision leaf) {
-    Revision value = new Revision(leaf.key(), leaf.key().subject(), 0, leaf.body());
-    return hashLeaf(value.id(), hashRevision(value)) - hashLeaf(leaf.id(), hashRevision(leaf));
-  }
-
   /** Returns a hash of every component of {@code revision}. */
   static int hashRevision(Revision revision) {
     Body body = revision.body();

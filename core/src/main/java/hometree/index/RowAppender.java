@@ -2,8 +2,6 @@ package hometree.index;
 
 import static hometree.index.RecordTable.NONE;
 
-import hometree.model.Revision;
-
 /**
  * Appends rows of one {@link RowBlock} to a table, a column at a time. See {@code
  * journal/apply-speed.md}.
@@ -64,11 +62,6 @@ final class RowAppender {
     return row < firstPendingRow
         ? table.getRevisionHash(row)
         : (int) block.revisionHashes[toIndex(row)];
-  }
-
-  /** Returns the winner of {@code row}, which may be pending. */
-  Revision readWinner(int row) {
-    return row < firstPendingRow ? table.readWinner(row) : block.readWinner(toIndex(row));
   }
 
   /** Returns the flags of {@code row}, which may be pending. */

@@ -23,10 +23,11 @@ final class TreeDigest {
     this.sum = sum;
   }
 
-  static String computeDigest(ReplicaSnapshot snapshot, long leafHashSum) {
+  static String computeDigest(ReplicaSnapshot snapshot) {
     Household household = snapshot.getHousehold();
     TreeDigest digest =
-        new TreeDigest(snapshot, leafHashSum + household.referenceDate().toEpochDay());
+        new TreeDigest(
+            snapshot, snapshot.getLeafHashSum() + household.referenceDate().toEpochDay());
     for (Map.Entry<Id, Volume> volume : household.volumes().entrySet()) {
       if (volume.getValue().portable()) {
         digest.removeDriveLocation(volume.getKey(), volume.getValue().name());

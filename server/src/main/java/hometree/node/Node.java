@@ -263,7 +263,7 @@ public final class Node implements AutoCloseable {
         scanning,
         volumes.isMatching() || !comparer.isIdle(),
         countFiles(snapshot),
-        snapshot.getTreeDigest(),
+        snapshot.getDigest(),
         local.addresses(),
         all.stream().filter(device -> !device.local() && !device.retired()).toList(),
         warnings);

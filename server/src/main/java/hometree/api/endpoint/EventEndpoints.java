@@ -74,7 +74,7 @@ public final class EventEndpoints implements Endpoints {
           if (!exchange.getGrant().isScoped()) {
             json.writeNumberField("file_count", view.getFileCount());
           }
-          json.writeStringField("tree_digest", view.getSnapshot().getTreeDigest());
+          json.writeStringField("tree_digest", view.getSnapshot().getDigest());
           json.writeStringField("session", session);
         });
     return "event: change\ndata: " + new String(data, UTF_8) + "\n\n";
