@@ -21,7 +21,7 @@ That alone also joined a copied-up file with its lower file, a real copy. A rela
 
 **Still open.** Linux gives such handles from 6.6 on. Before that, a copied-up file counts twice beside an upper directory that the device cannot locate.
 
-**Cost.** Markers of 0.2.0 and of Windows have no inode number. A backup that includes one, on a file system with ctimes and without birth times, counts as no copy. So does a copy between Windows and another system that keeps the marker and its birth time, and one that has a marker of 0.2.0 without its mtime (`cp -r`).
+**Cost.** Markers of 0.2.0 and of Windows have no inode number. A backup that includes one, on a file system with ctimes and without birth times, counts as no copy. So does a copy between Windows and another system that keeps the marker and its birth time, and [some with a marker of 0.2.0](bug-backup-with-released-marker-is-no-copy.md).
 A file from a lower layer of an overlay without accessible layers is no copy of another with its name and mtime.
 
 **Test.** `ReportTest.countsADiskUnderTwoDriversOnce`, `WindowsMarkerTest`, `ReleasedMarkerTest`, `cases/content/overlay_beside_lower_directory_counts_twice.py` and `overlay_beside_relative_upper_directory_counts_twice.py`. The kernel's driver and fuse2fs were run by hand, in both orders.

@@ -116,7 +116,7 @@ final class AttachedVolumes implements VolumeManager {
       Attachment attachment;
       if (known == null) {
         Id replaced = AttachmentRecords.findOriginalVolume(fileSystem, status);
-        attachment = registrar.createVolume(root, options);
+        attachment = registrar.createVolume(root, options, this::isMounted);
         // Another host may have removed the volume of this disk, under another path.
         if (replaced != null && listRestorableVolumes().containsKey(replaced)) {
           VolumeRetirement.recordReplacedMarker(replica, replaced);
@@ -612,6 +612,11 @@ final class AttachedVolumes implements VolumeManager {
           "%s is a copy of the volume at %s; delete its file %s to add it as a new volume"
               .formatted(root, scanner.getAttachment().root(), VolumeRegistrar.MARKER_FILE));
     }
+  }
+
+  private boolean isMounted(Id volume) {
+    VolumeScanner scanner = scanners.get(volume);
+    return scanner != null && AttachmentRecords.hasMarker(scanner.getFileSystem(), volume);
   }
 
   private boolean isPresent(VolumeScanner scanner) {

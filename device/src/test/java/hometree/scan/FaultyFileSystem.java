@@ -42,6 +42,9 @@ public class FaultyFileSystem implements VolumeFileSystem {
     /** Overrides the kinds of the mounts at these paths. */
     volatile Map<String, VolumeMount.Kind> mountKinds = Map.of();
 
+    /** Mounts that are listed in addition to the real ones. */
+    volatile Map<VolumePath, VolumeMount> additionalMounts = Map.of();
+
     /** Off by default, so that only explicit rescans find changes. */
     public volatile boolean isWatched;
 
@@ -142,6 +145,7 @@ public class FaultyFileSystem implements VolumeFileSystem {
     Map<VolumePath, VolumeMount> mounts = new LinkedHashMap<>(disk.listMounts());
     mounts.replaceAll((path, mount) ->
         new VolumeMount(mount.id(), faults.mountKinds.getOrDefault(path.toString(), mount.kind())));
+    mounts.putAll(faults.additionalMounts);
     return mounts;
   }
 
@@ -175,6 +179,11 @@ public class FaultyFileSystem implements VolumeFileSystem {
   @Override
   public boolean isMarkerOnSameDisk(FileStatus rootStatus) throws IOException {
     return disk.isMarkerOnSameDisk(rootStatus);
+  }
+
+  @Override
+  public boolean isMarkerDirectoryCreatedAfter(long epochMillis) throws IOException {
+    return disk.isMarkerDirectoryCreatedAfter(epochMillis);
   }
 
   @Override

@@ -142,6 +142,20 @@ class FatRewriteTest extends ScanTestBase {
     assertThat(laptop.findEntry(FILE.toString()).body().modifiedMillis()).isEqualTo(modifiedMillis);
   }
 
+  @Test
+  void mtimeThatIsRoundedWhileStoppedPublishesNoChange() throws IOException {
+    modifiedMillis = 1_600_000_010_500L;
+    laptop.rescan();
+    Revision listed = laptop.findEntry(FILE.toString());
+    laptop.close();
+    modifiedMillis = 1_600_000_012_000L;
+    laptop.start();
+    laptop.rescan();
+    laptop.rescan();
+
+    assertThat(laptop.findEntry(FILE.toString())).isEqualTo(listed);
+  }
+
   private void rewriteWithQueuedNotification() throws IOException {
     writeFile(FILE.toString(), "new");
     laptop.faults.queuedNotifications.add(listener -> listener.onFileWritten(FILE));

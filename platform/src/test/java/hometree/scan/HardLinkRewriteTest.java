@@ -1,11 +1,17 @@
 package hometree.scan;
 
 import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import hometree.model.Id;
 import hometree.model.RecordKey;
+import hometree.scan.disk.VolumeMount;
 import hometree.scan.disk.VolumePath;
 import hometree.testing.Waiting;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -81,6 +87,31 @@ class HardLinkRewriteTest extends IdentityTestBase {
 
     Waiting.waitUntil(
         "the file has a new content version", () -> !getContentVersion(path).equals(version));
+  }
+
+  @Test
+  void removedLinkMakesTheScannerReadNoFileOfAnotherMount() throws Exception {
+    runScript("mkdir a a/archive; echo beach > a/photo; echo old > a/archive/photo");
+    runScript("touch -d 2019-07-01 a/photo a/archive/photo");
+    laptop.faults.reportsWatched = true;
+    laptop.faults.additionalMounts =
+        Map.of(VolumePath.parse("archive"), new VolumeMount(-1, VolumeMount.Kind.LOCAL));
+    addVolumes(laptop, "a");
+    // A sweep visits the newest digest first.
+    for (String path : List.of("a/photo", "a/archive/photo")) {
+      addTag(laptop, path, "hashed");
+      scanAndHash(laptop);
+    }
+    Id version = getContentVersion("a/photo");
+    Set<String> readPaths = ConcurrentHashMap.newKeySet();
+    laptop.faults.beforeReadingStatus = path -> readPaths.add(path.toString());
+
+    runScript("ln a/photo a/link; echo hotel > a/link; touch -d 2019-07-01 a/link; rm a/link");
+    requireNonNull(laptop.faults.listener).onEntryChanged(VolumePath.parse("link"));
+
+    Waiting.waitUntil(
+        "the file has a new content version", () -> !getContentVersion("a/photo").equals(version));
+    assertThat(readPaths).contains("photo").doesNotContain("archive/photo");
   }
 
   private Id getContentVersion(String path) {

@@ -152,7 +152,7 @@ final class DirectoryComparison implements EditBatch.CommitListener {
           }
         }
         if (hasVanishedUnseen) {
-          context.hashedFileSweep().requestSweep();
+          context.hashedFileSweep().requestSweep(context.guard().getMounts(), directory);
         }
       } catch (NoSuchFileException replacedDirectory) {
         findings.rechecks.add(new Findings.Recheck(directory, name));

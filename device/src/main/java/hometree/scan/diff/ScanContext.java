@@ -164,12 +164,15 @@ public record ScanContext(
     }
   }
 
-  /** Queues {@code file} if it is on this volume and its inode has changed since it was hashed. */
-  void recheckHashedFile(Id file) {
+  /** Queues {@code file} if its mount is in {@code mountPoints} and its hash may be outdated. */
+  void recheckHashedFile(Id file, Set<VolumePath> mountPoints) {
     Baseline baseline = baselines.find(file);
     VolumePath path = baseline == null ? null : findPath(file);
     Revision winner = path == null ? null : Records.findLiveWinner(getSnapshot(), file);
-    if (baseline == null || path == null || winner == null) {
+    if (baseline == null
+        || path == null
+        || winner == null
+        || !mountPoints.contains(guard.getMounts().findMountPoint(path))) {
       return;
     }
     FileStatus status = tryReadStatus(path);

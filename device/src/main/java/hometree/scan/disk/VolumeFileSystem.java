@@ -193,6 +193,11 @@ public interface VolumeFileSystem {
     return false;
   }
 
+  /** Returns whether the marker's directory is known to be newer than {@code epochMillis}. */
+  default boolean isMarkerDirectoryCreatedAfter(long epochMillis) throws IOException {
+    return false;
+  }
+
   /**
    * Returns whether the marker is evidently not the file that {@link #writeMarker} created. A
    * backup program replaces or overwrites that file; a snapshot or a block-level clone keeps it.

@@ -77,12 +77,16 @@ public final class VolumeMounts {
     return changedPaths;
   }
 
-  public boolean isInPool(VolumePath path) {
+  public VolumePath findMountPoint(VolumePath path) {
     VolumePath mountPoint = path;
     while (!mountPoint.isRoot() && !mounts.containsKey(mountPoint)) {
       mountPoint = mountPoint.getParent();
     }
-    VolumeMount mount = mounts.get(mountPoint);
+    return mountPoint;
+  }
+
+  public boolean isInPool(VolumePath path) {
+    VolumeMount mount = mounts.get(findMountPoint(path));
     return mount != null && mount.kind() == VolumeMount.Kind.POOL;
   }
 

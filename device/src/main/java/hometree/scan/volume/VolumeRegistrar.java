@@ -30,6 +30,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Decides whether a directory being added is a volume that the household knows, and records it. */
@@ -127,7 +128,9 @@ public final class VolumeRegistrar {
     });
   }
 
-  public Attachment createVolume(Path path, IgnoreOptions options) throws IOException {
+  /** {@code isMounted} tests whether a volume's root on this device has its marker now. */
+  public Attachment createVolume(Path path, IgnoreOptions options, Predicate<Id> isMounted)
+      throws IOException {
     requireFreeName(Id.NONE);
     if (household.volumes().size() >= MAX_VOLUMES) {
       throw new HometreeException(
@@ -136,7 +139,10 @@ public final class VolumeRegistrar {
               .formatted(MAX_VOLUMES));
     }
     Body origin = findOrigin();
-    boolean mayHaveOtherDriver = origin != null && fileSystem.isMarkerOnSameDisk(root);
+    boolean mayHaveOtherDriver =
+        origin != null
+            && fileSystem.isMarkerOnSameDisk(root)
+            && !hasCopiedReleasedMarker(isMounted);
     DeviceId device = replica.getDeviceId();
     Attachment attachment =
         replica.write(transaction -> {
@@ -243,6 +249,23 @@ public final class VolumeRegistrar {
                   + " delete the file %s from a copy to add that as a new volume")
               .formatted(volume.name(), MARKER_FILE));
     }
+  }
+
+  /**
+   * A marker of 0.2.0 has no inode number. It is a copy if its volume is mounted elsewhere, has
+   * been scanned since, or was last scanned before the marker's directory existed.
+   */
+  private boolean hasCopiedReleasedMarker(Predicate<Id> isMounted) throws IOException {
+    Marker marker = Marker.readFrom(fileSystem);
+    if (marker == null || !marker.generations().isEmpty() || !root.hasUniqueIdentity()) {
+      return false;
+    }
+    Revision scan = snapshot.findWinner(ScanPosition.createKey(marker.volume(), marker.writer()));
+    return isMounted.test(marker.volume())
+        || marker.position().compareTo(ScanPosition.findLatest(snapshot, marker.volume())) < 0
+        || (scan != null
+            && marker.position().equals(ScanPosition.decodeBody(scan.body()))
+            && fileSystem.isMarkerDirectoryCreatedAfter(scan.timestamp()));
   }
 
   private boolean hasCopiedInodeNumber(Marker marker) throws IOException {

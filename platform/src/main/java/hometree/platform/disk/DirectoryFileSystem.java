@@ -138,10 +138,19 @@ public abstract class DirectoryFileSystem implements VolumeFileSystem {
     return !inodeLine.isEmpty() && text.contains(expected);
   }
 
+  @Override
+  public final boolean isMarkerDirectoryCreatedAfter(long epochMillis) throws IOException {
+    return readDirectoryBirthMillis() > epochMillis;
+  }
+
   private String formatBirthTimeLine() throws IOException {
+    return BIRTH_TIME_KEY + readDirectoryBirthMillis() + "\n";
+  }
+
+  private long readDirectoryBirthMillis() throws IOException {
     BasicFileAttributes attributes =
         Files.readAttributes(markerDirectory, BasicFileAttributes.class, NOFOLLOW_LINKS);
-    return BIRTH_TIME_KEY + attributes.creationTime().toMillis() + "\n";
+    return attributes.creationTime().toMillis();
   }
 
   @Override
