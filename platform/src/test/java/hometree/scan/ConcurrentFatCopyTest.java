@@ -32,4 +32,25 @@ class ConcurrentFatCopyTest extends ScanTestBase {
 
     assertThat(desktop.listEntries()).containsKey("new");
   }
+
+  @Test
+  void lateScanFromBeforeAnUpgradeMakesTheDiskNoOldCopy() throws IOException {
+    laptop.faults.statusFilter = SwappedDiskTest::removeDirectoryIdentity;
+    attachFiles("old");
+    TestDevice desktop = createSyncedDevice("desktop");
+    desktop.faults.statusFilter = SwappedDiskTest::removeDirectoryIdentity;
+    writeFile("deleted", "deleted");
+    laptop.rescan();
+    Path drive = unplugDisk();
+    Path marker = drive.resolve(".hometree/volume");
+    Files.writeString(marker, Files.readString(marker).replaceAll("generation\\..*\n", ""));
+    Files.delete(drive.resolve("deleted"));
+    desktop.addVolume(drive, "disk", false);
+    desktop.rescan();
+
+    desktop.syncWith(laptop);
+    desktop.rescan();
+
+    assertThat(desktop.listEntries()).containsOnlyKeys("old");
+  }
 }

@@ -308,7 +308,15 @@ public final class VolumeGuard {
     for (Revision revision : ScanPosition.listRevisions(snapshot, attachment.volume())) {
       ScanPosition position = ScanPosition.decodeBody(revision.body());
       if (position != null) {
-        generations.merge(snapshot.getAuthor(revision.id()), position.generation(), Math::max);
+        // A marker of 0.2.0 may follow unsynced scans by any earlier host of this root.
+        long generation =
+            previous != null
+                    && previous.volume().equals(attachment.volume())
+                    && previous.generations().isEmpty()
+                    && position.rootIdentity() == own.rootIdentity()
+                ? Math.max(position.generation(), previous.position().generation())
+                : position.generation();
+        generations.merge(snapshot.getAuthor(revision.id()), generation, Math::max);
       }
     }
     generations.merge(replica.getDeviceId(), own.generation(), Math::max);
