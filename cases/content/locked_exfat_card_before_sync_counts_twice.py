@@ -9,7 +9,7 @@ import shutil
 import subprocess
 
 from disk_support import IS_CONTROL, enter_mount_namespace, mount_file_system, run_case, start_household, write_file
-from household import wait_for_convergence
+from household import wait_for_convergence, wait_until
 
 
 def find_violation():
@@ -27,7 +27,7 @@ def find_violation():
                 device.wait_for_comparison()
         laptop.run_cli("sync", "resume")
         wait_for_convergence(laptop, desktop)
-        laptop.wait_for_comparison()
+        wait_until(lambda: not laptop.call_api("GET", "status")["comparing"])
         (group,) = laptop.call_api("GET", "duplicates")["groups"]
         if len(group["entries"]) != 3:
             return f"3 files are listed as {len(group['entries'])} copies"

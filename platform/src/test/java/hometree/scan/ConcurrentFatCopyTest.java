@@ -42,15 +42,17 @@ class ConcurrentFatCopyTest extends ScanTestBase {
     writeFile("deleted", "deleted");
     laptop.rescan();
     Path drive = unplugDisk();
-    Path marker = drive.resolve(".hometree/volume");
-    Files.writeString(marker, Files.readString(marker).replaceAll("generation\\..*\n", ""));
     Files.delete(drive.resolve("deleted"));
     desktop.addVolume(drive, "disk", false);
+    desktop.rescan();
+    Path marker = drive.resolve(".hometree/volume");
+    Files.writeString(marker, Files.readString(marker).replaceAll("generation\\..*\n", ""));
+    Files.writeString(drive.resolve("upgraded"), "upgraded");
     desktop.rescan();
 
     desktop.syncWith(laptop);
     desktop.rescan();
 
-    assertThat(desktop.listEntries()).containsOnlyKeys("old");
+    assertThat(desktop.listEntries()).containsOnlyKeys("old", "upgraded");
   }
 }
