@@ -12,5 +12,6 @@
 
 **Test.** `CaptureDateTest.correctionOfAbsentSidecarLastsUntilTheEmbeddedDateChanges`.
 
-**Open.** A trip through the trash still drops the date of an absent sidecar, because `EntryRecorder` revives a file without its date. No fix has been tried.
-The expected failure is `correctionOfAbsentSidecarSurvivesTheTrash`.
+**The trash** dropped such a date too, because `EntryRecorder` revived a file without one. The tombstone of a file whose date is from a sidecar or name now retains its body, and a file that returns with the same size and mtime gets that date.
+These tombstones cost as much as those of annotated files. A photo without annotations that was deleted before the upgrade has no date to return to.
+The test is `correctionOfAbsentSidecarSurvivesTheTrash`.

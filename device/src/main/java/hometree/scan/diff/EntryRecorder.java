@@ -203,7 +203,10 @@ public final class EntryRecorder {
       context.recheckHardLinks(id);
       int dateFlag = getCaptureDateFlag(entry);
       // The old capture date stays until the second pass, so that an edited photo does not jump.
-      long taken = dateFlag != 0 && !body.deleted() ? body.takenSeconds() : Body.NO_DATE;
+      boolean keepsDate =
+          !body.deleted()
+              || (body.size() == status.size() && body.modifiedMillis() == status.modifiedMillis());
+      long taken = dateFlag != 0 && keepsDate ? body.takenSeconds() : Body.NO_DATE;
       Content content = new Content(status.modifiedMillis(), taken, Id.NONE);
       context.batch().updateEntry(id, entry, content, Baseline.of(status, dateFlag));
       return;

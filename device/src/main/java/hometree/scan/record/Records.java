@@ -11,6 +11,7 @@ import hometree.model.Revision;
 import hometree.scan.disk.FileName;
 import hometree.scan.disk.VolumePath;
 import hometree.scan.identity.Members;
+import hometree.tree.column.TakenSources;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
@@ -113,12 +114,16 @@ public final class Records {
         contentVersion);
   }
 
-  /** Returns the deletion of {@code row}. Directories and annotated files retain their body. */
+  /**
+   * Returns the deletion of {@code row}. Directories, annotated files and files whose capture date
+   * is not in their own bytes retain their body.
+   */
   public static Body createDeletion(ReplicaSnapshot snapshot, int row) {
     RecordTable table = snapshot.getTable();
 
     return table.getType(row) == RecordType.DIRECTORY
             || Members.isMember(snapshot, table.getRecord(row))
+            || TakenSources.findProperty(snapshot, getId(table, row)) != null
         ? table.readWinner(row).body().asDeleted()
         : Body.ofTombstone(table.getType(row));
   }

@@ -232,13 +232,14 @@ class CaptureDateTest extends ScanTestBase {
     Path photo = Files.write(disk.resolve("a.jpg"), createJpeg(EXIF_DATE));
     attachFiles();
     Files.delete(disk.resolve("a.xmp"));
+    long expectedSeconds = laptop.findEntry("a.jpg").body().takenSeconds();
     Path trashed = Files.move(photo, temporary.resolve("trashed.jpg"));
     laptop.rescan();
     Files.move(trashed, photo);
     laptop.rescan();
 
-    KnownIssues.expectFailure(
-        "metadata", () -> assertThat(getSource("a.jpg")).isEqualTo("sidecar"));
+    assertThat(getSource("a.jpg")).isEqualTo("sidecar");
+    assertThat(laptop.findEntry("a.jpg").body().takenSeconds()).isEqualTo(expectedSeconds);
   }
 
   @Test
