@@ -6,9 +6,11 @@ import hometree.model.Body;
 import hometree.model.Fields;
 import hometree.model.Id;
 import hometree.platform.disk.TestFileSystems;
+import hometree.testing.KnownIssues;
 import hometree.tree.identity.AnnotationWriter;
 import hometree.tree.identity.Component;
 import hometree.tree.identity.Detachment;
+import hometree.tree.identity.Edges;
 import java.time.Duration;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
@@ -313,6 +315,56 @@ class ContraryEvidenceTest extends IdentityTestBase {
     runAndScan("true", "rm a/photo");
 
     assertThat(listTaggedPaths(laptop, "own")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"rm a/photo", "cp -p a/photo b/trip; rm a/photo"})
+  void untouchedFileKeepsItsTagWhenACopyThatWasDetachedFromItLeaves(String script)
+      throws Exception {
+    runAndScan("cp -a a/trip b; cp -p a/trip/photo a; cp -p a/trip/photo b");
+    addTag(laptop, "a/trip/photo", "kept");
+    Id original = getId(laptop, "a/trip/photo");
+    Id backup = getId(laptop, "b/trip/photo");
+    // An earlier rejection makes the next edges of the original provisional.
+    laptop.replica.write(transaction -> {
+      Edges.rejectEdge(transaction, original, backup);
+      return original;
+    });
+    runAndScan("rm b/trip/photo", "rm a/trip/photo");
+    detachEntry("a/photo");
+    setRecordAge(Duration.ZERO);
+    runAndScan(script);
+
+    assertThat(listTaggedPaths(laptop, "kept")).containsExactly("b/photo");
+  }
+
+  @Test
+  void detachedFileThatMovesSlowlyGetsNothingFromADeletedCopyOfAnExistingFile() throws Exception {
+    runAndScan("cp -a a/trip b; cp -p a/trip/photo a; cp -p a/trip/photo b");
+    addTag(laptop, "a/trip/photo", "shared");
+    runAndScan("true", "rm a/trip/photo");
+    detachEntry("a/photo");
+    addTag(laptop, "a/photo", "own");
+    setRecordAge(Duration.ZERO);
+    runAndScan("rm b/photo", "mkdir b/new; cp -p a/photo b/new", "rm a/photo");
+
+    var tags = laptop.listTags(getId(laptop, "b/new/photo"));
+    KnownIssues.expectFailure("shared", () -> assertThat(tags).containsExactly("own"));
+  }
+
+  @Test
+  void fileThatWasSwappedWithAnIgnoredCopyGetsNothingFromItsOriginal() throws Exception {
+    runAndScan(
+        "echo ignored/ > b/.hometreeignore; mkdir b/ignored; echo unrelated > b/file; cp -p a/trip/photo b/ignored");
+    addTag(laptop, "a/trip/photo", "kept");
+    setRecordAge(Duration.ZERO);
+    runAndScan(
+        "cd b; mv file temporary; mv ignored/photo file; mv temporary ignored/other",
+        "rm a/trip/photo",
+        "rm b/.hometreeignore",
+        "sleep 0.6");
+
+    assertThat(listTaggedPaths(laptop, "kept")).containsExactly("b/file");
   }
 
   @ParameterizedTest

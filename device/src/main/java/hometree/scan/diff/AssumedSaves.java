@@ -13,6 +13,7 @@ import hometree.scan.disk.VolumePath;
 import hometree.scan.identity.BackupNames;
 import hometree.scan.identity.EntryHistory;
 import hometree.scan.record.Records;
+import hometree.tree.identity.Anchor;
 import hometree.tree.identity.Component;
 import hometree.tree.identity.Edges;
 import java.time.Duration;
@@ -139,13 +140,29 @@ public final class AssumedSaves {
     long laterCount =
         annotations.stream()
             .filter(leaf ->
-                !save.annotations().contains(leaf.id()) && leaf.timestamp() >= save.savedMillis())
+                !save.annotations().contains(leaf.id())
+                    && (leaf.timestamp() >= save.savedMillis()
+                        || isOriginOfReplacement(snapshot, leaf.key().subject(), save.replaced())))
             .count();
     if (laterCount == 0) {
       moveId(context, save, path, target);
     } else if (laterCount < annotations.size() || hasAnchorOf(snapshot, save.replaced())) {
       context.replica().write(transaction -> Edges.connectEntries(transaction, id, target));
     }
+  }
+
+  /**
+   * Returns whether {@code member} is another entry that matches only the successor of {@code
+   * replaced}.
+   */
+  private static boolean isOriginOfReplacement(
+      ReplicaSnapshot snapshot, Id member, Revision replaced) {
+    Anchor anchor = Anchor.findLatest(snapshot, member);
+    Revision replacement = Objects.requireNonNull(snapshot.findWinner(replaced.key()));
+    return !member.equals(replaced.key().subject())
+        && anchor != null
+        && anchor.getSize() == replacement.body().size()
+        && anchor.getSize() != replaced.body().size();
   }
 
   private static List<Revision> listAnnotations(ReplicaSnapshot snapshot, Id id) {

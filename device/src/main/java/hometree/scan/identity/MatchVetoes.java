@@ -14,6 +14,7 @@ import hometree.scan.identity.Matches.Evidence;
 import hometree.tree.identity.Anchor;
 import hometree.tree.identity.Component;
 import hometree.tree.identity.PinnedDirectories;
+import java.util.List;
 import java.util.Objects;
 
 /** Rules out the matches between entries that a person's edits have told apart. */
@@ -51,11 +52,20 @@ final class MatchVetoes {
 
   /**
    * Returns whether a copy that was detached from {@code source} left when {@code candidate} came.
+   * {@code candidate} is in the component of {@code source}. A copy that was detached from {@code
+   * candidate} itself is another file.
    */
   static boolean isMoveOfDetachedCopy(MatchContext context, Source source, Candidate candidate) {
     ReplicaSnapshot snapshot = context.snapshot();
     long creationMillis = candidate.history().getCreationMillis();
-    return Component.of(snapshot, source.id()).listRejectedEdges().stream()
+    List<Revision> rejections = Component.of(snapshot, source.id()).listRejectedEdges();
+    List<Id> detachedFromCandidate =
+        rejections.stream()
+            .filter(rejection -> rejection.key().subject().equals(candidate.getId()))
+            .map(rejection -> rejection.body().parent())
+            .toList();
+    return rejections.stream()
+        .filter(rejection -> !detachedFromCandidate.contains(rejection.body().parent()))
         .filter(rejection -> isOutlivedByDetachedCopy(context, source, candidate, rejection))
         .map(rejection -> snapshot.findWinner(RecordKey.ofEntity(rejection.body().parent())))
         .filter(Objects::nonNull)
