@@ -6,8 +6,10 @@
 
 **Cause.** A host compared only the hash in the header with its own inodes, and never with the entries that follow it.
 
-**Fix.** `InodeFile` checks the root, the hash and the end of the file. One that fails is not adopted, and is replaced.
+**Fix.** `InodeFile` checks the root, the hash and the end of the file. It replaces one that fails.
+The hash omits the IDs, so a flipped bit in one still stayed, as the independent test of this fix found. Each entry must therefore also be current.
 
-**Cost.** Each comparison reads the file, 24 bytes per entry, and an adoption reads it twice. A host that is the first to find the damage scans as if there were no file.
+**Cost.** Each comparison reads the file, 24 bytes per entry, and looks each record up. An adoption reads the file twice.
+A host that is the first to find the damage [can miss a rename](bug-damaged-inode-file-hides-rename.md).
 
 **Test.** `cases/identity/damaged_inode_file_is_not_rewritten.py`.

@@ -10,6 +10,7 @@ from drive_support import PortableDrive
 from network_support import IS_CONTROL, run_case
 
 HEADER_BYTES = 16
+ENTRY_BYTES = 24
 
 
 def find_violation(fixture):
@@ -21,11 +22,12 @@ def find_violation(fixture):
     drive.scan_on(home)
     inode_path = drive.path / ".hometree/inodes"
     if not IS_CONTROL:
-        flip_bit(inode_path, HEADER_BYTES)
-        damaged_content = inode_path.read_bytes()
-        drive.scan_on(home)
-        if inode_path.read_bytes() == damaged_content:
-            return "a scan left a flipped bit in the inode file"
+        for offset in range(HEADER_BYTES, HEADER_BYTES + ENTRY_BYTES, 4):
+            flip_bit(inode_path, offset)
+            damaged_content = inode_path.read_bytes()
+            drive.scan_on(home)
+            if inode_path.read_bytes() == damaged_content:
+                return f"a scan left a flipped bit at offset {offset} of the inode file"
         inode_path.write_bytes(inode_path.read_bytes()[:HEADER_BYTES + 1])
     drive.scan_on(home)
     return drive.find_rename_violation("draft", home, cabin)

@@ -22,6 +22,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Iterator;
 import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -40,7 +41,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class InodeFile {
   private static final Logger logger = LoggerFactory.getLogger(InodeFile.class);
-  private static final int HEADER_BYTES = 16;
   private static final int ENTRY_BYTES = 24;
 
   private record Entry(long identity, Id id, int revisionHash) {
@@ -90,7 +90,8 @@ public final class InodeFile {
     nextUpdateNanos = nowNanos + interval.toNanos();
     long hashSum = streamEntries(snapshot).mapToLong(Entry::computeHash).sum();
     try {
-      if (hashSum != readHashSum(rootIdentity)) {
+      // The hashes do not cover the IDs, but an entry with a damaged ID is not current.
+      if (hashSum != readHashSum(rootIdentity, entry -> entry.isCurrent(snapshot))) {
         drive.replaceInodeFile(root, output -> writeFile(output, snapshot, hashSum, rootIdentity));
       }
       storeKnownHashSum(hashSum);
@@ -101,8 +102,8 @@ public final class InodeFile {
   }
 
   /**
-   * Gives the entries whose current revision this device has not scanned their identities. A file
-   * that another host has written since the last scan replaces the other baselines too.
+   * Gives the entries whose current revision this device has not scanned their identities. An
+   * intact file that another host has written since the last scan replaces the other baselines too.
    *
    * @param isNewRoot whether the baselines, if any, are those of another copy of the volume
    */
@@ -111,14 +112,13 @@ public final class InodeFile {
       return;
     }
     ReplicaSnapshot snapshot = context.getSnapshot();
-    long hashSum = readHashSum(rootIdentity);
-    if (hashSum == 0) {
-      return;
-    }
+    long hashSum = readHashSum(rootIdentity, _ -> true);
+    boolean isIntact = hashSum != 0;
     try (DataInputStream input = openFile()) {
-      input.skipNBytes(HEADER_BYTES);
+      var _ = readHeader(input, rootIdentity);
       Long knownHashSum = findKnownHashSum();
-      boolean areBaselinesOutdated = isNewRoot || (knownHashSum != null && knownHashSum != hashSum);
+      boolean areBaselinesOutdated =
+          isNewRoot || (isIntact && knownHashSum != null && knownHashSum != hashSum);
       for (Entry entry = readEntry(input); entry != null; entry = readEntry(input)) {
         if (entry.isCurrent(snapshot)
             && (areBaselinesOutdated || findEntry(snapshot, entry.id()) == null)
@@ -127,7 +127,9 @@ public final class InodeFile {
         }
       }
       context.batch().commit();
-      storeKnownHashSum(hashSum);
+      if (isIntact) {
+        storeKnownHashSum(hashSum);
+      }
     } catch (IOException e) {
       logger.debug("cannot read the inode file of {}", root, e);
     }
@@ -178,22 +180,33 @@ public final class InodeFile {
         .filter(Objects::nonNull);
   }
 
-  /** Returns the sum of no entries, 0, if the file is absent, damaged or of another root. */
-  private long readHashSum(long rootIdentity) {
+  /**
+   * Returns the sum of no entries, 0, if the file is absent, damaged or of another root, or an
+   * entry fails {@code isValid}.
+   */
+  private long readHashSum(long rootIdentity, Predicate<Entry> isValid) {
     try (DataInputStream input = openFile()) {
-      long expectedSum = input.readLong();
-      // A copy of the drive, or another driver, has other identities.
-      if (input.readLong() != rootIdentity) {
-        return 0;
-      }
+      long expectedSum = readHeader(input, rootIdentity);
       long hashSum = 0;
       for (Entry entry = readEntry(input); entry != null; entry = readEntry(input)) {
+        if (!isValid.test(entry)) {
+          return 0;
+        }
         hashSum += entry.computeHash();
       }
       return hashSum == expectedSum ? hashSum : 0;
     } catch (IOException e) {
       return 0;
     }
+  }
+
+  /** Returns the stored sum. A copy of the drive, or another driver, has other identities. */
+  private static long readHeader(DataInputStream input, long rootIdentity) throws IOException {
+    long hashSum = input.readLong();
+    if (input.readLong() != rootIdentity) {
+      throw new IOException("the file was not written for the root identity " + rootIdentity);
+    }
+    return hashSum;
   }
 
   /** Returns null after the last entry. */

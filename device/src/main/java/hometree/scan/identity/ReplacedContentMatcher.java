@@ -70,8 +70,7 @@ final class ReplacedContentMatcher {
           matchContent(
               source, source.deletionMillis(), save.body().modifiedMillis(), Long.MAX_VALUE);
           // A former host whose clock is ahead has stamped the target of a move too. A timestamp
-          // that
-          // was only raised above its predecessor's dates nothing.
+          // that was only raised above its predecessor's dates nothing.
           if (save.timestamp()
               > Math.max(context.nowMillis(), revisions.get(index).timestamp() + 1)) {
             matchContent(source, save.timestamp(), save.body().modifiedMillis(), Long.MAX_VALUE);
