@@ -224,8 +224,11 @@ final class AttachedVolumes implements VolumeManager {
     if (retires) {
       VolumeRetirement.retireVolume(replica, id, true);
     }
-    if (scanner != null) {
-      detachVolume(scanner.getAttachment(), retires);
+    if (scanner != null && retires) {
+      // The scanner waits for a restoration, after which its baselines show what has changed.
+      restartScanner(scanner.getAttachment());
+    } else if (scanner != null) {
+      detachVolume(scanner.getAttachment());
     }
   }
 
@@ -368,22 +371,17 @@ final class AttachedVolumes implements VolumeManager {
     return startScanner(attachment, fileSystems.apply(attachment.root()));
   }
 
-  /** With {@code isRestorable}, a scanner without baselines waits for the volume's restoration. */
-  private void detachVolume(Attachment attachment, boolean isRestorable) {
+  private void detachVolume(Attachment attachment) {
     stopScanner(attachment.volume());
     List<Mutation> deletions = BaselineTable.listDeletions(replica.getStore(), attachment.volume());
-    if (!isRestorable) {
-      deletions.addAll(VolumeMounts.listDeletions(replica.getStore(), attachment.volume()));
-    }
+    deletions.addAll(VolumeMounts.listDeletions(replica.getStore(), attachment.volume()));
     boolean isDetached = false;
     try {
       isDetached =
           replica.write(transaction -> {
             deletions.forEach(transaction::putLocal);
-            if (!isRestorable) {
-              records.deleteAttachment(transaction, attachment);
-            }
-            return !isRestorable;
+            records.deleteAttachment(transaction, attachment);
+            return true;
           });
     } finally {
       if (!isDetached) {
@@ -424,7 +422,7 @@ final class AttachedVolumes implements VolumeManager {
     for (VolumeScanner scanner : List.copyOf(scanners.values())) {
       Attachment restricted = records.restrictAttachment(scanner.getAttachment());
       if (restricted == null) {
-        detachVolume(scanner.getAttachment(), false);
+        detachVolume(scanner.getAttachment());
       } else if (!restricted.equals(scanner.getAttachment())) {
         replaceAttachment(restricted);
       } else {
@@ -505,7 +503,7 @@ final class AttachedVolumes implements VolumeManager {
       if (scanner != null
           && (root.equals(scanner.getAttachment().root()) || isNested(root, scanner))) {
         VolumeRetirement.retireVolume(replica, id, false);
-        detachVolume(scanner.getAttachment(), false);
+        detachVolume(scanner.getAttachment());
       }
     }
     // A drive has another path on each host. Its marker may be a copy's, so this can be undone.

@@ -108,7 +108,19 @@ class ReplacedNameTest extends IdentityTestBase {
     laptop.volumes.restoreVolume("a");
     scanAndHash(laptop);
 
-    Id renamed = getId(laptop, "a/renamed");
+    assertThat(getId(laptop, "a/renamed")).isEqualTo(id);
+  }
+
+  @Test
+  void renameDuringAReinstallationKeepsTheId() throws Exception {
+    Id id = getId(laptop, "a/trip/second");
+    TestDevice reinstalled = createSyncedDevice("reinstalled");
+    laptop.close();
+    runScript("mv a/trip/second a/renamed");
+    addVolumes(reinstalled, "a");
+    scanAndHash(reinstalled);
+
+    Id renamed = getId(reinstalled, "a/renamed");
     KnownIssues.expectFailure(id.toString(), () -> assertThat(renamed).isEqualTo(id));
   }
 

@@ -58,8 +58,8 @@ class VolumeManagerTest extends ScanTestBase {
     assertThat(laptop.volumes.listVolumes()).isEmpty();
     assertThat(laptop.replica.getSnapshot().getHousehold().retiredVolumes()).containsOnly(volume);
     assertThat(listDisk()).containsExactly("file");
-    assertThat(BaselineTable.listDeletions(laptop.replica.getStore(), volume)).isEmpty();
     Id successor = laptop.addVolume(disk, "disk", false).id();
+    assertThat(BaselineTable.listDeletions(laptop.replica.getStore(), volume)).isEmpty();
     assertThat(successor).isNotEqualTo(volume);
     assertThat(Attachment.loadAll(laptop.replica.getStore()))
         .extracting(Attachment::volume)

@@ -18,8 +18,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
  * Keeps the entries of a disk that is not at its mount point, and replicates which directories are
- * mount points. The baselines have that flag too, but a removal of the volume, a restore, a salvage
- * or a reinstallation loses them.
+ * mount points. The baselines have that flag too, but a restore, a salvage or a reinstallation
+ * loses them.
  */
 final class MountPoints {
   private MountPoints() {}

@@ -66,7 +66,9 @@ public final class ScannedDisks implements AttachedDisks {
 
   @Override
   public List<Id> listEntries(long identity) {
+    var retiredVolumes = replica.getSnapshot().getHousehold().retiredVolumes();
     return scanners.values().stream()
+        .filter(scanner -> !retiredVolumes.contains(scanner.getAttachment().volume()))
         .flatMap(scanner -> scanner.getBaselines().findByIdentity(identity).stream())
         .sorted()
         .toList();

@@ -253,8 +253,7 @@ class CaptureDateTest extends ScanTestBase {
     laptop.rescan();
 
     long takenSeconds = laptop.findEntry("a.jpg").body().takenSeconds();
-    KnownIssues.expectFailure(
-        Long.toString(SECONDS), () -> assertThat(takenSeconds).isEqualTo(SECONDS + 1));
+    assertThat(takenSeconds).isEqualTo(SECONDS + 1);
   }
 
   private void writeXmpSidecar(String name, String date) throws IOException {
