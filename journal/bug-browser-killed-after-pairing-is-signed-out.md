@@ -6,6 +6,8 @@
 
 **Cause.** Chromium writes cookies to disk about every 30 s.
 
-**Open.** No fix was tried. A page cannot make the browser write its cookies, and a second credential in IndexedDB would be readable by scripts, unlike the cookie.
+**Fix.** Chromium also writes once 512 changes are pending, so the sign-in page sets and deletes a cookie without a secret 256 times. A second credential in IndexedDB was rejected, because scripts could read it.
+
+**Cost.** 512 cookie changes per sign-in. The batch size is Chromium's own, and the page gets no confirmation of the write. Other browsers were not tested.
 
 **Test.** `cases/phone/browser_killed_after_pairing_is_signed_out.py`.

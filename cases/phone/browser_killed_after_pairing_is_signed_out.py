@@ -5,9 +5,6 @@ Cause: Chromium writes cookies to disk only every 30 s. --control closes the bro
 Found by: the independent test of phones and the page.
 """
 
-# Expected failure: the phone is signed out
-# Attempts: 3
-
 import contextlib
 import os
 import signal

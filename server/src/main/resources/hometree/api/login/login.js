@@ -9,6 +9,7 @@ async function signIn() {
     });
     const result = await response.json();
     if (!response.ok) throw new Error(result.detail);
+    flushCookieStore();
     if (location.protocol === "http:" || (await installPage(result.path))) {
       location.replace(result.path);
       return;
@@ -18,6 +19,14 @@ async function signIn() {
     document.getElementById("certificate").hidden = false;
   } catch (error) {
     document.getElementById("message").textContent = `Cannot sign in: ${error.message}`;
+  }
+}
+
+/** Chromium writes its cookies to disk only after 30 s, or once 512 changes are pending. */
+function flushCookieStore() {
+  for (let changeCount = 0; changeCount < 512; changeCount += 2) {
+    document.cookie = "flush=1; Path=/login/; Max-Age=60; SameSite=Strict";
+    document.cookie = "flush=; Path=/login/; Max-Age=0; SameSite=Strict";
   }
 }
 
