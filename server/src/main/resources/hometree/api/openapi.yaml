@@ -203,6 +203,18 @@ paths:
         "200": { description: The copies, content: { application/json: { schema: { $ref: "#/components/schemas/Copies" } } } }
         default: { $ref: "#/components/responses/Problem" }
   /v1/digest:
+    get:
+      summary: The recorded SHA-256 digest of a file's listed content version, without contacting its owner
+      parameters:
+        - $ref: "#/components/parameters/path"
+        - $ref: "#/components/parameters/id"
+      responses:
+        "200":
+          description: The digest, which is null if none is recorded
+          content:
+            application/json:
+              schema: { type: object, properties: { sha256: { type: [string, "null"] }, content_version: { $ref: "#/components/schemas/Id" } } }
+        default: { $ref: "#/components/responses/Problem" }
     post:
       summary: The SHA-256 digest of a file; unless it is recorded, the owner reads the file and records it
       parameters:

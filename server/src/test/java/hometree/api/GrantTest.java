@@ -100,6 +100,7 @@ class GrantTest extends PairedClientFixture {
             "/v1/archive",
             "/v1/archive/summary",
             "/v1/content",
+            "/v1/digest",
             "/v1/events",
             "/v1/list",
             "/v1/offline/manifest",
@@ -133,6 +134,19 @@ class GrantTest extends PairedClientFixture {
     setNote(tablet, VOLUME + "/family", "mine").assertProblem(403, "forbidden");
     linkFile(tablet, "/Shared/Songs", VOLUME + "/family").assertProblem(403, "forbidden");
     linkFile(tablet, "/Shared", STORY_FILE).assertProblem(403, "forbidden");
+  }
+
+  @Test
+  void limitedClientReadsOnlyRecordedDigestsInItsFolders() {
+    TestClient tablet = pairTablet(CHILD_FOLDERS + ",'read_only':true");
+    String storyTarget = "/v1/digest?id=" + getId(STORY_FILE);
+    var expectedDigest = owner.send("POST", storyTarget, "").requireJson();
+    assertThat(tablet.get(storyTarget).requireJson()).isEqualTo(expectedDigest);
+    tablet.send("POST", storyTarget, "").assertProblem(403, "forbidden");
+
+    String secretTarget = "/v1/digest?id=" + getId(SECRET_FILE);
+    owner.send("POST", secretTarget, "").requireJson();
+    tablet.get(secretTarget).assertProblem(404, "not_found");
   }
 
   @Test

@@ -21,6 +21,7 @@ final class GrantPolicy {
           "GET /v1/stat",
           "GET /v1/content",
           "GET /v1/thumbnail",
+          "GET /v1/digest",
           "GET /v1/archive",
           "GET /v1/archive/summary",
           SELECTION_ROUTE,

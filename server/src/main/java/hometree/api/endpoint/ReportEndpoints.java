@@ -15,6 +15,7 @@ import hometree.model.Revision;
 import hometree.node.Node;
 import hometree.tree.Entry;
 import hometree.tree.RuleSummary;
+import hometree.tree.TreeReader;
 import hometree.tree.TreeView;
 import hometree.tree.column.Digests;
 import hometree.tree.report.Copies;
@@ -25,6 +26,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -50,6 +52,7 @@ public final class ReportEndpoints implements Endpoints {
         Route.of("GET", "/v1/du", this::sendDiskUsage).withParameters("path", "limit"),
         Route.of("GET", "/v1/duplicates", this::sendDuplicates).withParameters("rule", "limit"),
         Route.of("GET", "/v1/whereis", this::sendCopies).withParameters("path", "id"),
+        Route.of("GET", "/v1/digest", this::sendRecordedDigest).withParameters("path", "id"),
         Route.of("POST", "/v1/digest", this::sendDigest).withParameters("path", "id", "verify"));
   }
 
@@ -96,6 +99,18 @@ public final class ReportEndpoints implements Endpoints {
     TreeView view = node.getTree().getView();
     Copies copies = Copies.locateFile(view, TreeEndpoints.resolveEntry(view, exchange.getQuery()));
     exchange.sendJson(json -> writeCopies(json, copies));
+  }
+
+  private void sendRecordedDigest(Exchange exchange) throws IOException {
+    TreeReader view = exchange.openTree(node.getTree());
+    Entry file = TreeEndpoints.resolveEntry(view, exchange.getQuery());
+    Copies.requireFile(file);
+    var version = Objects.requireNonNull(file.contentVersion());
+    var digest = Digests.findDigest(view.getSnapshot(), file.recordId(), version);
+    exchange.sendJson(json -> {
+      json.writeStringField("sha256", digest == null ? null : HexFormat.of().formatHex(digest));
+      json.writeStringField("content_version", version.toString());
+    });
   }
 
   private void sendDigest(Exchange exchange) throws IOException {
