@@ -1,11 +1,9 @@
 """A pinned file opens offline.
 
 Trigger: a file of a pinned album moves to another volume, and its owner stops before a limited phone syncs.
-Cause: the phone gets no digest that proves its bytes to be those of the new ID. --control omits the move.
+Cause: the phone got no digest that proved its bytes to be those of the new ID. --control omits the move.
 Found by: the independent test of phones and the page.
 """
-
-# Expected failure: the pinned file does not open
 
 import shutil
 import time
@@ -22,7 +20,7 @@ def find_violation():
         laptop.call_api("PUT", "folders", {"rule": ""}, path="/Trip")
         link_files(laptop, "/Trip", file_ids["ticket.txt"])
         wait_for_convergence(nas, laptop)
-        with start_phone(root, nas, folders=["/Trip"]) as phone:
+        with start_phone(root, nas, folders=["/Trip"], read_only=True) as phone:
             phone.pin_directory("/Trip")
             phone.wait_for_text("#readiness", "Ready for your trip")
             phone.disconnect_network()

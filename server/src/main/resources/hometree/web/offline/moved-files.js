@@ -1,10 +1,9 @@
 // Reuses stored bytes for a file that has a new ID: it changed volume, or a rule lists its copy.
 import { hasErrorCode, sendToDevice } from "../core/api.js";
 import { deleteValues, readValues } from "./database.js";
+import { computeSha256 } from "./sha256.js";
 import { getFileKey, replaceFile } from "./stored-files.js";
 
-/** `crypto.subtle.digest` needs all bytes in memory. */
-const MAX_HASHED_BYTES = 64 << 20;
 const DIGEST_TIMEOUT_MILLIS = 60_000;
 
 /**
@@ -19,8 +18,7 @@ export async function findCandidates(downloads, unusedKeys) {
   for (const key of sizes.size > 0 ? unusedKeys : []) {
     const [operation, id = "", revision = ""] = key.split(" ");
     const [file] = operation === "content" ? await readValues("files", key) : [];
-    if (file && file.blob.size <= MAX_HASHED_BYTES && sizes.has(file.blob.size))
-      candidates.push({ id, revision, size: file.blob.size });
+    if (file && sizes.has(file.blob.size)) candidates.push({ id, revision, size: file.blob.size });
   }
   return Map.groupBy(candidates, ({ size }) => size);
 }
@@ -66,9 +64,7 @@ function listMissingFiles(downloads) {
 /** @param {FileVersion} candidate */
 async function computeDigest(candidate) {
   const [file] = await readValues("files", getFileKey("content", candidate));
-  const bytes = await new Response(file?.blob).arrayBuffer();
-  const digest = new Uint8Array(await crypto.subtle.digest("SHA-256", bytes));
-  return Array.from(digest, (byte) => byte.toString(16).padStart(2, "0")).join("");
+  return file ? computeSha256(file.blob) : "";
 }
 
 /**
@@ -83,7 +79,7 @@ async function fetchDigest({ id, contentVersion }) {
       isSilent: true,
       signal: AbortSignal.timeout(DIGEST_TIMEOUT_MILLIS),
     };
-    const json = await (await sendToDevice("POST", "digest", options)).json();
+    const json = await (await sendToDevice("GET", "digest", options)).json();
     return json.content_version === contentVersion ? json.sha256 : null;
   } catch (error) {
     if (hasErrorCode(error, "unreachable")) throw error;

@@ -1,0 +1,47 @@
+"""A pinned file opens offline.
+
+Trigger: a 65 MiB file of a pinned album moves to another volume, and its owner stops before the phone syncs.
+Cause: the phone hashed only files that fit in memory. --control omits the move.
+Found by: the independent test of phones and the page.
+"""
+
+import os
+import shutil
+import time
+
+from core_support import create_volume, link_files
+from household import start_household, wait_for_convergence
+from phone_support import IS_CONTROL, require_condition, run_phone_case, start_phone
+
+
+def find_violation():
+    with start_household("nas", "laptop") as (root, nas, laptop):
+        file_ids = create_volume(laptop, root / "inbox", ["ticket.txt"])
+        os.truncate(root / "inbox/ticket.txt", (65 << 20) + 56)
+        laptop.rescan_volumes()
+        laptop.add_volume(root / "archive")
+        laptop.call_api("PUT", "folders", {"rule": ""}, path="/Trip")
+        link_files(laptop, "/Trip", file_ids["ticket.txt"])
+        wait_for_convergence(nas, laptop)
+        with start_phone(root, nas) as phone:
+            phone.pin_directory("/Trip")
+            phone.wait_for_text("#readiness", "Ready for your trip")
+            phone.disconnect_network()
+            if not IS_CONTROL:
+                shutil.move(root / "inbox/ticket.txt", root / "archive")
+                laptop.rescan_volumes()
+                require_condition(lambda: laptop.stat_path("/Devices/laptop/archive/ticket.txt")["links"], "the match")
+            laptop.call_api("POST", "digest", path="/Trip/ticket.txt")
+            wait_for_convergence(nas, laptop)
+            laptop.kill_process()
+            start_time = time.time()
+            phone.connect_network()
+            phone.wait_for_sync(start_time)
+            require_condition(lambda: phone.read_store("pins")[0]["syncMillis"] >= start_time * 1000, "the pin's plan")
+            phone.run_script("await navigator.locks.request('pins', () => null)")
+            key_prefix = f"content {nas.stat_path('/Trip/ticket.txt')['id']} "
+            if not any(key.startswith(key_prefix) for key in phone.read_file_keys()):
+                return "the pinned file is not stored"
+
+
+run_phone_case(find_violation)

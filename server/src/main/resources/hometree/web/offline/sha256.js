@@ -1,0 +1,71 @@
+// SHA-256 (FIPS 180-4) of a blob of any size. `crypto.subtle.digest` needs all bytes in memory.
+const BLOCK_BYTES = 64;
+const SLICE_BYTES = 1 << 20;
+
+const PRIMES = Array.from({ length: 310 }, (_, index) => index + 2).filter((value, _, values) =>
+  values.every((divisor) => divisor >= value || value % divisor !== 0),
+);
+const getFractionBits = (/** @type {number} */ root) => ((root % 1) * 2 ** 32) | 0;
+const INITIAL_STATE = PRIMES.slice(0, 8).map((prime) => getFractionBits(Math.sqrt(prime)));
+const ROUND_CONSTANTS = Int32Array.from(PRIMES, (prime) => getFractionBits(Math.cbrt(prime)));
+
+/**
+ * Resolves to the digest of `blob` in hexadecimal.
+ * @param {Blob} blob
+ */
+export async function computeSha256(blob) {
+  const paddedSize = Math.ceil((blob.size + 9) / BLOCK_BYTES) * BLOCK_BYTES;
+  const padding = new DataView(new ArrayBuffer(paddedSize - blob.size));
+  padding.setUint8(0, 0x80);
+  padding.setBigUint64(padding.byteLength - 8, BigInt(blob.size) * 8n);
+  const message = new Blob([blob, padding]);
+  const state = Int32Array.from(INITIAL_STATE);
+  for (let offset = 0; offset < paddedSize; offset += SLICE_BYTES) {
+    const slice = message.slice(offset, offset + SLICE_BYTES);
+    compressBlocks(state, new DataView(await new Response(slice).arrayBuffer()));
+  }
+  return Array.from(state, (word) => (word >>> 0).toString(16).padStart(8, "0")).join("");
+}
+
+/**
+ * @param {Int32Array} state
+ * @param {DataView} blocks
+ */
+function compressBlocks(state, blocks) {
+  const schedule = new Int32Array(64);
+  for (let offset = 0; offset < blocks.byteLength; offset += BLOCK_BYTES) {
+    for (let index = 0; index < 16; index++) schedule[index] = blocks.getInt32(offset + 4 * index);
+    for (let index = 16; index < 64; index++) {
+      const x = schedule[index - 15] ?? 0;
+      const y = schedule[index - 2] ?? 0;
+      const sigma0 = rotateRight(x, 7) ^ rotateRight(x, 18) ^ (x >>> 3);
+      const sigma1 = rotateRight(y, 17) ^ rotateRight(y, 19) ^ (y >>> 10);
+      schedule[index] = (schedule[index - 16] ?? 0) + sigma0 + (schedule[index - 7] ?? 0) + sigma1;
+    }
+    let [a = 0, b = 0, c = 0, d = 0, e = 0, f = 0, g = 0, h = 0] = state;
+    for (let index = 0; index < 64; index++) {
+      const sum0 = rotateRight(a, 2) ^ rotateRight(a, 13) ^ rotateRight(a, 22);
+      const sum1 = rotateRight(e, 6) ^ rotateRight(e, 11) ^ rotateRight(e, 25);
+      const choice = (e & f) ^ (~e & g);
+      const majority = (a & b) ^ (a & c) ^ (b & c);
+      const term = (h + sum1 + choice + (ROUND_CONSTANTS[index] ?? 0) + (schedule[index] ?? 0)) | 0;
+      h = g;
+      g = f;
+      f = e;
+      e = (d + term) | 0;
+      d = c;
+      c = b;
+      b = a;
+      a = (term + sum0 + majority) | 0;
+    }
+    [a, b, c, d, e, f, g, h].forEach((word, index) => (state[index] = (state[index] ?? 0) + word));
+  }
+}
+
+/**
+ * @param {number} word
+ * @param {number} bitCount
+ */
+function rotateRight(word, bitCount) {
+  return (word >>> bitCount) | (word << (32 - bitCount));
+}
