@@ -17,4 +17,4 @@ Other systems test the directory by path directly after the reading, as a listin
 
 **Cost.** One `stat` for each listed directory and notified name, and one read of the marker for each commit. Not measured.
 
-**Test.** `OutdatedObservationTest`. The added system calls change a seed's random draws, so the seeds prove nothing.
+**Test.** `OutdatedObservationTest`, with an expected failure for FAT. The added system calls change a seed's random draws, so the seeds prove nothing.

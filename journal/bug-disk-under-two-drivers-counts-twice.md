@@ -19,7 +19,7 @@ A copied-up file keeps the lower file's number, and no system call reports the u
 Doing so for every file would hide the real copies in every container's root; the handle exempts those that were created in the overlay.
 That alone also joined a copied-up file with its lower file, a real copy. A relative layer is therefore first tried below each ancestor of the mount point, and accepted if the file has the same ctime there.
 
-**Still open.** Linux gives such handles from 6.6 on. Before that, a copied-up file counts twice beside an upper directory that the device cannot locate.
+**Still open.** Linux gives such handles from 6.6 on. Before that, a copied-up file counts twice beside an upper directory that the device cannot locate. `OverlayCopyTest` simulates that as an expected failure.
 
 **Cost.** Markers of 0.2.0 and of Windows have no inode number. A backup that includes one, on a file system with ctimes and without birth times, counts as no copy. So does a copy between Windows and another system that keeps the marker and its birth time, and [some with a marker of 0.2.0](bug-backup-with-released-marker-is-no-copy.md).
 A file from a lower layer of an overlay without accessible layers is no copy of another with its name and mtime.

@@ -14,4 +14,6 @@
 A cache entry does not record whether its file may hide writes, so a copy that its owner did not confirm is now hashed by the reader.
 The entry retains the digest until its next write, so this costs one pass over the cached file per start.
 
+**Still open.** A thumbnail that is rendered from such a copy is not checked against the digest, so it can show the edit as the original's. No fix was tried. `CopyFallbackTest.refusesTheThumbnailOfACopyAfterAHiddenWrite` is an expected failure.
+
 **Test.** `CopyFallbackTest`: `readsFromTheOwnerIfItsOwnCopyMayHideWrites`, `refusesACopyAfterAHiddenWrite` and `refusesACopyThatWasCachedAfterAHiddenWrite`.

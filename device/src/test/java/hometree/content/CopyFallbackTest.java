@@ -1,16 +1,20 @@
 package hometree.content;
 
 import static hometree.content.ContentHousehold.createBytes;
+import static hometree.content.HiddenWriteTest.createBitmap;
+import static hometree.testing.KnownIssues.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hometree.content.cache.ContentKey;
 import hometree.index.ReplicaSnapshot;
+import hometree.media.thumbnail.ThumbnailSize;
 import hometree.model.ErrorCode;
 import hometree.model.Fields;
 import hometree.model.Id;
 import hometree.model.RecordKey;
 import hometree.model.Sha256;
 import hometree.tree.copies.Fingerprint;
+import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -142,6 +146,21 @@ class CopyFallbackTest extends CopyTestBase {
     laptop.setConnected(false);
 
     assertFailure(() -> phone.readFile(database), ErrorCode.OWNER_UNREACHABLE, "device \"nas\"");
+  }
+
+  @Test
+  void refusesTheThumbnailOfACopyAfterAHiddenWrite() throws IOException {
+    byte[] copyBytes = createBitmap(0xff0000);
+    Id photo = createCopyThatHidesWrites(copyBytes);
+    System.arraycopy(createBitmap(0x0000ff), 0, copyBytes, 0, copyBytes.length);
+
+    expectFailure(
+        "Expecting code to raise a throwable",
+        () ->
+            assertFailure(
+                () -> phone.content.getThumbnail(photo, "/photo.bmp", ThumbnailSize.THUMBNAIL),
+                ErrorCode.OWNER_UNREACHABLE,
+                "device \"nas\""));
   }
 
   @Test

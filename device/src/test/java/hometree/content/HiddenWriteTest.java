@@ -122,7 +122,7 @@ class HiddenWriteTest extends ContentTestBase {
     return laptop.content.getThumbnail(photo, "/photo.bmp", ThumbnailSize.THUMBNAIL).bytes();
   }
 
-  private static byte[] createBitmap(int color) throws IOException {
+  static byte[] createBitmap(int color) throws IOException {
     BufferedImage image = new BufferedImage(1, 1, BufferedImage.TYPE_INT_RGB);
     image.setRGB(0, 0, color);
     ByteArrayOutputStream output = new ByteArrayOutputStream();

@@ -45,6 +45,12 @@ public class FaultyFileSystem implements VolumeFileSystem {
     /** Mounts that are listed in addition to the real ones. */
     volatile Map<VolumePath, VolumeMount> additionalMounts = Map.of();
 
+    /** Whether each volume is an overlay without accessible layers. */
+    volatile boolean isOverlay;
+
+    /** Whether each file has a handle that names a lower layer. */
+    volatile boolean hasLowerLayerHandles;
+
     /** Off by default, so that only explicit rescans find changes. */
     public volatile boolean isWatched;
 
@@ -95,6 +101,16 @@ public class FaultyFileSystem implements VolumeFileSystem {
   public OpenFile openFile(VolumePath path) throws IOException {
     faults.beforeOpening.run(path);
     return wrapFile(disk.openFile(path), path);
+  }
+
+  @Override
+  public boolean isInOverlay(VolumePath directory) {
+    return faults.isOverlay;
+  }
+
+  @Override
+  public boolean hasLowerLayerOrigin(VolumePath path) {
+    return faults.hasLowerLayerHandles;
   }
 
   @Override

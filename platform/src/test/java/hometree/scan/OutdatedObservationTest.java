@@ -1,5 +1,6 @@
 package hometree.scan;
 
+import static hometree.testing.KnownIssues.expectFailure;
 import static hometree.testing.Waiting.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -73,6 +74,22 @@ class OutdatedObservationTest extends ScanTestBase {
 
   @Test
   void nameIsNotRecordedFromADiskThatLeavesBeforeTheCommit() throws IOException {
+    swapDiskDuringLookup();
+
+    assertThat(laptop.listEntries()).doesNotContainKey("foreign");
+  }
+
+  @Test
+  void nameIsNotRecordedFromAFatCardThatLeavesBeforeTheCommit() throws IOException {
+    laptop.faults.statusFilter = SwappedDiskTest::removeDirectoryIdentity;
+    swapDiskDuringLookup();
+
+    expectFailure(
+        "not to contain key", () -> assertThat(laptop.listEntries()).doesNotContainKey("foreign"));
+  }
+
+  /** Another disk is at the root from the lookup of "foreign" until the next check of the root. */
+  private void swapDiskDuringLookup() throws IOException {
     attachFiles("file");
     AtomicBoolean isSwapped = new AtomicBoolean();
     laptop.faults.beforeReadingStatus =
@@ -92,7 +109,6 @@ class OutdatedObservationTest extends ScanTestBase {
     notifyChange("foreign");
 
     waitUntil("the later file is recorded", () -> laptop.findEntry("later") != null);
-    assertThat(laptop.listEntries()).doesNotContainKey("foreign");
   }
 
   @Test
