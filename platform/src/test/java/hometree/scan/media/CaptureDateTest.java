@@ -243,6 +243,23 @@ class CaptureDateTest extends ScanTestBase {
   }
 
   @Test
+  void correctionThatIsWithdrawnWhileThePhotoIsInTheTrashIsDropped() throws IOException {
+    writeXmpSidecar("a.xmp", "1999-01-01T10:00:00");
+    Path photo = Files.write(disk.resolve("a.jpg"), createJpeg(EXIF_DATE));
+    attachFiles();
+    Path trashed = Files.move(photo, temporary.resolve("trashed.jpg"));
+    laptop.rescan();
+    Path sidecar = disk.resolve("a.xmp");
+    Files.writeString(sidecar, Files.readString(sidecar).replace("DateTimeOriginal", "Other"));
+    laptop.rescan();
+    Files.move(trashed, photo);
+    laptop.rescan();
+
+    String source = getSource("a.jpg");
+    KnownIssues.expectFailure("sidecar", () -> assertThat(source).isEqualTo("metadata"));
+  }
+
+  @Test
   void dateEditThatKeepsSizeAndMtimeInARemovedVolumeIsRead() throws IOException {
     Path photo = Files.write(disk.resolve("a.jpg"), createJpeg(EXIF_DATE));
     FileTime modified = Files.getLastModifiedTime(photo);
