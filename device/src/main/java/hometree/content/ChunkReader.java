@@ -50,4 +50,9 @@ public interface ChunkReader extends AutoCloseable {
 
   @Override
   void close();
+
+  /** Returns false if a cache or a holder answered the open in place of an unreachable owner. */
+  default boolean isConfirmedByOwner() {
+    return true;
+  }
 }

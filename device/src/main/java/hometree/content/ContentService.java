@@ -175,9 +175,10 @@ public final class ContentService implements AutoCloseable {
 
   /**
    * Has a reachable owner replace the renamed {@code file}'s content version if it is unverified.
+   * Returns the key of the current version, or null if the owner is unreachable.
    */
-  public void confirmRenamedFile(Id file) {
-    derivations.confirmRenamedFile(file);
+  public @Nullable ContentKey confirmRenamedFile(Id file) {
+    return derivations.confirmRenamedFile(file);
   }
 
   /** As {@link #getDigest}, but the owner reads the file even if its digest is recorded. */

@@ -14,7 +14,9 @@ import hometree.replica.Replica;
 import hometree.scan.LocalFiles;
 import hometree.tree.column.Digests;
 import java.util.Arrays;
+import java.util.Objects;
 import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -82,9 +84,10 @@ final class Derivations {
                             listed, deadline, source -> loadThumbnail(source, size, deadline))));
   }
 
-  void confirmRenamedFile(Id file) {
-    var _ =
-        confirmIfRenamed(ListedFile.resolve(replica.getSnapshot(), file), ReadDeadline.startNow());
+  @Nullable ContentKey confirmRenamedFile(Id file) {
+    ListedFile confirmed =
+        confirmWithOwner(ListedFile.resolve(replica.getSnapshot(), file), ReadDeadline.startNow());
+    return confirmed == null ? null : confirmed.getKey();
   }
 
   private DerivedData derive(
@@ -117,20 +120,28 @@ final class Derivations {
    * name. A rename explains a new ctime, so it can hide an edit until the file is opened.
    */
   private ListedFile confirmIfRenamed(ListedFile listed, ReadDeadline deadline) {
-    if (!wasRenamed(listed.revision())
-        || reachability.getVolumeAvailability(listed.volumeId(), listed.volume().host())
-            == Availability.OFFLINE) {
-      return listed;
+    return wasRenamed(listed.revision())
+        ? Objects.requireNonNullElse(confirmWithOwner(listed, deadline), listed)
+        : listed;
+  }
+
+  /** Returns {@code listed} with its owner's current revision, or null if that is unreachable. */
+  private @Nullable ListedFile confirmWithOwner(ListedFile listed, ReadDeadline deadline) {
+    if (reachability.getVolumeAvailability(listed.volumeId(), listed.volume().host())
+        == Availability.OFFLINE) {
+      return null;
     }
     try {
       OpenedFile opened = opener.openNewest(listed, RemoteFiles.NO_PREFETCH, deadline);
       opened.reader().close();
-      return new ListedFile(opened.revision(), listed.volumeId(), listed.volume());
+      return opened.reader().isConfirmedByOwner()
+          ? new ListedFile(opened.revision(), listed.volumeId(), listed.volume())
+          : null;
     } catch (HometreeException e) {
       if (e.getCode() != ErrorCode.OWNER_UNREACHABLE) {
         throw e;
       }
-      return listed;
+      return null;
     }
   }
 

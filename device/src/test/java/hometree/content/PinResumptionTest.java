@@ -10,9 +10,12 @@ import hometree.content.pin.PinReport;
 import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
 import hometree.model.Id;
+import hometree.model.RecordKey;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -91,6 +94,71 @@ class PinResumptionTest extends CopyTestBase {
     laptop.setConnected(false);
 
     assertThat(laptop.readFile(file)).isEqualTo(BYTES);
+  }
+
+  @Test
+  void renamedFileIsFetchedBeforeTheNextOneLosesItsVersion() {
+    List<Id> files = Stream.of("a", "b", "c").map(name -> publishFile(name, BYTES)).toList();
+    laptop.pins.addPin("/Devices/nas", false);
+    waitUntil("the pin is ready", () -> laptop.pins.createReport().ready());
+    laptop.setConnected(false);
+    for (Id file : files) {
+      nas.volume.renameFile(file, "renamed " + file);
+      nas.volume.overwriteFile(file, BYTES); // As for an unverified file, an open makes a version.
+    }
+    household.replicateAll();
+    AtomicInteger maxMissingCount = new AtomicInteger();
+    nas.volume.beforeRead =
+        () -> maxMissingCount.accumulateAndGet(countMissingVersions(files), Math::max);
+
+    laptop.setConnected(true);
+    laptop.pins.addPin("/Devices/nas", false);
+
+    waitUntil(
+        "the new versions have arrived",
+        () ->
+            files.stream().noneMatch(file -> getOwnerVersion(file).equals(file))
+                && countMissingVersions(files) == 0);
+    assertThat(maxMissingCount).hasValue(1);
+  }
+
+  @Test
+  void renameThatArrivesWithoutTheOwnerIsConfirmedOnItsReturn() {
+    Id file = publishFile("a", BYTES);
+    List<Id> deletedFiles = List.of(publishFile("b", BYTES), publishFile("c", BYTES));
+    laptop.pins.addPin("/Devices/nas", false);
+    waitUntil("the pin is ready", () -> laptop.pins.createReport().ready());
+    nas.setConnected(false);
+    byte[] editedBytes = createBytes(2, BYTES.length);
+    nas.volume.renameFile(file, "renamed");
+    nas.volume.overwriteFile(file, editedBytes);
+    // The second release shows that the pass of the first one has ended.
+    for (Id deleted : deletedFiles) {
+      nas.volume.deleteFile(deleted);
+      household.replicateAll();
+      ContentKey key = new ContentKey(deleted, deleted, BYTES.length);
+      waitUntil("the file is released", () -> !laptop.content.getCache().isPinned(key));
+    }
+
+    nas.setConnected(true);
+
+    waitUntil(
+        "the new version has arrived",
+        () -> !getOwnerVersion(file).equals(file) && countMissingVersions(List.of(file)) == 0);
+    household.replicateAll();
+    nas.setConnected(false);
+    assertThat(laptop.readFile(file)).isEqualTo(editedBytes);
+  }
+
+  private int countMissingVersions(List<Id> files) {
+    return (int)
+        files.stream()
+            .filter(file -> laptop.content.getCache().findComplete(getOwnerVersion(file)) == null)
+            .count();
+  }
+
+  private Id getOwnerVersion(Id file) {
+    return nas.replica.getSnapshot().findWinner(RecordKey.ofEntity(file)).contentVersion();
   }
 
   private void failFirstDownload() {

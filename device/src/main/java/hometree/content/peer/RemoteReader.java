@@ -51,6 +51,11 @@ final class RemoteReader implements ChunkReader {
   }
 
   @Override
+  public boolean isConfirmedByOwner() {
+    return isConfirmedByOwner;
+  }
+
+  @Override
   public ChunkRun read(long position, long end) {
     if (lease == null) {
       return fetchRun(position, end);

@@ -2,6 +2,7 @@ package hometree.content.pin;
 
 import hometree.content.ContentService;
 import hometree.content.cache.ContentCache;
+import hometree.content.cache.ContentKey;
 import hometree.content.pin.PinPlan.Item;
 import hometree.content.pin.PinPlan.PlannedFile;
 import hometree.index.ReplicaSnapshot;
@@ -62,10 +63,10 @@ final class PinFetcher {
   /** The versions whose owner has been asked again; it may have got a decoder meanwhile. */
   private final Set<Item> confirmedAbsences = ConcurrentHashMap.newKeySet();
 
-  /**
-   * The revisions of renamed files that their owners were asked to confirm. Confined to the job.
-   */
+  /** The revisions of renamed files that their owners have confirmed. Confined to the job. */
   private final Set<Id> confirmedRenames = new HashSet<>();
+
+  private boolean hasUnconfirmedRenames;
 
   PinFetcher(ContentService content, Executor executor) {
     this.executor = executor;
@@ -81,6 +82,11 @@ final class PinFetcher {
   /** Makes the next plan request the thumbnails again that their owners could not decode. */
   void retryAbsentThumbnails() {
     confirmedAbsences.clear();
+  }
+
+  /** Returns whether a device or drive that returns calls for another pass. */
+  boolean isWaitingForSources() {
+    return !errors.isEmpty() || hasUnconfirmedRenames;
   }
 
   void clearErrors() {
@@ -110,6 +116,7 @@ final class PinFetcher {
   void confirmRenamedFiles(PinPlan plan, BooleanSupplier isCancelled) {
     ReplicaSnapshot snapshot = plan.getView().getSnapshot();
     Set<Id> currentRenames = new HashSet<>();
+    hasUnconfirmedRenames = false;
     for (PlannedFile file : plan.getFiles()) {
       Id id = file.key().file();
       Revision revision = snapshot.findWinner(RecordKey.ofEntity(id));
@@ -118,14 +125,24 @@ final class PinFetcher {
       }
       if (revision == null
           || !content.wasRenamed(revision)
+          || !file.isPinned()
           || Fingerprint.findDigestTest(snapshot, id, revision.contentVersion()) != null) {
         continue;
       }
       currentRenames.add(revision.id());
-      if (file.isOwnerReachable() && !confirmedRenames.contains(revision.id())) {
+      if (!confirmedRenames.contains(revision.id())) {
         try {
-          content.confirmRenamedFile(id);
+          ContentKey current = content.confirmRenamedFile(id);
+          if (current == null) {
+            hasUnconfirmedRenames = true;
+            continue;
+          }
           confirmedRenames.add(revision.id());
+          // A replaced version is unreadable offline, so only one is outstanding at a time. Another
+          // size waits for the next plan, which checks the budget.
+          if (!current.equals(file.key()) && current.size() == file.key().size()) {
+            file.item().store().copyPinned(current, isCancelled);
+          }
         } catch (HometreeException e) {
           LOG.debug("cannot confirm pinned {}: {}", file.path(), e.getMessage());
         }

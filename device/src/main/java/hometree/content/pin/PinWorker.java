@@ -128,7 +128,7 @@ final class PinWorker implements AutoCloseable {
     targetUpdater.run();
     boolean pinsChanged = hasNewPins.getAndSet(false);
     runPassIfDue(pins, pinsChanged);
-    if (!fetcher.getErrors().isEmpty()) {
+    if (fetcher.isWaitingForSources()) {
       signalChange(); // No event reports that a source has returned.
     } else if (!pins.isEmpty()) {
       job.signalAfter(Duration.ofNanos(retryNanos - System.nanoTime()));
@@ -142,7 +142,7 @@ final class PinWorker implements AutoCloseable {
     ContentSettings settings = content.getSettings();
     // Asking for the sources polls the other devices, so it is done only while something is
     // missing.
-    boolean sourcesChanged = !fetcher.getErrors().isEmpty() && updateSources();
+    boolean sourcesChanged = fetcher.isWaitingForSources() && updateSources();
     boolean restarted = pinsChanged || sourcesChanged || !settings.equals(plannedSettings);
     boolean retryDue = restarted || startNanos - retryNanos >= 0;
     TreeView view = views.get();
