@@ -10,4 +10,4 @@
 
 **Cost.** None measured.
 
-**Test.** `MergedFoldersTest` covers the results. The times were measured by hand.
+**Test.** `ConflictListingCostTest` compares the allocations for 100 and 800 conflicts. `MergedFoldersTest` covers the results.

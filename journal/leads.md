@@ -17,7 +17,7 @@ Suspicions from the tests of 0.2.0 and the reviews of later fixes. A lead with a
 | A damaged table footer loses batches | The [mirror](mirrored-store.md) replaces that copy. `StoreDamageSweepTest` truncates and deletes each file. Damage to both copies is a known issue |
 | A salvage deletes the batches of lost devices | [Fixed](bug-salvage-deletes-intact-unsynced-edits.md) |
 | Invitations, baselines and volumes outlive a failed fsync | [Fixed](bug-retried-offline-edit-lost-after-failed-fsync.md) |
-| After a salvage, a later folder appears without an earlier disk change | True, but only after damage to both copies. A salvage leaves disk entries to the scanner, which records them anew, as after a restore |
+| After a salvage, a later folder appears without an earlier disk change | [Open](bug-salvaged-folder-precedes-disk-change.md), but only after damage to both copies. A salvage leaves disk entries to the scanner, which records them anew, as after a restore |
 | A rule edit in a bundle of 0.1.0 shows no conflict | The edit stays in the folder's record. `LegacyFolderEdits` writes the conflict once its author is upgraded or retired, because a second writer could reopen it |
 | `commitPin` and `writeMarker` sync no directory | `commitPin` does now, and so does [the marker's write](bug-power-loss-makes-pool-an-old-copy.md) |
 | A browser that loses its cookie wipes its tree | [Fixed](bug-old-pairing-url-wipes-new-pairing.md) |

@@ -115,6 +115,20 @@ class SalvageTest {
   }
 
   @Test
+  void salvagedFolderDoesNotPrecedeAnEarlierDiskChange() {
+    network.runFor(1000);
+    absent.isRunning = false;
+    network.createFiles(author, 1);
+    createFolder(Id.NONE, "Later");
+    salvageEdits();
+
+    assertThat(new Tree(peer.replica).getView().find("/Later")).isNotNull();
+    long fileCount = TestNetwork.countFiles(peer);
+    KnownIssues.expectFailure(
+        "file count", () -> assertThat(fileCount).as("file count").isEqualTo(files.size() + 1));
+  }
+
+  @Test
   void editWhoseOnlyBatchIsDamagedReachesAPeer() {
     network.runFor(1000);
     absent.isRunning = false;

@@ -16,6 +16,7 @@ import hometree.replica.Replica;
 import hometree.replica.Transaction;
 import hometree.store.MemoryKeyValueStore;
 import hometree.store.log.Batch;
+import hometree.testing.KnownIssues;
 import hometree.tree.ConcurrentFoldersTest.Device;
 import java.util.List;
 import java.util.concurrent.FutureTask;
@@ -413,6 +414,38 @@ class MergedFoldersTest {
     assertThat(desktop.listFolders("")).isEmpty();
     desktop.editor().restoreFolder(parent);
     assertThat(desktop.listNames("/Photos/Last")).containsExactly("New", "late.jpg");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void restoredAndRenamedPlaceholderIsDeletedOnlyWithItsParent(boolean isRenamedAgain) {
+    desktop.editor().restoreFolder(deleteWhileCreating("/Photos/Trip", "/Photos/Trip/New"));
+    laptop.editor().moveFolder("/Photos/Trip", "/Photos/Italy");
+    syncDevices();
+
+    Id parent = deleteWhileCreating("/Photos", "/Photos/Italy/Newer");
+    String path = isRenamedAgain ? "/Photos/Rome" : "/Photos/Italy";
+    desktop.editor().moveFolder("/Photos/Italy", path);
+
+    assertThat(desktop.tree().getView().listDeletedFolders(100, null).entries())
+        .extracting(DeletedFolder::path)
+        .containsExactly("/Photos");
+    desktop.editor().restoreFolder(parent);
+    assertThat(desktop.listNames(path)).containsExactly("New", "Newer", "first.jpg", "second.jpg");
+  }
+
+  @Test
+  void placeholderThatLeftADeletedAncestorIsRestoredWithIt() {
+    Id parent = deleteWhileCreating("/Photos", "/Photos/Trip/New");
+    Id placeholder = desktop.listEntries("/Photos").getFirst().recordId();
+    desktop.editor().moveFolder("/Photos/Trip", "/Italy");
+
+    desktop.editor().restoreFolder(parent);
+
+    List<String> names = desktop.listNames("/Italy");
+    KnownIssues.expectFailure("first.jpg", () -> assertThat(names).contains("first.jpg"));
+    desktop.editor().restoreFolder(placeholder);
+    assertThat(desktop.listNames("/Italy")).containsExactly("New", "first.jpg", "second.jpg");
   }
 
   private Id deleteWhileCreating(String deletedPath, String createdPath) {

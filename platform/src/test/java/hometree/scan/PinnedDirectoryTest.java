@@ -3,9 +3,11 @@ package hometree.scan;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hometree.model.Id;
+import hometree.testing.KnownIssues;
 import hometree.tree.identity.Component;
 import hometree.tree.identity.PinnedDirectories;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -52,5 +54,18 @@ class PinnedDirectoryTest extends IdentityTestBase {
 
     List<Id> members = Component.of(laptop.replica.getSnapshot(), directory).listMembers();
     assertThat(members).hasSize(expectedMemberCount);
+  }
+
+  @Test
+  void pinOfAnEmptyDirectoryDoesNotPassToANamesake() throws Exception {
+    runScript("mkdir -p a/Trip; echo kept > a/kept");
+    addVolumes(laptop, "a", "b");
+    Id directory = laptop.findEntry("Trip").key().subject();
+    laptop.replica.write(transaction -> PinnedDirectories.writeMarker(transaction, directory));
+
+    runAndScan("true", "rmdir a/Trip; mkdir b/Trip; echo unrelated > b/Trip/other");
+
+    List<Id> members = Component.of(laptop.replica.getSnapshot(), directory).listMembers();
+    KnownIssues.expectFailure("members", () -> assertThat(members).as("members").hasSize(1));
   }
 }

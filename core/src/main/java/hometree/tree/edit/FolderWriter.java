@@ -336,7 +336,9 @@ final class FolderWriter {
         listMovedRecords(folder),
         ENTITY_FIELD,
         record -> {
-          if (isRename && record.deleted() && !readBody(record.id()).deleted()) {
+          if (isRename
+              && record.deleted()
+              && !FolderRecord.decodeUnparsed(state.snapshot, record.id()).deleted()) {
             // FolderSurvival leaves it in the deletion of its ancestor, with which it is restored.
             writeLocation(record.id(), record.parent(), name, false);
           } else {

@@ -58,4 +58,11 @@ public final class PlaceholderMoves {
         snapshot.findState(new RecordKey(revision.key().subject(), Fields.DELETED_EDITS));
     return deletions == null || !FolderRecord.joinVectors(deletions).getEntries().isEmpty();
   }
+
+  /** Returns whether the winner of the folder {@code record} {@linkplain #isDeleted is deleted}. */
+  public static boolean hasOwnDeletion(ReplicaSnapshot snapshot, int record) {
+    int row = snapshot.findRow(record);
+    return snapshot.getTable().isDeleted(row)
+        && isDeleted(snapshot, snapshot.getTable().readWinner(row));
+  }
 }

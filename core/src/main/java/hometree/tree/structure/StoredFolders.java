@@ -127,7 +127,7 @@ public final class StoredFolders {
 
   /** Returns the folders that return if the deleted folders {@code roots} are restored. */
   public Stream<FolderRecord> streamRestoredFolders(List<Id> roots) {
-    return streamSubtrees(roots, record -> !table.isDeleted(snapshot.findRow(record)));
+    return streamSubtrees(roots, record -> !PlaceholderMoves.hasOwnDeletion(snapshot, record));
   }
 
   private Stream<FolderRecord> streamSubtrees(List<Id> roots, IntPredicate childTest) {

@@ -14,6 +14,7 @@ import hometree.tree.page.PageSource;
 import hometree.tree.page.RowListSource;
 import hometree.tree.structure.FolderRecord;
 import hometree.tree.structure.FolderTree;
+import hometree.tree.structure.PlaceholderMoves;
 import hometree.tree.structure.StoredFolders;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
@@ -123,7 +124,7 @@ public final class DeletedFolders {
   }
 
   private static boolean hasOwnDeletion(TreeState state, int record) {
-    return state.table.isDeleted(state.snapshot.findRow(record));
+    return PlaceholderMoves.hasOwnDeletion(state.snapshot, record);
   }
 
   /** Returns the path that the folder {@code id} has, or would have without any suffix. */

@@ -34,6 +34,7 @@ import hometree.tree.rule.DirectoryResolver;
 import hometree.tree.rule.Rule;
 import hometree.tree.rule.RuleDiagnostics;
 import hometree.tree.structure.FolderTree;
+import hometree.tree.structure.PlaceholderMoves;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -120,7 +121,9 @@ public final class SnapshotView extends AbstractView implements TreeView {
         && Stream.iterate(folder, node -> node.parent != null, node -> node.parent)
             .map(node -> state.snapshot.findWinner(RecordKey.ofEntity(node.getDefinition().id())))
             .anyMatch(winner ->
-                winner != null && winner.body().deleted() && !seenRevisions.contains(winner.id()));
+                winner != null
+                    && PlaceholderMoves.isDeleted(state.snapshot, winner)
+                    && !seenRevisions.contains(winner.id()));
   }
 
   @Override
