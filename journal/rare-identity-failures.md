@@ -164,13 +164,16 @@ but the first fix below changes the random draws of each run with a full disk, s
 | 110002836 | `299f956d` | **Open**, in the oracle. A swapped and trashed file passed for a save, and took its note back when it returned. The oracle also requires the note on the other file. `SaveOrMoveTest.swappedFileThatReturnsFromTheTrashTakesItsTagBack` passes |
 | 110007755; 130031787 | `299f956d`; `c3b91d4c` | **Open.** A restored device recorded a file again before it synced. Both IDs had been shown, so one must change: `RestoredStateTest.fileThatIsRecordedAgainWithoutAPeerKeepsItsIdOnBothDevices` |
 | 110029511 of `FILES` | `299f956d` | **Open:** [a directory returned to its inode number](bug-undecidable-moves.md#a-directory-that-returns-to-its-inode-number) |
-| 130005879 | `c3b91d4c` | **Open**, no fix tried. A deleted directory's outdated sample matched the one to which its former file moved: `ExpiredEvidenceTest` |
-| 130006458 of `FILES` | `c3b91d4c` | **Open**, no fix tried. An emptied directory was replaced twice before it was matched: `ExpiredEvidenceTest` |
-| 130010707 of `FILES` | `c3b91d4c` | **Open**, no fix tried. A swap and a rotation passed for a save that keeps the original, because the other file had left the directory: `ExpiredEvidenceTest` |
-| 130034477 | `c3b91d4c` | **Open**, no fix tried. Of two files that shared annotations, one was rewritten just after a copy had replaced their directory: `ExpiredEvidenceTest` |
+| 130005879 | `c3b91d4c` | **Open**, after [an unverified attempt](bug-evidence-expires-before-match.md). A deleted directory's outdated sample matched the one to which its former file moved: `ExpiredEvidenceTest` |
+| 130006458 of `FILES` | `c3b91d4c` | **Open**, after [an unverified attempt](bug-evidence-expires-before-match.md). An emptied directory was replaced twice before it was matched: `ExpiredEvidenceTest` |
+| 130010707 of `FILES` | `c3b91d4c` | **Open**, after [an unverified attempt](bug-evidence-expires-before-match.md). A swap and a rotation passed for a save that keeps the original, because the other file had left the directory: `ExpiredEvidenceTest` |
+| 130034477 | `c3b91d4c` | **Open**, after [an unverified attempt](bug-evidence-expires-before-match.md). Of two files that shared annotations, one was rewritten just after a copy had replaced their directory: `ExpiredEvidenceTest` |
 | 130027486, 130034042 | `c3b91d4c` | Not examined. They pass with the fixes above |
-| 130008577 | `c3b91d4c` | **Open**, no fix tried. A drive changed hosts before a refilled path was matched, and only the former host knew the time of the deletion: `HostClockSkewTest.nextHostFollowsAFileThatWasDeletedAndWrittenAgain` |
-| 130025037 | `c3b91d4c` | **Open**, no fix tried. Without birth times, a directory's copy took its path and was emptied between two scans: `AmbiguousIdentityTest.copyThatReplacesADirectoryLateAndIsEmptiedUnseenKeepsTheTag` |
+| 130008577 | `c3b91d4c` | **Open**, after [a failed attempt](bug-evidence-expires-before-match.md#failed-attempts). A drive changed hosts before a refilled path was matched, and only the former host knew the time of the deletion: `HostClockSkewTest.nextHostFollowsAFileThatWasDeletedAndWrittenAgain` |
+| 130025037 | `c3b91d4c` | **Open**, after [a failed attempt](bug-evidence-expires-before-match.md#failed-attempts). Without birth times, a directory's copy took its path and was emptied between two scans: `AmbiguousIdentityTest.copyThatReplacesADirectoryLateAndIsEmptiedUnseenKeepsTheTag` |
+| 127003705 of `FILES` | `c3b91d4c` | Fails `ReplicasConverge` because of the simulator's reduced limits. A transfer of 369 chunks with a window of one chunk and a round trip of about 150 ms needs 56 s, and changes of its source took the rest. It progressed throughout |
+| 130049021, 130065320, both of `FILES`; 130043844, 130054004 | `da2e4a3d` | **Open**, not examined. 130049021 puts an annotation on an unrelated entry, and 130054004 fails `IdsAreStable` |
+| 130047825, 130048244, 130052156, 130053497 | `c3b91d4c` | Not examined. They pass on `da2e4a3d` |
 
 ## Earlier sweeps
 
