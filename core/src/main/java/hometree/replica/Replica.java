@@ -67,11 +67,13 @@ public final class Replica {
         T result = transaction.runAtomically(function);
         return () -> future.complete(result);
       } catch (RuntimeException e) {
-        // The caller cannot diagnose a table that this commit has replaced.
+        // The caller diagnoses neither malformed data nor a table that this commit has replaced.
         RecordTable table = transaction.getSnapshot().getTable();
         return () ->
             future.completeExceptionally(
-                e instanceof HometreeException || table.equals(replica.snapshot.getTable())
+                !(e instanceof MalformedDataException)
+                        && (e instanceof HometreeException
+                            || table.equals(replica.snapshot.getTable()))
                     ? e
                     : table.diagnoseFailure(e));
       }

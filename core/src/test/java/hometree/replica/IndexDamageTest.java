@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import hometree.codec.BodyCodec;
+import hometree.codec.MalformedDataException;
 import hometree.index.DamagedIndexException;
 import hometree.index.IndexCompaction;
 import hometree.index.Page;
@@ -186,6 +187,19 @@ class IndexDamageTest {
     network.runFor(1);
 
     assertThat(failed.exceptionNow()).isInstanceOf(DamagedIndexException.class);
+  }
+
+  @Test
+  void aWriteThatCannotDecodeARowStartsTheRepair() {
+    writeAndDamageNote();
+    CompletableFuture<Boolean> failed =
+        device.replica.submit(_ -> {
+          throw new MalformedDataException("unexpected end of data");
+        });
+    network.runFor(1);
+
+    assertThat(failed.exceptionNow()).isInstanceOf(DamagedIndexException.class);
+    assertRepairedAfter(200);
   }
 
   @Test
