@@ -125,6 +125,8 @@ export class LocalView {
    * @param {string} path
    */
   #findLinkedPath(path) {
+    // A folder keeps its name beside a linked entry of that name.
+    if (this.#listNewFolders().includes(path)) return null;
     for (const { request, entry } of this.#edits) {
       if (request.action !== "link" || !entry?.details?.path) continue;
       const linkPath = joinPath(request.folder ?? "/", entry.name);

@@ -1,5 +1,5 @@
 // Reuses stored bytes for a file that has a new ID: it changed volume, or a rule lists its copy.
-import { hasErrorCode, sendToDevice } from "../core/api.js";
+import { hasErrorCode, isOutcomeUnknown, sendToDevice } from "../core/api.js";
 import { deleteValues, readValues } from "./database.js";
 import { computeSha256 } from "./sha256.js";
 import { getFileKey, replaceFile } from "./stored-files.js";
@@ -29,16 +29,16 @@ export function listFileKeys(file) {
 }
 
 /**
- * Gives each missing file the candidate that has its SHA-256, and resolves to the new keys.
+ * Gives each missing file the candidate that has its SHA-256.
  * @param {PinDownload[]} downloads
  * @param {Map<number, FileVersion[]>} candidatesBySize
+ * @param {Set<string>} newKeys receives each key that is stored
  */
-export async function adoptCandidates(downloads, candidatesBySize) {
+export async function adoptCandidates(downloads, candidatesBySize, newKeys) {
   /** @type {Map<string, FileVersion>} */
   const candidatesByDigest = new Map();
   for (const candidate of [...candidatesBySize.values()].flat())
     candidatesByDigest.set(await computeDigest(candidate).catch(() => ""), candidate);
-  const newKeys = [];
   for (const entry of listMissingFiles(downloads)) {
     const digest = candidatesBySize.has(entry.size) && (await fetchDigest(entry));
     const source = digest && candidatesByDigest.get(digest);
@@ -47,11 +47,10 @@ export async function adoptCandidates(downloads, candidatesBySize) {
       const [file] = await readValues("files", getFileKey(operation, source));
       if (file === undefined) continue;
       await replaceFile(getFileKey(operation, entry), file && relabelFile(file, entry));
-      newKeys.push(getFileKey(operation, entry));
+      newKeys.add(getFileKey(operation, entry));
     }
     await deleteValues("files", [getFileKey("content", source)]);
   }
-  return newKeys;
 }
 
 /** @param {PinDownload[]} downloads */
@@ -82,7 +81,7 @@ async function fetchDigest({ id, contentVersion }) {
     const json = await (await sendToDevice("GET", "digest", options)).json();
     return json.content_version === contentVersion ? json.sha256 : null;
   } catch (error) {
-    if (hasErrorCode(error, "unreachable")) throw error;
+    if (isOutcomeUnknown(error) || hasErrorCode(error, "replica_behind")) throw error;
     return null;
   }
 }

@@ -1,7 +1,7 @@
 // The pins of the phone itself: it stores the files or thumbnails below each pinned path.
 import { hasErrorCode } from "../core/api.js";
 import { formatError } from "../core/format.js";
-import { deleteValues, readKeys, readValues, writeValue } from "./database.js";
+import { deleteValues, isStorageFull, readKeys, readValues, writeValue } from "./database.js";
 import { startDownload } from "./download.js";
 import { adoptCandidates, findCandidates, listFileKeys } from "./moved-files.js";
 import { PinPlanner, updatePinPaths } from "./pin-plan.js";
@@ -22,8 +22,13 @@ export async function syncPins(isOnline) {
   for (const { pin } of plans) await updatePin(pin);
   if (!isOnline) return;
   const allDownloads = plans.flatMap((plan) => plan.downloads);
-  const downloadedKeys = new Set(await adoptCandidates(allDownloads, candidates));
-  await deleteValues("files", retainedKeys);
+  const downloadedKeys = new Set();
+  // After a failure the candidates stay for the next try, unless the downloads need their space.
+  const areCandidatesObsolete = await adoptCandidates(allDownloads, candidates, downloadedKeys).then(
+    () => true,
+    isStorageFull,
+  );
+  if (areCandidatesObsolete) await deleteValues("files", retainedKeys);
   for (const { pin, downloads } of plans) {
     if (downloads.length === 0) continue;
     try {
