@@ -250,6 +250,29 @@ class RestoredAccessTest extends PairedClientFixture {
         .isEqualTo(statuses.getLast().path("urls"));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void damagedSettingsAreReportedUntilTheyAreReplaced(boolean isRestored) throws IOException {
+    pairTablet(CHILD_FOLDERS);
+    Path file = device.home().resolve("lan.json");
+    byte[] backup = Files.readAllBytes(file);
+    Files.write(file, new byte[backup.length]);
+    restartDevice();
+    waitUntil(
+        "status names lan.json", () -> owner.get("/v1/status").getText().contains("lan.json"));
+
+    if (isRestored) {
+      Files.write(file, backup);
+    } else {
+      owner.sendJson("PUT", "/v1/lan", "{'listen':'127.0.0.1:0'}").requireJson();
+    }
+
+    waitUntil("the warning ends", () -> !owner.get("/v1/status").getText().contains("lan.json"));
+    JsonNode status = owner.get("/v1/lan").requireJson();
+    assertThat(status.path("enabled").asBoolean()).isTrue();
+    assertThat(status.path("clients")).hasSize(isRestored ? 1 : 0);
+  }
+
   @Test
   void revocationActsAlthoughItCannotBeSaved() throws IOException {
     TestClient tablet = pairTablet(CHILD_FOLDERS);

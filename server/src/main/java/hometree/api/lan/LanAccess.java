@@ -64,6 +64,7 @@ public final class LanAccess implements AutoCloseable {
   private final BiConsumer<HttpListener, RequestGuard> listenerStarter;
   private volatile LanSettings settings = LanSettings.DISABLED;
   private LanSettings savedSettings = LanSettings.DISABLED;
+  private boolean hasValidFile;
   private @Nullable Listening listening;
   private @Nullable String error;
 
@@ -81,8 +82,7 @@ public final class LanAccess implements AutoCloseable {
   /** Listens if an earlier run enabled it. A failure is reported and leaves the device running. */
   public synchronized void restoreListener() {
     try {
-      settings = LanSettings.readFrom(node.getStateDirectory());
-      savedSettings = settings;
+      loadSettings();
       applyRecords();
     } catch (HometreeException e) {
       reportFailure(e);
@@ -216,6 +216,9 @@ public final class LanAccess implements AutoCloseable {
 
   /** Applies the records that have arrived, and repeats whatever has failed. */
   private synchronized void updateListener() {
+    if (!hasValidFile && settings.equals(savedSettings)) {
+      loadSettings();
+    }
     applyRecords();
     try {
       reopenListener();
@@ -229,6 +232,21 @@ public final class LanAccess implements AutoCloseable {
         && !node.getStatus().recovering()) {
       authorities.markAsUsed();
     }
+  }
+
+  private void loadSettings() {
+    try {
+      settings = LanSettings.readFrom(node.getStateDirectory());
+    } catch (HometreeException e) {
+      throw new HometreeException(
+          ErrorCode.DAMAGED_DATA,
+          "cannot read %s (%s): restore it from a backup, or run \"hometree lan enable\" and pair each phone again"
+              .formatted(LanSettings.FILE_NAME, e.getMessage()),
+          e);
+    }
+    savedSettings = settings;
+    hasValidFile = true;
+    error = null;
   }
 
   private void applyRecords() {
@@ -385,6 +403,7 @@ public final class LanAccess implements AutoCloseable {
     if (!newSettings.equals(savedSettings)) {
       newSettings.writeTo(node.getStateDirectory());
       savedSettings = newSettings;
+      hasValidFile = true;
     }
     settings = newSettings;
   }
