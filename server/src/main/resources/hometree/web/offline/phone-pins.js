@@ -24,10 +24,8 @@ export async function syncPins(isOnline) {
   const allDownloads = plans.flatMap((plan) => plan.downloads);
   const downloadedKeys = new Set();
   // After a failure the candidates stay for the next try, unless the downloads need their space.
-  const areCandidatesObsolete = await adoptCandidates(allDownloads, candidates, downloadedKeys).then(
-    () => true,
-    isStorageFull,
-  );
+  const adoption = adoptCandidates(allDownloads, candidates, downloadedKeys);
+  const areCandidatesObsolete = await adoption.then(() => true, isStorageFull);
   if (areCandidatesObsolete) await deleteValues("files", retainedKeys);
   for (const { pin, downloads } of plans) {
     if (downloads.length === 0) continue;
