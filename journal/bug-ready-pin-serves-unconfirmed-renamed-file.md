@@ -1,0 +1,13 @@
+# A ready pin serves the old bytes of an unconfirmed renamed file
+
+**Found by** the review of [the fix for edited and renamed files](bug-pin-keeps-bytes-of-edited-and-renamed-file.md). It is open.
+
+**Symptom.** A pinned file without a digest is edited with its size and mtime kept, and renamed before the next scan. The rename reaches the pinning device while the owner is off, for example in a bundle.
+The pin stays ready, and a read of the new name returns the old bytes.
+
+**Cause.** The rename explains the new ctime, so the file keeps its content version until it is opened on its owner. The pinning device cannot tell this from a plain rename.
+
+**Fix.** Only partial: the pin [confirms the file when the owner returns](bug-pin-counts-absent-owner-as-confirmation.md). None was attempted for the time before that.
+Refusing unconfirmed bytes would also make a pinned file unreadable offline after a plain rename.
+
+**Test.** `cases/pins/ready_pin_serves_unconfirmed_renamed_file.py`, an expected failure.
