@@ -45,6 +45,7 @@ def find_violation():
             nas.rescan_volumes()
             require_condition(lambda: nas.stat_path("/Devices/nas/archive/video.bin")["links"], "the match")
             new_id = nas.stat_path("/Devices/nas/archive/video.bin")["id"]
+            nas.call_api("POST", "digest", id=new_id)
             phone.connect_network()
             if not wait_until(lambda: [key.split()[1] for key in phone.read_file_keys()] == [new_id], 120):
                 return f"120 s after the reconnection, the page shows {phone.get_text('main')[:300]!r}"
