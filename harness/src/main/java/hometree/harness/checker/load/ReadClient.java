@@ -86,6 +86,8 @@ final class ReadClient {
       download = Download.fetch(client.withHeader("User-Agent", model.userAgent), url);
       if (!refusedModel.allowsRefusal(download.getHeader("ETag"))) {
         recordFailure(file, path, refusal, UNCHANGED_FILE_REFUSED, incarnation);
+      } else if (!refusedModel.hasResponses()) {
+        recordFailure(file, path, refusal, "revision_changed", incarnation);
       }
     }
     boolean isSpliced =

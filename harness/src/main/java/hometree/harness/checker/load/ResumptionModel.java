@@ -24,6 +24,10 @@ final class ResumptionModel {
         && download.describeFailure().contains("send If-Range");
   }
 
+  boolean hasResponses() {
+    return !entityTags.isEmpty();
+  }
+
   void addResponse(Download download, int incarnation) {
     hasUnknownResponse |= !download.hasContent();
     lastEntityTag = download.getHeader("ETag");
