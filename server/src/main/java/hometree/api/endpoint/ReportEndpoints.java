@@ -18,6 +18,7 @@ import hometree.tree.RuleSummary;
 import hometree.tree.TreeReader;
 import hometree.tree.TreeView;
 import hometree.tree.column.Digests;
+import hometree.tree.copies.Fingerprint;
 import hometree.tree.report.Copies;
 import hometree.tree.report.DiskUsage;
 import hometree.tree.report.Duplicates;
@@ -106,7 +107,7 @@ public final class ReportEndpoints implements Endpoints {
     Entry file = TreeEndpoints.resolveEntry(view, exchange.getQuery());
     Copies.requireFile(file);
     var version = Objects.requireNonNull(file.contentVersion());
-    var digest = Digests.findDigest(view.getSnapshot(), file.recordId(), version);
+    var digest = Fingerprint.findSha256(view.getSnapshot(), file.recordId(), version);
     exchange.sendJson(json -> {
       json.writeStringField("sha256", digest == null ? null : HexFormat.of().formatHex(digest));
       json.writeStringField("content_version", version.toString());
