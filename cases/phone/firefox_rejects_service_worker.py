@@ -1,11 +1,9 @@
 """PHO5: a paired phone that trusts the device's certificate installs the page for offline use.
 
 Trigger: the browser is Firefox. Requires firefox-esr and geckodriver on PATH. --control uses Chromium.
-Cause: Firefox applies the service worker's own Content-Security-Policy to its imports, and that allows no script.
+Cause: Firefox applies the service worker's own Content-Security-Policy to its imports, and that allowed no script.
 Found by: a check of the phone authority in Firefox.
 """
-
-# Expected failure: threw an exception during script evaluation
 
 import contextlib
 import os

@@ -51,7 +51,8 @@ public final class ServiceWorkerEndpoints implements Endpoints {
   private void sendScript(Exchange exchange) throws IOException {
     exchange
         .getResponseHeaders()
-        .put("Content-Security-Policy", "default-src 'none'; connect-src 'self'");
+        .put(
+            "Content-Security-Policy", "default-src 'none'; script-src 'self'; connect-src 'self'");
     exchange.sendBytes(MediaTypes.getMediaType(FILE_NAME), loadScript());
   }
 
