@@ -26,3 +26,10 @@ Suspicions from the tests of 0.2.0 and the reviews of later fixes. A lead with a
 | `readVerifiedPage` zeroes a short page | The checksum covers the whole stored length, so padding passes only where the page had zeroes |
 | Over 256 scattered deliveries conflict | Receipts are now kept for each entry, and [the page keeps within their history](bug-phone-edit-conflicts-with-own-base.md) |
 | `a**/` and `?` differ from git | hometree follows git's manual: other consecutive stars are ordinary ones, and `?` is one character. git itself lets `a**/` cross directories, and matches one byte |
+
+## Not settled
+
+- After a restore, an incomplete copy with the current marker at a moved volume's old path once seemed to be scanned in its place.
+- A copy that was detached earlier got the new tag of a second detached copy when that one moved to another volume.
+- By reading, a download that stalls in a hidden tab may hold the lock against a visible tab.
+- A limited phone's edits that are delivered between an album's deletion and its restoration stay refused.

@@ -174,6 +174,9 @@ but the first fix below changes the random draws of each run with a full disk, s
 | 127003705 of `FILES` | `c3b91d4c` | Fails `ReplicasConverge` because of the simulator's reduced limits. A transfer of 369 chunks with a window of one chunk and a round trip of about 150 ms needs 56 s, and changes of its source took the rest. It progressed throughout |
 | 130049021, 130065320, both of `FILES`; 130043844, 130054004 | `da2e4a3d` | **Open**, not examined. 130049021 puts an annotation on an unrelated entry, and 130054004 fails `IdsAreStable` |
 | 130047825, 130048244, 130052156, 130053497 | `c3b91d4c` | Not examined. They pass on `da2e4a3d` |
+| 130064816 of `FILES`; 140011142 of `RECORDS` | `c3b91d4c`; `da2e4a3d` | [A write met an undecodable row](bug-undecodable-row-fails-writes.md) |
+| 140007419 of `FILES` | `da2e4a3d` | **Open.** After a save in place, a second hard link kept its old mtime in the tree. The cause was not traced |
+| 140001961, 140010575, 140018167, 140023833, 140028232, 140030667, all of `FILES`; 140003543, 140008610, 140010932, 140012624, 140015277, 140024686, 140025289, 140026975 | `da2e4a3d` | **Open**, not examined: `AnnotationsFollowEntries`. Of those of `FILES`, all but 140010575 and 140030667 also fail on `c3b91d4c` |
 
 ## Earlier sweeps
 
@@ -189,3 +192,5 @@ but the first fix below changes the random draws of each run with a full disk, s
 | `RECORDS` | `7d986fa0` to `e2ca90a5` | 36,000 in four ranges, from 80,000,000 | 4 failed, all with a damaged index: a false conflict, an exit of the process, and two gaps in the oracle. All four are fixed |
 | `FILES`, `DISKS` | `3823776e` | 1,000 each, from 81,000,000 | 1 of `DISKS` failed: a hard link's ID changed with the drive's host. It passes with the later fix |
 | `RECORDS`, `FILES`, `DISKS` | `5ebc067d` | 100,000, about 88,000 and about 76,000, from 90,000,000 | 2, 18 and 49 failed. Those of `RECORDS` were a wrong error code with a damaged index and a gap in the oracle, and pass with their fixes |
+| `RECORDS`; `FILES`, `DISKS` | `6ba24b8c`; `299f956d` | About 53,000, 32,000 and 29,000, from 110,000,000 | 0, 2 and 4 failed |
+| `FILES`, `DISKS` | `c3b91d4c` | About 66,000 and 58,000, from 130,000,000 | 6 and 19 failed |
