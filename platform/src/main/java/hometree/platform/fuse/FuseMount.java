@@ -27,7 +27,7 @@ public final class FuseMount implements Mount {
   private static final String OPTIONS = "-oro,auto_unmount,fsname=hometree,subtype=hometree";
 
   private static final int MAX_THREAD_COUNT = 128;
-  private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(10);
+  static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(10);
 
   private final Libfuse library;
   private final long session;

@@ -285,12 +285,21 @@ class FuseMountTest {
   private String runScript(MountSource source, String script) throws IOException {
     Set<Thread> earlierLoops = listLoopThreads();
     String output;
+    long closeStartNanos;
     try (Mount _ = FuseMount.mountTree(source, directory)) {
       Process process =
           new ProcessBuilder("bash", "-c", script, "bash", directory.toString())
               .redirectErrorStream(true)
               .start();
       output = new String(process.getInputStream().readAllBytes(), UTF_8);
+      closeStartNanos = System.nanoTime();
+    }
+    if (System.nanoTime() - closeStartNanos >= FuseMount.CLOSE_TIMEOUT.toNanos()) {
+      // A mount namespace that another process created meanwhile holds a copy of the mount, and
+      // with it the loop. Deleting the mount point detaches that copy.
+      Files.delete(directory);
+      Files.createDirectory(directory);
+      waitUntil("the loop has ended", () -> earlierLoops.containsAll(listLoopThreads()));
     }
     assertThat(listLoopThreads()).as("the loops after the unmount").isSubsetOf(earlierLoops);
     return output;
