@@ -15,11 +15,13 @@ import hometree.model.HometreeException;
 import hometree.model.Id;
 import hometree.model.Member;
 import hometree.model.RecordKey;
+import hometree.model.RecordState;
 import hometree.model.RecordType;
 import hometree.model.Revision;
 import hometree.platform.Platform;
 import hometree.replica.Replica;
 import hometree.scan.disk.VolumeFileSystem;
+import hometree.scan.identity.InodeRecords;
 import hometree.scan.record.Records;
 import hometree.store.KeyValueStore;
 import hometree.store.MemoryKeyValueStore;
@@ -38,6 +40,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 
 /** A replica in memory that scans real directories. Paths are relative to a volume. */
 public final class TestDevice implements AutoCloseable {
@@ -182,7 +185,22 @@ public final class TestDevice implements AutoCloseable {
   }
 
   boolean hasConflicts() {
-    return replica.getSnapshot().nextConflictedRow(0) != RecordTable.NONE;
+    ReplicaSnapshot snapshot = replica.getSnapshot();
+    return IntStream.iterate(
+            snapshot.nextConflictedRow(0),
+            row -> row != RecordTable.NONE,
+            row -> snapshot.nextConflictedRow(row + 1))
+        .mapToObj(snapshot.getTable()::readState)
+        .anyMatch(state -> !hasOneInode(state));
+  }
+
+  /**
+   * A former host records an inode in the background until it learns of the next host. The two
+   * revisions then name the same inode, at the content version that each host knew.
+   */
+  private static boolean hasOneInode(RecordState state) {
+    return state.key().field().equals(Fields.INODE)
+        && state.leaves().stream().mapToLong(InodeRecords::decodeIdentity).distinct().count() == 1;
   }
 
   public LocalFiles.Reader open(Revision revision) {
