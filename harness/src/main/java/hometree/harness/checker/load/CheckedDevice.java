@@ -42,11 +42,15 @@ public final class CheckedDevice {
   private volatile int incarnation;
 
   public CheckedDevice(int index, Plan plan, DeviceProcess process, Recorder recorder) {
+    this(index, plan, process, process.getClient(), recorder);
+  }
+
+  CheckedDevice(int index, Plan plan, DeviceProcess process, ApiClient client, Recorder recorder) {
     this.index = index;
     this.plan = plan;
     this.process = process;
     this.recorder = recorder;
-    client = process.getClient().withTimeout(REQUEST_TIMEOUT);
+    this.client = client.withTimeout(REQUEST_TIMEOUT);
     volume = new CheckedVolume(index, process.getHomeDirectory().resolveSibling(""));
   }
 

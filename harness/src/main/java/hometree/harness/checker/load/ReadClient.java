@@ -16,7 +16,7 @@ import java.util.Random;
 /** Reads content files, whole or in ranges, and compares every byte that arrives. */
 final class ReadClient {
   /** A request; {@code length} is 0 for the whole file and {@code ifRange} may be empty. */
-  private record Range(int offset, int length, String ifRange) {}
+  record Range(int offset, int length, String ifRange) {}
 
   /** With more, the device's table of 1,024 responses may evict a model's last one. */
   private static final int MAX_REMEMBERED_MODEL_COUNT = 250;
@@ -56,7 +56,7 @@ final class ReadClient {
     return readFile(file, new Range(0, 0, ""), false);
   }
 
-  private int readFile(ContentFile file, Range range, boolean usesWebDav) {
+  int readFile(ContentFile file, Range range, boolean usesWebDav) {
     String path = Plan.CONTENT_FOLDER + "/" + file.getName();
     ApiResponse details =
         device.tryRequests(
