@@ -218,6 +218,8 @@ public final class LanAccess implements AutoCloseable {
   private synchronized void updateListener() {
     if (!hasValidFile && settings.equals(savedSettings)) {
       loadSettings();
+      // A damaged file may be deleted some time before its backup is restored.
+      hasValidFile = !settings.equals(LanSettings.DISABLED);
     }
     applyRecords();
     try {
