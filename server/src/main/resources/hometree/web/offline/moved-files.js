@@ -49,7 +49,10 @@ export async function adoptCandidates(downloads, candidatesBySize, newKeys) {
       await replaceFile(getFileKey(operation, entry), file && relabelFile(file, entry));
       newKeys.add(getFileKey(operation, entry));
     }
-    await deleteValues("files", [getFileKey("content", source)]);
+    const sourceKey = getFileKey("content", source);
+    if (!newKeys.has(sourceKey)) await deleteValues("files", [sourceKey]);
+    // Further missing files may have this digest.
+    candidatesByDigest.set(digest, entry);
   }
 }
 
