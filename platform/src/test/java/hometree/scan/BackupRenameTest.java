@@ -2,6 +2,8 @@ package hometree.scan;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hometree.testing.Waiting;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -51,5 +53,22 @@ class BackupRenameTest extends IdentityTestBase {
 
     assertThat(listTaggedPaths(laptop, "kept")).containsExactly(firstBackup);
     assertThat(listTaggedPaths(laptop, "saved")).containsExactly("a/photo");
+  }
+
+  /** The scan commits the new backup before the save, so both records briefly have one inode. */
+  @Test
+  void backupAtAFormerNameGetsNoTagFromARoundDuringTheScan() throws Exception {
+    runAndScan("mv a/photo a/photo.bak", "mv a/photo.bak a/photo");
+    AtomicBoolean hasPaused = new AtomicBoolean();
+    laptop.faults.beforeListing =
+        _ -> {
+          if (laptop.findEntry("photo.bak") != null && !hasPaused.getAndSet(true)) {
+            Waiting.waitUntil("the new backup is examined", () -> !laptop.volumes.isMatching());
+          }
+        };
+
+    runAndScan("mv a/photo a/photo.bak; echo new version > a/photo");
+
+    assertThat(listTaggedPaths(laptop, "kept")).containsExactly("a/photo");
   }
 }

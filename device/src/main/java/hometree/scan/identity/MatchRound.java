@@ -9,6 +9,7 @@ import hometree.model.RecordState;
 import hometree.model.RecordType;
 import hometree.model.Revision;
 import hometree.replica.Transaction;
+import hometree.scan.disk.FileStatus;
 import hometree.scan.identity.Matches.Evidence;
 import hometree.tree.identity.Anchor;
 import hometree.tree.identity.Component;
@@ -164,17 +165,25 @@ final class MatchRound {
   private void connectDisplacedLinks(int row) {
     RecordTable table = snapshot.getTable();
     Id id = table.getRecordId(table.getRecord(row));
-    for (Id other : context.disks().listEntries(context.disks().findIdentity(id))) {
+    long identity = context.disks().findIdentity(id);
+    for (Id other : context.disks().listEntries(identity)) {
       Candidate link =
           other.equals(id)
               ? null
               : context.findCandidate(snapshot.findRow(RecordKey.ofEntity(other)), RecordType.FILE);
       if (link != null
           && EntryHistory.readFrom(table, row).hasVacatedPositionFor(link.history())
+          && !isReplacedOnDisk(id, identity)
           && Edges.canConnect(snapshot, id, other)) {
         edits.accept(transaction -> Edges.connectEntries(transaction, id, other));
       }
     }
+  }
+
+  /** A scan commits the backup of a saved file while {@code file} still has the backup's inode. */
+  private boolean isReplacedOnDisk(Id file, long identity) {
+    FileStatus status = context.disks().readStatus(file);
+    return status != null && status.identity() != identity;
   }
 
   private void matchFilesOfSize(long size) {
