@@ -373,6 +373,8 @@ class SaveOrMoveTest extends IdentityTestBase {
           laptop.rescan();
           return listTaggedPaths(laptop, "first").equals(List.of("a/old/other"));
         });
+    scanAndHash(laptop);
+    assertThat(listTaggedPaths(laptop, "first")).containsExactly("a/old/other");
   }
 
   private void advanceClocks(Duration offset) {

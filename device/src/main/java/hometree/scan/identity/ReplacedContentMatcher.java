@@ -66,7 +66,7 @@ final class ReplacedContentMatcher {
                 save,
                 revisions.get(index),
                 new EntryHistory(revisions.subList(index, revisions.size())));
-        if (source != null && !isSaveProvenByInode(source)) {
+        if (source != null && !isSaveProvenByInode(source, replaced.data())) {
           matchContent(
               source, source.deletionMillis(), save.body().modifiedMillis(), Long.MAX_VALUE);
           // A former host whose clock is ahead has stamped the target of a move too. A timestamp
@@ -95,7 +95,7 @@ final class ReplacedContentMatcher {
     if (source == null
         || newDigest == null
         || newDigest.equals(source.digest())
-        || isSaveProvenByInode(source)) {
+        || isSaveProvenByInode(source, earlier.revisions().getFirst().body().data())) {
       return;
     }
     tracker.addSourceSize(snapshot, source);
@@ -162,7 +162,7 @@ final class ReplacedContentMatcher {
         if (source != null
             && (save.equals(oldest) || !hasKeptInode(source, save))
             && !BackupNames.isBackupName(new Anchor(replaced).getName())
-            && !isSaveProvenByInode(source)) {
+            && !isSaveProvenByInode(source, new Anchor(replaced).getName())) {
           matchContent(
               source,
               source.deletionMillis(),
@@ -232,14 +232,20 @@ final class ReplacedContentMatcher {
     return inode != null && inode.timestamp() < anchor.timestamp();
   }
 
-  /** Returns whether the previous inode was overwritten in place, or is an editor's backup. */
-  private boolean isSaveProvenByInode(Source source) {
+  /**
+   * Returns whether the previous inode was overwritten in place, or is an editor's backup. If it
+   * still has {@code replacedName}, it has not moved: the scanner has corrected an assumed save.
+   */
+  private boolean isSaveProvenByInode(Source source, byte[] replacedName) {
     byte[] name = source.path().getName().bytes();
     return context.disks().listEntries(source.identity()).stream()
         .map(id -> snapshot.findWinner(RecordKey.ofEntity(id)))
         .filter(Objects::nonNull)
         .map(holder -> holder.body().data())
-        .anyMatch(other -> Arrays.equals(other, name) || BackupNames.isBackupOf(other, name));
+        .anyMatch(other ->
+            Arrays.equals(other, name)
+                || Arrays.equals(other, replacedName)
+                || BackupNames.isBackupOf(other, name));
   }
 
   /**
