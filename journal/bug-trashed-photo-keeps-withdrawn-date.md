@@ -6,6 +6,8 @@
 
 **Cause.** Since that fix, a returning photo keeps its date, and a withdrawal applies once, to the files that exist then.
 
-**Open.** No fix has been tried. The earlier fix stays, because without it every photo whose sidecar is absent loses that date in the trash.
+**Fix.** A sidecar's state keeps the files that were deleted beside it, so a withdrawal also removes the source of their dates. The first reading after the return then replaces the date.
 
-**Test.** The expected failure `CaptureDateTest.correctionThatIsWithdrawnWhileThePhotoIsInTheTrashIsDropped`.
+**Cost.** One ID in that state for each such file. A sidecar that is renamed while the photo is in the trash counts as archived for it, and withdraws nothing.
+
+**Test.** `CaptureDateTest.correctionThatIsWithdrawnWhileThePhotoIsInTheTrashIsDropped` and `secondEditOfASharedSidecarAppliesToThePhotoThatWasTrashedBesideIt`.

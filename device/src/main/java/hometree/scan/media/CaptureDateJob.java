@@ -147,10 +147,12 @@ final class CaptureDateJob {
   private void collectWithdrawals(ReplicaSnapshot snapshot) {
     record Change(SidecarState previous, SidecarState next) {}
     Map<Id, List<Change>> byDirectory = new LinkedHashMap<>();
-    sidecars.replaceAll((sidecar, next) -> {
+    sidecars.replaceAll((sidecar, observed) -> {
       byte[] stored =
           context.replica().getStore().get(SidecarState.getKey(context.volume(), sidecar));
-      SidecarState previous = stored == null ? next : SidecarState.decodeState(stored);
+      SidecarState previous = stored == null ? observed : SidecarState.decodeState(stored);
+      SidecarState next =
+          previous.carryFiles(observed, file -> isDeletedBeside(snapshot, file, previous));
       if (!previous.equals(next)) {
         byDirectory
             .computeIfAbsent(previous.directory(), _ -> new ArrayList<>())
@@ -172,6 +174,15 @@ final class CaptureDateJob {
         }
       }
     });
+  }
+
+  /** Returns whether {@code file} was deleted at a path that {@code sidecar} describes. */
+  private static boolean isDeletedBeside(ReplicaSnapshot snapshot, Id file, SidecarState sidecar) {
+    Revision winner = Records.findWinner(snapshot, file);
+    return winner != null
+        && winner.body().deleted()
+        && winner.body().parent().equals(sidecar.directory())
+        && Sidecars.listNames(winner.body().decodeText()).contains(sidecar.name());
   }
 
   private void readDirectory(Id id, List<Revision> revisions) {

@@ -165,13 +165,15 @@ public final class CaptureDatePass implements AutoCloseable {
     if (context.batch().isPending(file)) {
       context.batch().commit();
     }
-    Revision winner = Records.findLiveWinner(context.getSnapshot(), file);
+    Revision winner = Records.findWinner(context.getSnapshot(), file);
     String source = TakenSources.findExternalSource(context.getSnapshot(), file);
     if (winner != null
         && winner.body().takenSeconds() == withdrawal.takenSeconds()
         && Evidence.XMP_SIDECAR.getSourceName().equals(source)) {
       context.batch().putResolved(TakenSources.getKey(file), Body.ofTombstone(RecordType.PROPERTY));
-      requestDate(file);
+      if (!winner.body().deleted()) {
+        requestDate(file);
+      }
     }
   }
 

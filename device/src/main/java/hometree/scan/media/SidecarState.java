@@ -6,6 +6,8 @@ import java.nio.charset.StandardCharsets;
 import java.util.Collections;
 import java.util.List;
 import java.util.StringJoiner;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * A sidecar's location, its date, and the photos and videos that its name matched when it was read.
@@ -33,6 +35,19 @@ record SidecarState(Id directory, String name, long takenSeconds, List<Id> descr
     fields.add(directory.toString()).add(name).add(Long.toString(takenSeconds));
     describedFiles.forEach(file -> fields.add(file.toString()));
     return fields.toString().getBytes(StandardCharsets.UTF_8);
+  }
+
+  /**
+   * Returns {@code next} with this state's files that {@code isDeleted} accepts, if the sidecar has
+   * not moved. Such a file can return from the trash with its date.
+   */
+  SidecarState carryFiles(SidecarState next, Predicate<Id> isDeleted) {
+    if (!next.directory.equals(directory) || !next.name.equals(name)) {
+      return next;
+    }
+    Stream<Id> files =
+        Stream.concat(next.describedFiles.stream(), describedFiles.stream().filter(isDeleted));
+    return new SidecarState(directory, name, next.takenSeconds, files.toList());
   }
 
   /**

@@ -34,6 +34,7 @@ import java.util.TimeZone;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class CaptureDateTest extends ScanTestBase {
@@ -255,8 +256,30 @@ class CaptureDateTest extends ScanTestBase {
     Files.move(trashed, photo);
     laptop.rescan();
 
-    String source = getSource("a.jpg");
-    KnownIssues.expectFailure("sidecar", () -> assertThat(source).isEqualTo("metadata"));
+    assertThat(getSource("a.jpg")).isEqualTo("metadata");
+    assertThat(laptop.findEntry("a.jpg").body().takenSeconds()).isEqualTo(SECONDS);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"a.jpg, '', metadata", "a.jpg, 1999-01-01T10:00:00, sidecar", "b.jpg, '', sidecar"})
+  void secondEditOfASharedSidecarAppliesToThePhotoThatWasTrashedBesideIt(
+      String name, String lastDate, String expectedSource) throws IOException {
+    writeXmpSidecar("a.xmp", "1999-01-01T10:00:00");
+    Files.write(disk.resolve("a.jpg"), createJpeg(EXIF_DATE));
+    attachFiles("a.dng");
+    moveEntry("a.jpg", name);
+    laptop.rescan();
+    Path trashed = Files.move(disk.resolve(name), temporary.resolve("trashed.jpg"));
+    laptop.rescan();
+    Files.setLastModifiedTime(disk.resolve("a.xmp"), FileTime.fromMillis(SECONDS * 1000));
+    laptop.rescan();
+    writeXmpSidecar("a.xmp", lastDate);
+    laptop.rescan();
+    Files.delete(disk.resolve("a.xmp"));
+    Files.move(trashed, disk.resolve(name));
+    laptop.rescan();
+
+    assertThat(getSource(name)).isEqualTo(expectedSource);
   }
 
   @Test
