@@ -9,8 +9,8 @@
 **Fix.** Text with a longer extension, or one of three digits, also matches the files of exactly that name.
 A search with a negation and no keyed term also matches the entry whose whole name is its text, such as `Budget -final`.
 
-**Still open.** Only `Rule.parseSearch` adds that name, so a folder's rule needs quotes. Adding it to every rule with a negation would make `a -b` and `-b a` different rules, which splits merged folders.
+So does the rule of a folder or a report. Folders are merged by the rule without that name, because `a -b` and `-b a` would otherwise split. A merged folder adds the name of its first record only.
 
-**Cost.** A stored rule such as `backup -old.001` now also lists the files of exactly that name.
+**Cost.** A stored rule such as `backup -old.001` or `Budget -final` now also lists the files of exactly that name.
 
-**Test.** `SearchTest.pastedNameFindsItsFile`, `nameWithANegationAndNoExtensionFindsItsFile` and `nameWithANegationFindsItsDirectory`. `nameWithANegationAndNoExtensionFindsItsFileInAFolder` is expected to fail.
+**Test.** `SearchTest.pastedNameFindsItsFile`, `nameWithANegationAndNoExtensionFindsItsFile`, `nameWithANegationFindsItsDirectory` and `nameWithANegationAndNoExtensionFindsItsFileInAFolder`.

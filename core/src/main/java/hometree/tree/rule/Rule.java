@@ -30,7 +30,7 @@ public final class Rule {
 
   private final Expression expression;
 
-  /** {@link #expression} without the name that {@link #parseSearch} adds. */
+  /** {@link #expression} without the name that {@link #parseFilter} adds. */
   private final Expression typedExpression;
 
   private final boolean listsDirectories;
@@ -63,9 +63,14 @@ public final class Rule {
     return new Rule(RuleParser.parseTypedRule(requireLength(text)), false);
   }
 
+  /** As {@link #parse}, but no negation excludes an entry whose whole name is {@code text}. */
+  public static Rule parseFilter(String text) {
+    return parse(text).addExactName(text, false);
+  }
+
   /**
-   * As {@link #parse}, but a rule that tests text and nothing that only files have matches
-   * directories too, and no negation excludes an entry whose whole name is {@code text}.
+   * As {@link #parseFilter}, but a rule that tests text and nothing that only files have matches
+   * directories too.
    */
   public static Rule parseSearch(String text) {
     Rule rule = parse(text);
@@ -73,17 +78,21 @@ public final class Rule {
         !rule.matchesExactly()
             && rule.expression.containsPositiveTerm(term -> DIRECTORY_KEYS.contains(term.key()))
             && !rule.expression.containsTerm(term -> FILE_KEYS.contains(term.key()));
+    return rule.addExactName(text, listsDirectories);
+  }
+
+  private Rule addExactName(String text, boolean matchesDirectories) {
     return new Rule(
-        RuleParser.addExactName(rule.expression, text), rule.expression, listsDirectories, true);
+        RuleParser.addExactName(expression, text), expression, matchesDirectories, true);
   }
 
   /**
-   * As {@link #parse}, for a folder's rule: text that it refuses is taken literally, as version
-   * 0.1.0 did when it stored it.
+   * As {@link #parseFilter}, for a folder's rule: text that it refuses is taken literally, as
+   * version 0.1.0 did when it stored it.
    */
   public static Rule parseStored(String text) {
     try {
-      return parse(text);
+      return parseFilter(text);
     } catch (HometreeException _) {
       return new Rule(RuleParser.parseLiteralRule(requireLength(text)), false);
     }
@@ -169,6 +178,13 @@ public final class Rule {
 
   private boolean hasKey(Key key) {
     return expression.containsTerm(term -> term.key() == key);
+  }
+
+  /** Returns the canonical text without the name that {@link #parseFilter} adds. */
+  public String formatTypedText() {
+    return typedExpression.equals(expression)
+        ? canonicalText
+        : CanonicalForm.formatExpression(typedExpression);
   }
 
   Expression getTypedExpression() {

@@ -254,6 +254,6 @@ public final class FolderTree {
         Names.foldText(record.folder().name()),
         record.rule() == null
             ? record.folder().rule().strip()
-            : Names.foldText(record.rule().toString()));
+            : Names.foldText(record.rule().formatTypedText()));
   }
 }

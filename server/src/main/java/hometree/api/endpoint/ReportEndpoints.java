@@ -86,7 +86,7 @@ public final class ReportEndpoints implements Endpoints {
     Duplicates duplicates =
         Duplicates.findGroups(
             view,
-            rule.isBlank() ? null : Rule.parse(rule),
+            rule.isBlank() ? null : Rule.parseFilter(rule),
             query.getInt("limit", 1, MAX_GROUP_LIMIT, DEFAULT_GROUP_LIMIT));
     exchange.sendJson(json -> {
       json.writeNumberField("total_count", duplicates.groupCount());
