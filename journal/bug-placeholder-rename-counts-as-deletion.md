@@ -10,6 +10,6 @@
 
 **Rejected.** A restore that writes `edited` would override every concurrent deletion. A rename that creates a new folder would change the ID that pins and phones refer to.
 
-**Cost.** One property for each moved placeholder. Earlier renames have no marker. A placeholder that leaves a deleted ancestor, or that was deleted both itself and with an ancestor, gets a new vector, and so still needs a second restore.
+**Cost.** One property for each moved placeholder. Earlier renames have no marker. A placeholder that was deleted both itself and with an ancestor gets a new vector, and so still needs a second restore.
 
 **Test.** `MergedFoldersTest.conflictOfAPlaceholderShowsBothNames`, `renameOfAPlaceholderKeepsAConcurrentRestore`, `renameOfAPlaceholderKeepsAConcurrentlyRestoredRule` and `keepingTheNewNameOfAPlaceholderKeepsAConcurrentRestore`.

@@ -16,7 +16,6 @@ import hometree.replica.Replica;
 import hometree.replica.Transaction;
 import hometree.store.MemoryKeyValueStore;
 import hometree.store.log.Batch;
-import hometree.testing.KnownIssues;
 import hometree.tree.ConcurrentFoldersTest.Device;
 import java.util.List;
 import java.util.concurrent.FutureTask;
@@ -437,15 +436,50 @@ class MergedFoldersTest {
   @Test
   void placeholderThatLeftADeletedAncestorIsRestoredWithIt() {
     Id parent = deleteWhileCreating("/Photos", "/Photos/Trip/New");
-    Id placeholder = desktop.listEntries("/Photos").getFirst().recordId();
     desktop.editor().moveFolder("/Photos/Trip", "/Italy");
 
     desktop.editor().restoreFolder(parent);
 
-    List<String> names = desktop.listNames("/Italy");
-    KnownIssues.expectFailure("first.jpg", () -> assertThat(names).contains("first.jpg"));
-    desktop.editor().restoreFolder(placeholder);
+    syncDevices();
+    assertThat(laptop.listNames("/Italy")).containsExactly("New", "first.jpg", "second.jpg");
     assertThat(desktop.listNames("/Italy")).containsExactly("New", "first.jpg", "second.jpg");
+    assertThat(desktop.tree().getView().listDeletedFolders(100, null).entries()).isEmpty();
+  }
+
+  @Test
+  void placeholderThatWasDeletedAfterItsMoveIsNotRestoredWithItsFormerAncestor() {
+    Id parent = deleteWhileCreating("/Photos", "/Photos/Trip/New");
+    desktop.editor().moveFolder("/Photos/Trip", "/Italy");
+    desktop.editor().deleteFolder("/Italy");
+
+    desktop.editor().restoreFolder(parent);
+
+    assertThat(desktop.tree().getView().listDeletedFolders(100, null).entries())
+        .extracting(DeletedFolder::path)
+        .containsExactly("/Italy");
+  }
+
+  @Test
+  void placeholderThatWasDeletedBeforeItsMoveIsNotRestoredWithItsFormerAncestor() {
+    Device phone = openDevice(3);
+    phone.receiveFrom(desktop);
+    Id parent = phone.editor().deleteFolder("/Photos");
+    deleteWhileCreating("/Photos/Trip", "/Photos/Trip/New");
+    desktop.receiveFrom(phone);
+    desktop.editor().moveFolder("/Photos/Trip", "/Italy");
+
+    desktop.editor().restoreFolder(parent);
+
+    assertThat(desktop.listNames("/Italy")).containsExactly("New");
+  }
+
+  @Test
+  void foldersWithANegationMergeInAnyOrderOfTheirWords() {
+    desktop.editor().createFolder("/Photos/Rest", "jpg -first", List.of());
+    laptop.editor().createFolder("/Photos/Rest", "-first jpg", List.of());
+    syncDevices();
+
+    assertThat(desktop.listNames("/Photos")).hasSize(2).contains("Rest");
   }
 
   private Id deleteWhileCreating(String deletedPath, String createdPath) {

@@ -184,10 +184,16 @@ final class FolderWriter {
   void restoreFolder(Id id) {
     requireDeletedFolder(id);
     List<Id> roots = DeletedFolders.listDeletedTogether(state, id);
+    // Undoing the deletion of a placeholder leaves its subfolders deleted.
+    List<Id> movedPlaceholders =
+        findPlaceholderEdits(id) == null
+            ? DeletedFolders.listMovedPlaceholders(state, roots)
+            : List.of();
+    List<Id> restoredIds = Stream.concat(roots.stream(), movedPlaceholders.stream()).toList();
     IntSummaryStatistics ruleLengths =
         state
             .openStoredFolders()
-            .streamRestoredFolders(roots)
+            .streamRestoredFolders(restoredIds)
             .filter(folder -> !state.folders.isLive(folder.id()))
             .mapToInt(folder -> folder.folder().rule().length())
             .summaryStatistics();
@@ -195,7 +201,7 @@ final class FolderWriter {
     checkRuleLengths(ruleLengths.getSum());
     new FolderPlacement(state).checkRestore(roots);
     writeMergedRecords(
-        roots.stream().map(this::readPlaceholder).toList(),
+        restoredIds.stream().map(this::readPlaceholder).toList(),
         ENTITY_FIELD,
         root -> {
           VersionVector placeholderEdits = findPlaceholderEdits(root.id());

@@ -9,7 +9,10 @@ import hometree.model.RecordState;
 import hometree.model.RecordType;
 import hometree.model.Revision;
 import hometree.replica.Transaction;
+import java.util.Comparator;
+import java.util.Objects;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Tells the renames and moves of a placeholder from deletions. Both have a deleted body. */
 public final class PlaceholderMoves {
@@ -57,6 +60,24 @@ public final class PlaceholderMoves {
     RecordState deletions =
         snapshot.findState(new RecordKey(revision.key().subject(), Fields.DELETED_EDITS));
     return deletions == null || !FolderRecord.joinVectors(deletions).getEntries().isEmpty();
+  }
+
+  /**
+   * Returns the parent that the folder {@code id} had before it was moved as a placeholder, or null
+   * if it was not, or has been deleted itself.
+   */
+  public static @Nullable Id findFormerParent(ReplicaSnapshot snapshot, Id id) {
+    RecordState location = Objects.requireNonNull(snapshot.findState(RecordKey.ofEntity(id)));
+    if (!isMove(snapshot, location.winner())) {
+      return null;
+    }
+    return Stream.concat(location.leaves().stream(), location.history().stream())
+        .filter(revision -> !isMove(snapshot, revision))
+        .max(Comparator.naturalOrder())
+        .map(Revision::body)
+        .filter(body -> !body.deleted())
+        .map(Body::parent)
+        .orElse(null);
   }
 
   /** Returns whether the winner of the folder {@code record} {@linkplain #isDeleted is deleted}. */

@@ -19,14 +19,18 @@ import hometree.tree.structure.StoredFolders;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.BinaryOperator;
 import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.roaringbitmap.RoaringBitmap;
@@ -71,6 +75,37 @@ public final class DeletedFolders {
         findDeletedTogether(state, state.table.findRecord(id)).stream()
             .mapToObj(state.table::getRecordId);
     return Stream.concat(Stream.of(id), merged).distinct().toList();
+  }
+
+  /**
+   * Returns the placeholders that only the deletion of {@code roots} had covered, and that have
+   * since been moved away from a folder that returns with them.
+   */
+  public static List<Id> listMovedPlaceholders(TreeState state, List<Id> roots) {
+    StoredFolders stored = state.openStoredFolders();
+    VersionVector deletedEdits = stored.computeDeletedEdits(roots.getFirst());
+    Map<Id, Id> formerParents = new TreeMap<>();
+    streamDeletedRecords(state)
+        .forEach(record -> {
+          Id id = state.table.getRecordId(record);
+          Id parent = PlaceholderMoves.findFormerParent(state.snapshot, id);
+          if (parent != null && stored.readFolder(record).deletedEdits().equals(deletedEdits)) {
+            formerParents.put(id, parent);
+          }
+        });
+    roots.forEach(formerParents::remove);
+    List<Id> placeholders = new ArrayList<>();
+    for (List<Id> level = roots; !level.isEmpty() && !formerParents.isEmpty(); ) {
+      Set<Id> restored =
+          stored.streamRestoredFolders(level).map(FolderRecord::id).collect(Collectors.toSet());
+      level =
+          formerParents.keySet().stream()
+              .filter(id -> restored.contains(formerParents.get(id)))
+              .toList();
+      level.forEach(formerParents::remove);
+      placeholders.addAll(level);
+    }
+    return placeholders;
   }
 
   private static RoaringBitmap findDeletedTogether(TreeState state, int record) {
