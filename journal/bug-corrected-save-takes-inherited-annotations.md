@@ -8,6 +8,6 @@
 
 **Fix.** Annotations that an edge has added since the save count as later if their entry has the size of the replacement and not that of the replaced file. With equal sizes, timestamps still decide.
 
-**Test.** `ContraryEvidenceTest.fileThatWasSwappedWithAnIgnoredCopyGetsNothingFromItsOriginal`.
+**Test.** `ContraryEvidenceTest.fileThatWasSwappedWithAnIgnoredCopyGetsNothingFromItsOriginal`. `fileThatWasSwappedWithAnIgnoredCopyOfEqualSizeGetsNothingFromItsOriginal` is expected to fail.
 
 **Related lead.** An ignored entry counts as deleted. Ignoring a tagged empty directory therefore passed its tag to one of that name that had just stopped being ignored, exactly as `rmdir` did. That is the known issue of [matches by name](../docs/volumes.md#how-annotations-follow-a-file).

@@ -1,11 +1,10 @@
 """After `detach` each value stays on its side, and no scanner reconnects the two copies.
 
 Trigger: between two scans, one of two detached copies is deleted and the other moves to another volume.
-Cause: both deleted entries match the target, and `Matches.drainEdges` checks both edges against one snapshot.
---control omits the deletion.
+Cause: both deleted entries match the target, and `Matches.drainEdges` checked both edges against one snapshot.
+--control omits the deletion. Only then does the disk tell which copy has moved.
 Found by: the review of the fixes for moves.
 """
-# Expected failure: has the tags of both detached copies
 
 import shutil
 
@@ -59,12 +58,14 @@ def find_violation():
             shutil.rmtree(root / f"source/{index}/moved")
         nas.start_process()
         nas.wait_for_comparison()
-        wait_until(lambda: all(get_tags("target", index, "archive") for index in indexes))
+        if IS_CONTROL:
+            wait_until(lambda: all(get_tags("target", index, "archive") for index in indexes))
+        nas.rescan_volumes()
         nas.wait_for_comparison()
         actual_tags = [get_tags("target", index, "archive") for index in indexes]
         if merged_count := sum(set(COPY_NAMES) <= set(tags) for tags in actual_tags):
             return f"in {merged_count} of {PAIR_COUNT} pairs the moved file has the tags of both detached copies"
-        if actual_tags != expected_tags:
+        if IS_CONTROL and actual_tags != expected_tags:
             return f"the moved files have the tags {actual_tags}, expected {expected_tags}"
 
 

@@ -12,10 +12,12 @@ import hometree.tree.identity.Component;
 import hometree.tree.identity.Detachment;
 import hometree.tree.identity.Edges;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Entries that look alike, but whose history or annotations tell them apart. */
@@ -352,10 +354,67 @@ class ContraryEvidenceTest extends IdentityTestBase {
     KnownIssues.expectFailure("shared", () -> assertThat(tags).containsExactly("own"));
   }
 
+  /** Either copy may have moved, unless the name of the target's directory tells. */
+  @ParameterizedTest
+  @CsvSource({"photo, archive, ''", "photo, moved, b/moved/photo", "day, archive, ''"})
+  void moveAndDeletionBetweenTwoScansKeepDetachedCopiesApart(
+      String name, String directory, String expectedPath) throws Exception {
+    moveAndDeleteDetachedCopies(name, directory);
+
+    assertThat(listTaggedPaths(laptop, "deleted")).isEmpty();
+    assertThat(String.join(",", listTaggedPaths(laptop, "moved"))).isEqualTo(expectedPath);
+  }
+
+  @Test
+  void detachedCopyThatMovesWhileTheOtherIsDeletedKeepsItsTag() throws Exception {
+    moveAndDeleteDetachedCopies("photo", "archive");
+
+    var paths = listTaggedPaths(laptop, "moved");
+    KnownIssues.expectFailure(
+        "b/archive/photo", () -> assertThat(paths).containsExactly("b/archive/photo"));
+  }
+
+  /** Moves a/moved to {@code directory} in b, and deletes the detached copy of {@code name}. */
+  private void moveAndDeleteDetachedCopies(String name, String directory) throws Exception {
+    runAndScan(
+        "cd a; mkdir deleted moved trip/day; seq 99 > trip/day/file;"
+            + " cp -a trip/%1$s deleted; cp -a trip/%1$s moved".formatted(name));
+    for (String tag : List.of("deleted", "moved")) {
+      addTag(laptop, "a/" + tag + "/" + name, tag);
+    }
+    Id deleted = getId(laptop, "a/deleted/" + name);
+    Id moved = getId(laptop, "a/moved/" + name);
+    laptop.replica.write(transaction -> {
+      Edges.rejectEdge(transaction, deleted, moved);
+      return moved;
+    });
+    // Both deletions are recorded before the target, so that one round matches both sources.
+    runAndScan(
+        "rm -r a/trip",
+        "cp -a a/moved staging; rm -r a/moved a/deleted",
+        "mv staging b/" + directory);
+  }
+
   @Test
   void fileThatWasSwappedWithAnIgnoredCopyGetsNothingFromItsOriginal() throws Exception {
+    swapWithIgnoredCopy("echo unrelated > b/file");
+
+    assertThat(listTaggedPaths(laptop, "kept")).containsExactly("b/file");
+  }
+
+  @Test
+  void fileThatWasSwappedWithAnIgnoredCopyOfEqualSizeGetsNothingFromItsOriginal() throws Exception {
+    swapWithIgnoredCopy("truncate -r a/trip/photo b/file; touch -d 2020-01-01 b/file");
+
+    var paths = listTaggedPaths(laptop, "kept");
+    KnownIssues.expectFailure("b/ignored/other", () -> assertThat(paths).containsExactly("b/file"));
+  }
+
+  /** Swaps b/file, which {@code creationScript} writes, with an ignored copy of a tagged file. */
+  private void swapWithIgnoredCopy(String creationScript) throws Exception {
     runAndScan(
-        "echo ignored/ > b/.hometreeignore; mkdir b/ignored; echo unrelated > b/file; cp -p a/trip/photo b/ignored");
+        "echo ignored/ > b/.hometreeignore; mkdir b/ignored; %s; cp -p a/trip/photo b/ignored"
+            .formatted(creationScript));
     addTag(laptop, "a/trip/photo", "kept");
     setRecordAge(Duration.ZERO);
     runAndScan(
@@ -363,8 +422,6 @@ class ContraryEvidenceTest extends IdentityTestBase {
         "rm a/trip/photo",
         "rm b/.hometreeignore",
         "sleep 0.6");
-
-    assertThat(listTaggedPaths(laptop, "kept")).containsExactly("b/file");
   }
 
   @ParameterizedTest

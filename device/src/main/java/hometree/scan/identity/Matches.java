@@ -47,6 +47,7 @@ final class Matches {
 
   private final MatchContext context;
   private final Map<Id, List<Match>> matchesBySource = new TreeMap<>();
+  private final Map<Id, List<Match>> detachedMatchesByCandidate = new TreeMap<>();
   private final MembersBySize membersBySize;
   private final DuplicateMembers duplicates;
 
@@ -80,6 +81,7 @@ final class Matches {
   void drainEdges(Consumer<Consumer<Transaction>> edits) {
     ReplicaSnapshot snapshot = context.snapshot();
     Set<List<Id>> connectedPairs = new HashSet<>();
+    List<Consumer<Transaction>> edges = new ArrayList<>();
     matchesBySource.forEach((source, matches) -> {
       Component component = Component.of(snapshot, source);
       for (Match match : matches) {
@@ -88,16 +90,40 @@ final class Matches {
             && isAdmissible(component, match)
             && Edges.canConnect(snapshot, source, candidate)
             && connectedPairs.add(List.of(component.listMembers().getFirst(), candidate))) {
-          edits.accept(
+          Consumer<Transaction> edge =
               ProvisionalEdges.isRefutable(context, component, match.source(), match.evidence())
                   ? transaction ->
                       ProvisionalEdges.connectEntries(
                           transaction, match.source(), match.candidate())
-                  : transaction -> Edges.connectEntries(transaction, source, candidate));
+                  : transaction -> Edges.connectEntries(transaction, source, candidate);
+          edges.add(component.hasRejectedEdge() ? guardEdge(edge, component, match) : edge);
         }
       }
     });
     matchesBySource.clear();
+    edges.forEach(edits);
+  }
+
+  /**
+   * Returns an edit that skips {@code edge} if a source that is detached from {@code component} is
+   * as likely an origin of the candidate. The edges of one transaction do not see each other, so
+   * together they would connect the two sources again.
+   */
+  private Consumer<Transaction> guardEdge(
+      Consumer<Transaction> edge, Component component, Match match) {
+    List<Match> competitors =
+        detachedMatchesByCandidate.computeIfAbsent(
+            match.candidate().getId(), _ -> new ArrayList<>());
+    competitors.add(match);
+    return transaction -> {
+      if (competitors.stream()
+          .filter(other -> MOST_LIKELY_FIRST.compare(other, match) <= 0)
+          .map(other -> other.source().id())
+          .filter(other -> !component.containsMember(other))
+          .noneMatch(other -> component.isDetachedFrom(Component.of(context.snapshot(), other)))) {
+        edge.accept(transaction);
+      }
+    };
   }
 
   private boolean isAdmissible(Component component, Match match) {
