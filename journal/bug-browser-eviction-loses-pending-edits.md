@@ -8,4 +8,4 @@
 - **Open.** A browser that deletes all of an origin's storage leaves a page nothing to restore from, and a new address is another origin. The page requests persistent storage and says if that was denied.
   Refusing offline edits in that case would end them in most ordinary tabs, and exporting the queue to a file is a new feature.
 - **Cost.** The undelivered edits are read and written again after each change of the queue.
-- **Test.** `PhoneEvictionIT`. The tests that clear all storage or change the port are expected to fail.
+- **Test.** `PhoneEvictionIT`. The tests that clear all storage, fill `localStorage` or change the port are expected to fail.

@@ -10,4 +10,4 @@
 
 **Cost.** Such a phone needs the owner to get the file again.
 
-**Test.** `cases/phone/moved_file_blocks_pins_near_quota.py`.
+**Test.** `cases/phone/moved_file_blocks_pins_near_quota.py`. The expected failure `move_near_quota_evicts_phone_pin.py` shows the cost.

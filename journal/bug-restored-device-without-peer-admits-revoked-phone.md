@@ -11,4 +11,4 @@
   Nor is a restore detected on a file system without birth times, or from a backup of 0.2.0. A first peer that also lacks the revocation ends the suspicion.
   A copy of a running device that is restored in place is missed too if that same run ended in a crash, because the file was not created anew in between.
   A local client without a session token sees the older tree even after a detected restore. A moved state directory looks the same, and must list without a peer.
-- **Tests.** `RestoredAccessTest`. Its two tests of a snapshot's rollback without a peer and `restoredDeviceWithoutAPeerShowsNoOlderFolderToAClientWithoutASession` are expected to fail.
+- **Tests.** `RestoredAccessTest`. Its four tests of a snapshot's rollback without a peer and `restoredDeviceWithoutAPeerShowsNoOlderFolderToAClientWithoutASession` are expected to fail.

@@ -194,6 +194,39 @@ class RestoredAccessTest extends PairedClientFixture {
   }
 
   @Test
+  void credentialsStayExcludedAfterTheRollbackOfAFileSystemSnapshot() throws IOException {
+    Files.writeString(Files.createDirectory(disk.resolve(".ssh")).resolve("id_rsa"), "key");
+    setCredentialsIncluded(true);
+    device.close();
+    copyFiles(disk.resolve(".hometree"), temporary.resolve("marker"));
+    Path backup = createBackup();
+    setCredentialsIncluded(false);
+    device.close();
+    copyFiles(temporary.resolve("marker"), disk.resolve(".hometree"));
+    rollBackSnapshot(backup);
+    owner.sendJson("POST", "/v1/volumes/rescan", "{}").requireJson();
+
+    int status = owner.get("/v1/content?path=" + VOLUME + "/.ssh/id_rsa").getStatus();
+    expectFailure("200", () -> assertThat(status).isIn(404, 503));
+  }
+
+  @Test
+  void deliveryIsNotRepeatedAfterTheRollbackOfAFileSystemSnapshot() throws IOException {
+    TestClient tablet = pairTablet(CHILD_FOLDERS);
+    String edit =
+        "{'delivery_id':'%s/1','action':'annotate','id':'%s','add_tags':['unpaid']}"
+            .formatted(UUID.randomUUID(), getId(STORY_FILE));
+    Path backup = createBackup();
+    tablet.sendJson("POST", "/v1/offline/edits", edit).requireJson();
+    rollBackSnapshot(backup);
+
+    String response = tablet.sendJson("POST", "/v1/offline/edits", edit).getText();
+    expectFailure(
+        "\"duplicate\":false",
+        () -> assertThat(response).containsAnyOf("\"duplicate\":true", "replica_behind"));
+  }
+
+  @Test
   void restoredDeviceWithoutAPeerShowsNoOlderFolderToAClientWithoutASession() throws IOException {
     Path backup = createBackup();
     owner.send("DELETE", "/v1/folders?path=/Shared/Songs", "").requireJson();

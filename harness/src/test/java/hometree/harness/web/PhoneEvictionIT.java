@@ -18,12 +18,30 @@ class PhoneEvictionIT extends PairedPhoneFixture {
   }
 
   @Test
+  void pendingEditSurvivesTheEvictionOfTheDatabaseWhileLocalStorageIsFull() {
+    runScript(
+        """
+        let padding = "";
+        for (let length = 2 ** 23; length >= 1; length /= 2) {
+          try {
+            localStorage.padding = padding + "x".repeat(length);
+            padding = localStorage.padding;
+          } catch (error) {
+            if (error.name !== "QuotaExceededError") throw error;
+          }
+        }
+        return padding.length
+        """);
+    queueNoteAndClearStorage("indexeddb");
+
+    expectLossOfNote();
+  }
+
+  @Test
   void pendingEditSurvivesTheEvictionOfAllStorage() {
     queueNoteAndClearStorage("indexeddb,local_storage");
 
-    Object outbox = runScript("return JSON.stringify(await database.readValues('outbox'))");
-    String note = readNote();
-    expectFailure("window", () -> assertThat(outbox + note).contains("window"));
+    expectLossOfNote();
   }
 
   @Test
@@ -37,9 +55,7 @@ class PhoneEvictionIT extends PairedPhoneFixture {
     phone.pairAndSync(browser);
     assertThat(URI.create(getPageUrl()).getPort()).isNotEqualTo(URI.create(oldUrl).getPort());
 
-    Object outbox = runScript("return JSON.stringify(await database.readValues('outbox'))");
-    String note = readNote();
-    expectFailure("window", () -> assertThat(outbox + note).contains("window"));
+    expectLossOfNote();
   }
 
   @Test
@@ -65,6 +81,12 @@ class PhoneEvictionIT extends PairedPhoneFixture {
     browser.waitForText(".tag", "train");
 
     assertThat(runScript("return (await database.readKeys('outbox')).size")).isEqualTo(1L);
+  }
+
+  private void expectLossOfNote() {
+    Object outbox = runScript("return JSON.stringify(await database.readValues('outbox'))");
+    String note = readNote();
+    expectFailure("window", () -> assertThat(outbox + note).contains("window"));
   }
 
   private void queueNote() {
