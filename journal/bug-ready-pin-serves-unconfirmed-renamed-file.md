@@ -7,7 +7,10 @@ The pin stays ready, and a read of the new name returns the old bytes.
 
 **Cause.** The rename explains the new ctime, so the file keeps its content version until it is opened on its owner. The pinning device cannot tell this from a plain rename.
 
-**Fix.** Only partial: the pin [confirms the file when the owner returns](bug-pin-counts-absent-owner-as-confirmation.md). None was attempted for the time before that.
+**Fix.** Only partial: the pin [confirms the file when the owner returns](bug-pin-counts-absent-owner-as-confirmation.md).
 Refusing unconfirmed bytes would also make a pinned file unreadable offline after a plain rename.
+
+**Failed attempt.** The owner hashed each file that a rename leaves unverified, which gives it a new content version. The case passed.
+After a plain rename, however, a read without the owner returned 503 instead of the correct bytes, both for a pinned and for a cached file. The owner would also read every renamed file in full.
 
 **Test.** `cases/pins/ready_pin_serves_unconfirmed_renamed_file.py`, an expected failure.

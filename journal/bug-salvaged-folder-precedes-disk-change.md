@@ -6,6 +6,8 @@
 
 **Cause.** A salvage leaves disk entries to the scanner.
 
-**Not fixed.** No fix was implemented. A copied disk entry may need a parent from the damaged batch. Waiting for the scan would keep saved edits on one damaged device for as long as a drive is away.
+**Not fixed.** An attempt salvaged disk entries like any other edit. That passed this test, but failed `noteOfAFileThatWasRecordedAfterTheDamageIsListedAsMissing` and `matchedSubstituteHasNoConflictWithTheDamagedParentOfItsNote`.
+It also cannot copy an entry that is in the damaged batch, or whose parent is, and its copy has a new ID beside the original that an absent peer may hold.
+Waiting for the scan would keep saved edits on one damaged device for as long as a drive is away.
 
 **Test.** `SalvageTest.salvagedFolderDoesNotPrecedeAnEarlierDiskChange`, as an expected failure.
