@@ -1,19 +1,22 @@
 # Later changes outdated the evidence for a match
 
-**Found by** the simulator on `c3b91d4c`. **All six are open.**
-The four changes in the table passed their tests, the scan tests and `SimulationTest`. They are not in the product, because no sweep of seeds had checked them.
+**Found by** the simulator on `c3b91d4c`.
 
-| Seed | Symptom | Cause | Attempt |
+| Seed | Symptom | Cause | Fix |
 |---|---|---|---|
-| `DISKS` 130005879 | An unrelated directory got a tag | A directory was emptied and deleted in one scan, so its sample stayed current | The sample is marked as emptied if its files were renamed into older directories |
-| `FILES` 130010707 | An unrelated file got a tag | The other file of a swap had left the directory in which it was searched for | The rows near the rename show the swap, and the refusal is stored |
-| `FILES` 130006458 | A tag was missing | The second copy of an emptied directory was created just after the deletion | The first change, and a copy may be created up to 10 s later |
+| `DISKS` 130005879 | An unrelated directory got a tag | A directory's sample stayed current although its files had been renamed away, or the copy that replaced it was empty | The sample of a deleted directory is marked as emptied in both cases |
+| `FILES` 130010707 | An unrelated file got a tag | The other file of a swap had left the directory in which it was searched for | `RenameIndex` finds the opposite rename, and the refusal is stored |
+| `FILES` 130006458 | A tag was missing | The second copy of an emptied directory was created just after the deletion | A copy may be created within the 10 s in which a path may be refilled |
 | `DISKS` 130034477 | A shared tag was missing on one file | The copy of the other file counted as the target of a move | An unchanged file with another parent, name and size in the volume does not |
 
-**Limits of the attempts.** Each search reads up to 512 rows. The first three faults remain possible if the rename is over 256 rows away,
-or if a compaction precedes the first round of matching.
+130010707 passes on `6b702648` without a fix. The others fail there, and pass with the fixes.
 
-**Test.** The expected failures of `ExpiredEvidenceTest`.
+**Rejected.** A search of the 256 rows around a change missed any rename in a larger scan, and did not fix 130005879.
+
+**Cost.** `RenameIndex` takes 12 bytes for each rename, and reads each row once, starting at its first use.
+It misses a rename whose previous row a compaction has dropped before the first round of matching.
+
+**Test.** `ExpiredEvidenceTest`.
 
 ## Failed attempts
 

@@ -164,19 +164,29 @@ but the first fix below changes the random draws of each run with a full disk, s
 | 110002836 | `299f956d` | **Open**, in the oracle. A swapped and trashed file passed for a save, and took its note back when it returned. The oracle also requires the note on the other file. `SaveOrMoveTest.swappedFileThatReturnsFromTheTrashTakesItsTagBack` passes |
 | 110007755; 130031787 | `299f956d`; `c3b91d4c` | **Open.** A restored device recorded a file again before it synced. Both IDs had been shown, so one must change: `RestoredStateTest.fileThatIsRecordedAgainWithoutAPeerKeepsItsIdOnBothDevices` |
 | 110029511 of `FILES` | `299f956d` | **Open:** [a directory returned to its inode number](bug-undecidable-moves.md#a-directory-that-returns-to-its-inode-number) |
-| 130005879 | `c3b91d4c` | **Open**, after [an unverified attempt](bug-evidence-expires-before-match.md). A deleted directory's outdated sample matched the one to which its former file moved: `ExpiredEvidenceTest` |
-| 130006458 of `FILES` | `c3b91d4c` | **Open**, after [an unverified attempt](bug-evidence-expires-before-match.md). An emptied directory was replaced twice before it was matched: `ExpiredEvidenceTest` |
-| 130010707 of `FILES` | `c3b91d4c` | **Open**, after [an unverified attempt](bug-evidence-expires-before-match.md). A swap and a rotation passed for a save that keeps the original, because the other file had left the directory: `ExpiredEvidenceTest` |
-| 130034477 | `c3b91d4c` | **Open**, after [an unverified attempt](bug-evidence-expires-before-match.md). Of two files that shared annotations, one was rewritten just after a copy had replaced their directory: `ExpiredEvidenceTest` |
+| 130005879, 130034477; 130006458, 130010707, both of `FILES` | `c3b91d4c` | [Later changes outdated the evidence](bug-evidence-expires-before-match.md) |
 | 130027486, 130034042 | `c3b91d4c` | Not examined. They pass with the fixes above |
 | 130008577 | `c3b91d4c` | **Open**, after [a failed attempt](bug-evidence-expires-before-match.md#failed-attempts). A drive changed hosts before a refilled path was matched, and only the former host knew the time of the deletion: `HostClockSkewTest.nextHostFollowsAFileThatWasDeletedAndWrittenAgain` |
 | 130025037 | `c3b91d4c` | **Open**, after [a failed attempt](bug-evidence-expires-before-match.md#failed-attempts). Without birth times, a directory's copy took its path and was emptied between two scans: `AmbiguousIdentityTest.copyThatReplacesADirectoryLateAndIsEmptiedUnseenKeepsTheTag` |
 | 127003705 of `FILES` | `c3b91d4c` | Fails `ReplicasConverge` because of the simulator's reduced limits. A transfer of 369 chunks with a window of one chunk and a round trip of about 150 ms needs 56 s, and changes of its source took the rest. It progressed throughout |
-| 130049021, 130065320, both of `FILES`; 130043844, 130054004 | `da2e4a3d` | **Open**, not examined. 130049021 puts an annotation on an unrelated entry, and 130054004 fails `IdsAreStable` |
+| 130043844, 130054004 | `da2e4a3d` | **Open**, not examined. 130054004 fails `IdsAreStable` |
 | 130047825, 130048244, 130052156, 130053497 | `c3b91d4c` | Not examined. They pass on `da2e4a3d` |
 | 130064816 of `FILES`; 140011142 of `RECORDS` | `c3b91d4c`; `da2e4a3d` | [A write met an undecodable row](bug-undecodable-row-fails-writes.md) |
-| 140007419 of `FILES` | `da2e4a3d` | **Open.** After a save in place, a second hard link kept its old mtime in the tree. The cause was not traced |
-| 140001961, 140010575, 140018167, 140023833, 140028232, 140030667, all of `FILES`; 140003543, 140008610, 140010932, 140012624, 140015277, 140024686, 140025289, 140026975 | `da2e4a3d` | **Open**, not examined: `AnnotationsFollowEntries`. Of those of `FILES`, all but 140010575 and 140030667 also fail on `c3b91d4c` |
+| 140003543, 140008610, 140010932, 140012624, 140015277, 140024686, 140025289, 140026975 | `da2e4a3d` | **Open**, not examined: `AnnotationsFollowEntries` |
+
+These failed on `da2e4a3d`, and replay on `6b702648` too:
+
+| `FILES` | Cause |
+|---|---|
+| 130049021 | [Clock skew hid a move from the match by path](bug-clock-skew-hides-move-from-path-match.md) |
+| 140007419 | [A write went through a new link, without birth times](bug-write-through-new-link-without-birth-times.md) |
+| 140023833 | [A restored device took a swap for two saves](bug-restored-device-takes-swap-for-saves.md) |
+| 140028232 | [A sample matched although the inode was found](bug-sample-matches-despite-inode.md) |
+| 140030667 | [A similar file in the parent blocked a second move](bug-lookalike-in-parent-blocks-second-move.md) |
+| 130065320 | **Open:** [a directory returned to its inode number](bug-undecidable-moves.md#a-directory-that-returns-to-its-inode-number) while a full disk stopped the scanner |
+| 140001961 | **Open.** A directory's copy took its path after 12 s, and had lost the only sampled file: `DirectoryEvidenceTest.copyThatReplacesADirectoryLateAndLosesItsSampledFileKeepsTheTag` |
+| 140010575 | **Open.** A directory moved into a copy that shared its annotations, and passed for a subdirectory into which the copy's files were sorted: `DirectoryEvidenceTest.directoryIsFollowedIntoACopyThatSharesItsTag` |
+| 140018167 | **Open.** After a swap that a restore had lost, one file left and the other was saved. The save was recorded under the name's former ID: `LostSwapTest.tagStaysWithASwappedFileThatIsSavedAfterTheOtherWasDeleted` |
 
 ## Earlier sweeps
 

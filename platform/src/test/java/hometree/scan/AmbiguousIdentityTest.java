@@ -292,6 +292,18 @@ class AmbiguousIdentityTest extends IdentityTestBase {
         "a/trip", () -> assertThat(listTaggedPaths(laptop, "kept")).containsExactly("a/trip"));
   }
 
+  @Test
+  void newDirectoryAtTheFormerPathOfADeletedCopyGetsNoTag() throws Exception {
+    laptop.faults.reportsWatched = true;
+    setRecordAge(Duration.ofMinutes(1));
+    tagDirectoryOfTwoFiles();
+    runAndScan("cp -a a/trip a/copy", "rm -r a/trip");
+    setRecordAge(Duration.ZERO);
+    runAndScan("mkdir a/trip; mv a/copy/1 a/copy/2 a; rmdir a/copy; touch -d 2020-01-01 a/trip");
+
+    assertThat(listTaggedPaths(laptop, "kept")).isEmpty();
+  }
+
   private void tagDirectoryOfTwoFiles() throws Exception {
     reportIdentities(false);
     runScript("mkdir -p a/trip; touch a/other; echo beach > a/trip/1; echo hotel room > a/trip/2");

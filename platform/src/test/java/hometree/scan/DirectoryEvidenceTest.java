@@ -1,8 +1,10 @@
 package hometree.scan;
 
+import static hometree.testing.KnownIssues.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hometree.model.Id;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -43,6 +45,55 @@ class DirectoryEvidenceTest extends IdentityTestBase {
     runAndScan("rmdir a/scans");
 
     assertThat(listTaggedPaths(laptop, "kept")).containsExactly("b/renamed");
+  }
+
+  @Test
+  void directoryWithEqualFilesGetsNoTagOfOneThatIsFoundByItsInode() throws Exception {
+    attachTaggedDirectory(1);
+    runAndScan("mv a/scans b; touch a/remaining", "mkdir b/other; cp -p b/scans/1 b/other");
+
+    assertThat(listTaggedPaths(laptop, "kept")).containsExactly("b/scans");
+  }
+
+  @Test
+  void secondMoveIsFollowedIntoADirectoryWithAFileOfEqualNameAndSize() throws Exception {
+    attachTaggedDirectory(1);
+    runAndScan(
+        "mkdir a/inbox; echo new > a/inbox/1",
+        "cp -a a/scans b; rm -r a/scans",
+        "cp -a b/scans a/inbox/renamed; rm -r b/scans; touch b/remaining");
+
+    assertThat(listTaggedPaths(laptop, "kept")).containsExactly("a/inbox/renamed");
+  }
+
+  /** The target passes for a subdirectory into which the files of the copy are being sorted. */
+  @Test
+  void directoryIsFollowedIntoACopyThatSharesItsTag() throws Exception {
+    attachTaggedDirectory(2);
+    runAndScan("mkdir b/x; cp -a a/scans b; cp -a a/scans b/x; rm -r a/scans; touch a/remaining");
+    assertThat(listTaggedPaths(laptop, "kept")).containsExactly("b/scans", "b/x/scans");
+    runAndScan("cp -a b/scans b/x/scans/renamed; rm -r b/scans");
+
+    expectFailure(
+        "b/x/scans/renamed",
+        () -> assertThat(listTaggedPaths(laptop, "kept")).contains("b/x/scans/renamed"));
+  }
+
+  /** The sample has one file of each subdirectory, here {@code first}. */
+  @Test
+  void copyThatReplacesADirectoryLateAndLosesItsSampledFileKeepsTheTag() throws Exception {
+    laptop.faults.reportsWatched = true;
+    setRecordAge(Duration.ofMinutes(1));
+    runScript("mkdir -p a/trip/day; echo beach > a/trip/day/first");
+    addVolumes(laptop, "a");
+    addTag(laptop, "a/trip", "kept");
+    runAndScan("echo hotel room > a/trip/day/second");
+    runAndScan("cp -a a/trip a/copy; rm -r a/trip; mv a/copy/day/first a");
+    setRecordAge(Duration.ZERO);
+    runAndScan("mv a/copy a/trip");
+
+    expectFailure(
+        "a/trip", () -> assertThat(listTaggedPaths(laptop, "kept")).containsExactly("a/trip"));
   }
 
   private void attachTaggedDirectory(int fileCount) throws Exception {

@@ -1,6 +1,5 @@
 package hometree.scan;
 
-import static hometree.testing.KnownIssues.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -8,7 +7,7 @@ import org.junit.jupiter.api.Test;
 
 /** Later changes remove or outdate the evidence for a match before it is examined. */
 class ExpiredEvidenceTest extends IdentityTestBase {
-  /** The other file of the swap has left the directory in which it is searched for. */
+  /** The other file of the swap has left the directory again. */
   @Test
   void newFileGetsNoTagOfOneThatWasSwappedIntoASubdirectory() throws Exception {
     runScript("mkdir -p a/d; echo beach > a/photo; echo hotel room > a/d/photo");
@@ -22,12 +21,10 @@ class ExpiredEvidenceTest extends IdentityTestBase {
     laptop.receiveFrom(nas);
     scanAndHash(laptop);
 
-    assertThat(listTaggedPaths(laptop, "kept")).contains("a/d/photo");
-    expectFailure(
-        "a/photo", () -> assertThat(listTaggedPaths(laptop, "kept")).doesNotContain("a/photo"));
+    assertThat(listTaggedPaths(laptop, "kept")).containsExactly("a/d/photo");
   }
 
-  /** The copy of the other file that shares the tag counts as the target of a move. */
+  /** The copy of the other file that shares the tag is not the target of a move. */
   @Test
   void copyThatIsRewrittenBeforeItIsHashedKeepsASharedTag() throws Exception {
     runScript("mkdir -p a/trip; echo beach > a/trip/log");
@@ -39,9 +36,7 @@ class ExpiredEvidenceTest extends IdentityTestBase {
         "rm -r a/trip",
         "mv a/copy a/trip");
 
-    assertThat(listTaggedPaths(laptop, "kept")).contains("a/trip/log");
-    expectFailure(
-        "a/trip/log.1", () -> assertThat(listTaggedPaths(laptop, "kept")).contains("a/trip/log.1"));
+    assertThat(listTaggedPaths(laptop, "kept")).containsExactly("a/trip/log", "a/trip/log.1");
   }
 
   /** The directory is deleted before its sample is updated. */
@@ -52,7 +47,19 @@ class ExpiredEvidenceTest extends IdentityTestBase {
     addTag(laptop, "a/trip", "deleted");
     runAndScan("true", "mv a/trip/photo a; rmdir a/trip", "cp -p a/photo b/other; rm a/photo");
 
-    expectFailure("b/other", () -> assertThat(listTaggedPaths(laptop, "deleted")).isEmpty());
+    assertThat(listTaggedPaths(laptop, "deleted")).isEmpty();
+  }
+
+  @Test
+  void recentDirectoryGetsNoTagFromOneWhoseReplacementWasEmptiedAndDeleted() throws Exception {
+    runScript("mkdir -p a/trip b/other; echo beach > a/trip/photo; touch a/other");
+    addVolumes(laptop, "a", "b");
+    addTag(laptop, "a/trip", "deleted");
+    runAndScan("cp -a a/trip a/copy", "mv a/copy/photo a; rm -r a/trip; mv a/copy a/trip");
+    assertThat(listTaggedPaths(laptop, "deleted")).containsExactly("a/trip");
+    runAndScan("rmdir a/trip", "cp -p a/photo b/other; rm a/photo");
+
+    assertThat(listTaggedPaths(laptop, "deleted")).isEmpty();
   }
 
   /** The second copy takes the path over 10 s after the original has left it. */
@@ -71,7 +78,6 @@ class ExpiredEvidenceTest extends IdentityTestBase {
     laptop.receiveFrom(nas);
     scanAndHash(laptop);
 
-    expectFailure(
-        "a/trip", () -> assertThat(listTaggedPaths(laptop, "kept")).containsExactly("a/trip"));
+    assertThat(listTaggedPaths(laptop, "kept")).containsExactly("a/trip");
   }
 }

@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import hometree.model.Id;
 import hometree.model.RecordKey;
+import hometree.platform.disk.TestFileSystems;
 import hometree.scan.disk.VolumeMount;
 import hometree.scan.disk.VolumePath;
+import hometree.testing.KnownIssues;
 import hometree.testing.Waiting;
 import java.util.List;
 import java.util.Map;
@@ -112,6 +114,52 @@ class HardLinkRewriteTest extends IdentityTestBase {
     Waiting.waitUntil(
         "the file has a new content version", () -> !getContentVersion("a/photo").equals(version));
     assertThat(readPaths).contains("photo").doesNotContain("archive/photo");
+  }
+
+  @Test
+  void writeThroughANewLinkRenewsTheHashedFileWithoutBirthTimes() throws Exception {
+    attachFileWithoutBirthTimes();
+    addTag(laptop, "a/2019/photo", "hashed");
+    scanAndHash(laptop);
+    Id version = getContentVersion("a/2019/photo");
+
+    writeThroughNewLink();
+
+    Waiting.waitUntil(
+        "the file has a new content version",
+        () -> !getContentVersion("a/2019/photo").equals(version));
+  }
+
+  /** The sweep ends with the hashed file, whose records are the oldest. */
+  @Test
+  void writeThroughANewLinkRenewsAnUnhashedFileWithoutBirthTimes() throws Exception {
+    attachFileWithoutBirthTimes();
+    addTag(laptop, "a/2019/photo", "hashed");
+    runAndScan("true", "echo unique size > a/2019/text; touch -d 2019-07-01 a/2019/text");
+    Id hashedVersion = getContentVersion("a/2019/photo");
+    Id version = getContentVersion("a/2019/text");
+
+    runScript("ln a/2019/text a/text; echo edited >> a/text");
+    requireNonNull(laptop.faults.listener).onEntryChanged(VolumePath.parse("text"));
+    writeThroughNewLink();
+    Waiting.waitUntil(
+        "the sweep has ended", () -> !getContentVersion("a/2019/photo").equals(hashedVersion));
+
+    KnownIssues.expectFailure(
+        "not to be equal",
+        () -> assertThat(getContentVersion("a/2019/text")).isNotEqualTo(version));
+  }
+
+  private void attachFileWithoutBirthTimes() throws Exception {
+    runScript("mkdir a a/2019; echo beach > a/2019/photo; touch -d 2019-07-01 a/2019/photo");
+    laptop.fileSystems = TestFileSystems::openWithoutBirthTimes;
+    laptop.faults.reportsWatched = true;
+    addVolumes(laptop, "a");
+  }
+
+  private void writeThroughNewLink() throws Exception {
+    runScript("ln a/2019/photo a/link; echo hotel > a/link");
+    requireNonNull(laptop.faults.listener).onEntryChanged(VolumePath.parse("link"));
   }
 
   private Id getContentVersion(String path) {

@@ -42,6 +42,21 @@ class HostClockSkewTest extends IdentityTestBase {
     assertThat(listTaggedPaths(laptop, "kept")).containsExactly("a/x/photo");
   }
 
+  @Test
+  void nextHostGivesNoTagToAFileThatTookThePathAnHourLater() throws Exception {
+    TestDevice nas = tagOnUnsyncedDevice(3);
+    setRecordAge(Duration.ofHours(1));
+    runAndScan("rm a/x/photo");
+    setRecordAge(Duration.ZERO);
+    runAndScan("echo hotel lobby > a/x/photo");
+    laptop.close();
+    nas.receiveFrom(laptop);
+    nas.addVolume(disk.resolveSibling("a"), "a", true);
+    scanAndHash(nas);
+
+    assertThat(listTaggedPaths(nas, "kept")).isEmpty();
+  }
+
   /** Only the host that wrote a deletion with a raised timestamp knows its time. */
   @Test
   void nextHostFollowsAFileThatWasDeletedAndWrittenAgain() throws Exception {
@@ -111,6 +126,23 @@ class HostClockSkewTest extends IdentityTestBase {
     scanAndHash(nextHost);
 
     assertThat(listTaggedPaths(nextHost, "kept")).containsExactly("b/target");
+  }
+
+  @Test
+  void fileAtThePathOfOneThatMovedToADeviceWhoseClockIsAheadGetsNoTag() throws Exception {
+    addTaggedFile(0);
+    TestDevice nas = createSyncedDevice("nas");
+    putMeasuredSkew(laptop, nas, Duration.ofHours(1));
+    runAndScan("mkdir b; cp -p a/x/photo b; rm a/x/photo");
+    setRecordAge(Duration.ofHours(-1));
+    addVolumes(nas, "b");
+    nas.receiveFrom(laptop);
+    scanAndHash(nas);
+    setRecordAge(Duration.ZERO);
+    laptop.receiveFrom(nas);
+    runAndScan("echo unrelated > a/x/photo");
+
+    assertThat(listTaggedPaths(laptop, "kept")).containsExactly("b/photo");
   }
 
   private static void putMeasuredSkew(TestDevice device, TestDevice peer, Duration skew) {

@@ -153,6 +153,10 @@ public final class EntryRecorder {
       context.batch().createEntry(entry, Baseline.of(status, getCaptureDateFlag(entry)), null);
       if (!isFullPass) {
         context.recheckLinksOnAllVolumes(status.identity(), Id.NONE);
+        // Such an identity changes with a write, so it does not lead to the other links.
+        if (!status.hasUniqueIdentity()) {
+          context.hashedFileSweep().requestSweep(context.guard().getMounts(), entry.directory());
+        }
       }
     }
   }

@@ -11,8 +11,9 @@ import java.util.HashSet;
 import java.util.Set;
 
 /**
- * Compares the change stamps of a mount's hashed files after a notified name has vanished unseen.
- * That name may have been a hard link through which one was written. Not thread-safe.
+ * Compares the change stamps of a mount's hashed files after a notified name has vanished unseen,
+ * or has appeared without a unique identity. That name may have been a hard link through which one
+ * was written. Not thread-safe.
  */
 public final class HashedFileSweep {
   /** A step runs at each probe, so a volume with constant temporary files costs 1% of a thread. */

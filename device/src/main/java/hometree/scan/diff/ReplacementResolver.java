@@ -92,10 +92,10 @@ final class ReplacementResolver {
                 || Records.isComponentMember(context.getSnapshot(), found.known());
     List<Replacement> retained = findings.replacements.stream().filter(mustWait).toList();
     if (retained.size() > MAX_PENDING_REPLACEMENTS) {
-      resolveReplacements();
+      resolveReplacements(/* defersAllSaves= */ false);
     } else if (findings.replacements.size() - retained.size() >= MAX_PENDING_SAVES) {
       findings.replacements.removeAll(new HashSet<>(retained));
-      resolveReplacements();
+      resolveReplacements(/* defersAllSaves= */ false);
       findings.replacements.addAll(retained);
     }
     retainedCount = findings.replacements.size();
@@ -103,6 +103,11 @@ final class ReplacementResolver {
   }
 
   void resolveReplacements() {
+    resolveReplacements(/* defersAllSaves= */ true);
+  }
+
+  /** Without {@code defersAllSaves}, only annotated files wait for the listing of a directory. */
+  private void resolveReplacements(boolean defersAllSaves) {
     retainedCount = 0;
     context.batch().commit();
     List<Replacement> replacements = takeCurrentReplacements();
@@ -144,7 +149,7 @@ final class ReplacementResolver {
     for (Replacement saved : savedNames) {
       if (hasUnlistedDirectory
           && !saved.entry().status().isDirectory()
-          && Records.isComponentMember(context.getSnapshot(), saved.known())) {
+          && (defersAllSaves || Records.isComponentMember(context.getSnapshot(), saved.known()))) {
         // The previous inode may be in a replaced directory, which the pass lists next.
         findings.replacements.add(saved);
       } else {

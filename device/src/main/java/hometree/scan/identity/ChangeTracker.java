@@ -5,17 +5,19 @@ import static hometree.index.RecordTable.NONE;
 import hometree.index.RecordTable;
 import hometree.index.ReplicaSnapshot;
 import hometree.model.Fields;
+import hometree.model.Id;
 import hometree.model.RecordType;
+import hometree.model.Revision;
 import hometree.scan.disk.FileName;
 import hometree.scan.disk.VolumePath;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.lang.ref.WeakReference;
-import java.util.Arrays;
 import java.util.Set;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -45,6 +47,7 @@ final class ChangeTracker {
   private @Nullable HashMultimap candidatesByKey;
 
   private int indexedRowCount;
+  private @Nullable RenameIndex renames;
 
   ChangeTracker(RecordTable table, VolumeRoles roles) {
     this.trackedTable = new WeakReference<>(table);
@@ -80,7 +83,7 @@ final class ChangeTracker {
         // A request fails if an ancestor of its file was renamed, which gives the file no new row.
         affected.or(membersAwaitingDigest);
         membersAwaitingDigest.clear();
-        if (isMove(table, row)) {
+        if (RenameIndex.isMove(table, row)) {
           movedDirectories.add(table.getRecord(row));
         }
       }
@@ -148,10 +151,12 @@ final class ChangeTracker {
     }
   }
 
-  private static boolean isMove(RecordTable table, int row) {
-    int previousRow = table.getPreviousRow(row);
-    return table.getParentRecord(row) != table.getParentRecord(previousRow)
-        || !Arrays.equals(table.readData(row), table.readData(previousRow));
+  /** See {@link RenameIndex#streamRenamesFrom}. */
+  Stream<Revision> streamRenamesFrom(ReplicaSnapshot snapshot, Id parent, byte[] name) {
+    if (renames == null) {
+      renames = new RenameIndex(snapshot.getTable());
+    }
+    return renames.streamRenamesFrom(snapshot, parent, name);
   }
 
   private SourceIndex getSourceIndex(ReplicaSnapshot snapshot) {

@@ -55,6 +55,44 @@ final class DirectoryMatcher {
   }
 
   /**
+   * Returns whether each file of {@code sample} was renamed out of {@code source}, or a directory
+   * without files has replaced {@code source}. That one stores no sample.
+   */
+  boolean isEmptied(Source source, Revision sample) {
+    List<SampledFile> files = DirectorySample.decodeSample(sample).files();
+    return !files.isEmpty()
+        && (files.stream().allMatch(file -> isRenamedAway(source, file))
+            || hasEmptyReplacement(source));
+  }
+
+  private boolean hasEmptyReplacement(Source source) {
+    return Component.of(snapshot, source.id())
+        .streamMemberRows()
+        .mapToObj(row -> context.findCandidate(row, RecordType.DIRECTORY))
+        .filter(Objects::nonNull)
+        .anyMatch(member ->
+            hadPositionOf(source, member.row())
+                && DirectorySample.listStored(snapshot, member.getId()).isEmpty()
+                && DirectorySample.sampleDirectory(snapshot, member.getId()).files().isEmpty());
+  }
+
+  private boolean isRenamedAway(Source source, SampledFile file) {
+    RecordTable table = snapshot.getTable();
+    List<FileName> nestedNames = file.names().stream().skip(1).map(FileName::new).toList();
+    return file.names().stream()
+        .limit(1)
+        .flatMap(name -> tracker.streamRenamesFrom(snapshot, source.id(), name))
+        .mapToInt(rename -> snapshot.findRow(rename.key()))
+        .filter(row ->
+            snapshot.isLive(row) && table.getParentRecord(row) != table.getRecord(source.row()))
+        .map(row -> children.findDescendant(row, nestedNames))
+        .anyMatch(row ->
+            row != NONE
+                && table.getSize(row) == file.size()
+                && table.getModifiedMillis(row) == file.modifiedMillis());
+  }
+
+  /**
    * Matches a directory that left before any of its files was recorded, and whose annotations would
    * otherwise be missing, to the only directory of its name that has its mtime, or else that
    * appeared at that time.
@@ -156,7 +194,9 @@ final class DirectoryMatcher {
       if (memberRow == NONE || member.equals(source.id())) {
         continue;
       }
-      List<SampledFile> memberFiles = DirectorySample.readStored(snapshot, member).files();
+      DirectorySample memberSample = DirectorySample.readStored(snapshot, member);
+      List<SampledFile> memberFiles =
+          mayHaveOtherPaths(memberSample, files) ? memberSample.files() : List.of();
       List<FileName> names = new ArrayList<>();
       for (int row = candidate.row();
           row != NONE
@@ -171,6 +211,17 @@ final class DirectoryMatcher {
       }
     }
     return false;
+  }
+
+  /** A member whose {@code sample} has only paths of {@code files} has not sorted them. */
+  private static boolean mayHaveOtherPaths(DirectorySample sample, List<SampledFile> files) {
+    List<List<FileName>> paths = files.stream().map(DirectoryMatcher::listNames).toList();
+    return sample.isFull()
+        || !sample.files().stream().map(DirectoryMatcher::listNames).allMatch(paths::contains);
+  }
+
+  private static List<FileName> listNames(SampledFile file) {
+    return file.names().stream().map(FileName::new).toList();
   }
 
   /**
@@ -253,6 +304,15 @@ final class DirectoryMatcher {
             });
   }
 
+  /** A directory has no hard links, so one whose inode has reappeared was not moved by copying. */
+  private boolean isFoundByInode(Source source) {
+    return context.disks().listEntries(source.identity()).stream()
+        .map(id ->
+            context.findCandidate(snapshot.findRow(RecordKey.ofEntity(id)), RecordType.DIRECTORY))
+        .filter(Objects::nonNull)
+        .anyMatch(candidate -> !source.hasCoexistedWith(candidate));
+  }
+
   /** A member in a volume that is still in use outlived a retired one, whatever the clocks say. */
   private boolean isRetiredBefore(Source source, int row) {
     Set<Id> retiredVolumes = context.roles().retirementMillis().keySet();
@@ -283,9 +343,7 @@ final class DirectoryMatcher {
     int recentCount = 0;
     boolean hasForeignFile = false;
     for (SampledFile file : files) {
-      int row =
-          children.findDescendant(
-              candidate.row(), file.names().stream().map(FileName::new).toList());
+      int row = children.findDescendant(candidate.row(), listNames(file));
       if (row != NONE && snapshot.getTable().getSize(row) == file.size()) {
         presentCount++;
         hasForeignFile |=
@@ -313,7 +371,7 @@ final class DirectoryMatcher {
           || recentCount * 2 > files.size()
           || areSizesDecisive(files, presentCount, candidate);
     }
-    if (hasForeignFile || isReplacedAtPath(source)) {
+    if (hasForeignFile || isReplacedAtPath(source) || isFoundByInode(source)) {
       return false;
     }
     int candidateCount =
@@ -358,9 +416,7 @@ final class DirectoryMatcher {
         .anyMatch(files ->
             files.stream()
                 .allMatch(file -> {
-                  int row =
-                      children.findDescendant(
-                          candidate.row(), file.names().stream().map(FileName::new).toList());
+                  int row = children.findDescendant(candidate.row(), listNames(file));
                   return row != NONE
                       && table.getSize(row) == file.size()
                       && Source.isSameTime(table.getModifiedMillis(row), file.modifiedMillis());

@@ -84,7 +84,8 @@ public final class IdentityMatcher {
     try {
       RoaringBitmap members =
           current.takeAffectedMembers(context, isFullRoundRequested.getAndSet(false));
-      new MatchRound(context, current, pathSources, this::addEdit).examineComponents(members);
+      new MatchRound(context, current, refusals, pathSources, this::addEdit)
+          .examineComponents(members);
       commitEdits();
       MatchContext connected = createContext();
       if (current.appliesTo(connected)) {

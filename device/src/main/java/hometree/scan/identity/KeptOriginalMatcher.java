@@ -36,7 +36,11 @@ import org.jspecify.annotations.Nullable;
 final class KeptOriginalMatcher {
   /** A rename away from {@code path}, which is in the directory or volume {@code parentRow}. */
   private record Rename(
-      int parentRow, VolumePath path, long timestampMillis, boolean isWithinDirectory) {}
+      Id revision,
+      int parentRow,
+      VolumePath path,
+      long timestampMillis,
+      boolean isWithinDirectory) {}
 
   /** The coarsest step of the kernel clock that sets ctimes. */
   private static final long MAX_CLOCK_TICK_MILLIS = 10;
@@ -46,8 +50,10 @@ final class KeptOriginalMatcher {
   private final ChangeTracker tracker;
   private final ChildIndex children;
   private final FormerPositions formerPositions;
+  private final PathRefusals refusals;
 
-  KeptOriginalMatcher(MatchContext context, ChangeTracker tracker) {
+  KeptOriginalMatcher(MatchContext context, ChangeTracker tracker, PathRefusals refusals) {
+    this.refusals = refusals;
     this.context = context;
     this.snapshot = context.snapshot();
     this.tracker = tracker;
@@ -101,7 +107,12 @@ final class KeptOriginalMatcher {
         && !isSwapped(successor, history)
         && !hasSwappedLink(successor, history)
         && isWrittenAtRename(successor, history, rename)
-        && !hasSwappedPredecessor(successor, history, rename)) {
+        && !hasSwappedPredecessor(successor, history, rename)
+        && !refusals.hasRefusal(rename.revision(), successor)) {
+      if (hasOppositeRename(successor, history, rename)) {
+        refusals.addRefusal(rename.revision(), successor);
+        return;
+      }
       Body body = history.listLiveRevisions().getFirst().body();
       Source original =
           new Source(
@@ -167,7 +178,7 @@ final class KeptOriginalMatcher {
       path = path.getParent();
       row = snapshot.findRow(snapshot.getTable().getParentRecord(row));
       if (row == parentRow) {
-        return new Rename(parentRow, path.resolve(name), renamed.timestamp(), true);
+        return new Rename(renamed.id(), parentRow, path.resolve(name), renamed.timestamp(), true);
       }
     }
     Anchor parent = Anchor.describeEntry(snapshot, former.parent());
@@ -175,7 +186,7 @@ final class KeptOriginalMatcher {
     return directory != null
             && name.isValid()
             && isInMirror(snapshot, renamed.body(), directory.resolve(name))
-        ? new Rename(parentRow, directory.resolve(name), renamed.timestamp(), false)
+        ? new Rename(renamed.id(), parentRow, directory.resolve(name), renamed.timestamp(), false)
         : null;
   }
 
@@ -210,6 +221,18 @@ final class KeptOriginalMatcher {
     return formerPositions.hasPredecessorSince(successor, rename.timestampMillis())
         && formerPositions.hasChildFrom(
             successor.getWinner().body().parent(), original.revisions().getFirst().body());
+  }
+
+  /** The file that was swapped with {@code original} may have left the directory too. */
+  private boolean hasOppositeRename(Candidate successor, EntryHistory original, Rename rename) {
+    Revision winner = original.revisions().getFirst();
+    Component component = Component.of(snapshot, winner.key().subject());
+    return tracker
+        .streamRenamesFrom(snapshot, winner.body().parent(), winner.body().data())
+        .anyMatch(other ->
+            successor.history().isAtCurrentPosition(other.body())
+                && isWithinSave(other.timestamp(), rename.timestampMillis())
+                && !component.containsMember(other.key().subject()));
   }
 
   /** The ID of a swapped file may have passed to a new hard link of it. */

@@ -44,6 +44,7 @@ final class MatchRound {
   MatchRound(
       MatchContext context,
       ChangeTracker tracker,
+      PathRefusals refusals,
       RoaringBitmap pathSources,
       Consumer<Consumer<Transaction>> edits) {
     this.pathSources = pathSources;
@@ -53,7 +54,7 @@ final class MatchRound {
     this.edits = edits;
     this.matches = new Matches(context, tracker);
     this.replacedContentMatcher = new ReplacedContentMatcher(context, tracker, matches);
-    this.keptOriginalMatcher = new KeptOriginalMatcher(context, tracker);
+    this.keptOriginalMatcher = new KeptOriginalMatcher(context, tracker, refusals);
     this.directoryMatcher = new DirectoryMatcher(context, tracker);
   }
 
@@ -140,11 +141,24 @@ final class MatchRound {
     matchInode(source);
     if (source.type() == RecordType.DIRECTORY) {
       directoryMatcher.matchDirectory(source, matches);
+      markSampleIfEmptied(source);
     } else if (source.type() == RecordType.FILE && source.size() > 0) {
       affectedSizes.add(source.size());
     }
     if (context.roles().hostedVolumes().contains(source.volume())) {
       pathSources.add(record);
+    }
+  }
+
+  /** One scan may record that the sampled files have left {@code source}, and its deletion. */
+  private void markSampleIfEmptied(Source source) {
+    RecordState stored = snapshot.findState(new RecordKey(source.id(), Fields.SAMPLE));
+    if (stored != null
+        && !stored.winner().body().deleted()
+        && stored.conflicts().isEmpty()
+        && context.roles().hostedVolumes().contains(source.volume())
+        && directoryMatcher.isEmptied(source, stored.winner())) {
+      edits.accept(transaction -> DirectorySample.markEmptied(transaction, stored.winner()));
     }
   }
 

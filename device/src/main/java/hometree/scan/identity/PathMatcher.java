@@ -295,7 +295,7 @@ final class PathMatcher {
     Revision sample = snapshot.findWinner(new RecordKey(source.id(), Fields.SAMPLE));
     return sample != null
         && sample.body().deleted()
-        && candidate.history().getCreationMillis() <= source.getWinnerMillis()
+        && candidate.history().getCreationMillis() <= source.getWinnerMillis() + SAVE_WINDOW_MILLIS
         && DirectorySample.sampleDirectory(snapshot, candidate.getId()).files().isEmpty();
   }
 
@@ -312,6 +312,18 @@ final class PathMatcher {
         && digest != null
         && !digest.equals(source.digest())
         && !member.volume().equals(source.volume())
+        && member.history().isCreationRetained()
+        && !member.history().hasReappeared();
+  }
+
+  /** Files that share annotations are copied together when their directory is replaced. */
+  private boolean isOtherFile(Source source, Candidate member) {
+    return source.type() == RecordType.FILE
+        && snapshot.isLive(member.row())
+        && member.volume().equals(source.volume())
+        && !hasSameParent(source, member)
+        && !member.getName().equals(source.path().getName())
+        && member.getWinner().body().size() != source.size()
         && member.history().isCreationRetained()
         && !member.history().hasReappeared();
   }
@@ -353,13 +365,19 @@ final class PathMatcher {
         && member.getWinner().timestamp() <= source.getWinnerMillis() + maxLifetimeMillis) {
       return false;
     }
-    // On a device whose clock is ahead, an old copy cannot be told from the target of a move.
+    // On a device whose clock is ahead, only its measured skew tells the target of a move from an
+    // old copy.
     boolean isClockAhead =
         !context.roles().hostedVolumes().contains(member.volume())
             && member.history().revisions().getLast().timestamp()
-                > context.nowMillis() + SAVE_WINDOW_MILLIS;
+                > context.nowMillis() + SAVE_WINDOW_MILLIS
+            && (member.localRecordMillis() < startMillis
+                || member.localRecordMillis() > context.nowMillis() + SAVE_WINDOW_MILLIS);
     if (!hasSameInode
-        && (isClockAhead || isCopyOfOtherVersion(source, member) || wasOnRetiredVolume(member))) {
+        && (isClockAhead
+            || isOtherFile(source, member)
+            || isCopyOfOtherVersion(source, member)
+            || wasOnRetiredVolume(member))) {
       return false;
     }
     return !(hasSameInode && member.volume().equals(source.volume()))

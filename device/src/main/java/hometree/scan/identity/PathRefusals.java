@@ -25,8 +25,17 @@ public record PathRefusals(KeyValueStore store, Consumer<Consumer<Transaction>> 
             .anyMatch(deletion -> store.get(createKey(deletion.id(), Id.NONE)) != null);
   }
 
+  boolean hasRefusal(Id departure, Candidate candidate) {
+    return store.get(createKey(departure, candidate.getId())) != null;
+  }
+
   void addRefusal(Source source, Candidate candidate) {
-    Mutation mutation = new Mutation(createKey(source, candidate.getId()), new byte[] {1});
+    addRefusal(source.history().revisions().getFirst().id(), candidate);
+  }
+
+  /** {@code departure} is the deletion or rename that vacated the path. */
+  void addRefusal(Id departure, Candidate candidate) {
+    Mutation mutation = new Mutation(createKey(departure, candidate.getId()), new byte[] {1});
     edits.accept(transaction -> transaction.putLocal(mutation));
   }
 
