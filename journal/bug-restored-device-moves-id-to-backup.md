@@ -11,3 +11,6 @@
 **Cost.** One more walk over the conflicts after a fork. Until the first sync, that device still shows the annotations on the backup.
 
 **Tests.** `RestoredStateTest.fileThatIsSavedWithABackupAfterALostRenameKeepsItsTag`, and the two after it.
+
+**A second case** (`DISKS` seed 130043844 on `da2e4a3d`). The lost scans had recorded the rename to `g.bak` too, before the ID returned to `g`. The repair took that revision's time for the restored device's,
+and so concluded that two scans had found the files. It now skips other streams' revisions that precede the losing one: `RestoredStateTest.fileKeepsItsTagIfLostScansRecordedBothStepsOfItsSave`.

@@ -116,6 +116,33 @@ class ArrivalEvidenceTest extends IdentityTestBase {
     assertThat(listTaggedPaths(nas, "directory")).contains("media/trip");
   }
 
+  @Test
+  void removalDoesNotBlockAMoveToADriveWhoseFormerHostsClockIsAhead() throws Exception {
+    Id trip = getId(laptop, "a/trip");
+    setRecordAge(Duration.ofHours(3));
+    addTag(laptop, "b/trip", "removed");
+    setRecordAge(Duration.ZERO);
+    laptop.addTag(trip, "removed");
+    laptop.replica.write(transaction -> {
+      new AnnotationWriter(transaction, trip).removeValue("tag:removed");
+      return trip;
+    });
+    TestDevice formerHost = createSyncedDevice("former");
+    runScript("mkdir drive; cp -a a/trip drive");
+    formerHost.addVolume(disk.resolveSibling("drive"), "drive", true);
+    formerHost.close();
+    laptop.receiveFrom(formerHost);
+    runAndScan("rm -r a/trip");
+    Duration skew = Duration.ofHours(2);
+    nas.replica.getClockSkews().putSkewMillis(formerHost.replica.getDeviceId(), skew.toMillis());
+    syncAndScanNas(skew.negated());
+    nas.addVolume(disk.resolveSibling("drive"), "drive", true);
+    scanAndHash(nas);
+
+    assertThat(listTaggedPaths(nas, "directory")).contains("drive/trip");
+    assertThat(listTaggedPaths(nas, "removed")).containsExactly("b/trip");
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void directoriesWithEqualFilesThatMoveTogetherKeepTheirOwnTags(boolean isVolumeRemoved)

@@ -35,6 +35,28 @@ class FutureTimestampTest extends IdentityTestBase {
   }
 
   @Test
+  void saveReclaimsTheIdAfterASwapWithAFileThatHasLaterTimestamps() throws Exception {
+    Id id = getId(laptop, "a/photo");
+    swapPhotoWithLaterFile();
+    runAndScan("mv a/other a/other~", "echo new version > a/other", "rm a/other~");
+
+    assertThat(listTaggedPaths(laptop, "file")).containsExactly("a/other");
+    assertThat(getId(laptop, "a/other")).isEqualTo(id);
+  }
+
+  @Test
+  void backupKeepsTheIdIfAnotherFileHasHeldItsFormerName() throws Exception {
+    swapPhotoWithLaterFile();
+    runAndScan(
+        "mv a/other a/other~",
+        "mv a/photo a/other",
+        "mv a/other a/photo",
+        "echo unrelated > a/other");
+
+    assertThat(listTaggedPaths(laptop, "file")).containsExactly("a/other~");
+  }
+
+  @Test
   void deletedEntriesMatchTheirReplacements() throws Exception {
     runAndScan("rm a/photo; rmdir a/empty", "echo new version > a/photo; mkdir a/empty");
 
@@ -101,5 +123,13 @@ class FutureTimestampTest extends IdentityTestBase {
     runAndScan("echo unrelated > a/photo");
 
     assertThat(listTaggedPaths(laptop, "file")).isEmpty();
+  }
+
+  private void swapPhotoWithLaterFile() throws Exception {
+    setRecordAge(Duration.ofHours(-3));
+    runAndScan("echo hotel room > a/other");
+    setRecordAge(Duration.ZERO);
+    addTag(laptop, "a/other", "other");
+    runAndScan("cd a; mv photo x; mv other photo; mv x other");
   }
 }

@@ -96,6 +96,25 @@ class RestoredStateTest extends IdentityTestBase {
     assertThat(laptop.readText("trip/renamed.bak")).isEqualTo("beach\n");
   }
 
+  /** The lost scans recorded the backup name too, long before the restored device did. */
+  @Test
+  void fileKeepsItsTagIfLostScansRecordedBothStepsOfItsSave() throws Exception {
+    setRecordAge(Duration.ofMinutes(1));
+    runAndScan(
+        "mv a/trip/photo a/trip/renamed",
+        "mv a/trip/renamed a/trip/renamed.bak",
+        "echo new version > a/trip/renamed");
+    scanAndRestore();
+    scanWithoutPeer();
+
+    syncAndRepair();
+
+    assertThat(listTaggedPaths(laptop, "beach")).containsExactly("a/trip/renamed");
+    assertThat(laptop.listEntries()).containsOnlyKeys("trip", "trip/renamed", "trip/renamed.bak");
+    assertThat(laptop.readText("trip/renamed")).isEqualTo("new version\n");
+    assertThat(laptop.readText("trip/renamed.bak")).isEqualTo("beach\n");
+  }
+
   @Test
   void tagThatTheRestoredDeviceHasPutOnTheBackupStaysThere() throws Exception {
     runScript("mv a/trip/photo a/trip/renamed");
@@ -181,6 +200,23 @@ class RestoredStateTest extends IdentityTestBase {
         "a/trip/photo", () -> assertThat(listTaggedPaths(laptop, "beach")).isEmpty());
     syncAndRepair();
     assertThat(listTaggedPaths(laptop, "beach")).isEmpty();
+  }
+
+  /** The assumed save loses against the deletion, but leaves its inode as that of the entry. */
+  @Test
+  void pathReusedAfterLostDeletionLosesTheTagThoughTheClockWasSetBack() throws Exception {
+    runScript("rm a/trip/photo");
+    scanAndRestore();
+    setRecordAge(Duration.ofDays(60));
+    runScript("rm a/.hometree/deletions; echo unrelated > a/trip/photo");
+    scanWithoutPeer();
+    setRecordAge(Duration.ZERO);
+
+    syncAndRepair();
+
+    assertThat(laptop.readText("trip/photo")).isEqualTo("unrelated\n");
+    KnownIssues.expectFailure(
+        "a/trip/photo", () -> assertThat(listTaggedPaths(laptop, "beach")).isEmpty());
   }
 
   @ParameterizedTest

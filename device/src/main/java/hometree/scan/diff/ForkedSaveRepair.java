@@ -37,7 +37,7 @@ final class ForkedSaveRepair {
     for (Revision leaf : state.conflicts()) {
       Body body = leaf.body();
       if (isBackupOf(state.winner().body(), body)
-          && isUneditedSave(context.getSnapshot(), state.winner(), body)) {
+          && isUneditedSave(context.getSnapshot(), state.winner(), leaf)) {
         context
             .batch()
             .putResolved(leaf.key(), Records.carryBody(leaf, body.parent(), body.takenSeconds()));
@@ -61,14 +61,20 @@ final class ForkedSaveRepair {
   }
 
   /**
-   * Returns whether one scan found {@code backup} and a new file at {@code original}, and its
-   * device has not annotated the backup since.
+   * Returns whether one scan found {@code backup} and a new file at the name of {@code leaf}, and
+   * its device has not annotated the backup since.
    */
-  private static boolean isUneditedSave(ReplicaSnapshot snapshot, Revision backup, Body original) {
+  private static boolean isUneditedSave(ReplicaSnapshot snapshot, Revision backup, Revision leaf) {
+    Body original = leaf.body();
     RecordTable table = snapshot.getTable();
     long renameMillis =
         EntryHistory.readFrom(table, snapshot.findRow(backup.key())).revisions().stream()
             .filter(revision -> isBackupOf(revision.body(), original))
+            // The history includes the lost scans, which may have recorded the first step of a
+            // save.
+            .filter(revision ->
+                revision.id().stream() == backup.id().stream()
+                    || revision.timestamp() > leaf.timestamp())
             .mapToLong(Revision::timestamp)
             .min()
             .orElseThrow();

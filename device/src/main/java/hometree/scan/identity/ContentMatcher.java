@@ -80,6 +80,8 @@ final class ContentMatcher {
               .toList();
       for (Source source : sources) {
         if (strongest.isEmpty()
+            || (evidence == Evidence.CONTENT_NAME_AND_DIRECTORY
+                && strongest.stream().anyMatch(other -> mayBeHardLinkOf(source, other)))
             || strongest.stream()
                 .anyMatch(other -> source.mayHaveMovedTo(other) || other.mayHaveMovedTo(source))) {
           matches.addMatch(source, candidate, evidence);
@@ -87,6 +89,19 @@ final class ContentMatcher {
       }
       strongest = strongest.isEmpty() ? selectAnnotated(sources) : strongest;
     }
+  }
+
+  /** The inode of {@code other} does not rule out {@code source} if several entries have it. */
+  private boolean mayBeHardLinkOf(Source source, Source other) {
+    ReplicaSnapshot snapshot = context.snapshot();
+    return source.identity() == AttachedDisks.UNKNOWN_IDENTITY
+        && source.volume().equals(other.volume())
+        && source.modifiedMillis() == other.modifiedMillis()
+        && context.disks().listEntries(other.identity()).stream()
+                .map(link -> snapshot.findRow(RecordKey.ofEntity(link)))
+                .filter(row -> context.roles().isCandidate(snapshot, row))
+                .count()
+            > 1;
   }
 
   /** A source that has only a history must not displace one that has a value. */

@@ -159,7 +159,11 @@ final class MatchVetoes {
             context.arrivals().recordArrival(context, source),
             source.deletionMillis() + maxSkewMillis);
     long creationMillis = candidate.history().getCreationMillis();
-    if (creationMillis <= latestDeletionMillis) {
+    // A drive's former host may have recorded the candidate. Its clock may have jumped before the
+    // skew was measured, so the corrected time must be close.
+    long leadMillis = latestDeletionMillis - candidate.localRecordMillis();
+    if (creationMillis <= latestDeletionMillis
+        || (leadMillis >= 0 && leadMillis <= EntryHistory.MOVE_WINDOW_MILLIS)) {
       return false;
     }
     FileStatus status = context.disks().readStatus(candidate.getId());

@@ -147,10 +147,18 @@ public final class KnownEntries {
           && table.getRecord(backup.row()) != table.getRecord(row)
           && !revision.body().deleted()
           && revision.body().parent().equals(directory)
+          && !isRecordedBeforeRename(row, backup)
           && isAfterRename(revision, backup)) {
         backups.remove(name);
       }
     }
+  }
+
+  /** A raised timestamp cannot be compared with another record's, so the row order decides. */
+  private boolean isRecordedBeforeRename(int row, Backup backup) {
+    return backup.renameMillis() != backup.uncorrectedMillis()
+        && table.readWinner(backup.row()).timestamp() == backup.uncorrectedMillis()
+        && row < backup.row();
   }
 
   /** The corrected time is on this process's clock, and a former host's may have been ahead. */

@@ -1,0 +1,80 @@
+package hometree.scan;
+
+import static hometree.testing.KnownIssues.expectFailure;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+/** In a volume that is added again, the record with a file's inode competes with other sources. */
+class ReaddedVolumeTest extends IdentityTestBase {
+  @Test
+  void hardLinkWithoutARecordedInodeKeepsItsTag() throws Exception {
+    runScript("mkdir -p a/trip; echo beach > a/trip/photo; ln a/trip/photo a/link");
+    addVolumes(laptop, "a");
+    addTag(laptop, "a/link", "link");
+    scanAndHash(laptop);
+    TestDevice nas = createSyncedDevice("nas");
+    addTag(nas, "a/trip/photo", "late");
+    addVolumeAgain("a");
+    laptop.receiveFrom(nas);
+    scanAndHash(laptop);
+
+    assertThat(listTaggedPaths(laptop, "late")).contains("a/trip/photo");
+    assertThat(listTaggedPaths(laptop, "link")).contains("a/link");
+  }
+
+  /** Under an unmeasured clock skew, the target of the move has the records of an old duplicate. */
+  @Test
+  void annotatedTargetOfAMoveGetsTheTagDespiteClockSkew() throws Exception {
+    setRecordAge(Duration.ofDays(1));
+    runScript("mkdir -p a/x b/y; echo beach > a/x/photo");
+    TestDevice nas = createSyncedDevice("nas");
+    addVolumes(nas, "a");
+    addTag(nas, "a/x/photo", "moved");
+    scanAndHash(nas);
+    setRecordAge(Duration.ZERO);
+    runScript("cp -p a/x/photo b/y; rm a/x/photo");
+    scanAndHash(nas);
+    setRecordAge(Duration.ofHours(2));
+    addVolumes(laptop, "b");
+    addTag(laptop, "b/y/photo", "target");
+    scanAndHash(laptop);
+    setRecordAge(Duration.ZERO);
+    addVolumeAgain("b");
+    laptop.receiveFrom(nas);
+    scanAndHash(laptop);
+
+    assertThat(listTaggedPaths(laptop, "target")).containsExactly("b/y/photo");
+    expectFailure(
+        "b/y/photo",
+        () -> assertThat(listTaggedPaths(laptop, "moved")).containsExactly("b/y/photo"));
+  }
+
+  /** The new record of the first file lacks the history that told it from the second. */
+  @Test
+  void duplicatesThatMovedTogetherStayApart() throws Exception {
+    setRecordAge(Duration.ofDays(3));
+    runScript("mkdir -p a/x a/y; echo beach > a/x/photo; cp -p a/x/photo a/y");
+    addVolumes(laptop, "a", "b");
+    addTag(laptop, "a/x/photo", "first");
+    addTag(laptop, "a/y/photo", "second");
+    scanAndHash(laptop);
+    setRecordAge(Duration.ofDays(2));
+    runAndScan("cp -a a/x a/y b");
+    setRecordAge(Duration.ofDays(1));
+    runAndScan("rm a/x/photo a/y/photo", "mkdir b/z; mv b/x/photo b/z");
+    setRecordAge(Duration.ZERO);
+    assertThat(listTaggedPaths(laptop, "second")).containsExactly("b/y/photo");
+
+    addVolumeAgain("b");
+
+    assertThat(listTaggedPaths(laptop, "second")).containsExactly("b/y/photo");
+  }
+
+  private void addVolumeAgain(String name) throws Exception {
+    laptop.volumes.removeVolume(name);
+    addVolumes(laptop, name);
+    scanAndHash(laptop);
+  }
+}
