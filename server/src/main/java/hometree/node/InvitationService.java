@@ -197,7 +197,8 @@ final class InvitationService {
     // A peer may have revealed a rollback during that wait.
     Grant grant = readUsableGrant(key, member.id());
     Household household = replica.getSnapshot().getHousehold();
-    if (household.getActiveMembers().size() >= MAX_MEMBER_COUNT) {
+    if (household.getActiveMembers().size() >= MAX_MEMBER_COUNT
+        && !household.isActive(member.id())) {
       throw new HometreeException(
           ErrorCode.LIMIT_EXCEEDED,
           "the household has %d devices, which is the limit: retire one first"

@@ -105,6 +105,24 @@ class EnrolmentTest {
   }
 
   @Test
+  void lastDeviceWithinTheMemberLimitCanRepeatAnInterruptedJoin() throws IOException {
+    nas.getReplica()
+        .write(transaction -> {
+          for (int index = 2; index < InvitationService.MAX_MEMBER_COUNT; index++) {
+            Enroller.putMember(
+                transaction, new Member(new DeviceId(1, index), "member-" + index, ""));
+          }
+          return true;
+        });
+    String code = createCode(nas);
+    Enrolment first = join("last", code, "last");
+    Files.delete(household.getHome("last").resolve("format"));
+
+    assertThat(join("last", code, "last")).isEqualTo(first);
+    assertRefused(ErrorCode.LIMIT_EXCEEDED, "retire one", () -> join("x", createCode(nas), "x"));
+  }
+
+  @Test
   void refusesExpiredUnknownAndMalformedInvitations() {
     String expired = nas.createInvitation(Duration.ofNanos(1));
     assertRefused(ErrorCode.INVALID_INVITATION, "expired", () -> join("x", expired, "x"));
