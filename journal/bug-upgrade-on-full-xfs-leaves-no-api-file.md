@@ -8,6 +8,7 @@
 Deleting the reserve did not help, because it had 64 KB instead of [1 MiB](bug-restart-on-full-xfs-leaves-no-api-file.md).
 
 **Fix.** If the rename is refused, the reserve moves to `store/` first, which frees its entry.
+If the entries of `store/` fill its inode too, it moves to `cache/`, which has few. The independent test of the operator's tools showed that by adding entries to `store/`.
 
 **Cost.** None.
 

@@ -157,7 +157,7 @@ public final class Node implements AutoCloseable {
                 volumes.getLocalFiles(),
                 () -> engine.isRecovering() || volumes.isScanning()));
     volumes.setDigestRequester(comparer::requestDigest);
-    Path cacheDirectory = directory.getPath().resolve("cache");
+    Path cacheDirectory = directory.getCachePath();
     content =
         registerForClose(
             ContentService.create(

@@ -201,6 +201,10 @@ public final class StateDirectory implements AutoCloseable {
     return path.resolve("store-mirror");
   }
 
+  Path getCachePath() {
+    return path.resolve("cache");
+  }
+
   Path getIndexPath() {
     return path.resolve("index");
   }
@@ -260,12 +264,23 @@ public final class StateDirectory implements AutoCloseable {
     try {
       moveFile(source, name);
     } catch (IOException e) {
-      Path staged = getStorePath().resolve(RESERVE_FILE);
+      Path staged = moveToSubdirectory(source);
       try {
-        moveFile(Files.move(source, staged, StandardCopyOption.ATOMIC_MOVE), name);
+        moveFile(staged, name);
       } finally {
         Files.deleteIfExists(staged);
       }
+    }
+  }
+
+  /** {@code store} may have no room for an entry either, and {@code cache} may be missing. */
+  private Path moveToSubdirectory(Path source) throws IOException {
+    try {
+      return Files.move(
+          source, getStorePath().resolve(RESERVE_FILE), StandardCopyOption.ATOMIC_MOVE);
+    } catch (IOException e) {
+      return Files.move(
+          source, getCachePath().resolve(RESERVE_FILE), StandardCopyOption.ATOMIC_MOVE);
     }
   }
 
