@@ -10,4 +10,8 @@
 
 **Cost.** The link keeps the ID and shares the annotations.
 
-**Test.** `IdentityLimitsTest.fileInAMovedDirectoryKeepsItsTagBesideANewHardLink`.
+**Failed attempt.** To keep the ID too, a pass matched a new name only after all its listings if the file's recorded directory had left its path. That passed the test, the scanner's other tests and 1,200 `FILES` seeds.
+It also delays the far more common move of files out of a directory that is then deleted: while a crawl was held in another directory, such a file stayed at its old path, and a read of it failed as deleted.
+Telling the two apart needs the link count, which `FileStatus` lacks.
+
+**Test.** `IdentityLimitsTest.fileInAMovedDirectoryKeepsItsTagBesideANewHardLink`, whose assertion on the ID is expected to fail.

@@ -287,7 +287,8 @@ public final class EntryRecorder {
     boolean needsDate =
         winner.body().takenSeconds() == Body.NO_DATE
             || !isAt(winner, entry)
-            || (baseline != null && baseline.hasFlag(NEEDS_CAPTURE_DATE));
+            || baseline == null
+            || baseline.hasFlag(NEEDS_CAPTURE_DATE);
     return (isVerified ? 0 : UNVERIFIED) | (needsDate ? getCaptureDateFlag(entry) : 0);
   }
 
