@@ -9,7 +9,7 @@
 | 130011355, 130017389, 130020288 | A bare tombstone got a raised timestamp, so a late annotation did not match the refilled path | `WriteTimes` stores its time too | `HostClockSkewTest.lateTagFollowsAFileThatWasDeletedAndWrittenAgain` |
 | 130009127 | An earlier holder of a name seemed to have taken it after the rename to `name~` | The corrected time is compared only with later revisions of the same stream | `HostClockSkewTest.slowSaveThatKeepsItsBackupKeepsTheTagAfterAnEarlierSwap` |
 | 130008983 | The former host recorded a rotation. The search for the rotated content ended at the present host's time | It also searches around the save's own timestamp | `AmbiguousIdentityTest.rotationThatWasRecordedWithAFutureTimestampIsFollowedByItsDigest` |
-| 140024686 | As 130009127, but the earlier holder's timestamps were also later than the raised one of the rename | After a raised timestamp, an entry whose current row precedes the rename's is no later holder | `FutureTimestampTest.saveReclaimsTheIdAfterASwapWithAFileThatHasLaterTimestamps` |
+| 140024686 | As 130009127, but the earlier holder's timestamps were also later than the raised one of the rename | After a raised timestamp, an entry whose current row precedes the rename's is no later holder. The match by path had the same fault after a deletion | `FutureTimestampTest.saveReclaimsTheIdAfterASwapWithAFileThatHasLaterTimestamps` and `deletedFileMatchesItsReplacementAfterASwap` |
 | 140008610 | The former host recorded the target of a move, which so seemed newer than the deletion. The source had a removed value, and yielded to a duplicate with that value | `MatchVetoes` allows for the former host's measured skew | `ArrivalEvidenceTest.removalDoesNotBlockAMoveToADriveWhoseFormerHostsClockIsAhead` |
 
 **Cost.** One local key for each deleted entry whose previous timestamp was in the future.

@@ -169,10 +169,18 @@ but the first fix below changes the random draws of each run with a full disk, s
 | 130008577 | `c3b91d4c` | **Open**, after [a failed attempt](bug-evidence-expires-before-match.md#failed-attempts). A drive changed hosts before a refilled path was matched, and only the former host knew the time of the deletion: `HostClockSkewTest.nextHostFollowsAFileThatWasDeletedAndWrittenAgain` |
 | 130025037 | `c3b91d4c` | **Open**, after [a failed attempt](bug-evidence-expires-before-match.md#failed-attempts). Without birth times, a directory's copy took its path and was emptied between two scans: `AmbiguousIdentityTest.copyThatReplacesADirectoryLateAndIsEmptiedUnseenKeepsTheTag` |
 | 127003705 of `FILES` | `c3b91d4c` | Fails `ReplicasConverge` because of the simulator's reduced limits. A transfer of 369 chunks with a window of one chunk and a round trip of about 150 ms needs 56 s, and changes of its source took the rest. It progressed throughout |
-| 130043844, 130054004 | `da2e4a3d` | **Open**, not examined. 130054004 fails `IdsAreStable` |
+| 130043844 | `da2e4a3d` | [A restored device moved an ID to a backup](bug-restored-device-moves-id-to-backup.md) |
+| 130054004 | `da2e4a3d` | **Open**, as 110007755, and with its test |
 | 130047825, 130048244, 130052156, 130053497 | `c3b91d4c` | Not examined. They pass on `da2e4a3d` |
 | 130064816 of `FILES`; 140011142 of `RECORDS` | `c3b91d4c`; `da2e4a3d` | [A write met an undecodable row](bug-undecodable-row-fails-writes.md) |
-| 140003543, 140008610, 140010932, 140012624, 140015277, 140024686, 140025289, 140026975 | `da2e4a3d` | **Open**, not examined: `AnnotationsFollowEntries` |
+| 140003543 | `da2e4a3d` | [A hard link was displaced in a volume that was added again](bug-readded-volume-displaces-sources.md#a-hard-link) |
+| 140008610, 140024686 | `da2e4a3d` | [A former host's clock hid a change](bug-former-hosts-clock-hides-a-change.md) |
+| 140010932 | `da2e4a3d` | [A cycle of renames passed for a save](bug-rename-cycle-shares-annotations.md) |
+| 140015277, 140025289 | `da2e4a3d` | [A directory moved into its backup](bug-directory-moved-into-its-backup.md) |
+| 140012624 | `da2e4a3d` | **Open.** Before it synced, a restored device took a later file at a path for a save. A read-only volume has no deletion log: `RestoredStateTest.reusedPathIsToldFromASaveWithoutTheDeletionLog` |
+| 140026975 | `da2e4a3d` | **Open:** [a move under clock skew was displaced in a volume that was added again](bug-readded-volume-displaces-sources.md#open-a-move-under-clock-skew) |
+| 156001719 of `FILES` | `6b702648` | **Open:** [a directory moved into an outdated backup](bug-directory-moved-into-its-backup.md#open-a-backup-that-lacks-half-of-the-files) |
+| 156002862 | `6b702648` | **Open:** [a restored device whose clock was set back matched a reused path](bug-restored-device-with-slow-clock-matches-reused-path.md) |
 
 These failed on `da2e4a3d`, and replay on `6b702648` too:
 
@@ -185,7 +193,7 @@ These failed on `da2e4a3d`, and replay on `6b702648` too:
 | 140030667 | [A similar file in the parent blocked a second move](bug-lookalike-in-parent-blocks-second-move.md) |
 | 130065320 | **Open:** [a directory returned to its inode number](bug-undecidable-moves.md#a-directory-that-returns-to-its-inode-number) while a full disk stopped the scanner |
 | 140001961 | **Open.** A directory's copy took its path after 12 s, and had lost the only sampled file: `DirectoryEvidenceTest.copyThatReplacesADirectoryLateAndLosesItsSampledFileKeepsTheTag` |
-| 140010575 | **Open.** A directory moved into a copy that shared its annotations, and passed for a subdirectory into which the copy's files were sorted: `DirectoryEvidenceTest.directoryIsFollowedIntoACopyThatSharesItsTag` |
+| 140010575 | [A directory moved into its backup](bug-directory-moved-into-its-backup.md) |
 | 140018167 | **Open.** After a swap that a restore had lost, one file left and the other was saved. The save was recorded under the name's former ID: `LostSwapTest.tagStaysWithASwappedFileThatIsSavedAfterTheOtherWasDeleted` |
 
 ## Earlier sweeps

@@ -1,5 +1,6 @@
 package hometree.scan;
 
+import static hometree.testing.KnownIssues.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hometree.model.Id;
@@ -141,6 +142,48 @@ class ArrivalEvidenceTest extends IdentityTestBase {
 
     assertThat(listTaggedPaths(nas, "directory")).contains("drive/trip");
     assertThat(listTaggedPaths(nas, "removed")).containsExactly("b/trip");
+  }
+
+  @Test
+  void directoryThatMovesIntoItsAnnotatedBackupIsFollowed() throws Exception {
+    setRecordAge(Duration.ofDays(2));
+    runAndScan("mkdir b/new; cp -a a/trip b/new; rm -r a/trip");
+    setRecordAge(Duration.ZERO);
+    runAndScan("cp -a b/new/trip b/trip/renamed", "rm -r b/new/trip");
+
+    assertThat(listTaggedPaths(laptop, "directory")).containsExactly("b/trip", "b/trip/renamed");
+  }
+
+  /** The backup looks as if its files had been sorted into the directory. */
+  @Test
+  void directoryThatMovesIntoItsOutdatedBackupIsFollowed() throws Exception {
+    setRecordAge(Duration.ofDays(2));
+    runAndScan("mkdir b/new; cp -a a/trip b/new; rm -r a/trip", "rm b/trip/second");
+    setRecordAge(Duration.ZERO);
+    runAndScan("cp -a b/new/trip b/trip/renamed", "rm -r b/new/trip");
+
+    assertThat(listTaggedPaths(laptop, "directory")).contains("b/trip");
+    expectFailure(
+        "b/trip/renamed",
+        () -> assertThat(listTaggedPaths(laptop, "directory")).contains("b/trip/renamed"));
+  }
+
+  @Test
+  void subdirectoryIntoWhichABackupsFilesWereSortedGetsNoTag() throws Exception {
+    setRecordAge(Duration.ofDays(2));
+    runAndScan("mkdir b/new; cp -a a/trip b/new; rm -r a/trip");
+    setRecordAge(Duration.ZERO);
+    runAndScan("cd b/trip; mkdir day; cp -p photo second day; rm photo second", "rm -r b/new/trip");
+
+    assertThat(listTaggedPaths(laptop, "directory")).containsExactly("b/trip");
+  }
+
+  @Test
+  void laterCopyOfTheFilesInsideTheTargetOfAMoveGetsNoTag() throws Exception {
+    runAndScan(
+        "mkdir b/new; cp -a a/trip b/new; rm -r a/trip", "cp -a b/trip b/new/trip/originals");
+
+    assertThat(listTaggedPaths(laptop, "directory")).containsExactly("b/new/trip", "b/trip");
   }
 
   @ParameterizedTest

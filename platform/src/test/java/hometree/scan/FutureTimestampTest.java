@@ -56,6 +56,15 @@ class FutureTimestampTest extends IdentityTestBase {
     assertThat(listTaggedPaths(laptop, "file")).containsExactly("a/other~");
   }
 
+  /** By its raised timestamp, the other file left the path after the deletion. */
+  @Test
+  void deletedFileMatchesItsReplacementAfterASwap() throws Exception {
+    swapPhotoWithLaterFile();
+    runAndScan("rm a/other", "echo new version > a/other");
+
+    assertThat(listTaggedPaths(laptop, "file")).containsExactly("a/other");
+  }
+
   @Test
   void deletedEntriesMatchTheirReplacements() throws Exception {
     runAndScan("rm a/photo; rmdir a/empty", "echo new version > a/photo; mkdir a/empty");

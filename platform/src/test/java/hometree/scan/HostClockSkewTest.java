@@ -1,10 +1,16 @@
 package hometree.scan;
 
 import static hometree.testing.KnownIssues.expectFailure;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hometree.model.Id;
+import hometree.model.Revision;
+import hometree.scan.record.Records;
+import hometree.tree.identity.Edges;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -55,6 +61,37 @@ class HostClockSkewTest extends IdentityTestBase {
     scanAndHash(nas);
 
     assertThat(listTaggedPaths(nas, "kept")).isEmpty();
+  }
+
+  /** By the next host's timestamp, the copy outlived the original, as the target of a move does. */
+  @Test
+  void nextHostWhoseClockIsAheadFollowsADirectoryThatItsCopyReplaced() throws Exception {
+    runScript("mkdir -p a/trip; echo beach > a/trip/photo; touch a/other");
+    laptop.addVolume(disk.resolveSibling("a"), "a", true);
+    addTag(laptop, "a/trip", "kept");
+    runAndScan("cp -a a/trip a/copy");
+    Id original = getId(laptop, "a/trip");
+    Id copy = getId(laptop, "a/copy");
+    List<Revision> deletedEntries =
+        Stream.of(getId(laptop, "a/trip/photo"), original)
+            .map(id -> requireNonNull(Records.findWinner(laptop.replica.getSnapshot(), id)))
+            .toList();
+    laptop.close();
+    runScript("cd a; rm -r trip; mv copy trip; mv trip/photo trip/renamed");
+    // The deletion and its match, without the round that records the copy's inode and sample.
+    laptop.replica.write(transaction -> {
+      deletedEntries.forEach(entry -> transaction.put(entry.key(), entry.body().asDeleted()));
+      return Edges.connectEntries(transaction, original, copy);
+    });
+    TestDevice nas = createSyncedDevice("nas");
+    nas.clockOffset = Duration.ofHours(1);
+    setRecordAge(nas.clockOffset.negated());
+    putMeasuredSkew(nas, laptop, nas.clockOffset.negated());
+    nas.addVolume(disk.resolveSibling("a"), "a", true);
+    scanAndHash(nas);
+
+    expectFailure(
+        "a/trip", () -> assertThat(listTaggedPaths(nas, "kept")).containsExactly("a/trip"));
   }
 
   /** Only the host that wrote a deletion with a raised timestamp knows its time. */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import hometree.scan.disk.FileStatus;
 import hometree.tree.identity.Component;
+import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -146,6 +147,19 @@ class KeptOriginalTest extends IdentityTestBase {
             .formatted(targetDirectory, lastStep));
 
     assertThat(listTaggedPaths(laptop, "kept")).containsExactly(expectedPath);
+  }
+
+  @Test
+  void annotatedFileThatTakesThePathInACycleOfRenamesSharesNothing() throws Exception {
+    tagPhoto();
+    runSteps("mkdir d; echo second > d/f.jpg; echo third > d/g.jpg");
+    addTag(laptop, "a/trip/d/g.jpg", "third");
+    // The renames get a later timestamp than the tag.
+    setRecordAge(Duration.ofSeconds(-1));
+    runSteps("mv f.jpg x; mv d/g.jpg f.jpg; mv d/f.jpg d/g.jpg; mv x d/f.jpg");
+
+    assertThat(listTaggedPaths(laptop, "kept")).containsExactly("a/trip/d/f.jpg");
+    assertThat(listTaggedPaths(laptop, "third")).containsExactly("a/trip/f.jpg");
   }
 
   @Test

@@ -104,6 +104,7 @@ final class KeptOriginalMatcher {
     if (successor != null
         && !Component.of(snapshot, id).containsMember(successor.getId())
         && isAnnotatedBefore(id, rename)
+        && !isAnnotatedElsewhere(successor, rename)
         && !isSwapped(successor, history)
         && !hasSwappedLink(successor, history)
         && isWrittenAtRename(successor, history, rename)
@@ -210,6 +211,16 @@ final class KeptOriginalMatcher {
                     || rename.path().equals(Source.parsePath(anchor.body().data())));
   }
 
+  /** A file that had annotations at another path before {@code rename} is no temporary file. */
+  private boolean isAnnotatedElsewhere(Candidate successor, Rename rename) {
+    RecordState anchors = snapshot.findState(new RecordKey(successor.getId(), Fields.ANCHOR));
+    return anchors != null
+        && Stream.concat(anchors.leaves().stream(), anchors.history().stream())
+            .anyMatch(anchor ->
+                anchor.timestamp() < rename.timestampMillis()
+                    && !rename.path().equals(Source.parsePath(anchor.body().data())));
+  }
+
   private static boolean isSwapped(Candidate successor, EntryHistory original) {
     return successor.history().listLiveRevisions().stream()
         .map(Revision::body)
@@ -218,7 +229,7 @@ final class KeptOriginalMatcher {
 
   /** The file that was swapped with the original may have left the path again. */
   private boolean hasSwappedPredecessor(Candidate successor, EntryHistory original, Rename rename) {
-    return formerPositions.hasPredecessorSince(successor, rename.timestampMillis())
+    return formerPositions.hasPredecessorSince(successor, rename.timestampMillis(), 0)
         && formerPositions.hasChildFrom(
             successor.getWinner().body().parent(), original.revisions().getFirst().body());
   }

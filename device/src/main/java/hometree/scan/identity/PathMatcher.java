@@ -94,7 +94,12 @@ final class PathMatcher {
         || Component.of(snapshot, source.id()).hasRejectedEdge()) {
       return null;
     }
-    if (formerPositions.hasPredecessorSince(replacement, vacatedMillis)) {
+    // If the deletion's timestamp was raised, those of earlier renames may be in the future too.
+    boolean isRaisedDeletion =
+        vacatedMillis == source.getWinnerMillis()
+            && vacatedMillis != table.readWinner(source.row()).timestamp();
+    if (formerPositions.hasPredecessorSince(
+        replacement, vacatedMillis, isRaisedDeletion ? source.row() : 0)) {
       refusals.addRefusal(source, replacement);
       return null;
     }
