@@ -25,7 +25,7 @@ export function createEntryContent(entry, { isGrid, showsTaken, parentPath }) {
     isGrid &&
       parentPath &&
       entry.type === "directory" &&
-      createFolderCover(joinPath(parentPath, entry.name)),
+      createFolderCover(entry.path ?? joinPath(parentPath, entry.name)),
     createElement(
       "div",
       { class: "entry-title", title: entry.path ?? entry.name },

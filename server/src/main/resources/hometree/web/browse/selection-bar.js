@@ -3,7 +3,7 @@ import { getJson, ignoreErrorCode, sendJson } from "../core/api.js";
 import { formatInteger } from "../core/format.js";
 import { mapConcurrently } from "../core/tasks.js";
 import { openBulkEditor } from "../details/bulk-editor.js";
-import { scopeDetails } from "../details/entry-edits.js";
+import { checkIncludesCopies, scopeDetails } from "../details/entry-edits.js";
 import { hasAttributes } from "../details/fields.js";
 import { openLinkDialog } from "../folders/folder-actions.js";
 import { downloadArchive } from "../preview/archive.js";
@@ -27,8 +27,10 @@ export function createSelectionBar(selection, source, listingSignal) {
   async function applyToSelection(action) {
     const signal = AbortSignal.any([selection.signal, listingSignal]);
     let results;
+    let includesCopies;
     try {
       await selection.replaceUnlisted();
+      includesCopies = await checkIncludesCopies(source);
       results = await mapConcurrently([...selection.ids], MAX_CONCURRENT_REQUESTS, (id) => {
         signal.throwIfAborted();
         return getJson("stat", { id }, signal).catch(ignoreErrorCode("not_found"));
@@ -39,7 +41,9 @@ export function createSelectionBar(selection, source, listingSignal) {
       throw error;
     }
     await action(
-      results.filter((details) => details !== null).map((details) => scopeDetails(details, source)),
+      results
+        .filter((details) => details !== null)
+        .map((details) => scopeDetails(details, includesCopies)),
     );
   }
 

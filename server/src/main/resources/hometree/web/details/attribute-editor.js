@@ -17,9 +17,9 @@ const RATINGS = [1, 2, 3, 4, 5];
 
 /**
  * @param {Details} initialDetails
- * @param {Source} source the listing that shows the entry
+ * @param {boolean} includesCopies whether the entry stands for its copies in its listing
  */
-export function createAttributeEditor(initialDetails, source) {
+export function createAttributeEditor(initialDetails, includesCopies) {
   const { id } = initialDetails;
   let details = initialDetails;
   /** Edits run in order, each based on the result of the previous one. */
@@ -69,7 +69,7 @@ export function createAttributeEditor(initialDetails, source) {
       })
       .then(async (isSaved) => {
         try {
-          details = scopeDetails(await getJson("stat", { id }), source);
+          details = scopeDetails(await getJson("stat", { id }), includesCopies);
         } catch (error) {
           // The entry may have been deleted since, or the edit took it out of this client's folders.
           if (!isSaved || !hasErrorCode(error, "not_found")) throw error;
@@ -140,7 +140,7 @@ export function createAttributeEditor(initialDetails, source) {
   function showDetails(newDetails) {
     // A reload that started before a pending edit would show, and become the base of, an older state.
     if (pendingEditCount > 0) return;
-    details = scopeDetails(newDetails, source);
+    details = scopeDetails(newDetails, includesCopies);
     element.disabled = document.body.classList.contains("read-only");
     updateChildren(rating, createRatingButtons());
     updateChildren(tags, getTags(details).map(createTag));

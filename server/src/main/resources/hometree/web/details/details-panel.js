@@ -17,6 +17,7 @@ import { createThumbnail } from "../ui/thumbnails.js";
 import { createAttributeEditor } from "./attribute-editor.js";
 import { createCopiesSection } from "./copies.js";
 import { createEntryActions } from "./entry-actions.js";
+import { checkIncludesCopies } from "./entry-edits.js";
 import { createFacts, createHistory } from "./facts.js";
 import { hasAttributes } from "./fields.js";
 import { createSearchIdeas } from "./search-ideas.js";
@@ -150,8 +151,9 @@ function showEntry(container, target, source, signal) {
   /**
    * @param {Details} details
    * @param {PinReport} pins
+   * @param {boolean} includesCopies used only to create the editor
    */
-  function renderDetails(details, pins) {
+  function renderDetails(details, pins, includesCopies) {
     if (!picture.isConnected)
       container.replaceChildren(
         picture,
@@ -172,7 +174,7 @@ function showEntry(container, target, source, signal) {
       createEntryActions(details, pins, parentPath),
     );
     if (hasAttributes(details)) {
-      editor ??= createAttributeEditor(details, source);
+      editor ??= createAttributeEditor(details, includesCopies);
       if (!editor.element.isConnected) editorSlot.append(editor.element);
       editor.showDetails(details);
     }
@@ -184,9 +186,13 @@ function showEntry(container, target, source, signal) {
 
   const loadDetails = coalesceCalls(async () => {
     try {
-      const [details, pins] = await Promise.all([loadTarget(), getJson("pins", {}, signal)]);
+      const [details, pins, includesCopies] = await Promise.all([
+        loadTarget(),
+        getJson("pins", {}, signal),
+        "id" in target && !editor && checkIncludesCopies(source),
+      ]);
       if (signal.aborted) return;
-      renderDetails(details, pins);
+      renderDetails(details, pins, includesCopies);
       container.inert = false;
       if (hasAttributes(details)) {
         const component = await getJson("component", { id: details.id }, signal);

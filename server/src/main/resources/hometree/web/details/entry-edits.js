@@ -1,16 +1,29 @@
 // In a virtual folder or a search, an entry stands for its copies and shows their tags and rating too.
-import { getJson } from "../core/api.js";
+import { getJson, ignoreErrorCode } from "../core/api.js";
 import { DEVICES_PATH, isWithin } from "../core/paths.js";
 
 /**
- * Returns `details` as the listing of `source` shows them.
- * @param {Details} details
+ * Resolves to whether the entries of `source` stand for their copies. Those of a disk directory do
+ * not, also if it is linked into a folder.
  * @param {Source} source
+ * @param {(target: Target) => Promise<Entry>} loadEntry
  */
-export function scopeDetails(details, source) {
-  return isWithin(source.path ?? "/", DEVICES_PATH)
-    ? { ...details, annotated_copies: [] }
-    : details;
+export async function checkIncludesCopies(
+  { path },
+  loadEntry = (target) => getJson("stat", target),
+) {
+  if (!path) return true;
+  if (isWithin(path, DEVICES_PATH)) return false;
+  return (await loadEntry({ path }).catch(ignoreErrorCode("not_found")))?.device === null;
+}
+
+/**
+ * Returns `details` as a listing shows them.
+ * @param {Details} details
+ * @param {boolean} includesCopies the result of `checkIncludesCopies` for that listing
+ */
+export function scopeDetails(details, includesCopies) {
+  return includesCopies ? details : { ...details, annotated_copies: [] };
 }
 
 /** @param {Details} details */

@@ -1,7 +1,7 @@
 // Answers reads from the stored snapshot and the queued edits that it lacks.
 import { ApiError, ignoreErrorCode } from "../core/api.js";
 import { getBaseName, getParentPath, isWithin, joinPath, normalizePath } from "../core/paths.js";
-import { getRating, getTags, scopeDetails } from "../details/entry-edits.js";
+import { checkIncludesCopies, getRating, getTags, scopeDetails } from "../details/entry-edits.js";
 import { findTableValue } from "./chunks.js";
 import { findAnchorShift, sortEntries, wrapEntries } from "./entry-rows.js";
 import { listedEntries, rememberCopies, rememberEntries } from "./listed-entries.js";
@@ -169,9 +169,18 @@ export class LocalView {
       .map(createFolderEntry)
       .filter(({ name }) => !listed.some((entry) => entry.name === name));
     const entries = new Map([...added, ...listed].map((entry) => [entry.id, entry]));
+    const idsByName = new Map(
+      [...entries.values()].map(({ name, id }) => [name.toLowerCase(), id]),
+    );
     for (const { request, entry } of edits) {
       if (request.action === "unlink") entries.delete(request.id ?? "");
-      else if (entry && !entries.has(entry.id)) entries.set(entry.id, entry);
+      else if (entry) {
+        const name = entry.name.toLowerCase();
+        if (!idsByName.has(name)) idsByName.set(name, entry.id);
+        // A name resolves to its first entry, so a later one must open by its own path.
+        const ownPath = idsByName.get(name) === entry.id ? undefined : entry.details?.path;
+        if (!entries.has(entry.id)) entries.set(entry.id, { ...entry, path: ownPath });
+      }
     }
     return wrapEntries([...entries.values()]);
   }
@@ -188,10 +197,13 @@ export class LocalView {
     );
     const stored = await rows.readEntries(offset, offset + Number(query.limit ?? DEFAULT_LIMIT));
     rememberEntries(stored, this.#manifest);
+    const includesCopies = await checkIncludesCopies(/** @type {Source} */ (query), (target) =>
+      this.resolveEntry(target),
+    );
     const entries = [];
     for (const entry of stored) {
       const annotated = entry.details?.oversized ? await this.#loadAnnotations(entry) : entry;
-      entries.push(this.#createListedEntry(annotated, /** @type {Source} */ (query)));
+      entries.push(this.#createListedEntry(annotated, includesCopies));
     }
     await setAvailability(entries);
     return { entries, offset, total_count: rows.count };
@@ -199,10 +211,10 @@ export class LocalView {
 
   /**
    * @param {StoredEntry} entry
-   * @param {Source} source
+   * @param {boolean} includesCopies
    */
-  #createListedEntry(entry, source) {
-    const details = scopeDetails(this.#createDetails(entry), source);
+  #createListedEntry(entry, includesCopies) {
+    const details = scopeDetails(this.#createDetails(entry), includesCopies);
     const hasTags = details.tags.length + details.annotated_copies.length > 0;
     return {
       ...entry,

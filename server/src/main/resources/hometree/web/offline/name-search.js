@@ -2,7 +2,7 @@
 import { ApiError } from "../core/api.js";
 import { getParentPath } from "../core/paths.js";
 import { scanChunks } from "./chunk-scan.js";
-import { readChunk } from "./chunks.js";
+import { findTableValue, readChunk } from "./chunks.js";
 
 const MAX_MATCHES = 5000;
 const RULE_SYNTAX = /[:*?]|(^|\s)([-!#]\S|(OR|AND|NOT)\s)/;
@@ -44,20 +44,37 @@ export async function searchNames(manifest, text, signal) {
     return matchCount <= MAX_MATCHES;
   });
   // The chunk of a hidden directory can be scanned after that of its content.
-  const entries = [
+  const entries = await omitCopiesOfHiddenFiles(manifest, [
     ...new Map(
       matches
         .flat()
         .filter(isVisible)
         .map((entry) => [entry.id, entry]),
     ).values(),
-  ];
+  ]);
   recentSearch = {
     key,
     entries: entries.slice(0, MAX_MATCHES),
     isTruncated: matchCount > MAX_MATCHES,
   };
   return recentSearch;
+}
+
+/**
+ * @param {Manifest} manifest
+ * @param {StoredEntry[]} entries each has `details` if it or one of its copies is annotated
+ */
+async function omitCopiesOfHiddenFiles(manifest, entries) {
+  const annotatedIds = entries.filter((entry) => entry.details).map((entry) => entry.id);
+  const omittedIds = new Set();
+  // Adjacent IDs share a cached chunk.
+  for (const id of annotatedIds.sort()) {
+    /** @type {Details | undefined} */
+    const details = await findTableValue(manifest.details_chunks ?? {}, id);
+    if (details?.annotated_copies.some((copy) => copy.attributes.hidden === "true"))
+      omittedIds.add(id);
+  }
+  return entries.filter(({ id }) => !omittedIds.has(id));
 }
 
 /**

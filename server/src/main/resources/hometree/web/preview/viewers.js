@@ -59,7 +59,14 @@ export async function createViewer(entry, signal, onerror) {
       // A sandbox would disable the PDF viewer; the response's own policy forbids scripts.
       return createElement("iframe", { class: "viewer", src: url, title: entry.name });
     case "html":
-      return createElement("iframe", { class: "viewer", sandbox: "", src: url, title: entry.name });
+      // Without this flag the frame bypasses the service worker. The response's own policy, which a
+      // pin stores too, makes the origin opaque.
+      return createElement("iframe", {
+        class: "viewer",
+        sandbox: "allow-same-origin",
+        src: url,
+        title: entry.name,
+      });
   }
   if (text === null) throw new ApiError("unsupported_media", "");
   return createElement(
