@@ -192,9 +192,9 @@ These failed on `da2e4a3d`, and replay on `6b702648` too:
 | 140028232 | [A sample matched although the inode was found](bug-sample-matches-despite-inode.md) |
 | 140030667 | [A similar file in the parent blocked a second move](bug-lookalike-in-parent-blocks-second-move.md) |
 | 130065320 | **Open:** [a directory returned to its inode number](bug-undecidable-moves.md#a-directory-that-returns-to-its-inode-number) while a full disk stopped the scanner |
-| 140001961 | **Open.** A directory's copy took its path after 12 s, and had lost the only sampled file: `DirectoryEvidenceTest.copyThatReplacesADirectoryLateAndLosesItsSampledFileKeepsTheTag` |
+| 140001961 | [A directory's copy lost the sampled file before it took the path](bug-copy-loses-sampled-file-before-replacement.md) |
 | 140010575 | [A directory moved into its backup](bug-directory-moved-into-its-backup.md) |
-| 140018167 | **Open.** After a swap that a restore had lost, one file left and the other was saved. The save was recorded under the name's former ID: `LostSwapTest.tagStaysWithASwappedFileThatIsSavedAfterTheOtherWasDeleted` |
+| 140018167 | **Open:** [a save after a lost swap was recorded under the other ID](bug-save-after-lost-swap-takes-other-id.md) |
 
 ## Earlier sweeps
 

@@ -77,21 +77,32 @@ class DirectoryEvidenceTest extends IdentityTestBase {
     assertThat(listTaggedPaths(laptop, "kept")).contains("b/x/scans/renamed");
   }
 
-  /** The sample has one file of each subdirectory, here {@code first}. */
   @Test
   void copyThatReplacesADirectoryLateAndLosesItsSampledFileKeepsTheTag() throws Exception {
+    replaceDirectoryLate("cp -a a/trip a/copy", "rm -r a/trip; mv a/copy/day/first a");
+
+    assertThat(listTaggedPaths(laptop, "kept")).containsExactly("a/trip");
+  }
+
+  @Test
+  void copyThatReplacesADirectoryLateAndLosesItsSampledFileUnseenKeepsTheTag() throws Exception {
+    replaceDirectoryLate("cp -a a/trip a/copy; rm -r a/trip; mv a/copy/day/first a");
+
+    expectFailure(
+        "a/trip", () -> assertThat(listTaggedPaths(laptop, "kept")).containsExactly("a/trip"));
+  }
+
+  /** The sample has one file of each subdirectory, here {@code first}. */
+  private void replaceDirectoryLate(String... copyScripts) throws Exception {
     laptop.faults.reportsWatched = true;
     setRecordAge(Duration.ofMinutes(1));
     runScript("mkdir -p a/trip/day; echo beach > a/trip/day/first");
     addVolumes(laptop, "a");
     addTag(laptop, "a/trip", "kept");
     runAndScan("echo hotel room > a/trip/day/second");
-    runAndScan("cp -a a/trip a/copy; rm -r a/trip; mv a/copy/day/first a");
+    runAndScan(copyScripts);
     setRecordAge(Duration.ZERO);
     runAndScan("mv a/copy a/trip");
-
-    expectFailure(
-        "a/trip", () -> assertThat(listTaggedPaths(laptop, "kept")).containsExactly("a/trip"));
   }
 
   private void attachTaggedDirectory(int fileCount) throws Exception {

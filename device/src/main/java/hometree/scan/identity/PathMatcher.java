@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 final class PathMatcher {
   private final MatchContext context;
   private final ReplicaSnapshot snapshot;
+  private final ChangeTracker tracker;
   private final ChildIndex children;
   private final FormerPositions formerPositions;
   private final PathRefusals refusals;
@@ -37,6 +38,7 @@ final class PathMatcher {
     this.refusals = refusals;
     this.context = context;
     this.snapshot = context.snapshot();
+    this.tracker = tracker;
     this.children = new ChildIndex(snapshot);
     this.formerPositions = new FormerPositions(snapshot, tracker);
   }
@@ -262,7 +264,9 @@ final class PathMatcher {
                 : SAVE_WINDOW_MILLIS);
     return candidate.history().hasArrivedBetween(startMillis, endMillis)
             || (candidate.history().hasAppearedSince(vacatedMillis - MOVE_WINDOW_MILLIS)
-                && (hasSampledName(source, row) || isCopyOfEmptiedDirectory(source, candidate)))
+                && (hasSampledName(source, row)
+                    || hadSampledFile(source, row)
+                    || isCopyOfEmptiedDirectory(source, candidate)))
         ? candidate
         : null;
   }
@@ -283,6 +287,26 @@ final class PathMatcher {
                       && isSampledFile(
                           source, file, table.getSize(fileRow), table.getModifiedMillis(fileRow));
                 }));
+  }
+
+  /** Returns whether a sampled file has been renamed out of the directory in {@code row}. */
+  private boolean hadSampledFile(Source source, int row) {
+    return DirectorySample.readStored(snapshot, source.id()).files().stream()
+        .filter(file -> !file.names().isEmpty())
+        .anyMatch(file -> {
+          List<FileName> names = file.names().stream().map(FileName::new).toList();
+          int parentRow = children.findDescendant(row, names.subList(0, names.size() - 1));
+          return parentRow != NONE
+              && tracker
+                  .streamRenamesFrom(
+                      snapshot,
+                      snapshot.getTable().getRecordId(snapshot.getTable().getRecord(parentRow)),
+                      file.names().getLast())
+                  .map(Revision::body)
+                  .anyMatch(body ->
+                      body.size() == file.size()
+                          && Source.isSameTime(body.modifiedMillis(), file.modifiedMillis()));
+        });
   }
 
   /**
