@@ -12,6 +12,7 @@ import hometree.scan.disk.FileStatus;
 import hometree.scan.disk.VolumePath;
 import hometree.scan.identity.BackupNames;
 import hometree.scan.identity.EntryHistory;
+import hometree.scan.identity.PathRefusals;
 import hometree.scan.record.Records;
 import hometree.tree.identity.Anchor;
 import hometree.tree.identity.Component;
@@ -21,6 +22,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -190,12 +192,16 @@ public final class AssumedSaves {
   private static void moveId(ScanContext context, Save save, VolumePath path, Id target) {
     ReplicaSnapshot snapshot = context.getSnapshot();
     Id id = save.replaced().key().subject();
+    VolumePath targetPath = context.findPath(target);
+    if (targetPath != null && targetPath.getParent().isWithinAny(Set.of(path))) {
+      moveIdBelowItsPath(context, save, path, target);
+      return;
+    }
     for (int row : Records.listChildRows(snapshot, id).toIntArray()) {
       MissingEntries.deleteSubtree(context, Records.getId(snapshot.getTable(), row));
     }
     Body replaced = save.replaced().body();
     Body restored = Records.carryBody(save.replaced(), replaced.parent(), replaced.takenSeconds());
-    VolumePath targetPath = context.findPath(target);
     if (targetPath != null) {
       MissingEntries.deleteSubtree(context, target);
       context.batch().putBaseline(id, save.baseline());
@@ -206,6 +212,32 @@ public final class AssumedSaves {
       context.batch().deleteRecord(id, restored.asDeleted());
     }
     context.batch().commit();
+    context.dirtyPaths().onEntryChanged(path);
+  }
+
+  /**
+   * No pass moves a live record below its own {@code path}: it would assume the same save again. An
+   * annotated record is therefore deleted, for the next pass to revive. Any other keeps its name.
+   */
+  private static void moveIdBelowItsPath(
+      ScanContext context, Save save, VolumePath path, Id target) {
+    Id id = save.replaced().key().subject();
+    if (!Records.isComponentMember(context.getSnapshot(), id)) {
+      return;
+    }
+    MissingEntries.deleteSubtree(context, id);
+    context.batch().putBaseline(id, save.baseline());
+    // With an identity that no inode has, target is not revived.
+    long unusedIdentity = ~save.baseline().identity();
+    context.batch().putBaseline(target, new Baseline(unusedIdentity, 0, 0, Baseline.UNVERIFIED));
+    context.batch().commit();
+    Id deletion = Objects.requireNonNull(Records.findWinner(context.getSnapshot(), id)).id();
+    context
+        .replica()
+        .write(transaction -> {
+          PathRefusals.refuseAllCandidates(transaction, deletion);
+          return deletion;
+        });
     context.dirtyPaths().onEntryChanged(path);
   }
 

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -87,6 +88,18 @@ public final class VolumePath {
       bytes[--end] = '/';
     }
     return bytes;
+  }
+
+  /** Returns whether this path or an ancestor other than the root is in {@code directories}. */
+  public boolean isWithinAny(Set<VolumePath> directories) {
+    for (VolumePath path = this;
+        !directories.isEmpty() && !path.isRoot();
+        path = path.getParent()) {
+      if (directories.contains(path)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   @Override

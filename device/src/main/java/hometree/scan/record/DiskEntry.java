@@ -24,13 +24,6 @@ public record DiskEntry(Directory directory, FileName name, FileStatus status) {
   }
 
   public boolean isBelowAny(Set<VolumePath> directories) {
-    for (VolumePath path = directory.getPath();
-        !directories.isEmpty() && !path.isRoot();
-        path = path.getParent()) {
-      if (directories.contains(path)) {
-        return true;
-      }
-    }
-    return false;
+    return directory.getPath().isWithinAny(directories);
   }
 }
