@@ -3,6 +3,7 @@ package hometree.scan;
 import static hometree.testing.Waiting.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hometree.index.ReplicaSnapshot;
 import hometree.model.Id;
 import hometree.model.RecordType;
 import hometree.model.Revision;
@@ -18,6 +19,7 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -223,7 +225,7 @@ class WatcherTest extends ScanTestBase {
   /** The watcher alone must converge after changes that race with its passes and with rescans. */
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3})
-  void randomChangesConverge(int seed) throws IOException {
+  void randomChangesConverge(int seed) throws Exception {
     laptop.faults.isWatched = true;
     attachFiles("a/a", "b/b/b");
     Random random = new Random(seed + Integer.getInteger("scan.seed", 0));
@@ -234,9 +236,7 @@ class WatcherTest extends ScanTestBase {
       }
       LockSupport.parkNanos(random.nextInt(1_000_000));
     }
-    writeFile("last", "");
-    waitUntil("the last change is listed", () -> laptop.findEntry("last") != null);
-    waitUntil("the scan ends", () -> !laptop.volumes.isScanning());
+    waitUntilRecordsAreStable();
 
     assertMatchesDisk(laptop);
     for (Map.Entry<String, Revision> entry : laptop.listEntries().entrySet()) {
@@ -249,6 +249,29 @@ class WatcherTest extends ScanTestBase {
         assertThat(laptop.readText(entry.getKey())).isEqualTo(expected);
       }
     }
+  }
+
+  /**
+   * An idle scanner may still correct an assumed save, which briefly deletes an entry. It checks at
+   * most every 500 ms, so the records are stable once a later pass records only a new file.
+   */
+  private void waitUntilRecordsAreStable() throws Exception {
+    int startRow;
+    do {
+      startRow = laptop.replica.getSnapshot().getRowCount();
+      Thread.sleep(Duration.ofMillis(500));
+      String name = "last" + startRow;
+      writeFile(name, "");
+      waitUntil("the last change is listed", () -> laptop.findEntry(name) != null);
+      waitUntil("the scan ends", () -> !laptop.volumes.isScanning());
+    } while (countEntryRows(startRow) != 1);
+  }
+
+  private long countEntryRows(int startRow) {
+    ReplicaSnapshot snapshot = laptop.replica.getSnapshot();
+    return IntStream.range(startRow, snapshot.getRowCount())
+        .filter(row -> snapshot.getTable().getType(row).isDiskEntry())
+        .count();
   }
 
   private void applyRandomChange(Random random) throws IOException {
