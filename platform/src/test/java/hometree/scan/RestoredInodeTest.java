@@ -30,6 +30,9 @@ class RestoredInodeTest extends IdentityTestBase {
 
     laptop.isRecovering = true;
     laptop.startFrom(backup);
+    Waiting.waitUntil(
+        "the scanner has loaded its baselines",
+        () -> laptop.volumes.listVolumes().getFirst().state() == VolumeStatus.State.WAITING);
     laptop.receiveFrom(nas);
     laptop.isRecovering = false;
     scanAndHash(laptop);
