@@ -187,8 +187,10 @@ class MovedAnnotationsTest extends IdentityTestBase {
     assertThat(listTaggedPaths(laptop, "earlier")).isEqualTo(hasEarlierTag ? bothPaths : List.of());
   }
 
-  @Test
-  void directoryMovedBeforeItsReplacementWasSampledKeepsTag() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void directoryMovedBeforeItsReplacementWasSampledKeepsTag(boolean isReplacementExamined)
+      throws Exception {
     addTag(laptop, "a/trip", "kept");
     scanAndHash(laptop);
     Id original = getId(laptop, "a/trip");
@@ -199,6 +201,9 @@ class MovedAnnotationsTest extends IdentityTestBase {
     scanAndHash(laptop);
     Id replacement = getId(laptop, "a/trip");
     laptop.replica.write(transaction -> Edges.connectEntries(transaction, original, replacement));
+    if (isReplacementExamined) {
+      scanAndHash(laptop);
+    }
     runScript("rmdir a/trip");
     scanAndHash(laptop);
     runScript("cp -a outside b/renamed");

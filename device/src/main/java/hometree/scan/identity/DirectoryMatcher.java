@@ -55,17 +55,17 @@ final class DirectoryMatcher {
   }
 
   /**
-   * Returns whether each file of {@code sample} was renamed out of {@code source}, or a directory
-   * without files has replaced {@code source}. That one stores no sample.
+   * Returns whether each file of {@code sample} was renamed out of {@code source}, or out of a
+   * directory that has replaced {@code source} and has no files left. That one stores no sample.
    */
   boolean isEmptied(Source source, Revision sample) {
     List<SampledFile> files = DirectorySample.decodeSample(sample).files();
     return !files.isEmpty()
-        && (files.stream().allMatch(file -> isRenamedAway(source, file))
-            || hasEmptyReplacement(source));
+        && (files.stream().allMatch(file -> isRenamedAway(source.id(), file))
+            || hasEmptyReplacement(source, files));
   }
 
-  private boolean hasEmptyReplacement(Source source) {
+  private boolean hasEmptyReplacement(Source source, List<SampledFile> files) {
     return Component.of(snapshot, source.id())
         .streamMemberRows()
         .mapToObj(row -> context.findCandidate(row, RecordType.DIRECTORY))
@@ -73,18 +73,19 @@ final class DirectoryMatcher {
         .anyMatch(member ->
             hadPositionOf(source, member.row())
                 && DirectorySample.listStored(snapshot, member.getId()).isEmpty()
-                && DirectorySample.sampleDirectory(snapshot, member.getId()).files().isEmpty());
+                && DirectorySample.sampleDirectory(snapshot, member.getId()).files().isEmpty()
+                && files.stream().allMatch(file -> isRenamedAway(member.getId(), file)));
   }
 
-  private boolean isRenamedAway(Source source, SampledFile file) {
+  private boolean isRenamedAway(Id directory, SampledFile file) {
     RecordTable table = snapshot.getTable();
     List<FileName> nestedNames = file.names().stream().skip(1).map(FileName::new).toList();
     return file.names().stream()
         .limit(1)
-        .flatMap(name -> tracker.streamRenamesFrom(snapshot, source.id(), name))
+        .flatMap(name -> tracker.streamRenamesFrom(snapshot, directory, name))
         .mapToInt(rename -> snapshot.findRow(rename.key()))
         .filter(row ->
-            snapshot.isLive(row) && table.getParentRecord(row) != table.getRecord(source.row()))
+            snapshot.isLive(row) && table.getParentRecord(row) != table.findRecord(directory))
         .map(row -> children.findDescendant(row, nestedNames))
         .anyMatch(row ->
             row != NONE
