@@ -454,9 +454,11 @@ class MergedFoldersTest {
 
     desktop.editor().restoreFolder(parent);
 
+    assertThat(desktop.listNames("/")).contains("Photos").doesNotContain("Italy");
+    // The second deletion was written only to the shown one of the two merged records.
     assertThat(desktop.tree().getView().listDeletedFolders(100, null).entries())
         .extracting(DeletedFolder::path)
-        .containsExactly("/Italy");
+        .containsExactly("/Italy", "/Italy");
   }
 
   @Test
@@ -471,6 +473,31 @@ class MergedFoldersTest {
     desktop.editor().restoreFolder(parent);
 
     assertThat(desktop.listNames("/Italy")).containsExactly("New");
+  }
+
+  @Test
+  void restoreOfAFormerAncestorKeepsTheNewParentOfAPlaceholderDeleted() {
+    Id parent = deleteWhileCreating("/Photos", "/Photos/Trip/New");
+    desktop.editor().createFolder("/Other", "", List.of());
+    desktop.editor().moveFolder("/Photos/Trip", "/Other/Italy");
+    desktop.editor().deleteFolder("/Other");
+
+    desktop.editor().restoreFolder(parent);
+
+    assertThat(desktop.listNames("/")).contains("Photos").doesNotContain("Other");
+  }
+
+  @Test
+  void restoreOfAFormerAncestorKeepsTheNameOfAFolderThatReplacedAPlaceholder() {
+    Id parent = deleteWhileCreating("/Photos", "/Photos/Trip/New");
+    desktop.editor().moveFolder("/Photos/Trip", "/Italy");
+    desktop.editor().deleteFolder("/Italy/New");
+    desktop.editor().createFolder("/Italy", "second", List.of());
+
+    desktop.editor().restoreFolder(parent);
+
+    assertThat(desktop.listNames("/")).contains("Photos", "Italy");
+    assertThat(desktop.listNames("/Italy")).containsExactly("second.jpg");
   }
 
   @Test

@@ -78,8 +78,8 @@ public final class DeletedFolders {
   }
 
   /**
-   * Returns the placeholders that only the deletion of {@code roots} had covered, and that have
-   * since been moved away from a folder that returns with them.
+   * Returns the shown placeholders that only the deletion of {@code roots} had covered, and that
+   * have since been moved away from a folder that returns with them.
    */
   public static List<Id> listMovedPlaceholders(TreeState state, List<Id> roots) {
     StoredFolders stored = state.openStoredFolders();
@@ -89,7 +89,9 @@ public final class DeletedFolders {
         .forEach(record -> {
           Id id = state.table.getRecordId(record);
           Id parent = PlaceholderMoves.findFormerParent(state.snapshot, id);
-          if (parent != null && stored.readFolder(record).deletedEdits().equals(deletedEdits)) {
+          if (parent != null
+              && isShown(state, id)
+              && stored.readFolder(record).deletedEdits().equals(deletedEdits)) {
             formerParents.put(id, parent);
           }
         });
@@ -106,6 +108,12 @@ public final class DeletedFolders {
       placeholders.addAll(level);
     }
     return placeholders;
+  }
+
+  /** Of a merged placeholder, the tree has only the records with live content. */
+  private static boolean isShown(TreeState state, Id placeholder) {
+    return listDeletedTogether(state, placeholder).stream()
+        .anyMatch(id -> state.folders.findNode(id) != null);
   }
 
   private static RoaringBitmap findDeletedTogether(TreeState state, int record) {
