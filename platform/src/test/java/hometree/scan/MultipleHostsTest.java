@@ -1,5 +1,6 @@
 package hometree.scan;
 
+import static hometree.testing.KnownIssues.expectFailure;
 import static hometree.testing.Waiting.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -77,6 +78,29 @@ class MultipleHostsTest extends ScanTestBase {
     laptop.receiveFrom(reader);
 
     waitUntil("the entry is deleted", () -> laptop.findEntry("deleted") == null);
+  }
+
+  @Test
+  void scansAreMergedAfterDriveHasLeftReadOnlyHost() throws IOException {
+    writeFile("kept", "");
+    laptop.addVolume(disk, "drive", true);
+    TestDevice reader = createSyncedDevice("reader");
+    reader.faults.isReadOnly = true;
+    writeFile("scanned-twice", "");
+    laptop.rescan();
+    disk = Files.move(disk, disk.resolveSibling("on-reader"));
+    writeFile("scanned-by-reader", "");
+    Id volume = reader.addVolume(disk, "drive", true).id();
+    disk = unplugDisk();
+
+    reader.syncWith(laptop);
+    reader.rescan();
+    laptop.rescan();
+    reader.syncWith(laptop);
+
+    assertThat(reader.findEntry("scanned-by-reader")).isNotNull();
+    int entryCount = Records.listChildRows(reader.replica.getSnapshot(), volume).size();
+    expectFailure("but was: 4", () -> assertThat(entryCount).isEqualTo(3));
   }
 
   @Test

@@ -40,6 +40,7 @@ public final class AbsentDriveRepair {
       context
           .batch()
           .commitWithoutDisk(() -> {
+            OutdatedWinnerRepair.restoreScannedLeaves(context);
             deleteUnseenEntries(context);
             ForkRepair.finishFullPass(context);
           });

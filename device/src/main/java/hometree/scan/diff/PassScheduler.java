@@ -96,6 +96,7 @@ public final class PassScheduler implements Pass.PendingChanges {
 
   /** Starts a pass over the name of {@code id}, and returns whether it finishes. */
   public CompletableFuture<Boolean> checkRecord(Id id) {
+    repairArrivedScans();
     // A due full pass goes first, since it loads the ignore rules.
     startDuePasses();
     Pass pass = openPass(Pass.Kind.RECORD);
@@ -168,6 +169,7 @@ public final class PassScheduler implements Pass.PendingChanges {
     if (countPasses(Pass.Kind.NOTIFIED) < MAX_NOTIFIED_PASSES && dirtyPaths.hasDueChanges()) {
       // The check comes first, so that the pass includes a rename that follows a close meanwhile.
       context.guard().checkVolume();
+      repairArrivedScans();
       DirtyPaths.Changes changes = dirtyPaths.takeChanges();
       openPass(Pass.Kind.NOTIFIED).addChanges(changes);
     }
@@ -175,6 +177,14 @@ public final class PassScheduler implements Pass.PendingChanges {
     if (!unmatchedMoves.isEmpty() && !isCrawling() && countPasses(Pass.Kind.MOVES) == 0) {
       unmatchedMoves.forEach(openPass(Pass.Kind.MOVES)::addMissing);
       unmatchedMoves.clear();
+    }
+  }
+
+  /** A partial pass can start before a probe has noticed the records of a drive's other host. */
+  private void repairArrivedScans() {
+    if (context.isPortable() && context.guard().pollForeignScans()) {
+      requestForkRepair();
+      OutdatedWinnerRepair.restoreLeavesOnDisk(context);
     }
   }
 
@@ -188,6 +198,9 @@ public final class PassScheduler implements Pass.PendingChanges {
     context.report().startFullScan();
     fullPassStartMillis = context.environment().getWallClockMillis();
     rules.reloadFiles();
+    if (mayHaveForks && context.isPortable()) {
+      OutdatedWinnerRepair.restoreLeavesOnDisk(context);
+    }
     Baseline rootBaseline = context.baselines().find(context.volume());
     if (rootBaseline == null || (mayHaveForks && context.isPortable())) {
       inodeFile.adoptIdentities(root.getStatus().identity(), root.isCopy());

@@ -1,0 +1,98 @@
+package hometree.scan.diff;
+
+import static hometree.index.RecordTable.NONE;
+
+import hometree.index.ReplicaSnapshot;
+import hometree.model.Body;
+import hometree.model.RecordType;
+import hometree.model.Revision;
+import hometree.scan.baseline.Baseline;
+import hometree.scan.disk.FileName;
+import hometree.scan.disk.FileStatus;
+import hometree.scan.disk.VolumePath;
+import hometree.scan.record.Records;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+
+/**
+ * Rewrites a losing revision that describes a later state of a portable drive than the winner does.
+ * Timestamps do not order the scans of unsynced hosts, and {@link ForkRepair} would merge an
+ * outdated winner with an unrelated file that has taken its name.
+ */
+final class OutdatedWinnerRepair {
+  private OutdatedWinnerRepair() {}
+
+  /** Prefers the leaves that this device observed. It must have the latest complete scan. */
+  static void restoreScannedLeaves(ScanContext context) {
+    restoreLeaves(
+        context,
+        leaves ->
+            leaves.stream()
+                .filter(leaf -> findBoundBaseline(context, leaf).isPresent())
+                .findFirst()
+                .or(() ->
+                    leaves.stream().filter(leaf -> isOwnDeletion(context, leaf)).findFirst()));
+  }
+
+  /** Prefers the leaves whose path, size and mtime are those of a file on the attached drive. */
+  static void restoreLeavesOnDisk(ScanContext context) {
+    restoreLeaves(
+        context, leaves -> leaves.stream().filter(leaf -> matchesDisk(context, leaf)).findFirst());
+  }
+
+  /** {@code selector} receives the leaves of each conflicted entry, winner first. */
+  private static void restoreLeaves(
+      ScanContext context, Function<List<Revision>, Optional<Revision>> selector) {
+    context.batch().commit();
+    ReplicaSnapshot snapshot = context.getSnapshot();
+    for (int row = snapshot.nextConflictedRow(0);
+        row != NONE;
+        row = snapshot.nextConflictedRow(row + 1)) {
+      if (!snapshot.getTable().getType(row).isDiskEntry()) {
+        continue;
+      }
+      List<Revision> leaves = snapshot.getTable().readLeaves(row);
+      if (leaves.stream().anyMatch(leaf -> context.findPath(leaf.body().parent()) != null)) {
+        selector
+            .apply(leaves)
+            .filter(leaf -> !leaf.id().equals(leaves.getFirst().id()))
+            .ifPresent(leaf -> rewriteLeaf(context, leaf));
+      }
+    }
+    context.batch().commit();
+  }
+
+  private static void rewriteLeaf(ScanContext context, Revision leaf) {
+    Body body = Records.carryBody(leaf, leaf.body().parent(), leaf.body().takenSeconds());
+    findBoundBaseline(context, leaf)
+        .ifPresentOrElse(
+            baseline -> context.batch().reviseRecord(leaf.key().subject(), body, baseline),
+            () -> context.batch().putResolved(leaf.key(), body));
+    context.batch().commitIfDue();
+  }
+
+  private static Optional<Baseline> findBoundBaseline(ScanContext context, Revision leaf) {
+    return Optional.ofNullable(context.baselines().find(leaf.key().subject()))
+        .filter(baseline -> baseline.isBoundTo(leaf.id()));
+  }
+
+  private static boolean isOwnDeletion(ScanContext context, Revision leaf) {
+    return leaf.body().deleted()
+        && context.getSnapshot().getAuthor(leaf.id()).equals(context.replica().getDeviceId());
+  }
+
+  private static boolean matchesDisk(ScanContext context, Revision leaf) {
+    Body body = leaf.body();
+    FileName name = new FileName(body.data());
+    if (body.deleted() || body.type() != RecordType.FILE || !name.isValid()) {
+      return false;
+    }
+    VolumePath directory = context.findPath(body.parent());
+    FileStatus status = directory == null ? null : context.tryReadStatus(directory.resolve(name));
+    return status != null
+        && status.type() == RecordType.FILE
+        && status.size() == body.size()
+        && status.modifiedMillis() == body.modifiedMillis();
+  }
+}

@@ -1,0 +1,118 @@
+package hometree.scan;
+
+import static hometree.testing.KnownIssues.expectFailure;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+
+import hometree.model.HometreeException;
+import hometree.model.Id;
+import hometree.model.RecordKey;
+import hometree.model.RecordState;
+import hometree.model.Revision;
+import java.time.Duration;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The revisions of a drive's first host outrank those of its second, which lacked them. */
+class OutdatedWinnerTest extends IdentityTestBase {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void secondHostKeepsItsScanAfterSync(boolean isUnplugged) throws Exception {
+    TestDevice desktop = scanOnUnsyncedHosts();
+    Map<String, Id> expectedPaths = listPaths(desktop);
+    if (isUnplugged) {
+      runScript("mv b unplugged");
+      desktop.rescan();
+    }
+
+    desktop.receiveFrom(laptop);
+    desktop.rescan();
+    scanAndHash(desktop);
+
+    assertSecondScan(desktop, expectedPaths);
+  }
+
+  @Test
+  void secondHostKeepsItsScanIfReadPrecedesFullPass() throws Exception {
+    TestDevice desktop = scanOnUnsyncedHosts();
+    Map<String, Id> expectedPaths = listPaths(desktop);
+    Id renamedFile = getId(desktop, "a/archive");
+
+    desktop.receiveFrom(laptop);
+    Revision winner = desktop.replica.getSnapshot().findWinner(RecordKey.ofEntity(renamedFile));
+    // The read fails and starts a partial pass, unless a probe has already repaired the record.
+    var _ = catchThrowableOfType(HometreeException.class, () -> desktop.readText(winner));
+    scanAndHash(desktop);
+
+    assertSecondScan(desktop, expectedPaths);
+  }
+
+  @Test
+  void firstHostAdoptsSecondScanWhenDriveReturns() throws Exception {
+    TestDevice desktop = scanOnUnsyncedHosts();
+    Map<String, Id> expectedPaths = listPaths(desktop);
+    desktop.close();
+
+    returnDrive(desktop);
+
+    assertSecondScan(laptop, expectedPaths);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"echo 333 > b/archive", "rm b/archive"})
+  void fileThatMatchesNoRevisionStaysSeparateFromLaterFileAtItsPath(String script)
+      throws Exception {
+    TestDevice desktop = scanOnUnsyncedHosts();
+    desktop.close();
+    runScript(script);
+
+    returnDrive(desktop);
+
+    // The file has both tags or neither, depending on which of the merged IDs is the smaller.
+    var tags = laptop.listTags(getId(laptop, "a/report"));
+    expectFailure(
+        "tags of a/report", () -> assertThat(tags).as("tags of a/report").containsExactly("new"));
+  }
+
+  private void assertSecondScan(TestDevice device, Map<String, Id> expectedPaths) {
+    assertThat(listPaths(device)).isEqualTo(expectedPaths);
+    assertThat(device.findEntry("edited").body().size()).isEqualTo(4);
+    assertThat(listTaggedPaths(device, "old")).containsExactly("a/archive");
+    assertThat(listTaggedPaths(device, "new")).containsExactly("a/report");
+    assertThat(expectedPaths.values())
+        .map(id -> device.replica.getSnapshot().findState(RecordKey.ofEntity(id)))
+        .flatMap(RecordState::conflicts)
+        .isEmpty();
+  }
+
+  private void returnDrive(TestDevice desktop) throws Exception {
+    laptop.receiveFrom(desktop);
+    runScript("mv b a");
+    scanAndHash(laptop);
+  }
+
+  /** Returns the second host, which has the drive at the path {@code b}. */
+  private TestDevice scanOnUnsyncedHosts() throws Exception {
+    setRecordAge(Duration.ofHours(2));
+    runScript("mkdir a; echo 1 > a/edited; echo 2 > a/deleted; echo 3 > a/report");
+    laptop.addVolume(disk.resolveSibling("a"), "a", true);
+    addTag(laptop, "a/report", "old");
+    scanAndHash(laptop);
+    TestDevice desktop = createSyncedDevice("desktop");
+    setRecordAge(Duration.ofHours(-3));
+    runAndScan("echo 11 > a/edited; echo 22 > a/deleted; echo 33 > a/report", "mv a b");
+
+    setRecordAge(Duration.ofHours(1));
+    desktop.addVolume(disk.resolveSibling("b"), "a", true);
+    runScript("echo 111 > b/edited; rm b/deleted; mv b/report b/archive");
+    scanAndHash(desktop);
+    setRecordAge(Duration.ZERO);
+    runScript("echo an unrelated file > b/report");
+    scanAndHash(desktop);
+    addTag(desktop, "a/report", "new");
+    scanAndHash(desktop);
+    return desktop;
+  }
+}
