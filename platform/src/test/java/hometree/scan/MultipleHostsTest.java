@@ -11,6 +11,7 @@ import hometree.model.Id;
 import hometree.model.RecordType;
 import hometree.model.Revision;
 import hometree.scan.VolumeStatus.State;
+import hometree.scan.diff.AbsentDriveRepair;
 import hometree.scan.record.Records;
 import hometree.store.KeyValueStore;
 import hometree.tree.identity.Edges;
@@ -19,6 +20,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -196,6 +198,58 @@ class MultipleHostsTest extends ScanTestBase {
   }
 
   @Test
+  void laterScanThatArrivesDuringRepairOfAbsentDriveIsKept() throws IOException {
+    writeFile("kept", "");
+    laptop.addVolume(disk, "drive", true);
+    TestDevice desktop = createSyncedDevice("desktop");
+    TestDevice lastHost = createSyncedDevice("last");
+    writeFile("scanned-twice", "");
+    laptop.rescan();
+    laptop.close();
+    desktop.addVolume(disk, "drive", true);
+    disk = Files.move(disk, disk.resolveSibling("on-last-host"));
+    desktop.rescan();
+    writeFile("latest", "latest");
+    lastHost.addVolume(disk, "drive", true);
+    AtomicBoolean hasArrived = new AtomicBoolean();
+    desktop.beforeRecoveryCheck =
+        () -> {
+          if (isCalledFrom(AbsentDriveRepair.class) && !hasArrived.getAndSet(true)) {
+            desktop.receiveFrom(lastHost);
+          }
+        };
+
+    desktop.receiveFrom(laptop);
+    waitUntil("the last scan arrives during the repair", hasArrived::get);
+    desktop.rescan();
+
+    assertThat(Records.isDeleted(desktop.replica.getSnapshot(), lastHost.getId("latest")))
+        .isFalse();
+  }
+
+  @Test
+  void tagOfFileScannedTwiceStaysOffLaterFileAtItsPath() throws IOException {
+    writeFile("kept", "");
+    laptop.addVolume(disk, "drive", true);
+    TestDevice desktop = createSyncedDevice("desktop");
+    writeFile("report", "the tagged file");
+    laptop.rescan();
+    laptop.close();
+    laptop.addTag(laptop.getId("report"), "old");
+    desktop.addVolume(disk, "drive", true);
+    Files.move(disk.resolve("report"), disk.resolve("archive"));
+    desktop.rescan();
+    writeFile("report", "an unrelated file");
+    desktop.rescan();
+
+    desktop.receiveFrom(laptop);
+    desktop.rescan();
+
+    var tags = desktop.listTags(desktop.getId("report"));
+    expectFailure("\"old\"", () -> assertThat(tags).isEmpty());
+  }
+
+  @Test
   void portableDriveReturnsToFirstHost() throws IOException {
     writeFile("one", "one");
     Id volume = laptop.addVolume(disk, "drive", true).id();
@@ -298,5 +352,10 @@ class MultipleHostsTest extends ScanTestBase {
 
     Id target = nas.getId("photo");
     waitUntil("the tag follows", () -> nas.listTags(target).contains("beach"));
+  }
+
+  private static boolean isCalledFrom(Class<?> caller) {
+    return StackWalker.getInstance()
+        .walk(frames -> frames.anyMatch(frame -> frame.getClassName().equals(caller.getName())));
   }
 }

@@ -46,6 +46,10 @@ import java.util.stream.IntStream;
 public final class TestDevice implements AutoCloseable {
   public final FaultyFileSystem.Faults faults = new FaultyFileSystem.Faults();
   volatile boolean isRecovering;
+
+  /** A scanner runs this before each of its commits, among other times. */
+  volatile Runnable beforeRecoveryCheck = () -> {};
+
   volatile Duration clockOffset = Duration.ZERO;
   Function<Path, VolumeFileSystem> fileSystems = Platform.detectPlatform()::openVolume;
   BiFunction<KeyValueStore, DeviceId, Replica> replicas = Replica::openStandalone;
@@ -81,7 +85,10 @@ public final class TestDevice implements AutoCloseable {
               }
             },
             stateDirectory,
-            () -> isRecovering,
+            () -> {
+              beforeRecoveryCheck.run();
+              return isRecovering;
+            },
             DriveBundles.NONE,
             root -> new FaultyFileSystem(fileSystems.apply(root), faults));
   }
@@ -113,7 +120,7 @@ public final class TestDevice implements AutoCloseable {
     other.receiveFrom(this);
   }
 
-  void receiveFrom(TestDevice other) {
+  synchronized void receiveFrom(TestDevice other) {
     CompletableFuture<?> imported = engine.importBundle(other.engine.exportBundle(true).join());
     Waiting.waitUntil(
         "the bundle is imported",

@@ -42,7 +42,9 @@ public final class AbsentDriveRepair {
           .commitWithoutDisk(() -> {
             OutdatedWinnerRepair.restoreScannedLeaves(context);
             deleteUnseenEntries(context);
-            ForkRepair.finishFullPass(context);
+            if (hasLatestCompleteScan(context)) {
+              ForkRepair.finishFullPass(context);
+            }
           });
     }
   }
@@ -63,6 +65,10 @@ public final class AbsentDriveRepair {
     Deque<Id> directories = new ArrayDeque<>(List.of(context.volume()));
     while (!directories.isEmpty()) {
       KnownEntries entries = ForkRepair.loadMergedEntries(context, directories.pop());
+      // A later scan can arrive during the traversal, and this device has no baselines for it.
+      if (!hasLatestCompleteScan(context)) {
+        break;
+      }
       ReplicaSnapshot snapshot = context.getSnapshot();
       entries.forEachUnseen(id -> {
         if (context.baselines().find(id) == null) {
