@@ -11,5 +11,6 @@
 | 130008983 | The former host recorded a rotation. The search for the rotated content ended at the present host's time | It also searches around the save's own timestamp | `AmbiguousIdentityTest.rotationThatWasRecordedWithAFutureTimestampIsFollowedByItsDigest` |
 | 140024686 | As 130009127, but the earlier holder's timestamps were also later than the raised one of the rename | After a raised timestamp, an entry whose current row precedes the rename's is no later holder. The match by path had the same fault after a deletion | `FutureTimestampTest.saveReclaimsTheIdAfterASwapWithAFileThatHasLaterTimestamps` and `deletedFileMatchesItsReplacementAfterASwap` |
 | 140008610 | The former host recorded the target of a move, which so seemed newer than the deletion. The source had a removed value, and yielded to a duplicate with that value | `MatchVetoes` allows for the former host's measured skew | `ArrivalEvidenceTest.removalDoesNotBlockAMoveToADriveWhoseFormerHostsClockIsAhead` |
+| 156100359 on `6b702648` | Here the next host was ahead. It deleted a directory's temporary copy, which so seemed to have lived long, as the target of a move does. That blocked the match by path | `PathMatcher` allows for the measured skew between the two deletions | `HostClockSkewTest.nextHostWhoseClockIsAheadFollowsADirectoryThatItsCopyReplaced` |
 
 **Cost.** One local key for each deleted entry whose previous timestamp was in the future.

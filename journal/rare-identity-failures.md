@@ -180,6 +180,9 @@ but the first fix below changes the random draws of each run with a full disk, s
 | 140012624 | `da2e4a3d` | **Open.** Before it synced, a restored device took a later file at a path for a save. A read-only volume has no deletion log: `RestoredStateTest.reusedPathIsToldFromASaveWithoutTheDeletionLog` |
 | 140026975 | `da2e4a3d` | **Open:** [a move under clock skew was displaced in a volume that was added again](bug-readded-volume-displaces-sources.md#open-a-move-under-clock-skew) |
 | 156001719 of `FILES` | `6b702648` | **Open:** [a directory moved into an outdated backup](bug-directory-moved-into-its-backup.md#open-a-backup-that-lacks-half-of-the-files) |
+| 156100359 | `6b702648` | [A next host's clock blocked a match by path](bug-former-hosts-clock-hides-a-change.md) |
+| 156101203 of `FILES` | `6b702648` | [A path's first holder was forgotten](bug-forgotten-first-holder-of-path.md) |
+| 156201071 of `FILES` | `6b702648` | **Open**, not traced and without a test. A directory's volume was added again, its annotations were dismissed meanwhile, and it moved to another volume. A concurrent link did not follow |
 | 156002862 | `6b702648` | **Open:** [a restored device whose clock was set back matched a reused path](bug-restored-device-with-slow-clock-matches-reused-path.md) |
 
 These failed on `da2e4a3d`, and replay on `6b702648` too:

@@ -24,6 +24,24 @@ class ExpiredEvidenceTest extends IdentityTestBase {
     assertThat(listTaggedPaths(laptop, "kept")).containsExactly("a/d/photo");
   }
 
+  /** Later revisions remove the path from the history of the copy, which had taken it first. */
+  @Test
+  void laterHolderOfAPathGetsNoTagOnceTheFirstIsDeleted() throws Exception {
+    runScript("mkdir -p a/trip; echo beach > a/trip/photo");
+    addVolumes(laptop, "a");
+    addTag(laptop, "a/trip/photo", "kept");
+    runAndScan("cp -a a/trip a/copy", "rm -r a/trip", "mv a/copy a/trip");
+    runAndScan("cd a/trip; mv photo rotated; echo unrelated > photo");
+    for (int index = 0; index < 5; index++) {
+      runAndScan("echo line >> a/trip/rotated");
+    }
+    assertThat(listTaggedPaths(laptop, "kept")).containsExactly("a/trip/rotated");
+
+    runAndScan("rm a/trip/rotated");
+
+    assertThat(listTaggedPaths(laptop, "kept")).isEmpty();
+  }
+
   /** The copy of the other file that shares the tag is not the target of a move. */
   @Test
   void copyThatIsRewrittenBeforeItIsHashedKeepsASharedTag() throws Exception {

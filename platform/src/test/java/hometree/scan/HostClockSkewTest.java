@@ -90,8 +90,7 @@ class HostClockSkewTest extends IdentityTestBase {
     nas.addVolume(disk.resolveSibling("a"), "a", true);
     scanAndHash(nas);
 
-    expectFailure(
-        "a/trip", () -> assertThat(listTaggedPaths(nas, "kept")).containsExactly("a/trip"));
+    assertThat(listTaggedPaths(nas, "kept")).containsExactly("a/trip");
   }
 
   /** Only the host that wrote a deletion with a raised timestamp knows its time. */

@@ -91,7 +91,7 @@ final class PathMatcher {
       refusals.addRefusalOfAll(source);
     }
     if (replacement == null
-        || hadSuccessorAtPath(source, replacement)
+        || Component.of(snapshot, source.id()).containsMember(replacement.getId())
         || refusals.hasRefusal(source, replacement)
         || Component.of(snapshot, source.id()).hasRejectedEdge()) {
       return null;
@@ -100,8 +100,9 @@ final class PathMatcher {
     boolean isRaisedDeletion =
         vacatedMillis == source.getWinnerMillis()
             && vacatedMillis != table.readWinner(source.row()).timestamp();
-    if (formerPositions.hasPredecessorSince(
-        replacement, vacatedMillis, isRaisedDeletion ? source.row() : 0)) {
+    if (hadSuccessorAtPath(source, replacement)
+        || formerPositions.hasPredecessorSince(
+            replacement, vacatedMillis, isRaisedDeletion ? source.row() : 0)) {
       refusals.addRefusal(source, replacement);
       return null;
     }
@@ -391,7 +392,11 @@ final class PathMatcher {
             : SAVE_WINDOW_MILLIS;
     if (!snapshot.isLive(row)
         && member.volume().equals(source.volume())
-        && member.getWinner().timestamp() <= source.getWinnerMillis() + maxLifetimeMillis) {
+        && (member.getWinner().timestamp() <= source.getWinnerMillis() + maxLifetimeMillis
+            // Two hosts of a drive may have recorded the deletions.
+            || Math.abs(
+                    context.computeLocalMillis(member.getWinner()) - source.localDeletionMillis())
+                <= maxLifetimeMillis)) {
       return false;
     }
     // On a device whose clock is ahead, only its measured skew tells the target of a move from an
