@@ -16,7 +16,8 @@ import org.junit.jupiter.api.Test;
 class OldCopyTest extends ScanTestBase {
   @Test
   void restoredMarkerOnTheCurrentDiskIsReplaced() throws IOException {
-    restoreMarkerAfterScanningNewFile();
+    byte[] marker = readMarkerBeforeScanningNewFile();
+    restoreMarker(marker);
     assertThat(laptop.rescan().state()).isEqualTo(State.IDLE);
 
     Files.delete(disk.resolve("new"));
@@ -26,8 +27,9 @@ class OldCopyTest extends ScanTestBase {
 
   @Test
   void diskThatWasRolledBackIsAnOldCopyUntilItsFilesReturn() throws IOException {
-    restoreMarkerAfterScanningNewFile();
+    byte[] marker = readMarkerBeforeScanningNewFile();
     Path moved = Files.move(disk.resolve("new"), temporary.resolve("new"));
+    restoreMarker(marker);
     assertThat(laptop.rescan().state()).isEqualTo(State.OLD_COPY);
     assertThat(laptop.listEntries()).containsOnlyKeys("old", "new");
 
@@ -37,9 +39,10 @@ class OldCopyTest extends ScanTestBase {
 
   @Test
   void restoredBackupThatSetsAFileBackIsScanned() throws IOException {
-    restoreMarkerAfterScanningNewFile();
+    byte[] marker = readMarkerBeforeScanningNewFile();
     writeFile("old", "the version of the backup");
     setModifiedMillis("old", 1_000_000);
+    restoreMarker(marker);
 
     State state = laptop.rescan().state();
 
@@ -139,11 +142,16 @@ class OldCopyTest extends ScanTestBase {
     assertMatchesDisk(laptop);
   }
 
-  private void restoreMarkerAfterScanningNewFile() throws IOException {
+  private byte[] readMarkerBeforeScanningNewFile() throws IOException {
     attachFiles("old");
     byte[] marker = Files.readAllBytes(disk.resolve(VolumeRegistrar.MARKER_FILE));
     writeFile("new", "new");
     laptop.rescan();
+    return marker;
+  }
+
+  /** Must follow the other changes of a restore, because a probe may read the marker at once. */
+  private void restoreMarker(byte[] marker) throws IOException {
     Files.write(disk.resolve(VolumeRegistrar.MARKER_FILE), marker);
   }
 
