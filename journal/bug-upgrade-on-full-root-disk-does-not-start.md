@@ -6,6 +6,10 @@
 
 **Cause.** Version 0.2.0 [did not cache the native library of zstd](bug-start-fails-on-full-root-disk.md), which takes about 1 MB.
 
-**Open.** The JVM loads a native library only from a file, and the store cannot be read without this one. Packages could hold it unpacked. That was not tried, because the disk must fill between the installation and the first start.
+**Fix.** On Linux, a library that cannot be cached is unpacked to `/dev/shm`, which the launcher names, and deleted once it is loaded.
 
-**Test.** `cases/store/upgrade_on_full_root_disk_does_not_start.py`, an expected failure.
+**Open** on other systems, and where `/dev/shm` is mounted with `noexec`, as in Docker. Packages could hold the library unpacked, which was not tried.
+
+**Cost.** 1 MB of memory in such a run.
+
+**Test.** `cases/store/upgrade_on_full_root_disk_does_not_start.py`. `ZstdLibraryTest.firstStartNeedsNoSpaceInAnyDirectory` is an expected failure.

@@ -52,6 +52,7 @@ exec_jvm() {
   [[ ${HOMETREE_JAVA_OPTS:-} =~ \+Use[A-Za-z0-9]+GC ]] || options+=("@${collector_file:-$options_directory/$jvm_profile-gc.options}")
   [[ ! -f $aot_cache || ${HOMETREE_JAVA_OPTS:-} =~ -Xshare|AOT|SharedArchive ]] || options+=("-XX:AOTCache=$aot_cache")
   [[ ! -t 2 || ${TERM:-dumb} == dumb ]] || options+=(-Dhometree.interactive=true)
+  [[ $OSTYPE != linux* ]] || options+=(-Dhometree.sharedMemoryDirectory=/dev/shm)
   set -f
   # shellcheck disable=SC2086 # HOMETREE_JAVA_OPTS is a list of options.
   exec "$java" "${options[@]}" ${HOMETREE_JAVA_OPTS:-} \

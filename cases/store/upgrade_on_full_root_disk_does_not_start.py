@@ -5,8 +5,8 @@ Cause: version 0.2.0 cached only the native library of RocksDB, so that of zstd 
 --control keeps the cached library.
 Found by: the independent test of the operator's tools.
 """
-# Expected failure: serve cannot unpack the library of zstd
 import shutil
+from pathlib import Path
 
 from core_support import create_volume, fill_disk, stop_process
 from disk_support import enter_mount_namespace, mount_file_system
@@ -18,6 +18,8 @@ def find_violation():
         disk = household.enter_context(
             mount_file_system(household.root / "disk", "-t", "tmpfs", "-o", "size=64m", "tmpfs")
         )
+        # A container may have mounted it with noexec.
+        household.enter_context(mount_file_system(Path("/dev/shm"), "-t", "tmpfs", "tmpfs"))
         nas = household.add_device("nas")
         create_volume(nas, household.root / "files", [f"file-{index}.txt" for index in range(500)])
         stop_process(nas)

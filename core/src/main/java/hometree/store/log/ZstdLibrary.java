@@ -26,6 +26,21 @@ final class ZstdLibrary {
     } catch (IOException | ReflectiveOperationException | LinkageError e) {
       System.clearProperty(PATH_PROPERTY);
       LoggerFactory.getLogger(ZstdLibrary.class)
+          .debug("cannot cache the zstd library: {}", e.toString());
+      loadFromSharedMemory();
+    }
+  }
+
+  /** Unpacks the library to a temporary file in memory, which zstd-jni deletes after loading it. */
+  private static void loadFromSharedMemory() {
+    String directory = System.getProperty("hometree.sharedMemoryDirectory");
+    if (directory == null) {
+      return;
+    }
+    try {
+      Native.load(Path.of(directory).toFile());
+    } catch (LinkageError e) {
+      LoggerFactory.getLogger(ZstdLibrary.class)
           .debug("zstd will use the temporary directory: {}", e.toString());
     }
   }
