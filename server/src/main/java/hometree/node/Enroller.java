@@ -31,7 +31,7 @@ import java.util.function.Consumer;
 final class Enroller {
   private Enroller() {}
 
-  static Enrolment createHousehold(Path home, String requestedName) {
+  static Enrolment createHousehold(Path home, String requestedName, Runnable preCommitHook) {
     String name = DeviceNames.normalizeName(requestedName);
     try (StateDirectory directory = StateDirectory.create(home)) {
       DeviceKey key = Identity.loadOrCreateKey(directory);
@@ -49,12 +49,14 @@ final class Enroller {
                         Objects.requireNonNull(ZoneOffsets.findLocal(zoneId)).encode());
                     return transaction.put(
                         RecordKey.ofHousehold(Fields.TIME_ZONE), Body.ofText(zoneId));
-                  }));
+                  }),
+          preCommitHook);
       return new Enrolment(device, name, List.of());
     }
   }
 
-  static Enrolment joinHousehold(Path home, String code, String requestedName) {
+  static Enrolment joinHousehold(
+      Path home, String code, String requestedName, Runnable preCommitHook) {
     String name = DeviceNames.normalizeName(requestedName);
     Invitation invitation = Invitation.parse(code);
     try (StateDirectory directory = StateDirectory.create(home)) {
@@ -62,7 +64,7 @@ final class Enroller {
       byte[] request = new JoinMessages.Request(invitation.secret(), name).encode();
       JoinMessages.Response response =
           JoinMessages.Response.decode(JoinExchange.sendRequest(new Tls(key), invitation, request));
-      saveState(directory, response.identity(), SyncEngine::markNew);
+      saveState(directory, response.identity(), SyncEngine::markNew, preCommitHook);
       return new Enrolment(key.getDeviceId(), response.identity().name(), response.notices());
     }
   }
@@ -81,7 +83,10 @@ final class Enroller {
   }
 
   private static void saveState(
-      StateDirectory directory, Identity identity, Consumer<KeyValueStore> storeInitializer) {
+      StateDirectory directory,
+      Identity identity,
+      Consumer<KeyValueStore> storeInitializer,
+      Runnable preCommitHook) {
     try {
       // Usually left by an interrupted attempt, possibly for another household, but they may hold
       // data.
@@ -97,6 +102,7 @@ final class Enroller {
       storeInitializer.accept(store);
     }
     identity.save(directory);
+    preCommitHook.run();
     directory.markInitialized();
   }
 }

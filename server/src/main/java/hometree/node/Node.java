@@ -177,12 +177,22 @@ public final class Node implements AutoCloseable {
 
   /** Creates a household whose only member is a new device with its state in {@code home}. */
   public static Enrolment init(Path home, String name) {
-    return Enroller.createHousehold(home, name);
+    return init(home, name, () -> {});
+  }
+
+  /** Runs {@code preCommitHook} as the last step before {@code home} holds the device. */
+  public static Enrolment init(Path home, String name, Runnable preCommitHook) {
+    return Enroller.createHousehold(home, name, preCommitHook);
   }
 
   /** Enrols a new device with its state in {@code home}. The inviter must be running. */
   public static Enrolment join(Path home, String code, String name) {
-    return Enroller.joinHousehold(home, code, name);
+    return join(home, code, name, () -> {});
+  }
+
+  /** Runs {@code preCommitHook} as the last step before {@code home} holds the device. */
+  public static Enrolment join(Path home, String code, String name, Runnable preCommitHook) {
+    return Enroller.joinHousehold(home, code, name, preCommitHook);
   }
 
   /** Locks {@code home}, loads the replica and starts syncing and scanning. */

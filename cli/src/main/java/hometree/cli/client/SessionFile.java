@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import hometree.node.SessionTokens;
+import hometree.store.DirectorySync;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -77,6 +78,7 @@ public final class SessionFile {
   public void deleteToken() throws IOException {
     if (readToken() != null) {
       Files.deleteIfExists(file);
+      DirectorySync.syncDirectory(directory);
     }
   }
 }

@@ -108,8 +108,8 @@ final class DoctorCommand implements Callable<Integer> {
           Level.WARNING,
           "watches",
           subject
-              + " has unwatched directories, whose changes wait for a rescan:"
-              + " on Linux, raise the sysctl fs.inotify.max_user_watches");
+              + " has unwatched directories, whose changes wait for a rescan: "
+              + VolumeCommand.WATCH_LIMIT_REMEDY);
     } else if (volume.path("errors").isEmpty()) {
       reportResult(Level.OK, "watches", subject + " is fully watched");
     }

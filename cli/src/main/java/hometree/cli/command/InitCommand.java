@@ -5,6 +5,7 @@ import hometree.cli.output.Logging;
 import hometree.node.Enrolment;
 import hometree.node.Node;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.concurrent.Callable;
 import java.util.logging.Level;
 import picocli.CommandLine.Command;
@@ -24,14 +25,21 @@ final class InitCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     Logging.logToConsole(Level.WARNING);
-    finishEnrolment(context, Node.init(context.getHome(), name), "Created a household with");
+    Enrolment enrolment = Node.init(context.getHome(), name, () -> deleteSessionToken(context));
+    finishEnrolment(context, enrolment, "Created a household with");
     return 0;
   }
 
-  /** Forgets the session of any earlier device in the state directory, and prints the result. */
-  static void finishEnrolment(CommandContext context, Enrolment enrolment, String action)
-      throws IOException {
-    context.getSessionFile().deleteToken();
+  /** Forgets the session of any earlier device in the state directory. */
+  static void deleteSessionToken(CommandContext context) {
+    try {
+      context.getSessionFile().deleteToken();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  static void finishEnrolment(CommandContext context, Enrolment enrolment, String action) {
     enrolment.notices().forEach(context.getTerminal()::printNotice);
     context.printResult(
         Json.createObject()

@@ -34,7 +34,12 @@ final class JoinCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     Logging.logToConsole(Level.WARNING);
-    Enrolment enrolment = Node.join(context.getHome(), String.join("", codeParts), name);
+    Enrolment enrolment =
+        Node.join(
+            context.getHome(),
+            String.join("", codeParts),
+            name,
+            () -> InitCommand.deleteSessionToken(context));
     InitCommand.finishEnrolment(context, enrolment, "Joined the household as");
     return 0;
   }

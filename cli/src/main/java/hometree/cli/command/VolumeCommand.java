@@ -24,6 +24,10 @@ import picocli.CommandLine.Parameters;
 
 @Command(name = "volume", description = "Choose the directories and drives to index.")
 final class VolumeCommand {
+  static final String WATCH_LIMIT_REMEDY =
+      "on Linux, run `sysctl fs.inotify.max_user_watches=1048576 fs.inotify.max_user_instances=16384`"
+          + " as root, or else raise -Xmx, and restart hometree";
+
   private static final String VOLUME_DESCRIPTION = "A name, DEVICE/NAME or ID.";
   private static final int MAX_EXAMPLE_PATHS = 5;
 
@@ -264,7 +268,8 @@ final class VolumeCommand {
         terminal.printLine(
             "Warning: "
                 + volume.path("name").asText()
-                + ": some directories have no watch, so it is rescanned often; on Linux, run `sysctl fs.inotify.max_user_watches=1048576` as root, or else raise -Xmx, and restart hometree");
+                + ": some directories have no watch, so it is rescanned often; "
+                + WATCH_LIMIT_REMEDY);
       }
     }
   }

@@ -10,6 +10,7 @@ import com.sun.net.httpserver.HttpServer;
 import hometree.api.access.Credential;
 import hometree.cli.client.ApiClient;
 import hometree.cli.client.ApiRequest;
+import hometree.cli.client.SessionFile;
 import hometree.cli.output.CommandException;
 import hometree.cli.output.Formats;
 import hometree.cli.output.Json;
@@ -117,6 +118,30 @@ class CommandLineTest {
     assertThat(runCommand("ls").output()).isEqualTo("a\nb\n");
     assertThat(runCommand("ls", "--limit", "1").output()).isEqualTo("a\n");
     assertThat(receivedTokens).containsExactly("null", "s1", "s2");
+  }
+
+  @Test
+  void enrolmentDeletesTheSessionTokenBeforeItWritesTheFormatFile() throws IOException {
+    SessionFile session =
+        new SessionFile(userHome.resolve(".local/state/hometree/sessions"), destination);
+    session.writeToken(null, "s1");
+    String homeOption = "--home=" + destination;
+
+    assertThat(runCommand("join", "malformed", "--name=nas", homeOption).exitStatus()).isOne();
+    assertThat(session.readToken()).isEqualTo("s1");
+
+    Files.createDirectories(destination.resolve("format.tmp/entry"));
+    assertFailure(runCommand("init", "--name=nas", homeOption), 1, "format.tmp");
+    assertThat(session.readToken()).isNull();
+  }
+
+  @Test
+  void unwatchedVolumeWarningNamesBothInotifyLimits() {
+    String volumes = "{\"volumes\":[{\"name\":\"v\",\"state\":\"idle\",\"fully_watched\":false}]}";
+    server.createContext("/v1/volumes", exchange -> sendJson(exchange, 200, volumes));
+
+    assertThat(runCommand("volume", "list").output())
+        .contains("fs.inotify.max_user_watches", "fs.inotify.max_user_instances");
   }
 
   @Test
