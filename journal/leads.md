@@ -33,3 +33,4 @@ Suspicions from the tests of 0.2.0 and the reviews of later fixes. A lead with a
 - A copy that was detached earlier got the new tag of a second detached copy when that one moved to another volume.
 - By reading, a download that stalls in a hidden tab may hold the lock against a visible tab.
 - A limited phone's edits that are delivered between an album's deletion and its restoration stay refused.
+- In one run, Chromium still had the page of 0.2.0 after 15 s online and two restarts, so a pinned HTML file did not open offline. Only later versions ask for their own update.

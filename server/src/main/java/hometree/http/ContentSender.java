@@ -154,6 +154,8 @@ public final class ContentSender {
     if (ifNoneMatch != null
         && !handle.mayHideWrites()
         && containsEntityTag(ifNoneMatch.replace("W/", ""), entityTag)) {
+      // A cache keeps its media type, which a rename may have changed, so it must keep its policy.
+      headers.remove(POLICY_HEADER);
       exchange.setStatus(HttpStatus.NOT_MODIFIED_304);
       return;
     }

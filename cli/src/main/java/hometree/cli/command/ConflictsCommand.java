@@ -9,6 +9,7 @@ import hometree.cli.output.Formats;
 import hometree.cli.output.Json;
 import hometree.cli.output.Table;
 import hometree.cli.output.Terminal;
+import hometree.model.Id;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -75,8 +76,10 @@ final class ConflictsCommand implements Runnable {
   private void printConflicts(JsonNode conflicts) {
     Terminal terminal = context.getTerminal();
     for (JsonNode conflict : conflicts) {
+      String id = conflict.path("id").asText();
+      String defaultName = id.equals(Id.NONE.toString()) ? "Household" : id;
       terminal.printLine(
-          conflict.path("path").asText(conflict.path("name").asText(conflict.path("id").asText()))
+          conflict.path("path").asText(conflict.path("name").asText(defaultName))
               + ": "
               + conflict.path("field").asText());
       Table table = new Table();

@@ -1,6 +1,6 @@
 import { getJson } from "../core/api.js";
 import { subscribe } from "../core/live.js";
-import { normalizePath } from "../core/paths.js";
+import { foldCase, normalizePath } from "../core/paths.js";
 import { coalesceCalls } from "../core/tasks.js";
 
 /**
@@ -18,7 +18,7 @@ export function watchFolder(path, handleMove, signal) {
     );
     if (!details || signal.aborted) return;
     // A linked directory has its own path under /Devices, whose changes do not move the link.
-    if (details.path.toLowerCase() === normalizePath(path).toLowerCase()) original ??= details;
+    if (foldCase(details.path) === foldCase(normalizePath(path))) original ??= details;
     if (original && details.path !== original.path) handleMove(details.path);
   });
   subscribe("change", checkPath, signal);

@@ -38,6 +38,16 @@ export function isWithin(path, ancestor) {
 }
 
 /**
+ * Returns the key by which a device compares names and tags, as `Names.foldText` does.
+ * @param {string} text
+ */
+export function foldCase(text) {
+  if (/^[ -~]*$/.test(text)) return text.toLowerCase();
+  const lowerCase = text.normalize("NFD").toLowerCase().toUpperCase().toLowerCase();
+  return lowerCase.replaceAll("ς", "σ").normalize();
+}
+
+/**
  * Quotes `text` so that a rule matches it literally.
  * @param {string} text
  */

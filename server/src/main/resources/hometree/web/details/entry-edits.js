@@ -1,6 +1,6 @@
 // In a virtual folder or a search, an entry stands for its copies and shows their tags and rating too.
 import { getJson, ignoreErrorCode } from "../core/api.js";
-import { DEVICES_PATH, isWithin } from "../core/paths.js";
+import { DEVICES_PATH, foldCase, isWithin } from "../core/paths.js";
 
 /**
  * Resolves to whether the entries of `source` stand for their copies. Those of a disk directory do
@@ -29,7 +29,7 @@ export function scopeDetails(details, includesCopies) {
 /** @param {Details} details */
 export function getTags(details) {
   const tags = [...details.annotated_copies, details].flatMap((file) => file.tags);
-  return [...new Map(tags.map((tag) => [tag.toLowerCase(), tag])).values()].sort(
+  return [...new Map(tags.map((tag) => [foldCase(tag), tag])).values()].sort(
     new Intl.Collator().compare,
   );
 }
@@ -40,7 +40,7 @@ export function getTags(details) {
  * @param {string} tag
  */
 export function findTagSpelling(tags, tag) {
-  return tags.includes(tag) ? tag : tags.find((other) => other.toLowerCase() === tag.toLowerCase());
+  return tags.includes(tag) ? tag : tags.find((other) => foldCase(other) === foldCase(tag));
 }
 
 /** @param {Details} details */

@@ -18,8 +18,8 @@ const TAKEN_SOURCE_LABELS = {
 /** @param {Details} details */
 export function createFacts(details) {
   const isFile = details.type === "file";
-  const takenSource =
-    isPhotoOrVideo(details) && details.taken_source && TAKEN_SOURCE_LABELS[details.taken_source];
+  // A phone's stored tree has the date but not its source.
+  const takenSource = details.taken_source && TAKEN_SOURCE_LABELS[details.taken_source];
   /** @param {string} folder */
   function removeLink(folder) {
     const body = { folder, folder_id: details.link_folder_ids?.[folder], ids: [details.id] };
@@ -39,7 +39,8 @@ export function createFacts(details) {
     ["Size", isFile && formatBytes(details.size)],
     [
       "Taken",
-      details.taken && takenSource && [formatLocalTime(details.taken), createHint(takenSource)],
+      isPhotoOrVideo(details) &&
+        details.taken && [formatLocalTime(details.taken), takenSource && createHint(takenSource)],
     ],
     ["Modified", formatTime(details.modified)],
     ["Location", hasAttributes(details) && createLocationLink(details.path, details.id)],

@@ -1,6 +1,13 @@
 // Answers reads from the stored snapshot and the queued edits that it lacks.
 import { ApiError, ignoreErrorCode } from "../core/api.js";
-import { getBaseName, getParentPath, isWithin, joinPath, normalizePath } from "../core/paths.js";
+import {
+  foldCase,
+  getBaseName,
+  getParentPath,
+  isWithin,
+  joinPath,
+  normalizePath,
+} from "../core/paths.js";
 import { checkIncludesCopies, getRating, getTags, scopeDetails } from "../details/entry-edits.js";
 import { findTableValue } from "./chunks.js";
 import { findAnchorShift, sortEntries, wrapEntries } from "./entry-rows.js";
@@ -107,8 +114,9 @@ export class LocalView {
     return resolvePath(this.#manifest, path).catch((error) => {
       const linkedPath = this.#findLinkedPath(path);
       if (linkedPath) return resolvePath(this.#manifest, linkedPath);
-      if (!this.#listNewFolders().includes(path)) throw error;
-      return createFolderEntry(path);
+      const folderPath = this.#listNewFolders().find((other) => foldCase(other) === foldCase(path));
+      if (!folderPath) throw error;
+      return createFolderEntry(folderPath);
     });
   }
 
@@ -169,13 +177,11 @@ export class LocalView {
       .map(createFolderEntry)
       .filter(({ name }) => !listed.some((entry) => entry.name === name));
     const entries = new Map([...added, ...listed].map((entry) => [entry.id, entry]));
-    const idsByName = new Map(
-      [...entries.values()].map(({ name, id }) => [name.toLowerCase(), id]),
-    );
+    const idsByName = new Map([...entries.values()].map(({ name, id }) => [foldCase(name), id]));
     for (const { request, entry } of edits) {
       if (request.action === "unlink") entries.delete(request.id ?? "");
       else if (entry) {
-        const name = entry.name.toLowerCase();
+        const name = foldCase(entry.name);
         if (!idsByName.has(name)) idsByName.set(name, entry.id);
         // A name resolves to its first entry, so a later one must open by its own path.
         const ownPath = idsByName.get(name) === entry.id ? undefined : entry.details?.path;

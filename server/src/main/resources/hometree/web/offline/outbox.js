@@ -1,6 +1,7 @@
 // The durable queue of edits. An edit stays until the stored tree includes it or, if the device
 // refuses it, until the user discards it.
 import { ApiError, apiEvents, sendToDevice } from "../core/api.js";
+import { foldCase } from "../core/paths.js";
 import { findTagSpelling } from "../details/entry-edits.js";
 import { isStorageFull, readValues } from "./database.js";
 import { readOutbox, writeOutbox } from "./outbox-store.js";
@@ -228,8 +229,8 @@ function listWrittenFields(details, request) {
     (field) => (set[field] ?? "") !== "" || field in details.attributes,
   );
   // The device stores a tag under the spelling that the entry already has.
-  const foldedTags = [...added, ...removed].map((tag) => tag.toLowerCase());
-  const tags = [...details.tags, ...added].filter((tag) => foldedTags.includes(tag.toLowerCase()));
+  const foldedTags = [...added, ...removed].map(foldCase);
+  const tags = [...details.tags, ...added].filter((tag) => foldedTags.includes(foldCase(tag)));
   return [...fields, ...tags.map((tag) => `tag:${tag}`)];
 }
 

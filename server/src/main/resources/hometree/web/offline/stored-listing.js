@@ -1,6 +1,6 @@
 // Reads listings from the stored chunks. The device has chosen, named and ordered their entries.
 import { ApiError } from "../core/api.js";
-import { getBaseName, getParentPath, joinPath } from "../core/paths.js";
+import { foldCase, getBaseName, getParentPath, joinPath } from "../core/paths.js";
 import { scanChunks } from "./chunk-scan.js";
 import { findTableValue, readChunk } from "./chunks.js";
 import { EntryChunk } from "./entry-chunk.js";
@@ -258,10 +258,8 @@ export async function resolvePath(manifest, path) {
  * @param {string} path
  */
 async function resolveChild(parent, path) {
-  const name = getBaseName(path).toLowerCase();
-  const match = await parent.findEntry(
-    (chunk, index) => chunk.getName(index).toLowerCase() === name,
-  );
+  const name = foldCase(getBaseName(path));
+  const match = await parent.findEntry((chunk, index) => foldCase(chunk.getName(index)) === name);
   if (!match) throw new ApiError("not_found", `this phone's copy of the tree has no entry ${path}`);
   return match.entry;
 }
