@@ -1,18 +1,16 @@
-# A directory that moved into its own backup got no annotations
+# A directory that moves into its own backup gets no annotations
 
-**Found by** the simulator: `DISKS` seeds 140015277 and 140025289, and `FILES` seed 140010575, on `da2e4a3d`.
+**Found by** the simulator: `DISKS` seeds 140015277 and 140025289, and `FILES` seed 140010575, on `da2e4a3d`. **Open.**
 
 **Symptom.** A directory shared its annotations with a backup on another volume, and moved into that backup under a new name. Only the backup had them afterwards.
 
-**Cause.** `DirectoryMatcher` took it for a subdirectory into which the backup's files had been sorted.
+**Cause.** `DirectoryMatcher` takes it for a subdirectory into which the backup's files have been sorted.
 
-**Fix.** It matches if the backup was annotated before the deletion and still has its own files, and the directory appeared no later than 10 s after the deletion.
+**Failed attempts.** It matched if the backup was annotated before the deletion and still had its own files, and the directory appeared no later than 10 s after the deletion.
+The seeds passed, but the review found that [a subdirectory with copies](bug-subdirectory-with-copies-gets-annotations.md) then got its parent's annotations in plain use. That is worse, so it was reverted.
+Exempting only the backup left seed 140025289 failing, because a deleted member with the same sample ruled the directory out too.
 
-**Failed attempt.** Exempting only the backup left seed 140025289 failing, because a deleted member with the same sample ruled the directory out too.
-
-**Cost.** None measured.
-
-**Tests.** `DirectoryEvidenceTest.directoryIsFollowedIntoACopyThatSharesItsTag`, `ArrivalEvidenceTest.directoryThatMovesIntoItsAnnotatedBackupIsFollowed`, and `laterCopyOfTheFilesInsideTheTargetOfAMoveGetsNoTag` for the opposite case.
+**Tests.** The expected failures `DirectoryEvidenceTest.directoryIsFollowedIntoACopyThatSharesItsTag` and `ArrivalEvidenceTest.directoryThatMovesIntoItsAnnotatedBackupIsFollowed`.
 
 ## Open: a backup that lacks half of the files
 

@@ -176,7 +176,7 @@ but the first fix below changes the random draws of each run with a full disk, s
 | 140003543 | `da2e4a3d` | [A hard link was displaced in a volume that was added again](bug-readded-volume-displaces-sources.md#a-hard-link) |
 | 140008610, 140024686 | `da2e4a3d` | [A former host's clock hid a change](bug-former-hosts-clock-hides-a-change.md) |
 | 140010932 | `da2e4a3d` | [A cycle of renames passed for a save](bug-rename-cycle-shares-annotations.md) |
-| 140015277, 140025289 | `da2e4a3d` | [A directory moved into its backup](bug-directory-moved-into-its-backup.md) |
+| 140015277, 140025289 | `da2e4a3d` | **Open:** [a directory moved into its backup](bug-directory-moved-into-its-backup.md) |
 | 140012624 | `da2e4a3d` | **Open.** Before it synced, a restored device took a later file at a path for a save. A read-only volume has no deletion log: `RestoredStateTest.reusedPathIsToldFromASaveWithoutTheDeletionLog` |
 | 140026975 | `da2e4a3d` | **Open:** [a move under clock skew was displaced in a volume that was added again](bug-readded-volume-displaces-sources.md#open-a-move-under-clock-skew) |
 | 156001719 of `FILES` | `6b702648` | **Open:** [a directory moved into an outdated backup](bug-directory-moved-into-its-backup.md#open-a-backup-that-lacks-half-of-the-files) |
@@ -196,7 +196,7 @@ These failed on `da2e4a3d`, and replay on `6b702648` too:
 | 140030667 | [A similar file in the parent blocked a second move](bug-lookalike-in-parent-blocks-second-move.md) |
 | 130065320 | **Open:** [a directory returned to its inode number](bug-undecidable-moves.md#a-directory-that-returns-to-its-inode-number) while a full disk stopped the scanner |
 | 140001961 | [A directory's copy lost the sampled file before it took the path](bug-copy-loses-sampled-file-before-replacement.md) |
-| 140010575 | [A directory moved into its backup](bug-directory-moved-into-its-backup.md) |
+| 140010575 | **Open:** [a directory moved into its backup](bug-directory-moved-into-its-backup.md) |
 | 140018167 | **Open:** [a save after a lost swap was recorded under the other ID](bug-save-after-lost-swap-takes-other-id.md) |
 
 ## Earlier sweeps

@@ -151,8 +151,7 @@ final class DirectoryMatcher {
         if (candidate != null
             && isCopyOf(source, files, candidate, latestArrivalMillis, deletionArrivalMillis)
             && !hasSourceOfOwnName(source, candidate)
-            && (!isSubdirectoryOfOtherMember(source, files, candidate)
-                || isMovedIntoBackup(source, files, candidate, deletionArrivalMillis))) {
+            && !isSubdirectoryOfOtherMember(source, files, candidate)) {
           // People move files out of a directory long after the directory itself was moved.
           boolean isLaterSelection =
               !candidate.getName().equals(source.path().getName())
@@ -224,28 +223,6 @@ final class DirectoryMatcher {
 
   private static List<FileName> listNames(SampledFile file) {
     return file.names().stream().map(FileName::new).toList();
-  }
-
-  /**
-   * Returns whether {@code candidate} appeared by the deletion of {@code source}, below a member
-   * that was already annotated then and has its own copies of {@code files}.
-   */
-  private boolean isMovedIntoBackup(
-      Source source, List<SampledFile> files, Candidate candidate, long deletionArrivalMillis) {
-    long deletionMillis = Math.min(deletionArrivalMillis, source.localDeletionMillis());
-    RecordTable table = snapshot.getTable();
-    RoaringBitmap ancestors = new RoaringBitmap();
-    VolumeRoles.findVolume(snapshot, table.getParentRecord(candidate.row()), ancestors::add);
-    return candidate.history().getCreationMillis()
-            <= deletionMillis + EntryHistory.SAVE_WINDOW_MILLIS
-        && Component.of(snapshot, source.id()).listMembers().stream()
-            .filter(member -> ancestors.contains(table.findRecord(member)))
-            .filter(member ->
-                EntryHistory.findPropertyBefore(
-                        snapshot, new RecordKey(member, Fields.SAMPLE), deletionMillis)
-                    != null)
-            .map(member -> snapshot.findRow(RecordKey.ofEntity(member)))
-            .anyMatch(memberRow -> containsMostFiles(memberRow, List.of(), files));
   }
 
   /**
