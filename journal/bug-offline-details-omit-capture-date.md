@@ -8,6 +8,6 @@
 
 **Fix.** The date is shown without its source.
 
-**Cost.** Offline, no hint says that a date is only the modification time.
+**Cost.** A phone can only say that the date [may be the modification time](bug-offline-details-show-mtime-as-capture-date.md).
 
 **Test.** `cases/phone/offline_details_omit_capture_date.py`.

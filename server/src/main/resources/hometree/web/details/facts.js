@@ -13,13 +13,14 @@ const TAKEN_SOURCE_LABELS = {
   sidecar: "From a sidecar file",
   name: "From the file's name",
   modified: "No date found: this is the modification time",
+  unknown: "Or the modification time, if no date was found",
 };
 
 /** @param {Details} details */
 export function createFacts(details) {
   const isFile = details.type === "file";
   // A phone's stored tree has the date but not its source.
-  const takenSource = details.taken_source && TAKEN_SOURCE_LABELS[details.taken_source];
+  const takenSource = TAKEN_SOURCE_LABELS[details.taken_source ?? "unknown"];
   /** @param {string} folder */
   function removeLink(folder) {
     const body = { folder, folder_id: details.link_folder_ids?.[folder], ids: [details.id] };
@@ -40,7 +41,7 @@ export function createFacts(details) {
     [
       "Taken",
       isPhotoOrVideo(details) &&
-        details.taken && [formatLocalTime(details.taken), takenSource && createHint(takenSource)],
+        details.taken && [formatLocalTime(details.taken), createHint(takenSource)],
     ],
     ["Modified", formatTime(details.modified)],
     ["Location", hasAttributes(details) && createLocationLink(details.path, details.id)],
