@@ -212,8 +212,9 @@ class ArrivalEvidenceTest extends IdentityTestBase {
   }
 
   private void syncAndScanNas(Duration clockOffset) {
-    nas.clockOffset = clockOffset;
     setRecordAge(clockOffset.negated());
+    // A jump of the scanner's clock makes a rescan due, so it comes second.
+    nas.clockOffset = clockOffset;
     nas.receiveFrom(laptop);
     scanAndHash(nas);
   }
