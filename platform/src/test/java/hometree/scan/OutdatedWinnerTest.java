@@ -4,6 +4,7 @@ import static hometree.testing.KnownIssues.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import hometree.index.ReplicaSnapshot;
 import hometree.model.HometreeException;
 import hometree.model.Id;
 import hometree.model.RecordKey;
@@ -11,6 +12,7 @@ import hometree.model.RecordState;
 import hometree.model.Revision;
 import java.time.Duration;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -74,6 +76,57 @@ class OutdatedWinnerTest extends IdentityTestBase {
     var tags = laptop.listTags(getId(laptop, "a/report"));
     expectFailure(
         "tags of a/report", () -> assertThat(tags).as("tags of a/report").containsExactly("new"));
+  }
+
+  @Test
+  void copyAtPathOfLosingRevisionKeepsItsIdAndTag() throws Exception {
+    TestDevice desktop = scanWithOrderedTimestamps("mv b/report b/archive");
+    runScript("cp -p b/archive b/report");
+    scanAndHash(desktop);
+    addTag(desktop, "a/report", "new");
+    Map<String, Id> expectedPaths = listPaths(desktop);
+    desktop.close();
+    runScript("echo 333 > b/archive");
+
+    returnDrive(desktop);
+
+    assertThat(listPaths(laptop)).isEqualTo(expectedPaths);
+    assertThat(listTaggedPaths(laptop, "new")).containsExactly("a/report");
+  }
+
+  @Test
+  void losingRevisionOfIgnoredFileIsNotRestored() throws Exception {
+    TestDevice desktop = scanWithOrderedTimestamps("echo report > b/.hometreeignore");
+    desktop.close();
+    Id ignoredFile = getId(laptop, "a/report");
+    laptop.receiveFrom(desktop);
+    int startRow = laptop.replica.getSnapshot().getRowCount();
+
+    returnDrive(desktop);
+
+    ReplicaSnapshot snapshot = laptop.replica.getSnapshot();
+    assertThat(
+            IntStream.range(startRow, snapshot.getRowCount())
+                .mapToObj(snapshot.getTable()::readWinner))
+        .filteredOn(revision -> revision.key().equals(RecordKey.ofEntity(ignoredFile)))
+        .isNotEmpty()
+        .allMatch(revision -> revision.body().deleted());
+  }
+
+  /** Returns the second host, whose revisions after {@code script} outrank those of the first. */
+  private TestDevice scanWithOrderedTimestamps(String script) throws Exception {
+    setRecordAge(Duration.ofHours(2));
+    runScript("mkdir a; echo 3 > a/report");
+    laptop.addVolume(disk.resolveSibling("a"), "a", true);
+    TestDevice desktop = createSyncedDevice("desktop");
+    runAndScan("echo 33 > a/report", "mv a b");
+
+    setRecordAge(Duration.ofHours(1));
+    desktop.addVolume(disk.resolveSibling("b"), "a", true);
+    runScript(script);
+    scanAndHash(desktop);
+    setRecordAge(Duration.ZERO);
+    return desktop;
   }
 
   private void assertSecondScan(TestDevice device, Map<String, Id> expectedPaths) {

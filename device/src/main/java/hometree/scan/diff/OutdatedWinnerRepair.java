@@ -4,13 +4,17 @@ import static hometree.index.RecordTable.NONE;
 
 import hometree.index.ReplicaSnapshot;
 import hometree.model.Body;
+import hometree.model.Id;
 import hometree.model.RecordType;
 import hometree.model.Revision;
 import hometree.scan.baseline.Baseline;
 import hometree.scan.disk.FileName;
 import hometree.scan.disk.FileStatus;
 import hometree.scan.disk.VolumePath;
+import hometree.scan.ignore.IgnoreRules;
+import hometree.scan.record.PathResolver;
 import hometree.scan.record.Records;
+import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -35,10 +39,43 @@ final class OutdatedWinnerRepair {
                     leaves.stream().filter(leaf -> isOwnDeletion(context, leaf)).findFirst()));
   }
 
-  /** Prefers the leaves whose path, size and mtime are those of a file on the attached drive. */
-  static void restoreLeavesOnDisk(ScanContext context) {
+  /**
+   * Prefers the leaves whose path, size and mtime are those of a file on the attached drive, unless
+   * {@code rules} exclude that file or a winner already describes it.
+   */
+  static void restoreLeavesOnDisk(ScanContext context, IgnoreRules rules) {
+    context.batch().commit();
+    PathResolver resolver = new PathResolver(context.getSnapshot(), context.volume());
     restoreLeaves(
-        context, leaves -> leaves.stream().filter(leaf -> matchesDisk(context, leaf)).findFirst());
+        context,
+        leaves ->
+            leaves.stream()
+                .filter(leaf -> matchesDisk(context, leaf))
+                .findFirst()
+                .filter(leaf -> needsRecord(context, rules, resolver, leaf.body())));
+  }
+
+  /** A copy at the former path of a renamed file matches that file's outdated {@code body} too. */
+  private static boolean needsRecord(
+      ScanContext context, IgnoreRules rules, PathResolver resolver, Body body) {
+    VolumePath directory = context.findPath(body.parent());
+    if (directory == null) {
+      return false;
+    }
+    VolumePath path = directory.resolve(new FileName(body.data()));
+    Id record = resolver.findRecord(path, RecordType.FILE);
+    Revision winner = record == null ? null : Records.findLiveWinner(context.getSnapshot(), record);
+    if (winner != null
+        && winner.body().size() == body.size()
+        && winner.body().modifiedMillis() == body.modifiedMillis()) {
+      return false;
+    }
+    try {
+      return !rules.isFileExcluded(path);
+    } catch (IOException e) {
+      // The pass reports the unusable ignore file, and does not scan its directory.
+      return false;
+    }
   }
 
   /** {@code selector} receives the leaves of each conflicted entry, winner first. */

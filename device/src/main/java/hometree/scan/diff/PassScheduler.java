@@ -184,7 +184,7 @@ public final class PassScheduler implements Pass.PendingChanges {
   private void repairArrivedScans() {
     if (context.isPortable() && context.guard().pollForeignScans()) {
       requestForkRepair();
-      OutdatedWinnerRepair.restoreLeavesOnDisk(context);
+      OutdatedWinnerRepair.restoreLeavesOnDisk(context, rules);
     }
   }
 
@@ -199,7 +199,7 @@ public final class PassScheduler implements Pass.PendingChanges {
     fullPassStartMillis = context.environment().getWallClockMillis();
     rules.reloadFiles();
     if (mayHaveForks && context.isPortable()) {
-      OutdatedWinnerRepair.restoreLeavesOnDisk(context);
+      OutdatedWinnerRepair.restoreLeavesOnDisk(context, rules);
     }
     Baseline rootBaseline = context.baselines().find(context.volume());
     if (rootBaseline == null || (mayHaveForks && context.isPortable())) {
