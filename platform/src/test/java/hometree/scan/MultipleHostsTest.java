@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import hometree.model.Body;
 import hometree.model.ErrorCode;
 import hometree.model.Id;
+import hometree.model.RecordKey;
 import hometree.model.RecordType;
 import hometree.model.Revision;
 import hometree.scan.VolumeStatus.State;
@@ -225,6 +226,42 @@ class MultipleHostsTest extends ScanTestBase {
 
     assertThat(Records.isDeleted(desktop.replica.getSnapshot(), lastHost.getId("latest")))
         .isFalse();
+  }
+
+  @Test
+  void directoryThatAnotherHostMergedSurvivesRepairOfAbsentDrive() throws IOException {
+    writeFile("kept", "");
+    laptop.addVolume(disk, "drive", true);
+    TestDevice desktop = createSyncedDevice("desktop");
+    Map<TestDevice, Path> roots = Map.of(laptop, disk, desktop, disk.resolveSibling("on-desktop"));
+    writeFile("trip/photo", "");
+    laptop.rescan();
+    disk = Files.move(disk, roots.get(desktop));
+    desktop.addVolume(disk, "drive", true);
+    // A merge keeps the smaller ID, and lastHost must have the dropped one.
+    boolean isLaptopIdKept = laptop.getId("trip").compareTo(desktop.getId("trip")) < 0;
+    TestDevice mergingHost = isLaptopIdKept ? laptop : desktop;
+    TestDevice lastHost = isLaptopIdKept ? desktop : laptop;
+    mergingHost.receiveFrom(lastHost);
+    disk = Files.move(disk, roots.get(mergingHost));
+    mergingHost.rescan();
+    disk = Files.move(disk, roots.get(lastHost));
+    writeFile("latest", "");
+    RecordKey volumeKey = RecordKey.ofEntity(lastHost.rescan().id());
+    // A host claims the volume again when the drive's bundle contains another host's claim.
+    Body claim = lastHost.replica.getSnapshot().findWinner(volumeKey).body();
+    lastHost.replica.write(transaction -> transaction.put(volumeKey, claim));
+    disk = unplugDisk();
+    lastHost.rescan();
+
+    lastHost.receiveFrom(mergingHost);
+    // The repair follows a failed rescan on the scanner's thread, so the second one awaits it.
+    lastHost.rescan();
+    lastHost.rescan();
+
+    Map<String, Revision> entries = lastHost.listEntries();
+    assertThat(entries).containsKeys("kept", "latest");
+    expectFailure("trip/photo", () -> assertThat(entries).containsKey("trip/photo"));
   }
 
   @Test

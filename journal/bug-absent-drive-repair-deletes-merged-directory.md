@@ -1,0 +1,10 @@
+# A drive's last host deletes a directory that another host has merged
+
+**Found by** the independent test of the fixes for portable drives.
+
+**Symptom.** Two unsynced hosts record one new directory. One receives part of the other's records, and merges the two IDs. If the other scans the drive last and syncs after it has left, the directory and its files are deleted on every device.
+Their annotations are listed as missing until the drive returns, and the directory then has a new ID.
+
+**Cause.** `AbsentDriveRepair` deletes each record without a baseline. The last host has a baseline only for its own ID, which the merge dropped.
+
+**Test.** `MultipleHostsTest.directoryThatAnotherHostMergedSurvivesRepairOfAbsentDrive`, an expected failure.
