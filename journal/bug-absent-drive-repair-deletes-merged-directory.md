@@ -7,4 +7,10 @@ Their annotations are listed as missing until the drive returns, and the directo
 
 **Cause.** `AbsentDriveRepair` deletes each record without a baseline. The last host has a baseline only for its own ID, which the merge dropped.
 
-**Test.** `MultipleHostsTest.directoryThatAnotherHostMergedSurvivesRepairOfAbsentDrive`, an expected failure.
+**Fix.** The repair first repeats each merge by another host that dropped an ID with a baseline. That gives the kept ID the baseline, and the children that were added meanwhile.
+
+**Cost.** One more pass over the rows in each repair of an absent drive.
+
+**Open.** If the last host also recorded a rename of that directory, its files are still absent until the drive returns. Repeating the merge does not cover it, since both IDs are then live under different names.
+
+**Test.** `MultipleHostsTest.directoryThatAnotherHostMergedSurvivesRepairOfAbsentDrive`, and the expected failure `renamedDirectoryThatAnotherHostMergedKeepsItsFiles`.

@@ -23,6 +23,7 @@ import java.nio.file.StandardCopyOption;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -229,7 +230,29 @@ class MultipleHostsTest extends ScanTestBase {
   }
 
   @Test
-  void directoryThatAnotherHostMergedSurvivesRepairOfAbsentDrive() throws IOException {
+  void directoryThatAnotherHostMergedSurvivesRepairOfAbsentDrive() throws Throwable {
+    assertThat(repairAfterForeignMerge(() -> writeFile("trip/later", "")))
+        .containsOnlyKeys("kept", "trip", "trip/photo", "trip/later");
+  }
+
+  @Test
+  void deletedDirectoryThatAnotherHostMergedStaysDeleted() throws Throwable {
+    assertThat(repairAfterForeignMerge(() -> deleteTree(disk.resolve("trip"))))
+        .containsOnlyKeys("kept");
+  }
+
+  @Test
+  void renamedDirectoryThatAnotherHostMergedKeepsItsFiles() throws Throwable {
+    var entries =
+        repairAfterForeignMerge(() -> Files.move(disk.resolve("trip"), disk.resolve("renamed")));
+
+    expectFailure("renamed/photo", () -> assertThat(entries).containsKey("renamed/photo"));
+  }
+
+  /**
+   * Returns the entries of the last host, which scans {@code change} before it receives a merge.
+   */
+  private Map<String, Revision> repairAfterForeignMerge(Executable change) throws Throwable {
     writeFile("kept", "");
     laptop.addVolume(disk, "drive", true);
     TestDevice desktop = createSyncedDevice("desktop");
@@ -246,7 +269,7 @@ class MultipleHostsTest extends ScanTestBase {
     disk = Files.move(disk, roots.get(mergingHost));
     mergingHost.rescan();
     disk = Files.move(disk, roots.get(lastHost));
-    writeFile("latest", "");
+    change.execute();
     RecordKey volumeKey = RecordKey.ofEntity(lastHost.rescan().id());
     // A host claims the volume again when the drive's bundle contains another host's claim.
     Body claim = lastHost.replica.getSnapshot().findWinner(volumeKey).body();
@@ -259,9 +282,7 @@ class MultipleHostsTest extends ScanTestBase {
     lastHost.rescan();
     lastHost.rescan();
 
-    Map<String, Revision> entries = lastHost.listEntries();
-    assertThat(entries).containsKeys("kept", "latest");
-    expectFailure("trip/photo", () -> assertThat(entries).containsKey("trip/photo"));
+    return lastHost.listEntries();
   }
 
   @Test

@@ -1,5 +1,6 @@
 package hometree.scan.diff;
 
+import hometree.index.RecordTable;
 import hometree.index.ReplicaSnapshot;
 import hometree.model.Id;
 import hometree.model.RecordType;
@@ -8,9 +9,13 @@ import hometree.scan.baseline.Baseline;
 import hometree.scan.record.KnownEntries;
 import hometree.scan.record.Records;
 import hometree.scan.volume.ScanPosition;
+import hometree.tree.identity.Edges;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,6 +67,7 @@ public final class AbsentDriveRepair {
   }
 
   private static void deleteUnseenEntries(ScanContext context) {
+    Map<Id, Id> droppedIds = findDroppedIds(context);
     Deque<Id> directories = new ArrayDeque<>(List.of(context.volume()));
     while (!directories.isEmpty()) {
       KnownEntries entries = ForkRepair.loadMergedEntries(context, directories.pop());
@@ -70,6 +76,17 @@ public final class AbsentDriveRepair {
         break;
       }
       ReplicaSnapshot snapshot = context.getSnapshot();
+      List<KnownEntries.Duplicate> duplicates = new ArrayList<>();
+      entries.forEachUnseen(id -> {
+        Id dropped = droppedIds.get(id);
+        if (dropped != null && context.baselines().find(id) == null) {
+          duplicates.add(new KnownEntries.Duplicate(id, dropped));
+        }
+      });
+      if (!duplicates.isEmpty()) {
+        // Repeating the merge transfers this device's baselines, and the children that it added.
+        ForkRepair.mergeDuplicates(context, duplicates);
+      }
       entries.forEachUnseen(id -> {
         if (context.baselines().find(id) == null) {
           MissingEntries.deleteSubtree(context, id);
@@ -80,6 +97,29 @@ public final class AbsentDriveRepair {
       });
     }
     context.batch().commit();
+  }
+
+  /** Returns the IDs with a baseline that another host's merge has dropped, by their kept IDs. */
+  private static Map<Id, Id> findDroppedIds(ScanContext context) {
+    ReplicaSnapshot snapshot = context.getSnapshot();
+    RecordTable table = snapshot.getTable();
+    Map<Id, Id> droppedIds = new HashMap<>();
+    for (int row = 0; row < snapshot.getRowCount(); row++) {
+      if (snapshot.isLive(row)
+          || !table.getType(row).isDiskEntry()
+          || snapshot.findRow(table.getRecord(row)) != row) {
+        continue;
+      }
+      Id id = Records.getId(table, row);
+      Id kept = context.baselines().find(id) == null ? null : Edges.findAliasTarget(snapshot, id);
+      if (kept != null
+          && !snapshot
+              .getAuthor(table.getRevisionId(row))
+              .equals(context.replica().getDeviceId())) {
+        droppedIds.put(kept, id);
+      }
+    }
+    return droppedIds;
   }
 
   private static @Nullable Revision findOwnPosition(ScanContext context) {

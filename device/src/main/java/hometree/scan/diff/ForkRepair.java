@@ -73,8 +73,7 @@ final class ForkRepair {
   }
 
   /** Deletes each dropped record, and gives its children and its ID to the kept one. */
-  private static void mergeDuplicates(
-      ScanContext context, List<KnownEntries.Duplicate> duplicates) {
+  static void mergeDuplicates(ScanContext context, List<KnownEntries.Duplicate> duplicates) {
     ReplicaSnapshot snapshot = context.getSnapshot();
     RecordTable table = snapshot.getTable();
 
