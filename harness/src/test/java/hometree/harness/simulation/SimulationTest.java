@@ -3,6 +3,7 @@ package hometree.harness.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hometree.harness.identity.Promise;
+import hometree.testing.KnownIssues;
 import java.util.EnumSet;
 import java.util.Map;
 import java.util.Set;
@@ -14,6 +15,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 class SimulationTest {
@@ -92,6 +94,15 @@ class SimulationTest {
             "fault: clone",
             "fault: damage",
             "fault: full_disk");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "FILES, 156201071, 'which kept its [METADATA], lacks link='",
+    "DISKS, 500167, 'which kept its [DIGEST], lacks note='"
+  })
+  void annotationsFollowEntriesOnAnUntracedSeed(Scenario scenario, long seed, String messagePart) {
+    KnownIssues.expectFailure(messagePart, () -> scenario.runSeed(seed, PROMISES));
   }
 
   @ParameterizedTest
