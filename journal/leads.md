@@ -34,3 +34,6 @@ Suspicions from the tests of 0.2.0 and the reviews of later fixes. A lead with a
 - By reading, a download that stalls in a hidden tab may hold the lock against a visible tab.
 - A limited phone's edits that are delivered between an album's deletion and its restoration stay refused.
 - In one run, Chromium still had the page of 0.2.0 after 15 s online and two restarts, so a pinned HTML file did not open offline. Only later versions ask for their own update.
+- `VerifiedFiles.hasChangedOnDisk` reads the scanner's state after it may have resumed. On a full disk, a read of a deleted file might get `owner_unreachable`. `FailedCommitTest` showed it once, with a probe interval of 5 ms.
+- By reading, `MatchRound.updateSample` may mark a half-deleted directory as emptied, and `FolderPlacement.checkRestore` does not check the moved placeholders that return with a restore.
+- `check --devices 3 --seconds 20 --seed 1` reported a stall of 3.1 s in one of 11 runs on 3 overloaded cores. A device had just been wiped, and a kill ended the read of its own file.
