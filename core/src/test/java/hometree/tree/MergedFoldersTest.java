@@ -16,6 +16,7 @@ import hometree.replica.Replica;
 import hometree.replica.Transaction;
 import hometree.store.MemoryKeyValueStore;
 import hometree.store.log.Batch;
+import hometree.testing.KnownIssues;
 import hometree.tree.ConcurrentFoldersTest.Device;
 import java.util.List;
 import java.util.concurrent.FutureTask;
@@ -459,6 +460,34 @@ class MergedFoldersTest {
     assertThat(desktop.tree().getView().listDeletedFolders(100, null).entries())
         .extracting(DeletedFolder::path)
         .containsExactly("/Italy", "/Italy");
+  }
+
+  @Test
+  void deletedMergedPlaceholderIsListedOnce() {
+    deleteWhileCreating("/Photos/Trip", "/Photos/Trip/New");
+    desktop.editor().moveFolder("/Photos/Trip", "/Italy");
+
+    desktop.editor().deleteFolder("/Italy");
+
+    KnownIssues.expectFailure(
+        "Expected size: 1 but was: 2",
+        () ->
+            assertThat(desktop.tree().getView().listDeletedFolders(100, null).entries())
+                .hasSize(1));
+  }
+
+  @Test
+  void restoreOfAFormerAncestorDoesNotSplitAMergedPlaceholder() {
+    Id parent = deleteWhileCreating("/Photos", "/Photos/Trip/New");
+    desktop.editor().moveFolder("/Photos/Trip", "/Italy");
+    Id placeholder = desktop.editor().deleteFolder("/Italy");
+    desktop.editor().restoreFolder(placeholder);
+
+    desktop.editor().restoreFolder(parent);
+
+    assertThat(desktop.listNames("/Italy")).containsExactly("New");
+    desktop.editor().restoreFolder(placeholder);
+    assertThat(desktop.listNames("/Italy")).containsExactly("New", "first.jpg", "second.jpg");
   }
 
   @Test

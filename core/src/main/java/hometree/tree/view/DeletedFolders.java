@@ -91,6 +91,7 @@ public final class DeletedFolders {
           Id parent = PlaceholderMoves.findFormerParent(state.snapshot, id);
           if (parent != null
               && isShown(state, id)
+              && hasFormerParents(state, id)
               && stored.readFolder(record).deletedEdits().equals(deletedEdits)) {
             formerParents.put(id, parent);
           }
@@ -114,6 +115,12 @@ public final class DeletedFolders {
   private static boolean isShown(TreeState state, Id placeholder) {
     return listDeletedTogether(state, placeholder).stream()
         .anyMatch(id -> state.folders.findNode(id) != null);
+  }
+
+  /** Tests every record of a merged placeholder, because they must be restored together. */
+  private static boolean hasFormerParents(TreeState state, Id placeholder) {
+    return listDeletedTogether(state, placeholder).stream()
+        .allMatch(id -> PlaceholderMoves.findFormerParent(state.snapshot, id) != null);
   }
 
   private static RoaringBitmap findDeletedTogether(TreeState state, int record) {
