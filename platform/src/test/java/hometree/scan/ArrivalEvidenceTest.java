@@ -151,7 +151,9 @@ class ArrivalEvidenceTest extends IdentityTestBase {
     setRecordAge(Duration.ZERO);
     runAndScan("cp -a b/new/trip b/trip/renamed", "rm -r b/new/trip");
 
-    assertThat(listTaggedPaths(laptop, "directory")).contains("b/trip");
+    assertThat(listTaggedPaths(laptop, "directory"))
+        .contains("b/trip")
+        .isSubsetOf("b/trip", "b/trip/renamed");
     expectFailure(
         "b/trip/renamed",
         () -> assertThat(listTaggedPaths(laptop, "directory")).contains("b/trip/renamed"));
