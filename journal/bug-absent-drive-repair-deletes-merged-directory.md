@@ -9,8 +9,11 @@ Their annotations are listed as missing until the drive returns, and the directo
 
 **Fix.** The repair first repeats each merge by another host that dropped an ID with a baseline. That gives the kept ID the baseline, and the children that were added meanwhile.
 
+**Regression.** The independent test of this fix found that a directory or tagged file that the last host had deleted was listed again until the drive returned, if the merge came after the deletion.
+The merge's tombstone then wins, and the repair checked only the winner's author. It now skips each ID that has a deletion by this device among its leaves.
+
 **Cost.** One more pass over the rows in each repair of an absent drive.
 
 **Open.** If the last host also recorded a rename of that directory, its files are still absent until the drive returns. Repeating the merge does not cover it, since both IDs are then live under different names.
 
-**Test.** `MultipleHostsTest.directoryThatAnotherHostMergedSurvivesRepairOfAbsentDrive`, and the expected failure `renamedDirectoryThatAnotherHostMergedKeepsItsFiles`.
+**Test.** `MultipleHostsTest.directoryThatAnotherHostMergedSurvivesRepairOfAbsentDrive`, `deletedEntriesThatAnotherHostMergesLaterStayDeleted`, and the expected failure `renamedDirectoryThatAnotherHostMergedKeepsItsFiles`.

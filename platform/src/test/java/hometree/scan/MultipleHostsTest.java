@@ -270,19 +270,108 @@ class MultipleHostsTest extends ScanTestBase {
     mergingHost.rescan();
     disk = Files.move(disk, roots.get(lastHost));
     change.execute();
-    RecordKey volumeKey = RecordKey.ofEntity(lastHost.rescan().id());
-    // A host claims the volume again when the drive's bundle contains another host's claim.
-    Body claim = lastHost.replica.getSnapshot().findWinner(volumeKey).body();
-    lastHost.replica.write(transaction -> transaction.put(volumeKey, claim));
+    renewClaim(lastHost, RecordKey.ofEntity(lastHost.rescan().id()));
     disk = unplugDisk();
     lastHost.rescan();
 
     lastHost.receiveFrom(mergingHost);
-    // The repair follows a failed rescan on the scanner's thread, so the second one awaits it.
-    lastHost.rescan();
-    lastHost.rescan();
+    awaitRepair(lastHost);
 
     return lastHost.listEntries();
+  }
+
+  @Test
+  void deletedEntriesThatAnotherHostMergesLaterStayDeleted() throws Throwable {
+    TestDevice lastHost =
+        repairAfterLateMerge(() -> {
+          Files.delete(disk.resolve("first"));
+          deleteTree(disk.resolve("trip"));
+        });
+
+    assertThat(lastHost.listEntries()).containsOnlyKeys("kept", "second", "later");
+  }
+
+  @Test
+  void swappedFilesThatAnotherHostMergesLaterKeepSeparateTags() throws Throwable {
+    TestDevice lastHost =
+        repairAfterLateMerge(() -> {
+          moveEntry("first", "temporary");
+          moveEntry("second", "first");
+          moveEntry("temporary", "second");
+        });
+
+    assertThat(lastHost.listTags(lastHost.getId("second"))).contains("beach");
+    var otherTags = lastHost.listTags(lastHost.getId("first"));
+    expectFailure("beach", () -> assertThat(otherTags).containsExactly("city"));
+  }
+
+  /**
+   * Returns the closed last host, which tags two files and scans {@code change} before the other
+   * host merges their IDs without the drive.
+   */
+  private TestDevice repairAfterLateMerge(Executable change) throws Throwable {
+    writeFile("kept", "");
+    RecordKey volumeKey = RecordKey.ofEntity(laptop.addVolume(disk, "drive", true).id());
+    TestDevice desktop = createSyncedDevice("desktop");
+    Map<TestDevice, Path> roots = Map.of(laptop, disk, desktop, disk.resolveSibling("on-desktop"));
+    laptop.close();
+    writeFile("trip/photo", "");
+    writeFile("first", "text");
+    writeFile("second", "longer text");
+    disk = unplugDisk();
+    scanAndClose(laptop, roots.get(laptop));
+    disk = Files.move(disk, roots.get(desktop));
+    desktop.addVolume(disk, "drive", true);
+    desktop.close();
+    disk = unplugDisk();
+    // A merge keeps the smaller ID, and lastHost must have the dropped one.
+    boolean isLaptopIdKept = laptop.getId("first").compareTo(desktop.getId("first")) < 0;
+    TestDevice mergingHost = isLaptopIdKept ? laptop : desktop;
+    TestDevice lastHost = isLaptopIdKept ? desktop : laptop;
+    Id droppedId = lastHost.getId("first");
+
+    writeFile("later", "");
+    scanAndClose(mergingHost, roots.get(mergingHost));
+    renewClaim(mergingHost, volumeKey);
+    lastHost.addTag(droppedId, "beach");
+    lastHost.addTag(lastHost.getId("second"), "city");
+    mergingHost.receiveFrom(lastHost);
+    change.execute();
+    scanAndClose(lastHost, roots.get(lastHost));
+    renewClaim(lastHost, volumeKey);
+    repairAndClose(mergingHost);
+    assertThat(Records.isDeleted(mergingHost.replica.getSnapshot(), droppedId)).isTrue();
+
+    lastHost.receiveFrom(mergingHost);
+    repairAndClose(lastHost);
+    return lastHost;
+  }
+
+  /** Starts {@code host} with the drive at {@code root}, and unplugs the drive afterwards. */
+  private void scanAndClose(TestDevice host, Path root) throws IOException {
+    disk = Files.move(disk, root);
+    host.start();
+    host.rescan();
+    host.close();
+    disk = unplugDisk();
+  }
+
+  private static void repairAndClose(TestDevice host) {
+    host.start();
+    awaitRepair(host);
+    host.close();
+  }
+
+  /** The repair follows a failed rescan on the scanner's thread, so the second one awaits it. */
+  private static void awaitRepair(TestDevice host) {
+    host.rescan();
+    host.rescan();
+  }
+
+  /** A host claims the volume again when the drive's bundle contains another host's claim. */
+  private static void renewClaim(TestDevice host, RecordKey volumeKey) {
+    Body claim = host.replica.getSnapshot().findWinner(volumeKey).body();
+    host.replica.write(transaction -> transaction.put(volumeKey, claim));
   }
 
   @Test

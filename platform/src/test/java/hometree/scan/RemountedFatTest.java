@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import hometree.model.Id;
 import hometree.scan.disk.FileStatus;
+import hometree.scan.disk.VolumePath;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** A FAT driver assigns the inode numbers anew at each mount. */
@@ -27,6 +29,52 @@ class RemountedFatTest extends ScanTestBase {
     expectFailure(actualId.toString(), () -> assertThat(actualId).isEqualTo(expectedId));
   }
 
+  @Test
+  void directoryWithUnusedInodeNumberGetsNoTagOfDeletedFile() throws IOException {
+    assertThat(listTagsAfterRenumbering(false)).isEmpty();
+  }
+
+  @Test
+  void directoryWithReusedInodeNumberGetsNoTagOfDeletedFile() throws IOException {
+    List<String> tags = listTagsAfterRenumbering(true);
+
+    expectFailure("beach", () -> assertThat(tags).isEmpty());
+  }
+
+  /** Deletes first/raw with a tagged file, and returns the tags of the file in second/raw. */
+  private List<String> listTagsAfterRenumbering(boolean isInodeReused) throws IOException {
+    laptop.faults.statusFilter = status -> convertToFat(status, 0);
+    writeFile("first/raw/cover", "text");
+    writeFile("second/raw/cover", "unrelated content");
+    long deletedIdentity = readIdentity("first/raw");
+    long oldIdentity = readIdentity("second/raw");
+    laptop.addVolume(disk, "drive", true);
+    laptop.addTag(laptop.getId("first/raw/cover"), "beach");
+    laptop.rescan();
+    laptop.close();
+    deleteTree(disk.resolve("first/raw"));
+    scanAndClose();
+
+    long newIdentity = isInodeReused ? deletedIdentity : oldIdentity + 2;
+    laptop.faults.statusFilter =
+        status ->
+            status.identity() == oldIdentity
+                ? createFatStatus(status, newIdentity)
+                : convertToFat(status, 1);
+    scanAndClose();
+    return laptop.listTags(laptop.getId("second/raw/cover"));
+  }
+
+  private void scanAndClose() {
+    laptop.start();
+    laptop.rescan();
+    laptop.close();
+  }
+
+  private long readIdentity(String path) throws IOException {
+    return laptop.fileSystems.apply(disk).readStatus(VolumePath.parse(path)).identity();
+  }
+
   /** Returns the ID that the file had before its rename. */
   private Id renameBetweenMounts(int identityOffset) throws IOException {
     laptop.faults.statusFilter = status -> convertToFat(status, 0);
@@ -43,11 +91,15 @@ class RemountedFatTest extends ScanTestBase {
   }
 
   private static FileStatus convertToFat(FileStatus status, int identityOffset) {
+    return createFatStatus(status, status.identity() + (status.isDirectory() ? 0 : identityOffset));
+  }
+
+  private static FileStatus createFatStatus(FileStatus status, long identity) {
     return new FileStatus(
         status.type(),
         status.size(),
         status.modifiedMillis() / 2000 * 2000,
-        status.identity() + (status.isDirectory() ? 0 : identityOffset),
+        identity,
         status.changeStamp(),
         status.mountId(),
         FileStatus.NO_CHANGE_TIME,

@@ -113,9 +113,8 @@ public final class AbsentDriveRepair {
       Id id = Records.getId(table, row);
       Id kept = context.baselines().find(id) == null ? null : Edges.findAliasTarget(snapshot, id);
       if (kept != null
-          && !snapshot
-              .getAuthor(table.getRevisionId(row))
-              .equals(context.replica().getDeviceId())) {
+          && table.readLeaves(row).stream()
+              .noneMatch(leaf -> OutdatedWinnerRepair.isOwnDeletion(context, leaf))) {
         droppedIds.put(kept, id);
       }
     }

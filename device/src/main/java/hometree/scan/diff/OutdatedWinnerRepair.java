@@ -114,7 +114,7 @@ final class OutdatedWinnerRepair {
         .filter(baseline -> baseline.isBoundTo(leaf.id()));
   }
 
-  private static boolean isOwnDeletion(ScanContext context, Revision leaf) {
+  static boolean isOwnDeletion(ScanContext context, Revision leaf) {
     return leaf.body().deleted()
         && context.getSnapshot().getAuthor(leaf.id()).equals(context.replica().getDeviceId());
   }
