@@ -182,7 +182,8 @@ but the first fix below changes the random draws of each run with a full disk, s
 | 156001719 of `FILES` | `6b702648` | **Open:** [a directory moved into an outdated backup](bug-directory-moved-into-its-backup.md#open-a-backup-that-lacks-half-of-the-files) |
 | 156100359 | `6b702648` | [A next host's clock blocked a match by path](bug-former-hosts-clock-hides-a-change.md) |
 | 156101203 of `FILES` | `6b702648` | [A path's first holder was forgotten](bug-forgotten-first-holder-of-path.md) |
-| 156201071 of `FILES` | `6b702648` | **Open**, not traced and without a test. A directory's volume was added again, its annotations were dismissed meanwhile, and it moved to another volume. A concurrent link did not follow |
+| 156201071 of `FILES` | `6b702648` | **Open**, not traced. `SimulationTest` replays it. A directory's volume was added again, its annotations were dismissed meanwhile, and it moved to another volume. A concurrent link did not follow |
+| 500167; 170002508 | `6b702648`; `ce3628d8` | **Open**, not traced. A note did not follow its entry. `SimulationTest` replays them |
 | 156002862 | `6b702648` | **Open:** [a restored device whose clock was set back matched a reused path](bug-restored-device-with-slow-clock-matches-reused-path.md) |
 
 These failed on `da2e4a3d`, and replay on `6b702648` too:
@@ -215,3 +216,6 @@ These failed on `da2e4a3d`, and replay on `6b702648` too:
 | `RECORDS`, `FILES`, `DISKS` | `5ebc067d` | 100,000, about 88,000 and about 76,000, from 90,000,000 | 2, 18 and 49 failed. Those of `RECORDS` were a wrong error code with a damaged index and a gap in the oracle, and pass with their fixes |
 | `RECORDS`; `FILES`, `DISKS` | `6ba24b8c`; `299f956d` | About 53,000, 32,000 and 29,000, from 110,000,000 | 0, 2 and 4 failed |
 | `FILES`, `DISKS` | `c3b91d4c` | About 66,000 and 58,000, from 130,000,000 | 6 and 19 failed |
+| `RECORDS` | `da2e4a3d` | About 27,000 from 140,000,000 | 1 failed, on the error of a write with a damaged index. It passes with the later fix |
+| `FILES` | `da2e4a3d` | About 31,000 from 140,000,000 | 6 failed on A3, and 1 on a hard link's outdated mtime. 5 pass with the later fixes |
+| `DISKS` | `da2e4a3d` | About 27,000 from 140,000,000 | 8 failed on A3. 4 pass with the later fixes |

@@ -99,7 +99,8 @@ class SimulationTest {
   @ParameterizedTest
   @CsvSource({
     "FILES, 156201071, 'which kept its [METADATA], lacks link='",
-    "DISKS, 500167, 'which kept its [DIGEST], lacks note='"
+    "DISKS, 500167, 'which kept its [DIGEST], lacks note='",
+    "DISKS, 170002508, 'which kept its [PATH], lacks note='"
   })
   void annotationsFollowEntriesOnAnUntracedSeed(Scenario scenario, long seed, String messagePart) {
     KnownIssues.expectFailure(messagePart, () -> scenario.runSeed(seed, PROMISES));
