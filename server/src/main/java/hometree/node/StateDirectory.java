@@ -55,14 +55,16 @@ public final class StateDirectory implements AutoCloseable {
           "store",
           "store-mirror");
 
-  private static final String FORMAT = "hometree state 4";
+  private static final String FORMAT = "hometree state 5";
 
   /**
    * Subsets of {@link #FORMAT}. Their programs would take newer records for damage and drop them.
    * The empty text is left by an upgrade on a full disk, and those programs refuse it too.
    */
   private static final List<String> PREVIOUS_FORMATS =
-      List.of("hometree state 1", "hometree state 2", "hometree state 3", "");
+      List.of("hometree state 1", "hometree state 2", "hometree state 3", "hometree state 4", "");
+
+  private static final List<String> FORMATS_WITHOUT_MIRROR = PREVIOUS_FORMATS.subList(0, 3);
 
   private final Path path;
   private final StateLock lock;
@@ -99,8 +101,7 @@ public final class StateDirectory implements AutoCloseable {
       }
       StateDirectory directory = lock(home);
       if (isPrevious) {
-        // Beside an empty file the mirror is current, because earlier programs refuse that.
-        if (!format.isBlank()) {
+        if (FORMATS_WITHOUT_MIRROR.contains(format.strip())) {
           directory.deleteStaleMirror();
         }
         directory.overwriteFormat(FORMAT + "\n");
@@ -113,8 +114,8 @@ public final class StateDirectory implements AutoCloseable {
   }
 
   /**
-   * Earlier programs write only the primary store, so a mirror beside their format has survived the
-   * restore of their backup, and would pass for the newer copy. Unlocks on a failure.
+   * Programs before 0.3.0 write only the primary store, so a mirror beside their format has
+   * survived the restore of their backup, and would pass for the newer copy. Unlocks on a failure.
    */
   private void deleteStaleMirror() throws IOException {
     try {

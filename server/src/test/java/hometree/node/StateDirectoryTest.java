@@ -36,7 +36,7 @@ class StateDirectoryTest {
   }
 
   @Test
-  void onlyAnUpgradeDeletesTheMirror(@TempDir Path directory) throws IOException {
+  void onlyAnUpgradeFromAFormatWithoutAMirrorDeletesIt(@TempDir Path directory) throws IOException {
     Path mirror;
     try (StateDirectory state = StateDirectory.create(directory)) {
       state.markInitialized();
@@ -47,6 +47,10 @@ class StateDirectoryTest {
 
     // An upgrade on a full disk leaves an empty file, and its process can create the mirror later.
     Files.writeString(directory.resolve("format"), "");
+    StateDirectory.open(directory).close();
+    assertThat(mirror).exists();
+
+    Files.writeString(directory.resolve("format"), "hometree state 4\n");
     StateDirectory.open(directory).close();
     assertThat(mirror).exists();
 
