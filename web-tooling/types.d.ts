@@ -15,6 +15,8 @@ type RequestOptions = {
   cache?: RequestCache;
   /** The caller dispatches the event `write` itself. */
   isSilent?: boolean;
+  /** The request changes nothing. By default, that holds only for GET. */
+  isRead?: boolean;
 };
 /** Resolves to a successful response; rejects with an ApiError, or the abort reason of `signal`. */
 type Transport = (method: string, operation: string, options: RequestOptions) => Promise<Response>;

@@ -53,7 +53,7 @@ public final class TreeState {
    * Increases whenever an existing directory may have changed its volume, or a volume its path, and
    * when a device is retired.
    */
-  final int placementEpoch;
+  public final int placementEpoch;
 
   /** Increases whenever an existing directory may have changed its volume. */
   private final int layoutEpoch;

@@ -95,7 +95,7 @@ export function sendRequest(method, operation, options) {
 export async function sendToDevice(
   method,
   operation,
-  { query, body, headers, signal, cache, isSilent },
+  { query, body, headers, signal, cache, isSilent, isRead = method === "GET" },
 ) {
   const sentToken = headers?.[SESSION_HEADER] ?? getSessionToken();
   let response;
@@ -115,14 +115,14 @@ export async function sendToDevice(
   // Tokens are opaque and responses overtake each other. A read's token is known to cover the stored
   // one only if that was sent; a write's token is the only one known to cover the write.
   const token = response.headers.get(SESSION_HEADER);
-  if (token && (method !== "GET" || sentToken === getSessionToken())) {
+  if (token && (!isRead || sentToken === getSessionToken())) {
     tokenStorage.setItem(SESSION_STORAGE_KEY, token);
   }
   if (!response.ok) {
     const problem = await response.json();
     throw publishProblem(problem.code, problem.detail);
   }
-  if (method !== "GET" && !isSilent) apiEvents.dispatchEvent(new Event("write"));
+  if (!isRead && !isSilent) apiEvents.dispatchEvent(new Event("write"));
   return response;
 }
 

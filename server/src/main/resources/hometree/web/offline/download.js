@@ -5,7 +5,7 @@ import { liveState, subscribe } from "../core/live.js";
 const IDLE_TIMEOUT_MILLIS = 10_000;
 
 /**
- * Sends a GET request whose body the caller must read. Aborts it if no bytes follow a failed status
+ * Sends a read whose response the caller must consume. Aborts it if no bytes follow a failed status
  * request, or a return to the page, which polls no status while it is hidden.
  * @param {string} operation
  * @param {RequestOptions} [options]
@@ -30,7 +30,8 @@ export async function startDownload(operation, options = {}) {
   });
   try {
     const signal = AbortSignal.any([request.signal, options.signal ?? request.signal]);
-    const response = await sendToDevice("GET", operation, { ...options, signal });
+    const method = options.body ? "POST" : "GET";
+    const response = await sendToDevice(method, operation, { ...options, signal, isRead: true });
     clearTimer();
     const progress = new TransformStream({
       transform(bytes, controller) {
