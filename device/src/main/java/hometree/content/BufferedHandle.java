@@ -92,8 +92,17 @@ final class BufferedHandle implements ContentHandle {
   @Override
   public void transferTo(long position, long length, OutputStream output) throws IOException {
     long end = position + clampLength(position, length);
+    // The owner verifies a read that reaches the last chunk, but cannot know any other end.
+    RereadingReader verifier =
+        mayHideWrites() && ChunkRun.alignUp(end) < getSize()
+            ? new RereadingReader(
+                reader, ChunkRun.alignDown(position), ChunkRun.alignUp(end), _ -> true)
+            : null;
     for (long next = position; next < end; ) {
       ChunkRun run = loadRun(next, end);
+      if (verifier != null) {
+        verifyRun(verifier, run);
+      }
       int count = (int) (Math.min(end, run.getEnd()) - next);
       output.write(run.data(), (int) (next - run.position()), count);
       next += count;
@@ -113,6 +122,14 @@ final class BufferedHandle implements ContentHandle {
       closed = true;
       reservation.close();
       reader.close();
+    }
+  }
+
+  private synchronized void verifyRun(RereadingReader verifier, ChunkRun run) {
+    try {
+      verifier.verifyRun(run);
+    } catch (HometreeException e) {
+      throw path == null ? e : addPath(path, e);
     }
   }
 

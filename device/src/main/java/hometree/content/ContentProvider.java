@@ -150,8 +150,7 @@ public final class ContentProvider {
 
   private OpenedFile openRecorded(Id file, Id listedRevision) {
     ListedFile current = resolveAttached(file, listedRevision);
-    return new OpenedFile(
-        current.revision(), new LocalReader(localFiles, checksums, current.getKey()));
+    return new OpenedFile(current.revision(), openReader(current.getKey()));
   }
 
   private OpenedFile openAttached(ContentKey key) {
@@ -159,7 +158,14 @@ public final class ContentProvider {
     if (!file.getKey().equals(key)) {
       throw createChangeFailure(key);
     }
-    return new OpenedFile(file.revision(), new LocalReader(localFiles, checksums, key));
+    return new OpenedFile(file.revision(), openReader(key));
+  }
+
+  private ChunkReader openReader(ContentKey key) {
+    ChunkReader reader = new LocalReader(localFiles, checksums, key);
+    return reader.mayHideWrites() && !checksums.isHashed(key)
+        ? new RereadingReader(reader, 0, key.size(), position -> checksums.wasRead(key, position))
+        : reader;
   }
 
   static HometreeException createChangeFailure(ContentKey key) {

@@ -93,7 +93,7 @@ public final class ContentService implements AutoCloseable {
     opener = new FileOpener(replica, localFiles, cache, provider, remoteFiles, copies);
     derivations =
         new Derivations(
-            replica, localFiles, provider, remoteFiles, thumbnails, copies, opener, reachability);
+            replica, localFiles, provider, remoteFiles, thumbnails, opener, reachability);
     server = new ContentServer(provider, throttle);
     pinCopier = new PinCopier(replica, cache, opener);
   }

@@ -127,14 +127,25 @@ final class CopyFallback {
   /**
    * Applies {@code reader} to the confirmed copies on this device, then to {@code file} and, if its
    * owner is unreachable, to the other confirmed copies, until one succeeds. For a copy, {@code
-   * reader} must read exactly the given content version.
+   * reader} must read exactly the given content version. A copy is first checked as for {@link
+   * #openFile}.
    */
-  <T> T readFile(ListedFile file, ReadDeadline deadline, Function<ListedFile, T> reader) {
-    T result = tryCopies(listLocalCopies(file), reader, deadline);
+  <T> T readFile(
+      ListedFile file,
+      ReadDeadline deadline,
+      Opener opener,
+      Function<ContentKey, byte[]> hasher,
+      Function<ListedFile, T> reader) {
+    Function<ListedFile, T> copyReader =
+        copy -> {
+          adoptCopy(file, copy, opener.openFile(copy, false), hasher, deadline).reader().close();
+          return reader.apply(copy);
+        };
+    T result = tryCopies(listLocalCopies(file), copyReader, deadline);
     try {
       return result != null ? result : reader.apply(file);
     } catch (HometreeException failure) {
-      return readCopy(file.getKey(), reader, failure, deadline);
+      return readCopy(file.getKey(), copyReader, failure, deadline);
     }
   }
 

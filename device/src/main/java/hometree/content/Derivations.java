@@ -29,7 +29,6 @@ final class Derivations {
   private final ContentProvider provider;
   private final RemoteFiles remoteFiles;
   private final ThumbnailCache thumbnails;
-  private final CopyFallback copies;
   private final FileOpener opener;
   private final Reachability reachability;
 
@@ -39,7 +38,6 @@ final class Derivations {
       ContentProvider provider,
       RemoteFiles remoteFiles,
       ThumbnailCache thumbnails,
-      CopyFallback copies,
       FileOpener opener,
       Reachability reachability) {
     this.replica = replica;
@@ -47,7 +45,6 @@ final class Derivations {
     this.provider = provider;
     this.remoteFiles = remoteFiles;
     this.thumbnails = thumbnails;
-    this.copies = copies;
     this.opener = opener;
     this.reachability = reachability;
   }
@@ -80,7 +77,7 @@ final class Derivations {
                     listed.getKey(),
                     size,
                     () ->
-                        copies.readFile(
+                        opener.readFileOrCopy(
                             listed, deadline, source -> loadThumbnail(source, size, deadline))));
   }
 

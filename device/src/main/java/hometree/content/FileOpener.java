@@ -14,6 +14,7 @@ import hometree.model.RecordType;
 import hometree.model.Revision;
 import hometree.replica.Replica;
 import hometree.scan.LocalFiles;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -71,6 +72,16 @@ final class FileOpener {
                 prefetches ? firstPosition : RemoteFiles.NO_PREFETCH,
                 deadline),
         provider::computeDigest);
+  }
+
+  /** Applies {@code reader} to {@code file}, or to a copy whose bytes are still equal. */
+  <T> T readFileOrCopy(ListedFile file, ReadDeadline deadline, Function<ListedFile, T> reader) {
+    return copies.readFile(
+        file,
+        deadline,
+        (copy, _) -> openSource(copy, RemoteFiles.NO_PREFETCH, deadline),
+        provider::computeDigest,
+        reader);
   }
 
   private OpenedFile openSource(ListedFile file, long firstPosition, ReadDeadline deadline) {

@@ -1,6 +1,5 @@
 package hometree.content;
 
-import static hometree.testing.KnownIssues.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hometree.content.AbortedTransfers.Request;
@@ -134,28 +133,28 @@ class AbortedTransfersTest extends ContentTestBase {
 
   /** The device sees the same events if the client got every byte and now wants a range. */
   @Test
-  void downloadThatWasLostInTheSocketsBuffersIsNotResumedAfterTheRetention() {
+  void rangeAfterTheRetentionOfAFinishedDownloadIsANewRead() {
     transfers.finishTransfer(startTransfer(oldRevision, 0, false), true);
     passRetention();
 
-    expectFailure("to be true", () -> assertThat(isRefused(500)).isTrue());
+    assertThat(isRefused(500)).isFalse();
   }
 
   @Test
-  void downloadIsNotResumedAfterMoreUnfinishedDownloadsThanAreRemembered() {
+  void rangeOfAnEvictedDownloadIsANewRead() {
     transfers.abortTransfer(startTransfer(oldRevision, 0, false), 500);
     abortResponses("curl", false, 1024);
     passRetention();
 
-    expectFailure("to be true", () -> assertThat(isRefused(500)).isTrue());
+    assertThat(isRefused(500)).isFalse();
   }
 
   @Test
-  void downloadIsNotResumedThroughAnotherDevice(@TempDir Path otherDirectory) {
+  void rangeThroughAnotherDeviceIsANewRead(@TempDir Path otherDirectory) {
     transfers.abortTransfer(startTransfer(oldRevision, 0, false), 500);
     transfers = new AbortedTransfers(otherDirectory, () -> nowMillis);
 
-    expectFailure("to be true", () -> assertThat(isRefused(500)).isTrue());
+    assertThat(isRefused(500)).isFalse();
   }
 
   private void abortResponses(String userAgent, boolean hasRange, int count) {

@@ -2,7 +2,6 @@ package hometree.content;
 
 import static hometree.content.ContentHousehold.createBytes;
 import static hometree.content.HiddenWriteTest.createBitmap;
-import static hometree.testing.KnownIssues.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hometree.content.cache.ContentKey;
@@ -154,13 +153,10 @@ class CopyFallbackTest extends CopyTestBase {
     Id photo = createCopyThatHidesWrites(copyBytes);
     System.arraycopy(createBitmap(0x0000ff), 0, copyBytes, 0, copyBytes.length);
 
-    expectFailure(
-        "Expecting code to raise a throwable",
-        () ->
-            assertFailure(
-                () -> phone.content.getThumbnail(photo, "/photo.bmp", ThumbnailSize.THUMBNAIL),
-                ErrorCode.OWNER_UNREACHABLE,
-                "device \"nas\""));
+    assertFailure(
+        () -> phone.content.getThumbnail(photo, "/photo.bmp", ThumbnailSize.THUMBNAIL),
+        ErrorCode.OWNER_UNREACHABLE,
+        "device \"nas\"");
   }
 
   @Test

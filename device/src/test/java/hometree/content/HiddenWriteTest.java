@@ -5,6 +5,7 @@ import static hometree.content.ContentHousehold.readAll;
 import static hometree.testing.KnownIssues.expectFailure;
 import static hometree.testing.Waiting.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import hometree.content.cache.ChunkRun;
 import hometree.content.cache.ContentKey;
@@ -13,10 +14,16 @@ import hometree.model.ErrorCode;
 import hometree.model.Id;
 import java.awt.image.BufferedImage;
 import java.io.ByteArrayOutputStream;
+import java.io.FilterOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
+import java.util.concurrent.atomic.AtomicLong;
 import javax.imageio.ImageIO;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Cached reads of a file whose bytes change without any change of its status. */
 class HiddenWriteTest extends ContentTestBase {
@@ -66,19 +73,54 @@ class HiddenWriteTest extends ContentTestBase {
         "read it again");
   }
 
-  @Test
-  void firstReadDuringAWriteReturnsOneContent() {
-    byte[] oldBytes = createBytes(2, bytes.length);
-    byte[] diskBytes = oldBytes.clone();
-    ContentHandle handle = nas.openFile(publishFile("other", diskBytes));
-    diskBytes[0]++;
-    diskBytes[diskBytes.length - 1]++;
+  /** The sizes give the tail of the range one chunk, or several runs. */
+  @ParameterizedTest
+  @CsvSource({"600000, 600000", "600000, 300000", "70000000, 70000000", "70000000, 69000000"})
+  void firstReadDuringAWriteFailsBeforeItsLastByte(int size, int length) {
+    byte[] diskBytes = new byte[size];
+    Id other = publishFile("other", diskBytes);
+    try (ContentHandle handle = nas.openFile(other)) {
+      diskBytes[0]++;
+      diskBytes[length - 1]++;
 
-    byte[] result = readAll(handle);
-    expectFailure(
-        "a mix of two contents",
-        () ->
-            assertThat(result).withFailMessage("a mix of two contents").isIn(oldBytes, diskBytes));
+      assertTransferFails(handle, length);
+    }
+    try (ContentHandle handle = nas.openFile(other)) {
+      assertThat(handle.getRevision().contentVersion()).isNotEqualTo(other);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {20_000_000, 19_000_000})
+  void firstRemoteReadDuringAWriteFailsBeforeItsLastByte(int length) {
+    byte[] diskBytes = new byte[20_000_000];
+    Id other = publishFile("other", diskBytes);
+    nas.volume.readByteCount.set(0);
+    nas.volume.beforeRead =
+        () -> {
+          if (nas.volume.readByteCount.get() > length / 2) {
+            diskBytes[1_000_000] = 1;
+            diskBytes[length - 1] = 1;
+          }
+        };
+
+    try (ContentHandle handle = laptop.openFile(other)) {
+      assertTransferFails(handle, length);
+    }
+  }
+
+  @Test
+  void evictedChecksumsStillRevealAWrite() {
+    ServedChecksums checksums = new ServedChecksums(5000);
+    byte[] block = new byte[16 << 20];
+    ContentKey key = new ContentKey(file, file, 2L * block.length);
+    for (long position : new long[] {0, block.length, 0, block.length}) {
+      assertThat(checksums.tryAddRun(key, ChunkRun.of(file, position, block))).isTrue();
+    }
+    block[0]++;
+
+    assertThat(checksums.wasRead(key, 0)).isTrue();
+    assertThat(checksums.tryAddRun(key, ChunkRun.of(file, 0, block))).isFalse();
   }
 
   @Test
@@ -116,6 +158,20 @@ class HiddenWriteTest extends ContentTestBase {
     nas.setConnected(false);
 
     assertThat(readAll(handle)).isEqualTo(bytes);
+  }
+
+  private void assertTransferFails(ContentHandle handle, long length) {
+    AtomicLong sentBytes = new AtomicLong();
+    OutputStream output =
+        new FilterOutputStream(OutputStream.nullOutputStream()) {
+          @Override
+          public void write(byte[] data, int offset, int count) {
+            sentBytes.addAndGet(count);
+          }
+        };
+    assertThatThrownBy(() -> handle.transferTo(0, length, output))
+        .hasMessageContaining("read it again");
+    assertThat(sentBytes).hasValueLessThan(length);
   }
 
   private byte[] getThumbnail(Id photo) {

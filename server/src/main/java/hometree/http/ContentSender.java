@@ -14,6 +14,7 @@ import java.io.FilterOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.text.Normalizer;
+import java.time.Duration;
 import org.eclipse.jetty.http.ByteRange;
 import org.eclipse.jetty.http.HttpDateTime;
 import org.eclipse.jetty.http.HttpFields;
@@ -33,6 +34,12 @@ public final class ContentSender {
 
   /** What {@link HttpDateTime#parseToEpoch} returns for a malformed date. */
   private static final long INVALID_DATE = -1;
+
+  /**
+   * A paused player stops reading the response. TCP's window probes detect a client that has gone,
+   * so this only bounds the connections that a running client leaks.
+   */
+  private static final Duration PAUSE_TIMEOUT = Duration.ofDays(1);
 
   private static final String POLICY_HEADER = "Content-Security-Policy";
 
@@ -97,7 +104,7 @@ public final class ContentSender {
       if (revision == null) {
         requireNoSplice(exchange, handle.getRevision(), path);
       }
-      sendRevision(exchange, handle, file.name(), isAttachment);
+      sendRevision(exchange, handle, file, isAttachment);
     } catch (HometreeException e) {
       throw exchange.getGrant().redactReadFailure(file, path, e);
     }
@@ -140,13 +147,15 @@ public final class ContentSender {
   }
 
   private void sendRevision(
-      Exchange exchange, ContentHandle handle, String name, boolean isAttachment)
+      Exchange exchange, ContentHandle handle, Entry file, boolean isAttachment)
       throws IOException {
+    String name = file.name();
     String entityTag = formatEntityTag(handle.getRevision().contentVersion());
     String type = MediaTypes.getUserContentType(name);
     HttpFields.Mutable headers = exchange.getResponseHeaders();
     headers.put(HttpHeader.ETAG, entityTag);
     headers.put(REVISION_HEADER, handle.getRevision().id().toString());
+    headers.put(HttpHeader.CONTENT_LOCATION, formatLocation(exchange, file, handle.getRevision()));
     headers.put(HttpHeader.CACHE_CONTROL, "private, no-cache");
     headers.put(POLICY_HEADER, type.equals("application/pdf") ? PDF_POLICY : SANDBOX_POLICY);
     headers.put(HttpHeader.CONTENT_LENGTH, handle.getSize());
@@ -162,9 +171,12 @@ public final class ContentSender {
     headers.put(HttpHeader.ACCEPT_RANGES, "bytes");
     long modifiedMillis = handle.getRevision().body().modifiedMillis();
     headers.put(MODIFIED_HEADER, Timestamps.formatHttpDate(modifiedMillis));
-    headers.put(
-        HttpHeader.LAST_MODIFIED,
-        Timestamps.formatHttpDate(Math.min(modifiedMillis, headers.getDateField(HttpHeader.DATE))));
+    // A future date is forbidden, and the present in its place would fail If-Unmodified-Since.
+    long nowMillis = System.currentTimeMillis();
+    if (modifiedMillis <= nowMillis) {
+      headers.put(HttpHeader.DATE, Timestamps.formatHttpDate(nowMillis));
+      headers.put(HttpHeader.LAST_MODIFIED, Timestamps.formatHttpDate(modifiedMillis));
+    }
     headers.put("Content-Disposition", formatDisposition(name, isAttachment));
     headers.put(PERMISSIONS_HEADER, Integer.toOctalString(handle.getPermissions()));
     RequestedRange requestedRange = findRange(exchange, handle.getRevision());
@@ -176,6 +188,15 @@ public final class ContentSender {
     } else {
       sendRange(exchange, handle, requestedRange, type);
     }
+  }
+
+  /** Returns a relative URL that serves {@code revision} or fails, on every device. */
+  private static String formatLocation(Exchange exchange, Entry file, Revision revision) {
+    Query query = exchange.getQuery();
+    boolean isNamedByQuery = query.findString("id") != null || query.findString("path") != null;
+    return (isNamedByQuery ? "?id=" + PercentEncoding.encodeSegment(file.id()) + "&" : "?")
+        + "revision="
+        + revision.id();
   }
 
   private void sendRange(
@@ -203,6 +224,7 @@ public final class ContentSender {
   private void transferBytes(
       Exchange exchange, ContentHandle handle, long position, long length, OutputStream body)
       throws IOException {
+    exchange.setIdleTimeout(PAUSE_TIMEOUT);
     if (namesVersion(exchange)) {
       handle.transferTo(position, length, body);
       return;

@@ -272,12 +272,17 @@ public final class Exchange implements AutoCloseable {
 
   private void holdBulkReservations(List<Reservation> bulkReservations) {
     reservations.addAll(bulkReservations);
+    setIdleTimeout(BULK_IDLE_TIMEOUT);
+  }
+
+  /** Replaces the listener's idle timeout by {@code timeout} until the response ends. */
+  void setIdleTimeout(Duration timeout) {
     ConnectionMetaData connection = request.getConnectionMetaData();
     AbstractEndPoint endPoint = (AbstractEndPoint) connection.getConnection().getEndPoint();
     AbstractEndPoint socket =
         endPoint instanceof EndPoint.Wrapper tls ? (AbstractEndPoint) tls.unwrap() : endPoint;
-    socket.notIdle(); // The wait for the reservation is not the client's idle time.
-    socket.setIdleTimeout(BULK_IDLE_TIMEOUT.toMillis());
+    socket.notIdle(); // The handler's own waits are not the client's idle time.
+    socket.setIdleTimeout(timeout.toMillis());
     Request.addCompletionListener(
         request, _ -> socket.setIdleTimeout(connection.getConnector().getIdleTimeout()));
   }

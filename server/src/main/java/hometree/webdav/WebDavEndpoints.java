@@ -10,6 +10,7 @@ import hometree.http.Route;
 import hometree.http.RouteTable;
 import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
+import hometree.model.Id;
 import hometree.node.Node;
 import hometree.tree.Entry;
 import hometree.tree.EntryType;
@@ -50,7 +51,7 @@ public final class WebDavEndpoints implements Endpoints {
     return Stream.of(
             Route.of("OPTIONS", ROUTE_PATH, WebDavEndpoints::sendOptions).withoutSessionCheck(),
             Route.of("PROPFIND", ROUTE_PATH, this::sendProperties),
-            Route.of("GET", ROUTE_PATH, this::sendContent),
+            Route.of("GET", ROUTE_PATH, this::sendContent).withParameters("revision"),
             // Explorer probes the server's root before it mounts a path below it.
             Route.of("OPTIONS", "/*", WebDavEndpoints::sendServerOptions).withoutSessionCheck(),
             Route.of("PROPFIND", "/*", this::sendServerProperties))
@@ -90,8 +91,9 @@ public final class WebDavEndpoints implements Endpoints {
       exchange.sendBytes(
           "text/plain; charset=utf-8", "Open this address in a WebDAV client.\n".getBytes(UTF_8));
     } else {
+      String revision = exchange.getQuery().findString("revision");
       new ContentSender(node.getContentService(), exchange.createReadAuthorizer(node))
-          .sendFile(exchange, entry, path, null, false);
+          .sendFile(exchange, entry, path, revision == null ? null : Id.parse(revision), false);
     }
   }
 

@@ -130,6 +130,34 @@ class ContentApiTest {
         .assertProblem(409, "revision_changed");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {CONTENT, "/dav/Devices/laptop/disk/"})
+  void contentLocationResumesOnlyItsRevisionThroughAnotherDevice(String prefix, @TempDir Path root)
+      throws IOException {
+    Path file = Files.createDirectory(root.resolve("disk")).resolve("film");
+    Files.writeString(file, "0123456789");
+    try (TestDevice laptop = TestDevice.createHousehold(root.resolve("laptop"), "laptop");
+        TestDevice nas = laptop.enrolDevice(root.resolve("nas"), "nas")) {
+      laptop.addVolume(root.resolve("disk"), "disk");
+      String target = prefix + "film";
+      String location =
+          target.replaceFirst("\\?.*", "")
+              + laptop.getClient().get(target).getHeader("Content-Location");
+      waitUntil(
+          "nas lists the file",
+          () -> nas.getClient().get("/v1/stat?path=/Devices/laptop/disk/film").getStatus() == 200);
+      TestClient resuming = nas.getClient().withHeader("Range", "bytes=5-");
+      assertThat(resuming.get(location).getText()).isEqualTo("56789");
+
+      Files.writeString(file, "abcdefghijk");
+
+      resuming
+          .withHeader("User-Agent", "unseen")
+          .get(location)
+          .assertProblem(409, "revision_changed");
+    }
+  }
+
   @Test
   void rangeWithoutValidatorDoesNotResumeAnAbortedResponse() throws IOException {
     String target = CONTENT + "rewritten";
@@ -267,7 +295,8 @@ class ContentApiTest {
     Files.setLastModifiedTime(
         disk.resolve("future"), FileTime.from(Instant.parse("2099-01-01T00:00:00Z")));
     Reply reply = client.get(CONTENT + "future");
-    assertThat(reply.getHeader("Last-Modified")).isEqualTo(reply.getHeader("Date"));
+    // Any date that it may have would fail as If-Unmodified-Since.
+    assertThat(reply.getHeader("Last-Modified")).isEmpty();
     assertThat(reply.getHeader("Hometree-Modified")).isEqualTo("Thu, 01 Jan 2099 00:00:00 GMT");
   }
 
