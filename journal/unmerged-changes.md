@@ -5,7 +5,7 @@ Cherry-pick them: merging them again has no effect.
 
 | Change | Why it is not merged |
 |---|---|
-| `8f024f96`: a volume is recorded only if the replica covers its marker | It held in an independent test on real processes. But with it and the next change, `cases/store/salvaged_note_without_anchor_stays_missing.py` fails. It also stops the three untraced simulator seeds from failing, for an unknown reason |
+| `8f024f96`: a volume is recorded only if the replica covers its marker | It held in an independent test on real processes. But with it and the next change, `cases/store/salvaged_note_without_anchor_stays_missing.py` fails; `16aa1d76` is meant to fix that. It also stops the three untraced simulator seeds from failing, for an unknown reason |
 | `df784d1a`: exclusion marks, `volume exclude`, and ignoring password exports | It fails the simulator's fixed seeds and `ReleasedMovesTest`. A lone device that is restored to before an exclusion shares the directory again, and members keep the bytes of files deleted before it |
 | Copies nominated by size and kind | No independent test. Its `OverlayCopyTest` no longer counts copies |
 | A stream for each portable drive, and `.hometree/inodes` on every volume | Builds on `8f024f96`; no independent test |
