@@ -135,7 +135,7 @@ class PinRetentionTest extends CopyTestBase {
     laptop.setConnected(false);
 
     laptop.tree.getEditor().putFolder("/Best", "ext:txt", List.of());
-    laptop.tree.getEditor().moveFolder("/Best", "/Trip/1970/Best");
+    laptop.tree.getEditor().createFolder("/Trip/1970/Best", "", List.of());
     waitForRelease(laptop);
 
     assertThat(laptop.readFile(file)).isEqualTo(BYTES);
