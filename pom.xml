@@ -21,13 +21,14 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <!-- Equal sources give equal jars, and the launcher names its runtime directory after their hash. -->
     <project.build.outputTimestamp>2026-01-01T00:00:00Z</project.build.outputTimestamp>
-    <!-- The launcher and the checks profile each use their own, so no build reuses or overwrites another's classes. -->
+    <!-- Each profile uses its own, so no build reuses or overwrites another's classes. -->
     <hometree.build.directory>target</hometree.build.directory>
     <errorprone.options>-Xplugin:ErrorProne -XepDisableWarningsInGeneratedCode</errorprone.options>
     <!-- Extra JVM options of the unit tests; scripts/test sets them on small machines. -->
     <hometree.unit.options/>
     <!-- Most unit tests wait for timers or sockets, so two JVMs fit on 2 cores. -->
     <hometree.unit.forks>2</hometree.unit.forks>
+    <hometree.unit.order>alphabetical</hometree.unit.order>
     <!-- A test named with -Dtest or -Dit.test exists in only one module. -->
     <surefire.failIfNoSpecifiedTests>false</surefire.failIfNoSpecifiedTests>
     <failsafe.failIfNoSpecifiedTests>false</failsafe.failIfNoSpecifiedTests>
@@ -37,6 +38,7 @@
     <dependencies>
       <dependency><groupId>org.slf4j</groupId><artifactId>slf4j-jdk14</artifactId><version>2.0.20</version></dependency>
       <dependency><groupId>com.fasterxml.jackson.dataformat</groupId><artifactId>jackson-dataformat-yaml</artifactId><version>2.23.0</version></dependency>
+      <dependency><groupId>com.tngtech.archunit</groupId><artifactId>archunit-junit6</artifactId><version>1.5.1</version></dependency>
     </dependencies>
   </dependencyManagement>
 
@@ -85,7 +87,7 @@
         <configuration>
           <argLine>--enable-native-access=ALL-UNNAMED ${hometree.unit.options}</argLine>
           <forkCount>${hometree.unit.forks}</forkCount>
-          <runOrder>alphabetical</runOrder>
+          <runOrder>${hometree.unit.order}</runOrder>
           <environmentVariables><LC_ALL>C.UTF-8</LC_ALL></environmentVariables>
           <systemPropertyVariables><jqwik.database>${project.build.directory}/jqwik-database-${surefire.forkNumber}</jqwik.database></systemPropertyVariables>
         </configuration>
@@ -151,6 +153,15 @@
           </plugin>
         </plugins>
       </build>
+    </profile>
+
+    <!-- Used by scripts/test: the harness module runs the tests of all modules. -->
+    <profile>
+      <id>suite</id>
+      <properties>
+        <hometree.build.directory>target/suite</hometree.build.directory>
+        <skipTests>true</skipTests>
+      </properties>
     </profile>
 
     <!-- Used by scripts/test: formatting, Error Prone and NullAway, with warnings as errors. -->

@@ -13,4 +13,35 @@
     <dependency><groupId>org.seleniumhq.selenium</groupId><artifactId>selenium-chrome-driver</artifactId><version>4.53.0</version></dependency>
     <dependency><groupId>org.seleniumhq.selenium</groupId><artifactId>selenium-firefox-driver</artifactId><version>4.53.0</version></dependency>
   </dependencies>
+
+  <profiles>
+    <!-- Used by scripts/test. Maven would test the modules in series, so this one runs the tests of all in one pool of JVMs. -->
+    <profile>
+      <id>suite</id>
+      <dependencies>
+        <dependency><groupId>hometree</groupId><artifactId>hometree-device</artifactId><version>${project.version}</version><type>test-jar</type><scope>test</scope></dependency>
+        <dependency><groupId>hometree</groupId><artifactId>hometree-platform</artifactId><version>${project.version}</version><type>test-jar</type><scope>test</scope></dependency>
+        <dependency><groupId>hometree</groupId><artifactId>hometree-server</artifactId><version>${project.version}</version><type>test-jar</type><scope>test</scope></dependency>
+        <dependency><groupId>hometree</groupId><artifactId>hometree</artifactId><version>${project.version}</version><type>test-jar</type><scope>test</scope></dependency>
+        <dependency><groupId>com.tngtech.archunit</groupId><artifactId>archunit-junit6</artifactId><scope>test</scope></dependency>
+        <dependency><groupId>com.fasterxml.jackson.dataformat</groupId><artifactId>jackson-dataformat-yaml</artifactId><scope>test</scope></dependency>
+      </dependencies>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-surefire-plugin</artifactId>
+            <configuration>
+              <skipTests>false</skipTests>
+              <dependenciesToScan><dependency>hometree:*:test-jar</dependency></dependenciesToScan>
+              <includes><include>**/*Test.java</include><include>**/*IT.java</include></includes>
+              <redirectTestOutputToFile>true</redirectTestOutputToFile>
+              <useManifestOnlyJar>false</useManifestOnlyJar>
+              <environmentVariables><XDG_STATE_HOME>${project.build.directory}/state</XDG_STATE_HOME></environmentVariables>
+              <systemPropertyVariables><hometree.launcher>${project.basedir}/../hometree</hometree.launcher></systemPropertyVariables>
+            </configuration>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+  </profiles>
 </project>

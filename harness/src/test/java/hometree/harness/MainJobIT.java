@@ -34,10 +34,12 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Four processes and 100,000 real files through a partition, edits, SIGKILL and reconnection. */
+@Tag("deadline")
 class MainJobIT {
   private static final int FILE_COUNT = 100_000;
   private static final int CONFLICT_COUNT = 25;

@@ -9,10 +9,12 @@ import hometree.harness.identity.Promise;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.EnumSet;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
+@Tag("deadline")
 class CheckerIT {
   @Test
   void annotationsFollowFilesOfRealProcesses(
