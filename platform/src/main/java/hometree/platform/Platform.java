@@ -1,6 +1,8 @@
 package hometree.platform;
 
 import hometree.media.thumbnail.ProgramRunner;
+import hometree.model.ErrorCode;
+import hometree.model.HometreeException;
 import hometree.mount.Mount;
 import hometree.mount.MountSource;
 import hometree.platform.linux.LinuxPlatform;
@@ -46,6 +48,14 @@ public interface Platform {
   /** Returns the name of a local copy of an entry whose {@code name} is valid on POSIX. */
   default String toLocalName(String name) {
     return name;
+  }
+
+  /** Returns an ASCII path that names the existing {@code directory} until the process ends. */
+  default Path getAsciiAlias(Path directory) throws IOException {
+    throw new HometreeException(
+        ErrorCode.INVALID_PATH,
+        "the name of %s has a character above U+FFFF, which the store cannot open on this system: give another directory as --home"
+            .formatted(directory));
   }
 
   /** Returns the directory in which the user's programs keep their data. */

@@ -66,7 +66,7 @@ final class LinuxPageMemory implements PageMemory {
     return MemorySegment.ofBuffer(buffer).address() - buffer.position();
   }
 
-  private static long openFile(Path file) throws IOException {
+  static long openFile(Path file) throws IOException {
     try (Arena arena = Arena.ofConfined()) {
       byte[] name = NativePaths.getBytes(file.toAbsolutePath());
       MemorySegment path = arena.allocate(name.length + 1L).copyFrom(MemorySegment.ofArray(name));

@@ -22,6 +22,11 @@ public final class LinuxPlatform implements Platform {
   }
 
   @Override
+  public Path getAsciiAlias(Path directory) throws IOException {
+    return DirectoryAliases.getAlias(directory);
+  }
+
+  @Override
   public VolumeFileSystem openVolume(Path root) {
     return hasKnownSyscallNumbers() && LinuxFileSystem.hasSystemCalls()
         ? new LinuxFileSystem(root)

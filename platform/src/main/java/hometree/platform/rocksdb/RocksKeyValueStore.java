@@ -358,7 +358,7 @@ public final class RocksKeyValueStore implements KeyValueStore {
       truncateUnsyncedTail();
     }
     try {
-      database = RocksDB.open(options, directory.toString());
+      database = RocksDB.open(options, RocksPaths.formatPath(directory));
       writable = true;
       options.setCreateIfMissing(false);
     } catch (RocksDBException e) {
@@ -367,7 +367,7 @@ public final class RocksKeyValueStore implements KeyValueStore {
       }
       LOG.warn("opening {} read-only until its disk accepts writes: {}", directory, e.getMessage());
       try {
-        database = RocksDB.openReadOnly(options, directory.toString());
+        database = RocksDB.openReadOnly(options, RocksPaths.formatPath(directory));
       } catch (RocksDBException readFailure) {
         throw translateFailure(readFailure);
       }
@@ -432,9 +432,10 @@ public final class RocksKeyValueStore implements KeyValueStore {
       throw new RocksDBException(
           damage, new Status(Status.Code.Corruption, Status.SubCode.None, damage));
     }
-    // The parent directory exists and holds no write-ahead log.
-    options.setWalDir(directory.resolve("..").toString());
-    return RocksDB.openReadOnly(options, directory.toString());
+    // RocksDB needs an existing directory, and replays every NUMBER.log in it. Users write no files
+    // into the runtime's, and unlike a temporary directory it needs no free space.
+    options.setWalDir(RocksPaths.formatPath(Path.of(System.getProperty("java.home"), "lib")));
+    return RocksDB.openReadOnly(options, RocksPaths.formatPath(directory));
   }
 
   private void closeDatabase() {

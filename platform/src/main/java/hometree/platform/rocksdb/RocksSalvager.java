@@ -93,7 +93,7 @@ public final class RocksSalvager {
         Options options = new Options()) {
       for (Path table : files.filter(file -> file.toString().endsWith(".sst")).sorted().toList()) {
         try (SstFileReader reader = new SstFileReader(options)) {
-          reader.open(table.toString());
+          reader.open(RocksPaths.formatPath(table));
           action.accept(reader);
         } catch (RocksDBException e) {
           LOG.warn("cannot read {}: {}", table, e.getMessage());

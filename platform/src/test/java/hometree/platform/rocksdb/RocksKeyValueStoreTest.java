@@ -23,6 +23,8 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -31,6 +33,31 @@ class RocksKeyValueStoreTest {
   private static final int ENTRY_COUNT = 100;
 
   @TempDir Path root;
+
+  @Test
+  void opensBesideAFileThatIsNamedLikeAWriteAheadLog() throws IOException {
+    Files.writeString(root.resolve("2027.log"), "output");
+
+    assertKeepsAValueAcrossARestart(root.resolve("store"));
+    assertThat(root.resolve("2027.log")).hasContent("output");
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void opensBelowANameWithASupplementaryCharacter() {
+    assertKeepsAValueAcrossARestart(root.resolve(Character.toString(0x20bb7) + "/state/store"));
+  }
+
+  private static void assertKeepsAValueAcrossARestart(Path directory) {
+    byte[] key = {1};
+    try (KeyValueStore store = RocksKeyValueStore.open(directory)) {
+      store.putDurably(key, new byte[] {2});
+    }
+    assertThat(directory.resolve("CURRENT")).exists();
+    try (KeyValueStore store = RocksKeyValueStore.open(directory)) {
+      assertThat(store.get(key)).containsExactly(2);
+    }
+  }
 
   @Test
   void scansLikeTheReferenceStoreAcrossRestarts() {
