@@ -16,7 +16,6 @@ import hometree.replica.Replica;
 import hometree.replica.Transaction;
 import hometree.store.MemoryKeyValueStore;
 import hometree.store.log.Batch;
-import hometree.testing.KnownIssues;
 import hometree.tree.ConcurrentFoldersTest.Device;
 import java.util.List;
 import java.util.concurrent.FutureTask;
@@ -456,10 +455,9 @@ class MergedFoldersTest {
     desktop.editor().restoreFolder(parent);
 
     assertThat(desktop.listNames("/")).contains("Photos").doesNotContain("Italy");
-    // The second deletion was written only to the shown one of the two merged records.
     assertThat(desktop.tree().getView().listDeletedFolders(100, null).entries())
         .extracting(DeletedFolder::path)
-        .containsExactly("/Italy", "/Italy");
+        .containsExactly("/Italy");
   }
 
   @Test
@@ -467,13 +465,15 @@ class MergedFoldersTest {
     deleteWhileCreating("/Photos/Trip", "/Photos/Trip/New");
     desktop.editor().moveFolder("/Photos/Trip", "/Italy");
 
-    desktop.editor().deleteFolder("/Italy");
+    Id placeholder = desktop.editor().deleteFolder("/Italy");
 
-    KnownIssues.expectFailure(
-        "Expected size: 1 but was: 2",
-        () ->
-            assertThat(desktop.tree().getView().listDeletedFolders(100, null).entries())
-                .hasSize(1));
+    assertThat(desktop.tree().getView().listDeletedFolders(100, null).entries()).hasSize(1);
+    // Each restore undoes one of the two deletions, for both merged records.
+    desktop.editor().restoreFolder(placeholder);
+    assertThat(desktop.listNames("/Italy")).containsExactly("New");
+    desktop.editor().restoreFolder(placeholder);
+    assertThat(desktop.listNames("/Italy")).containsExactly("New", "first.jpg", "second.jpg");
+    assertThat(desktop.tree().getView().listDeletedFolders(100, null).entries()).isEmpty();
   }
 
   @Test

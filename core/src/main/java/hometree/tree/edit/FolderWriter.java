@@ -78,6 +78,7 @@ final class FolderWriter {
     Node existing = findFolder(segments);
     if (existing == null) {
       checkDepth(segments.size());
+      checkNoGroupIsDisplaced(segments);
       Id parent = createAncestors(segments);
       return createFolder(
           parent, new Folder(segments.getLast(), definition.rule(), definition.groupBy()));
@@ -141,10 +142,11 @@ final class FolderWriter {
   /** Deletes only the folder's own records, and returns the ID that restores them. */
   Id deleteFolder(String path) {
     Node folder = getFolder(path);
-    VersionVector edits = computeDeletionVector(folder);
-    folder.records.forEach(record -> writeDeletedEdits(record.id(), edits));
+    List<FolderRecord> records = listMergedRecords(folder);
+    VersionVector edits = computeDeletionVector(records);
+    records.forEach(record -> writeDeletedEdits(record.id(), edits));
     writeMergedRecords(
-        folder.records,
+        records,
         ENTITY_FIELD,
         record -> {
           Id deletion =
@@ -162,15 +164,15 @@ final class FolderWriter {
   void extendDeletion(Id id) {
     Node folder = state.folders.findNode(id);
     if (folder != null && readBody(id).deleted()) {
-      writeDeletedEdits(id, computeDeletionVector(folder));
+      writeDeletedEdits(id, computeDeletionVector(folder.records));
     }
   }
 
   /** Merged records share one vector, by which a restore recognizes them as one folder. */
-  private VersionVector computeDeletionVector(Node folder) {
+  private VersionVector computeDeletionVector(List<FolderRecord> records) {
     return state
         .openStoredFolders()
-        .computeSubtreeVector(folder.records.stream().map(FolderRecord::id).toList());
+        .computeSubtreeVector(records.stream().map(FolderRecord::id).toList());
   }
 
   private void requireDeletedFolder(Id id) {
@@ -334,12 +336,13 @@ final class FolderWriter {
                 + " already exists: give the full new path, with a name that is free");
       }
     }
+    checkNoGroupIsDisplaced(segments);
     String name = Attributes.normalizeName("folder name", segments.getLast());
     Id parent = createAncestors(segments);
     anchorCutAncestor(folder);
     boolean isRename = Objects.equals(folder.parent, state.folders.findNode(parent));
     writeMergedRecords(
-        listMovedRecords(folder),
+        listMergedRecords(folder),
         ENTITY_FIELD,
         record -> {
           if (isRename
@@ -355,7 +358,7 @@ final class FolderWriter {
   }
 
   /** A placeholder shows only those of its merged records that have a live descendant. */
-  private List<FolderRecord> listMovedRecords(Node folder) {
+  private List<FolderRecord> listMergedRecords(Node folder) {
     Stream<FolderRecord> omitted =
         folder.records.stream()
             .filter(FolderRecord::deleted)
@@ -465,6 +468,27 @@ final class FolderWriter {
               + parent.getPath()
               + ": use one of "
               + String.join(", ", clashing));
+    }
+  }
+
+  /**
+   * A subfolder keeps its name against a group, so it would change the paths of the group's files.
+   */
+  private void checkNoGroupIsDisplaced(List<String> segments) {
+    Node parent = state.folders.root;
+    for (String segment : segments) {
+      Location location = new Location.OfFolder(parent);
+      if (navigator.findFixedSubfolder(location, segment) instanceof Location.OfFolder child) {
+        parent = child.node();
+      } else if (!parent.getDefinition().levels().isEmpty()
+          && navigator.findChild(location, segment) instanceof Location.OfGroup group) {
+        throw new HometreeException(
+            ErrorCode.ALREADY_EXISTS,
+            "%s/%s is a group, which holds only files: choose a path outside it"
+                .formatted(parent.getPath(), group.name()));
+      } else {
+        return;
+      }
     }
   }
 

@@ -53,6 +53,25 @@ class TreeEditorTest extends TreeFixture {
   }
 
   @Test
+  void noFolderTakesThePathOfAGroup() {
+    editor.createFolder("/Files", "ext:jpg", List.of("kind"));
+    editor.createFolder("/Album", "", List.of());
+
+    for (String path : List.of("/Files/photo", "/Files/PHOTO", "/Files/photo/Album")) {
+      assertRefused(
+          ErrorCode.ALREADY_EXISTS,
+          "/Files/photo is a group",
+          () -> editor.moveFolder("/Album", path));
+      assertRefused(
+          ErrorCode.ALREADY_EXISTS,
+          "/Files/photo is a group",
+          () -> editor.putFolder(path, "", List.of()));
+    }
+    editor.moveFolder("/Album", "/Files/Album");
+    assertThat(listNames("/Files")).containsExactly("Album", "photo");
+  }
+
+  @Test
   void removedTagsCountTowardALimit() {
     for (int start = 0; start < Attributes.MAX_ANNOTATION_RECORDS_PER_ENTRY; start += 1000) {
       List<String> tags = IntStream.range(start, start + 1000).mapToObj(i -> "t" + i).toList();
