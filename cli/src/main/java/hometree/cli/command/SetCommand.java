@@ -49,25 +49,31 @@ final class SetCommand implements Runnable {
           assignment.substring(0, separatorIndex).strip().toLowerCase(Locale.ROOT),
           value.isEmpty() ? null : value);
     }
-    sendEdit(context, path, edit);
+    sendEdit(context, List.of(path), edit);
   }
 
   /** Applies {@code edit} to the entry at {@code path}. */
-  static void sendEdit(CommandContext context, String path, ObjectNode edit) {
-    JsonNode entry = context.getClient().statEntry(path);
-    if (entry.path("revision").isNull()) {
-      throw new CommandException(
-          "cannot edit %s: it only groups other entries; name one of those"
-              .formatted(Entries.normalizePath(path)));
-    }
+  static void sendEdit(CommandContext context, List<String> paths, ObjectNode edit) {
     ObjectNode body = Json.createObject();
-    ArrayNode edits = body.putArray("edits").add(edit.put("id", entry.path("id").asText()));
-    if (!entry.path("annotated_copies").isEmpty() && !hasDiskParent(context, path)) {
-      entry.path("annotated_copies").forEach(copy -> edits.add(adaptEdit(edit, entry, copy)));
+    ArrayNode edits = body.putArray("edits");
+    for (String path : paths) {
+      JsonNode entry = context.getClient().statEntry(path);
+      if (entry.path("revision").isNull()) {
+        throw new CommandException(
+            "cannot edit %s: it only groups other entries; name one of those"
+                .formatted(Entries.normalizePath(path)));
+      }
+      edits.add(edit.deepCopy().put("id", entry.path("id").asText()));
+      if (!entry.path("annotated_copies").isEmpty() && !hasDiskParent(context, path)) {
+        entry.path("annotated_copies").forEach(copy -> edits.add(adaptEdit(edit, entry, copy)));
+      }
     }
     context.printResult(
         context.getClient().sendRequest(ApiRequest.post("/v1/edits").withBody(body)),
-        "Saved " + Entries.normalizePath(path));
+        "Saved "
+            + (paths.size() == 1
+                ? Entries.normalizePath(paths.getFirst())
+                : paths.size() + " entries"));
   }
 
   /** A file in a disk directory, linked into a folder or not, does not stand for its copies. */

@@ -405,6 +405,11 @@ class CommandLineTest {
   }
 
   @Test
+  void tagRefusesPathsWithoutATag() {
+    assertFailure(runCommand("tag", "add", "/a.jpg", "/b.jpg"), 2, "is a path, not a tag");
+  }
+
+  @Test
   void sizesUseDecimalUnits() {
     assertThat(List.of(999L, 1000L, 999_949L, 999_950L, Long.MAX_VALUE))
         .map(Formats::formatSize)

@@ -11,6 +11,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -45,6 +46,19 @@ class IdentityCommandsTest {
   void creationOfAFolderWhoseNameIsStrippedSucceeds() {
     runCommand("folder", "create", "/ x /y");
     assertThat(runCommand("ls", "/x")).contains("y");
+  }
+
+  @Test
+  void furtherPathsOfTagAreEditedAndNeverStoredAsTags() {
+    String secondPath = VOLUME + "retouched.jpg";
+    runCommand("tag", "add", VOLUME + "beach.jpg", secondPath, "trip", "places/sea");
+    runCommand("tag", "remove", VOLUME + "beach.jpg", "trip", secondPath.substring(1));
+
+    for (String path : List.of(VOLUME + "beach.jpg", secondPath)) {
+      assertThat(getJson("/v1/stat?path=" + path).path("tags"))
+          .map(JsonNode::asText)
+          .containsExactly("places/sea");
+    }
   }
 
   @Test
