@@ -12,6 +12,7 @@ import hometree.media.date.CaptureDateReader;
 import hometree.media.date.Evidence;
 import hometree.media.date.Sidecars;
 import hometree.model.HouseholdZone;
+import hometree.testing.RequiresPrograms;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -83,6 +84,7 @@ class CaptureDateReaderTest {
   }
 
   @Test
+  @RequiresPrograms("exiftool")
   void everyFormatAgreesWithExifTool() throws IOException {
     List<String> lines =
         runScript(
@@ -181,6 +183,7 @@ class CaptureDateReaderTest {
     "author.mp4, -movflags use_metadata_tags -metadata author=2021-01-02T10:11",
     "comment.avi, -metadata date=2019-12-31T23:30:05"
   })
+  @RequiresPrograms("ffmpeg")
   void dateInFreeTextIsIgnored(String name, String options) throws IOException {
     runScript(
         directory,
@@ -193,6 +196,7 @@ class CaptureDateReaderTest {
   }
 
   @Test
+  @RequiresPrograms({"exiftool", "ffmpeg"})
   void datesInCoverArtAndChapterTitlesAreIgnored() throws IOException {
     runScript(
         directory,

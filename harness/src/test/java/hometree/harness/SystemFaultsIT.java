@@ -11,6 +11,7 @@ import hometree.harness.process.DeviceProcess;
 import hometree.harness.process.DeviceSpec;
 import hometree.harness.process.IndexDamage;
 import hometree.harness.process.LocalHousehold;
+import hometree.testing.RequiresPrograms;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -38,6 +39,7 @@ class SystemFaultsIT {
   }
 
   @Test
+  @RequiresPrograms("gcc")
   void failedFsyncIsReportedAsUnknownAndLosesNoAcknowledgedEdit() throws IOException {
     Path trigger = directory.resolve("trigger");
     try (LocalHousehold _ = startDevice(preloadFaults("FSYNC_FAILURE_TRIGGER=" + trigger))) {
@@ -61,6 +63,7 @@ class SystemFaultsIT {
   }
 
   @Test
+  @RequiresPrograms("gcc")
   void notesFollowTheirFilesWithoutStatx() throws IOException {
     try (LocalHousehold _ = startDevice(preloadFaults("WITHOUT_STATX=1"))) {
       assertThat(Path.of("/proc", String.valueOf(nas.getProcessId()), "maps"))
@@ -71,6 +74,7 @@ class SystemFaultsIT {
   }
 
   @Test
+  @RequiresPrograms({"mkfs.exfat", "mount.exfat-fuse"})
   void notesFollowTheirFilesOnExfat() throws IOException {
     String mountCommand = "mount -t exfat-fuse -o loop image disk";
     assumeTrue(Files.isWritable(Path.of("/dev/loop-control")), "mounting an image needs root");

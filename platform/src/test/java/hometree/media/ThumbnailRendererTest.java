@@ -11,6 +11,7 @@ import hometree.media.thumbnail.ThumbnailSize;
 import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
 import hometree.platform.Platform;
+import hometree.testing.RequiresPrograms;
 import java.awt.Color;
 import java.awt.image.BufferedImage;
 import java.io.ByteArrayInputStream;
@@ -124,6 +125,7 @@ class ThumbnailRendererTest {
         "rotated.mov",
         "large.mov"
       })
+  @RequiresPrograms("ffmpeg")
   void otherFormatNeedsProgram(String name) throws IOException {
     assertUpright(renderSample(withPrograms, name, ThumbnailSize.THUMBNAIL), 320);
     assertThatThrownBy(() -> renderSample(withoutPrograms, name, ThumbnailSize.THUMBNAIL))
@@ -146,6 +148,7 @@ class ThumbnailRendererTest {
   }
 
   @Test
+  @RequiresPrograms("ffmpeg")
   void playlistDoesNotOpenOtherFiles() throws IOException {
     assertThatThrownBy(() -> renderSample(withPrograms, "playlist.mp4", ThumbnailSize.THUMBNAIL))
         .hasMessageContaining("ffmpeg exited");

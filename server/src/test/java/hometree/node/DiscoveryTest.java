@@ -7,6 +7,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hometree.testing.Namespaces;
+import hometree.testing.RequiresPrograms;
 import hometree.transport.TransportOptions;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -19,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Two devices in two network namespaces, joined by a veth pair and nothing else. */
+@RequiresPrograms("ip")
 class DiscoveryTest {
   /** For how long a new JmDNS responder sends by itself. */
   private static final Duration INITIAL_ANNOUNCEMENTS = Duration.ofSeconds(8);

@@ -8,6 +8,7 @@ import hometree.api.TestClient;
 import hometree.api.TestClient.Reply;
 import hometree.api.TestDevice;
 import hometree.api.access.Credential;
+import hometree.testing.RequiresPrograms;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.net.URI;
@@ -90,6 +91,7 @@ class WebDavTest {
   }
 
   @Test
+  @RequiresPrograms("rclone")
   void rcloneListsCopiesAndChecksTheTree() throws Exception {
     String remote = ":webdav:Devices/laptop/disk/";
     JsonNode listing = TestClient.parseJson(runRclone("lsjson", remote + "many"));
@@ -108,6 +110,7 @@ class WebDavTest {
   }
 
   @Test
+  @RequiresPrograms("rclone")
   void documentedRcloneRecipeWorksWithAPasswordThatOnlyReads() throws Exception {
     String password = Credential.deriveReader(device.server().getToken()).token();
     String configuration = "--config=" + workDirectory.resolve("rclone.conf");

@@ -9,6 +9,7 @@ import hometree.harness.process.ChildProcesses;
 import hometree.harness.process.CommandResult;
 import hometree.harness.process.DeviceProcess;
 import hometree.harness.process.LocalHousehold;
+import hometree.testing.RequiresPrograms;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
@@ -83,6 +84,7 @@ class MountIT {
   }
 
   @Test
+  @RequiresPrograms("rsync")
   void standardToolsSeeWhatIsOnTheDisk() {
     for (String script :
         List.of(

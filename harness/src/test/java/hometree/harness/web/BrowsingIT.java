@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import hometree.harness.client.Edit;
 import hometree.harness.client.PageQuery;
+import hometree.testing.RequiresPrograms;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -48,6 +49,7 @@ class BrowsingIT extends WebPageFixture {
   }
 
   @Test
+  @RequiresPrograms("ffmpeg")
   void previewsASharedExtensionByItsContent() throws IOException {
     Path video = getDirectory("shared").resolve("2.webm");
     SampleMedia.writeVideo(video);
@@ -63,6 +65,7 @@ class BrowsingIT extends WebPageFixture {
   }
 
   @Test
+  @RequiresPrograms("ffmpeg")
   void previewsEachMediaType() throws IOException {
     Path media = getDirectory("media");
     SampleMedia.writePhoto(media.resolve("1.jpg"));
@@ -212,6 +215,7 @@ class BrowsingIT extends WebPageFixture {
   }
 
   @Test
+  @RequiresPrograms("heif-enc")
   void showsAPhotoThatTheBrowserCannotDecodeAndTheSourceOfItsDate() throws IOException {
     SampleMedia.writeHeicPhoto(
         getDirectory("phone").resolve("IMG_20190704_101500.heic"), directory.resolve("source.jpg"));

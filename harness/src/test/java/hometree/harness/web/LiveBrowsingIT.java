@@ -2,6 +2,7 @@ package hometree.harness.web;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hometree.testing.RequiresPrograms;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -135,6 +136,7 @@ class LiveBrowsingIT extends WebPageFixture {
   }
 
   @Test
+  @RequiresPrograms("ffmpeg")
   void previewsAndThumbnailsRecoverWhenDevicesReturn() throws IOException {
     SampleMedia.writeVideo(getDirectory("away").resolve("a.webm"));
     writePhotos("away", "b", 1);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import hometree.harness.client.ApiClient;
 import hometree.harness.process.DeviceProcess;
 import hometree.harness.process.LocalHousehold;
+import hometree.testing.RequiresPrograms;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,6 +16,7 @@ import org.openqa.selenium.Keys;
 
 /** One device with a small volume, and for each test a new phone that has stored its tree. */
 @SuppressWarnings("NullAway.Init") // startHousehold sets the fields.
+@RequiresPrograms({"chromium", "chromedriver", "certutil"})
 abstract class PairedPhoneFixture {
   static final String VOLUME = "/Devices/nas/disk";
   static final String TICKET = VOLUME + "/trip/ticket.txt";

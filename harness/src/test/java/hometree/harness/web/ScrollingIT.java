@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import hometree.harness.client.PageQuery;
 import hometree.harness.process.DeviceProcess;
 import hometree.harness.process.LocalHousehold;
+import hometree.testing.RequiresPrograms;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.openqa.selenium.Keys;
 
 /** Scrolls a listing that is taller than the scrolled element can be. */
+@RequiresPrograms({"chromium", "chromedriver"})
 class ScrollingIT {
   /** About 1.7 times the element's maximum height, in the list and in the grid. */
   private static final int FILE_COUNT = 200_000;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import hometree.harness.Directories;
 import hometree.harness.process.DeviceProcess;
 import hometree.harness.process.LocalHousehold;
+import hometree.testing.RequiresPrograms;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,6 +20,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** Two devices and a browser that is signed in to the laptop. Each test uses its own volume. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 @SuppressWarnings("NullAway.Init") // startHousehold sets the fields.
+@RequiresPrograms({"chromium", "chromedriver"})
 abstract class WebPageFixture {
   Path directory;
   LocalHousehold household;

@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import hometree.mount.Mount;
 import hometree.mount.MountSource;
+import hometree.testing.RequiresPrograms;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -225,6 +226,7 @@ class FuseMountTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"b", "bb", "bbb"})
+  @RequiresPrograms("python3")
   void sendfileAndFstatStayOnTheOpenedVersion(String newText) throws IOException {
     String script =
         """

@@ -3,11 +3,13 @@ package hometree.platform.linux;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hometree.testing.Namespaces;
+import hometree.testing.RequiresPrograms;
 import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
+@RequiresPrograms("ip")
 class RouteWatcherTest {
   @Test
   void reportsAnInterfaceThatComesUp() throws Exception {

@@ -9,6 +9,7 @@ import hometree.scan.ScanTestBase;
 import hometree.scan.TestDevice;
 import hometree.scan.VolumeStatus;
 import hometree.scan.disk.VolumePath;
+import hometree.testing.RequiresPrograms;
 import java.io.IOException;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
@@ -61,6 +62,7 @@ class IgnoreRulesTest extends ScanTestBase {
   }
 
   @Test
+  @RequiresPrograms("git")
   void randomNestedFilesAgreeWithGit() throws Exception {
     List<String> elements =
         List.of(
