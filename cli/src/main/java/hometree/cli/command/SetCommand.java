@@ -52,7 +52,7 @@ final class SetCommand implements Runnable {
     sendEdit(context, List.of(path), edit);
   }
 
-  /** Applies {@code edit} to the entry at {@code path}. */
+  /** Applies {@code edit} to the entries at {@code paths}, in one request. */
   static void sendEdit(CommandContext context, List<String> paths, ObjectNode edit) {
     ObjectNode body = Json.createObject();
     ArrayNode edits = body.putArray("edits");
