@@ -15,7 +15,6 @@ import hometree.model.RecordKey;
 import hometree.model.Revision;
 import hometree.scan.ScanTestBase;
 import hometree.store.KeyValueStore.Mutation;
-import hometree.testing.KnownIssues;
 import hometree.tree.column.TakenSources;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -137,7 +136,7 @@ class CaptureDateTest extends ScanTestBase {
   }
 
   @Test
-  void dateThatWasRemovedBeforeSidecarStatesExistedIsWithdrawn() throws IOException {
+  void dateThatWasRemovedBeforeSidecarStatesExistedIsKept() throws IOException {
     writeXmpSidecar("a.xmp", "1999-01-01T10:00:00");
     Files.write(disk.resolve("a.jpg"), createJpeg(EXIF_DATE));
     Id volume = attachFiles().id();
@@ -147,8 +146,7 @@ class CaptureDateTest extends ScanTestBase {
     writeXmpSidecar("a.xmp", "");
     laptop.rescan();
 
-    KnownIssues.expectFailure(
-        "sidecar", () -> assertThat(getSource("a.jpg")).isEqualTo("metadata"));
+    assertThat(getSource("a.jpg")).isEqualTo("sidecar");
   }
 
   @Test

@@ -1,0 +1,20 @@
+# Bugs of the store, folders and commands
+
+| Symptom | Cause | Fix | Test |
+|---|---|---|---|
+| `2027.log` in the state directory prevented the start | To read the tables without their log, the store named its parent as RocksDB's `wal_dir` | The runtime's `lib` directory. A temporary one would need free space | `RocksKeyValueStoreTest` |
+| `init` failed below a name with a character above U+FFFF | RocksDB's binding passes paths as modified UTF-8 | On Linux, a path through `/proc/self/fd`; elsewhere a refusal that names the cause. A symbolic link in a temporary directory could be deleted under a running store | `RocksKeyValueStoreTest` |
+| A folder moved below a month took the month's path | Missing ancestors were created, and a subfolder keeps its name against a group | Creating or moving a folder there is refused. A group that appears later, or on another device, still gets a suffix | `TreeEditorTest` |
+| `tag add A B trip` stored `B` as a tag | Only the first argument was a path | Further paths are edited in one request. `tag remove` still removes such a tag from the first path | `IdentityCommandsTest` |
+| A merged placeholder was listed twice after a second deletion | Only its shown record was deleted | Deletions write the same records as moves | `MergedFoldersTest` |
+
+## No fix can exist
+
+**A change whose every copy is damaged.** Take two histories in which an unsynced edit sets different values, and damage then overwrites that batch with zeroes in
+both copies of the store, while the device is stopped and no index image holds the edit. All disks are equal afterwards, so no program returns the right value in both.
+More copies only move the bound. The field keeps its previous value, and `status` reports the damage (`SalvageTest.editWhoseOnlyBatchIsDamagedLeavesThePreviousValue`).
+This does not cover the second folder and the replaced value that can show after a salvage, which stay open.
+
+**A sidecar's date that was removed under 0.2.0.** That version did not record which sidecar gave a date, and a tombstone has no name. In one history `a.xmp` gave the date
+and lost it, and a dateless `a.jpg.json` was deleted. In the other the deleted `a.jpg.json` gave the date, and `a.xmp` was edited without ever having one. Disks and records are equal,
+but the date must go in the first and stay in the second. It stays, because the record may be its only copy (`CaptureDateTest.dateThatWasRemovedBeforeSidecarStatesExistedIsKept`).
