@@ -4,7 +4,7 @@
 |---|---|---|---|
 | `2027.log` in the state directory prevented the start | To read the tables without their log, the store named its parent as RocksDB's `wal_dir` | The runtime's `lib` directory. A temporary one would need free space | `RocksKeyValueStoreTest` |
 | `init` failed below a name with a character above U+FFFF | RocksDB's binding passes paths as modified UTF-8 | On Linux, a path through `/proc/self/fd`; elsewhere a refusal that names the cause. A symbolic link in a temporary directory could be deleted under a running store | `RocksKeyValueStoreTest` |
-| A folder moved below a month took the month's path | Missing ancestors were created, and a subfolder keeps its name against a group | Creating or moving a folder there is refused. A group that appears later, or on another device, still gets a suffix | `TreeEditorTest` |
+| A folder moved below a month took the month's path | Missing ancestors were created, and a subfolder keeps its name against a group | The move is refused. Refusing a creation too was wrong: a phone's queued album must be accepted, so there the group still gets a suffix | `TreeEditorTest` |
 | `tag add A B trip` stored `B` as a tag | Only the first argument was a path | Further paths are edited in one request. `tag remove` still removes such a tag from the first path | `IdentityCommandsTest` |
 | A merged placeholder was listed twice after a second deletion | Only its shown record was deleted | Deletions write the same records as moves | `MergedFoldersTest` |
 

@@ -37,6 +37,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
+@RequiresPrograms({"exiftool", "ffmpeg", "vips"})
 class CaptureDateReaderTest {
   private static final ZoneId ZONE = ZoneId.of("America/Los_Angeles");
   private static final String DATE = "2019-12-31T23:30:05";
@@ -84,7 +85,6 @@ class CaptureDateReaderTest {
   }
 
   @Test
-  @RequiresPrograms("exiftool")
   void everyFormatAgreesWithExifTool() throws IOException {
     List<String> lines =
         runScript(
@@ -183,7 +183,6 @@ class CaptureDateReaderTest {
     "author.mp4, -movflags use_metadata_tags -metadata author=2021-01-02T10:11",
     "comment.avi, -metadata date=2019-12-31T23:30:05"
   })
-  @RequiresPrograms("ffmpeg")
   void dateInFreeTextIsIgnored(String name, String options) throws IOException {
     runScript(
         directory,
@@ -196,7 +195,6 @@ class CaptureDateReaderTest {
   }
 
   @Test
-  @RequiresPrograms({"exiftool", "ffmpeg"})
   void datesInCoverArtAndChapterTitlesAreIgnored() throws IOException {
     runScript(
         directory,

@@ -30,6 +30,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Every sample shows, in a viewer, a portrait of 2:3 with one of {@link #COLORS} per quadrant. */
+@RequiresPrograms({"exiftool", "ffmpeg", "vips"})
 class ThumbnailRendererTest {
   private static final List<Color> COLORS =
       List.of(new Color(0xc83c3c), new Color(0x3ca050), new Color(0x3c5aa0), new Color(0xe6d25a));
@@ -125,7 +126,6 @@ class ThumbnailRendererTest {
         "rotated.mov",
         "large.mov"
       })
-  @RequiresPrograms("ffmpeg")
   void otherFormatNeedsProgram(String name) throws IOException {
     assertUpright(renderSample(withPrograms, name, ThumbnailSize.THUMBNAIL), 320);
     assertThatThrownBy(() -> renderSample(withoutPrograms, name, ThumbnailSize.THUMBNAIL))
@@ -148,7 +148,6 @@ class ThumbnailRendererTest {
   }
 
   @Test
-  @RequiresPrograms("ffmpeg")
   void playlistDoesNotOpenOtherFiles() throws IOException {
     assertThatThrownBy(() -> renderSample(withPrograms, "playlist.mp4", ThumbnailSize.THUMBNAIL))
         .hasMessageContaining("ffmpeg exited");

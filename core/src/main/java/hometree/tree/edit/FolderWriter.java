@@ -78,7 +78,6 @@ final class FolderWriter {
     Node existing = findFolder(segments);
     if (existing == null) {
       checkDepth(segments.size());
-      checkNoGroupIsDisplaced(segments);
       Id parent = createAncestors(segments);
       return createFolder(
           parent, new Folder(segments.getLast(), definition.rule(), definition.groupBy()));

@@ -7,6 +7,7 @@ import hometree.harness.client.ApiClient;
 import hometree.harness.client.Edit;
 import hometree.harness.process.DeviceProcess;
 import hometree.harness.process.LocalHousehold;
+import hometree.testing.RequiresPrograms;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
@@ -25,6 +26,7 @@ import org.openqa.selenium.Keys;
 /** A phone that trusts the household's certificate authority and is paired with the laptop. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 @SuppressWarnings("NullAway.Init") // startHousehold sets the fields.
+@RequiresPrograms({"chromium", "chromedriver", "certutil"})
 class OfflinePhoneIT {
   /** More than one chunk can hold. */
   private static final int FILE_COUNT = 8500;
