@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
 import hometree.model.Id;
+import hometree.runtime.DiskQueue;
 import hometree.scan.volume.ScanPosition;
 import hometree.store.KeyValueStore;
 import hometree.store.MemoryKeyValueStore;
@@ -107,6 +108,13 @@ public abstract class ScanTestBase {
   /** Unplugs the disk and returns where it is now. */
   Path unplugDisk() throws IOException {
     return Files.move(disk, disk.resolveSibling("unplugged"));
+  }
+
+  /** Returns whether the calling thread accesses a disk for a reader, rather than for a scanner. */
+  static boolean isReaderThread() {
+    return StackWalker.getInstance()
+        .walk(frames ->
+            frames.anyMatch(frame -> frame.getClassName().equals(DiskQueue.class.getName())));
   }
 
   static void deleteTree(Path root) throws IOException {
