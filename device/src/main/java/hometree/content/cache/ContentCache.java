@@ -2,6 +2,7 @@ package hometree.content.cache;
 
 import hometree.content.cache.CacheEntry.State;
 import hometree.model.Id;
+import hometree.runtime.DiskQueue;
 import hometree.runtime.ResourceBudget;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -31,6 +32,7 @@ public final class ContentCache {
 
   private static final Logger LOG = LoggerFactory.getLogger(ContentCache.class);
 
+  final CacheDisk disk = new CacheDisk();
   private final CacheDirectory directory;
   private final Map<Id, CacheEntry> entriesByVersion = new ConcurrentHashMap<>();
   private final SequencedSet<CacheEntry> evictionOrder = new LinkedHashSet<>();
@@ -38,7 +40,7 @@ public final class ContentCache {
   private Runnable syncListener = () -> {};
   private volatile Predicate<Id> isFileExcluded = _ -> false;
   private volatile long capacityBytes;
-  private long evictableBytes;
+  private volatile long evictableBytes;
   private long reservedBytes;
 
   /** Loads the entries in {@code directoryPath}. If that fails, the cache starts empty. */
@@ -111,7 +113,7 @@ public final class ContentCache {
   }
 
   /** Returns the bytes that count toward the capacity. */
-  public synchronized long getUsedBytes() {
+  public long getUsedBytes() {
     return evictableBytes;
   }
 
@@ -188,7 +190,12 @@ public final class ContentCache {
   }
 
   /** Opens the entry of {@code key}, creating it if needed. Returns null if the disk refuses. */
-  public synchronized @Nullable CacheLease acquireLease(ContentKey key) {
+  public @Nullable CacheLease acquireLease(ContentKey key) {
+    DiskQueue.Task<@Nullable CacheLease> opening = () -> openLease(key);
+    return disk.tryCall(opening);
+  }
+
+  private synchronized @Nullable CacheLease openLease(ContentKey key) {
     CacheEntry entry = entriesByVersion.get(key.version());
     if (entry != null && !entry.key.equals(key)) {
       if (entry.leaseCount > 0) {
@@ -220,7 +227,7 @@ public final class ContentCache {
 
   /** Opens the entry of {@code key} if all of its bytes are cached, or else returns null. */
   public synchronized @Nullable CacheLease acquireCompleteLease(ContentKey key) {
-    CacheLease lease = isComplete(key) ? acquireLease(key) : null;
+    CacheLease lease = isComplete(key) ? openLease(key) : null;
     if (lease != null && !lease.isComplete()) {
       lease.close(); // The file was truncated or deleted behind this cache.
       return null;
@@ -382,14 +389,14 @@ public final class ContentCache {
     }
   }
 
-  private void addToEvictionOrder(CacheEntry entry) {
+  private synchronized void addToEvictionOrder(CacheEntry entry) {
     if (entry.state.isEvictable()) {
       evictionOrder.addLast(entry);
       evictableBytes += entry.getEvictableBytes();
     }
   }
 
-  private void removeFromEvictionOrder(CacheEntry entry) {
+  private synchronized void removeFromEvictionOrder(CacheEntry entry) {
     if (evictionOrder.remove(entry)) {
       evictableBytes -= entry.getEvictableBytes();
     }
