@@ -13,6 +13,9 @@ final class GrantPolicy {
   /** It only shortens the URL of a download. */
   private static final String SELECTION_ROUTE = "POST /v1/archive/selections";
 
+  /** Its body only says what the client has stored. */
+  private static final String DELTA_ROUTE = "POST /v1/offline/delta";
+
   /** The routes that reach entries only through {@link hometree.http.Exchange#openTree}. */
   private static final Set<String> SCOPED_ROUTES =
       Set.of(
@@ -27,9 +30,7 @@ final class GrantPolicy {
           SELECTION_ROUTE,
           "GET /v1/status",
           "GET /v1/events",
-          "GET /v1/offline/manifest",
-          "GET /v1/offline/progress",
-          "GET /v1/offline/chunks",
+          DELTA_ROUTE,
           "POST /v1/offline/edits",
           "POST /v1/edits",
           "POST /v1/folders/link",
@@ -46,7 +47,8 @@ final class GrantPolicy {
     String name = route.method() + " " + route.path();
     if (grant.isReadOnly()
         && !READ_METHODS.contains(route.method())
-        && !name.equals(SELECTION_ROUTE)) {
+        && !name.equals(SELECTION_ROUTE)
+        && !name.equals(DELTA_ROUTE)) {
       throw new HometreeException(
           ErrorCode.FORBIDDEN, "this client is paired for reading only and cannot use " + name);
     }

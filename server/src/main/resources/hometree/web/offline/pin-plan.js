@@ -6,7 +6,7 @@ import { DEVICES_PATH, getParentPath, isWithin, joinPath } from "../core/paths.j
 import { deleteValues, readValues } from "./database.js";
 import { updatePin } from "./pin-store.js";
 import { findFileKeys, getFileKey, getKeyPrefix, isFileTruncated } from "./stored-files.js";
-import { findListedEntry, openChildListing, openListing, resolvePath } from "./stored-listing.js";
+import { findListedEntry, openListing, resolvePath } from "./stored-listing.js";
 
 /** Eight hash digits and the sequence number 1, before the extension or the end of a name. */
 const GROUP_SUFFIX_PATTERN = /~[0-9a-z]{8}1(?=[./]|$)/g;
@@ -118,8 +118,7 @@ async function* iteratePinnedFiles(manifest, pin) {
  */
 async function* iterateFiles(manifest, listing) {
   for await (const entry of listing.iterateEntries()) {
-    if (entry.type === "directory")
-      yield* iterateFiles(manifest, await openChildListing(manifest, listing, entry));
+    if (entry.type === "directory") yield* iterateFiles(manifest, listing.openChild(entry));
     else if (entry.type === "file") yield entry;
   }
 }
@@ -171,7 +170,7 @@ async function findPinnedEntry(listing, id) {
   if (match || !id.includes("/")) return match;
   const removeSuffixes = (/** @type {string} */ text) => text.replace(GROUP_SUFFIX_PATTERN, "");
   const groupId = removeSuffixes(id);
-  return listing.findEntry((chunk, index) => removeSuffixes(chunk.getEntryId(index)) === groupId);
+  return listing.findEntry((entry) => removeSuffixes(entry.id) === groupId);
 }
 
 /**

@@ -3,8 +3,8 @@ import { formatAge, formatBytes } from "../core/format.js";
 import { liveState, notifyChange } from "../core/live.js";
 import { describeField } from "../details/fields.js";
 import { phoneState } from "../offline/background.js";
-import { syncProgress } from "../offline/chunk-downloader.js";
 import { deleteEdits, readEdits } from "../offline/outbox.js";
+import { syncProgress } from "../offline/tree-download.js";
 import { loadManifest } from "../offline/tree-sync.js";
 import {
   createBadge,
