@@ -1,6 +1,9 @@
 package hometree.replica;
 
 import hometree.model.DeviceId;
+import hometree.model.Id;
+import hometree.model.VersionVector;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -12,6 +15,9 @@ public final class RollbackStatus {
   private volatile boolean isKnown;
   private volatile boolean isSuspected;
   private volatile boolean isProven;
+  private volatile boolean isAccepted;
+  private volatile VersionVector waivedChanges = VersionVector.EMPTY;
+  private volatile VersionVector lostChanges = VersionVector.EMPTY;
 
   RollbackStatus() {}
 
@@ -21,16 +27,16 @@ public final class RollbackStatus {
   }
 
   /**
-   * Returns whether the store is a copy that neither a ready peer has checked nor the operator has
-   * accepted. It may then lack restrictions and receipts.
+   * Returns whether the store is a copy or has lost changes, and neither a ready peer has checked
+   * nor the operator has accepted it. It may then lack restrictions and receipts.
    */
   public boolean isSuspected() {
     return isSuspected && !isKnown;
   }
 
   /**
-   * Returns whether a peer, a bundle or a marker has shown this process that its store was rolled
-   * back.
+   * Returns whether a peer, a bundle, a marker or a client has shown this process that its store
+   * was rolled back.
    */
   public boolean isProven() {
     return isProven;
@@ -38,6 +44,26 @@ public final class RollbackStatus {
 
   public void markProven() {
     isProven = true;
+  }
+
+  /**
+   * Records that a marker or a session token names {@code change} of this device, which is lost.
+   */
+  public synchronized void addLostChange(Id change) {
+    if (!waivedChanges.covers(change)) {
+      lostChanges = lostChanges.join(VersionVector.of(List.of(change)));
+      isProven = true;
+      isSuspected = !isAccepted;
+    }
+  }
+
+  public VersionVector getLostChanges() {
+    return lostChanges;
+  }
+
+  /** Sets the changes whose loss the operator has accepted in earlier runs. */
+  public void setWaivedChanges(VersionVector changes) {
+    waivedChanges = changes;
   }
 
   /** Returns how often a peer has revealed lost changes. */
@@ -53,7 +79,8 @@ public final class RollbackStatus {
     isSuspected = true;
   }
 
-  public void clearSuspicion() {
+  public synchronized void clearSuspicion() {
+    isAccepted = true;
     isSuspected = false;
   }
 

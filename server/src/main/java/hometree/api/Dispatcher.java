@@ -78,6 +78,7 @@ final class Dispatcher extends Handler.Abstract {
       routePath = route.path();
       Grant grant = authorizeRequest(request, route);
       if (route.requiredRole() != Route.Role.ANONYMOUS) {
+        sessions.detectRollback(requestToken);
         session = () -> sessions.issueToken(requestToken);
         callback = discardBodyBefore(completion, request, MAX_AUTHORIZED_DISCARD_BYTES);
       }

@@ -23,12 +23,16 @@ import org.slf4j.LoggerFactory;
 final class RestoreDetector implements AutoCloseable {
   static final String FILE_NAME = "inode";
 
+  /** Equals no identity. */
+  private static final String ROLLBACK_TEXT = "rolled back";
+
   private static final Logger LOG = LoggerFactory.getLogger(RestoreDetector.class);
 
   private final Path file;
   private final VolumeFileSystem fileSystem;
   private final RollbackStatus status;
   private boolean isRenewed;
+  private boolean isSuspicionSaved;
 
   /** Marks {@code status} as suspected if {@code home} is a copy. */
   RestoreDetector(Path home, RollbackStatus status) {
@@ -37,6 +41,7 @@ final class RestoreDetector implements AutoCloseable {
     this.status = status;
     if (isCopy()) {
       status.markSuspected();
+      isSuspicionSaved = true;
     }
   }
 
@@ -45,10 +50,19 @@ final class RestoreDetector implements AutoCloseable {
    * Call it periodically, because it fails on a full disk.
    */
   synchronized void renewFile() {
-    if (isRenewed || status.isSuspected()) {
+    boolean isSuspected = status.isSuspected();
+    if (isSuspected ? isSuspicionSaved : isRenewed) {
       return;
     }
     try {
+      if (isSuspected) {
+        // The marker or the client that has shown the rollback may be absent at the next start.
+        Files.writeString(file, ROLLBACK_TEXT);
+        isSuspicionSaved = true;
+        isRenewed = false;
+        return;
+      }
+      isSuspicionSaved = false;
       // A rename is avoided: on NTFS it can change the birth time.
       Files.deleteIfExists(file);
       Files.createFile(file);

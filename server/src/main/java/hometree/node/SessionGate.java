@@ -7,6 +7,7 @@ import hometree.model.DeviceId;
 import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
 import hometree.model.Id;
+import hometree.model.StreamHeader;
 import hometree.model.VersionVector;
 import hometree.replica.Replica;
 import hometree.store.KeySpace;
@@ -58,6 +59,7 @@ public final class SessionGate {
     tokens = new SessionTokens(household);
     byte[] stored = replica.getStore().get(WAIVER_KEY);
     waived = stored == null ? VersionVector.EMPTY : new ByteReader(stored).readVector();
+    replica.getRollbackStatus().setWaivedChanges(waived);
     lastIssued = new IssuedToken(VersionVector.EMPTY, tokens.encode(VersionVector.EMPTY));
     replica.addListener(_ -> waiters.forEach(LockSupport::unpark));
   }
@@ -73,6 +75,17 @@ public final class SessionGate {
     VersionVector required = decodeToken(token);
     if (!allowStale) {
       awaitVector(required);
+    }
+  }
+
+  /** Reports the changes of this device that {@code token} names and the store lacks. */
+  public void detectRollback(@Nullable String token) {
+    ReplicaSnapshot snapshot = replica.getSnapshot();
+    for (Id change : findMissing(snapshot, decodeTokenIfValid(token))) {
+      StreamHeader header = snapshot.findStreamHeader(change.stream());
+      if (header != null && header.device().equals(replica.getDeviceId())) {
+        replica.getRollbackStatus().addLostChange(change);
+      }
     }
   }
 
@@ -138,7 +151,11 @@ public final class SessionGate {
 
   /** Ends recovery and waives {@code requestToken} and every token refused so far, durably. */
   public synchronized void acceptStale(@Nullable String requestToken) {
-    VersionVector requested = waived.join(refused).join(decodeTokenIfValid(requestToken));
+    VersionVector requested =
+        waived
+            .join(refused)
+            .join(replica.getRollbackStatus().getLostChanges())
+            .join(decodeTokenIfValid(requestToken));
     ReplicaSnapshot snapshot = replica.getSnapshot();
     VersionVector waiver =
         VersionVector.of(

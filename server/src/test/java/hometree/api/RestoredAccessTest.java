@@ -3,12 +3,19 @@ package hometree.api;
 import static hometree.testing.KnownIssues.expectFailure;
 import static hometree.testing.Waiting.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import hometree.codec.ByteReader;
+import hometree.codec.ByteWriter;
+import hometree.model.Body;
 import hometree.model.Fields;
+import hometree.model.Id;
 import hometree.model.RecordKey;
+import hometree.model.VersionVector;
 import hometree.node.Node;
+import hometree.node.SessionGate;
 import hometree.scan.ignore.IgnoreOptions;
 import hometree.store.DirectoryTrees;
 import java.io.IOException;
@@ -18,6 +25,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -171,30 +179,77 @@ class RestoredAccessTest extends PairedClientFixture {
   }
 
   @Test
-  void revocationSurvivesTheRollbackOfAFileSystemSnapshot() throws IOException {
+  void markerProvesARollbackUntilItIsAccepted() throws IOException {
+    TestClient tablet = pairTablet(CHILD_FOLDERS);
+    device.enrolDevice(temporary.resolve("laptop"), "laptop").close();
+    Path backup = createBackup();
+    revokeTablet();
+    Files.writeString(disk.resolve("new.txt"), "new");
+    owner.sendJson("POST", "/v1/volumes/rescan", "{}").requireJson();
+    rollBackSnapshot(backup);
+    owner.sendJson("POST", "/v1/volumes/rescan", "{}").requireJson();
+    tablet.get("/v1/list").assertProblem(503, "replica_behind");
+
+    owner.send("POST", "/v1/sync/accept-stale", "").requireJson();
+    restartDevice();
+    owner.sendJson("POST", "/v1/volumes/rescan", "{}").requireJson();
+    tablet.get("/v1/list").requireJson();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void tokenProvesARollbackOnlyByAChangeOfThisDevice(boolean isOwnChange) {
+    TestClient tablet = pairTablet(CHILD_FOLDERS);
+    Id last =
+        device
+            .node()
+            .getReplica()
+            .write(transaction -> transaction.put(RecordKey.ofHousehold("test"), Body.ofText("")));
+    Id lost = new Id(isOwnChange ? last.stream() : last.stream() + 1, last.sequence() + 1000);
+    ByteReader issued =
+        new ByteReader(
+            Base64.getUrlDecoder().decode(owner.get("/v1/status").getHeader(SessionGate.HEADER)));
+    byte[] token =
+        new ByteWriter()
+            .writeByte(issued.readByte())
+            .writeInt(issued.readInt())
+            .writeVector(VersionVector.of(List.of(lost)))
+            .toChecksummedArray();
+
+    owner
+        .withHeader(SessionGate.HEADER, Base64.getUrlEncoder().encodeToString(token))
+        .get("/v1/status")
+        .requireJson();
+
+    assertThat(tablet.get("/v1/list").getStatus()).isEqualTo(isOwnChange ? 503 : 200);
+    restartDevice();
+    assertThat(tablet.get("/v1/list").getStatus()).isEqualTo(isOwnChange ? 503 : 200);
+  }
+
+  @Test
+  void revocationIsUndoneByARollbackWithoutEvidence() throws IOException {
     TestClient tablet = pairTablet(CHILD_FOLDERS);
     Path backup = createBackup();
     revokeTablet();
     rollBackSnapshot(backup);
 
     int status = tablet.get("/v1/list").getStatus();
-    expectFailure("200", () -> assertThat(status).isIn(401, 503));
+    assertThat(status).isEqualTo(200);
   }
 
   @Test
-  void invitationStaysUsedAfterTheRollbackOfAFileSystemSnapshot() throws IOException {
+  void invitationIsOpenAgainAfterARollbackWithoutEvidence() throws IOException {
     String code = device.node().createInvitation(Node.DEFAULT_INVITATION_LIFETIME);
     Path backup = createBackup();
     Node.join(temporary.resolve("laptop"), code, "laptop");
     rollBackSnapshot(backup);
 
-    expectFailure(
-        "to raise a throwable",
-        () -> assertThatThrownBy(() -> Node.join(temporary.resolve("other"), code, "other")));
+    assertThatCode(() -> Node.join(temporary.resolve("other"), code, "other"))
+        .doesNotThrowAnyException();
   }
 
   @Test
-  void credentialsStayExcludedAfterTheRollbackOfAFileSystemSnapshot() throws IOException {
+  void exclusionIsUndoneByARollbackWithoutEvidence() throws IOException {
     Files.writeString(Files.createDirectory(disk.resolve(".ssh")).resolve("id_rsa"), "key");
     setCredentialsIncluded(true);
     device.close();
@@ -207,11 +262,11 @@ class RestoredAccessTest extends PairedClientFixture {
     owner.sendJson("POST", "/v1/volumes/rescan", "{}").requireJson();
 
     int status = owner.get("/v1/content?path=" + VOLUME + "/.ssh/id_rsa").getStatus();
-    expectFailure("200", () -> assertThat(status).isIn(404, 503));
+    assertThat(status).isEqualTo(200);
   }
 
   @Test
-  void deliveryIsNotRepeatedAfterTheRollbackOfAFileSystemSnapshot() throws IOException {
+  void deliveryIsAppliedAgainAfterARollbackWithoutEvidence() throws IOException {
     TestClient tablet = pairTablet(CHILD_FOLDERS);
     String edit =
         "{'delivery_id':'%s/1','action':'annotate','id':'%s','add_tags':['unpaid']}"
@@ -221,9 +276,7 @@ class RestoredAccessTest extends PairedClientFixture {
     rollBackSnapshot(backup);
 
     String response = tablet.sendJson("POST", "/v1/offline/edits", edit).getText();
-    expectFailure(
-        "\"duplicate\":false",
-        () -> assertThat(response).containsAnyOf("\"duplicate\":true", "replica_behind"));
+    assertThat(response).contains("\"duplicate\":false");
   }
 
   @Test
@@ -309,13 +362,7 @@ class RestoredAccessTest extends PairedClientFixture {
   @Test
   void revocationActsAlthoughItCannotBeSaved() throws IOException {
     TestClient tablet = pairTablet(CHILD_FOLDERS);
-    Path file = device.home().resolve("lan.json");
-    Files.delete(file);
-    Files.createDirectory(file);
-    Path log = device.home().resolve("revocations");
-    waitUntil("the revocation log exists", () -> Files.exists(log));
-    Path link = Files.createSymbolicLink(device.home().resolve("link"), device.home());
-    Files.move(link, log, StandardCopyOption.ATOMIC_MOVE);
+    Path file = blockRevocationFiles();
 
     assertThat(owner.send("DELETE", "/v1/lan/clients?name=tablet", "").getText())
         .contains("storage_failure");
@@ -324,6 +371,17 @@ class RestoredAccessTest extends PairedClientFixture {
     Files.delete(file);
     waitUntil("the settings are saved", () -> Files.isRegularFile(file));
     assertThat(file).content().doesNotContain("tablet");
+  }
+
+  @Test
+  void connectedPeerSavesARevocation() throws IOException {
+    pairTablet(CHILD_FOLDERS);
+    try (TestDevice _ = device.enrolDevice(temporary.resolve("laptop"), "laptop")) {
+      blockRevocationFiles();
+      String response = owner.send("DELETE", "/v1/lan/clients?name=tablet", "").getText();
+      expectFailure(
+          "storage_failure", () -> assertThat(response).doesNotContain("storage_failure"));
+    }
   }
 
   @Test
@@ -400,6 +458,18 @@ class RestoredAccessTest extends PairedClientFixture {
         .getVolumeManager()
         .updateOptions("disk", _ -> new IgnoreOptions(false, isIncluded));
     owner.sendJson("POST", "/v1/volumes/rescan", "{}").requireJson();
+  }
+
+  /** Makes the revocation log and the returned file of settings unwritable. */
+  private Path blockRevocationFiles() throws IOException {
+    Path file = device.home().resolve("lan.json");
+    Files.delete(file);
+    Files.createDirectory(file);
+    Path log = device.home().resolve("revocations");
+    waitUntil("the revocation log exists", () -> Files.exists(log));
+    Path link = Files.createSymbolicLink(device.home().resolve("link"), device.home());
+    Files.move(link, log, StandardCopyOption.ATOMIC_MOVE);
+    return file;
   }
 
   private void revokeTablet() {

@@ -52,7 +52,7 @@ final class WriterGate {
             && !marker.isCoveredBy(replica.getSnapshot())
             && !writer.isAheadOfMarker();
     if (marker != null && isBehind && isOwn(marker) && !marker.lastChange().isNone()) {
-      replica.getRollbackStatus().markProven();
+      replica.getRollbackStatus().addLostChange(marker.lastChange());
     }
     if (hasLostRestriction(marker)) {
       throw createWait(
