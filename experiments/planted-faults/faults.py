@@ -253,5 +253,5 @@ LOW_CAPS = [
     )
 ] + [
     # The simulator's one thread cannot wait for the pacing of a bulk commit.
-    Fault("scan/commit/EditBatch.java", "edits.size() < MAX_EDITS ?", "true ?"),
+    Fault("scan/commit/EditBatch.java", "isBulk = edits.size() >= MAX_EDITS", "isBulk = false"),
 ]

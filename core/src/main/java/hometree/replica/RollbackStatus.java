@@ -1,10 +1,14 @@
 package hometree.replica;
 
+import hometree.model.DeviceId;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** What peers have told this process about changes that its store has lost. Thread-safe. */
 public final class RollbackStatus {
   private final AtomicLong reportCount = new AtomicLong();
+  private final Set<DeviceId> caughtUpPeers = ConcurrentHashMap.newKeySet();
   private volatile boolean isKnown;
   private volatile boolean isSuspected;
   private volatile boolean isProven;
@@ -24,7 +28,10 @@ public final class RollbackStatus {
     return isSuspected && !isKnown;
   }
 
-  /** Returns whether a peer or a bundle has shown this process that its store was rolled back. */
+  /**
+   * Returns whether a peer, a bundle or a marker has shown this process that its store was rolled
+   * back.
+   */
   public boolean isProven() {
     return isProven;
   }
@@ -52,5 +59,14 @@ public final class RollbackStatus {
 
   public void addReport() {
     reportCount.incrementAndGet();
+  }
+
+  /** Returns whether this process has, at some time, held every change that {@code peer} held. */
+  public boolean hasCaughtUpWith(DeviceId peer) {
+    return caughtUpPeers.contains(peer);
+  }
+
+  public void markCaughtUpWith(DeviceId peer) {
+    caughtUpPeers.add(peer);
   }
 }

@@ -61,6 +61,13 @@ final class Readiness {
     if (sessions.stream().anyMatch(peer -> peer.isReady() && !expander.isAwaitingHeaders(peer))) {
       replica.getRollbackStatus().markKnown();
     }
+    for (PeerSession peer : sessions) {
+      if (peer.isReady()
+          && !replica.getRollbackStatus().hasCaughtUpWith(peer.device)
+          && replica.getSnapshot().covers(peer.vector.getCompressed())) {
+        replica.getRollbackStatus().markCaughtUpWith(peer.device);
+      }
+    }
     if (isInStartupGrace && graceDeadlineMillis != Long.MAX_VALUE) {
       // The first frame of a busy peer is a pong, and its hello follows.
       isInStartupGrace =

@@ -182,9 +182,7 @@ final class AttachedVolumes implements VolumeManager {
 
   @Override
   public boolean isScanning() {
-    return scanners.values().stream()
-        .map(VolumeScanner::getState)
-        .anyMatch(List.of(State.WAITING, State.SCANNING, State.READING_DATES)::contains);
+    return scanners.values().stream().anyMatch(VolumeScanner::isScanDue);
   }
 
   @Override

@@ -52,7 +52,11 @@ final class VolumeScanner implements ScannedVolume, ScannerLoop.Handler, AutoClo
   private static final Duration MIN_POLL_INTERVAL = Duration.ofNanos(100_000);
 
   /** The state, with the reason if the scanner is stopped. */
-  private record Activity(State state, @Nullable String message) {}
+  private record Activity(State state, @Nullable String message) {
+    boolean isAwaitingRecovery() {
+      return VolumeGuard.RECOVERY_MESSAGE.equals(message);
+    }
+  }
 
   private final Attachment attachment;
   private final ScanContext context;
@@ -88,8 +92,7 @@ final class VolumeScanner implements ScannedVolume, ScannerLoop.Handler, AutoClo
     ScanEnvironment environment = sharedEnvironment.createScannerEnvironment();
     loop = new ScannerLoop(environment, "scan-" + attachment.volume(), this);
     dirtyPaths = new DirtyPaths(environment, () -> loop.post(() -> {}));
-    VolumeGuard guard =
-        new VolumeGuard(replica, environment, attachment, fileSystem, isRecovering, bundles);
+    VolumeGuard guard = new VolumeGuard(replica, attachment, fileSystem, isRecovering, bundles);
     BaselineTable baselines = new BaselineTable(replica, attachment.volume());
     EditBatch batch = new EditBatch(replica, environment, baselines, guard);
     context =
@@ -123,6 +126,14 @@ final class VolumeScanner implements ScannedVolume, ScannerLoop.Handler, AutoClo
 
   void start() {
     loop.start();
+  }
+
+  /** Returns whether a scan is running, or starts as soon as the replica has recovered. */
+  boolean isScanDue() {
+    Activity current = activity;
+    return current.state() == State.SCANNING
+        || current.state() == State.READING_DATES
+        || current.isAwaitingRecovery();
   }
 
   boolean isPortable() {
@@ -435,13 +446,13 @@ final class VolumeScanner implements ScannedVolume, ScannerLoop.Handler, AutoClo
   }
 
   private void stop(Activity reason) {
-    if (!reason.equals(activity) && reason.state() != State.WAITING) {
+    if (!reason.equals(activity) && !reason.isAwaitingRecovery()) {
       logger.info("not scanning {}: {}", attachment.root(), reason.message());
     }
     boolean wasRunning = isRunning;
     isRunning = false;
     activity = reason;
-    schedule.postponeProbe(reason.state());
+    schedule.postponeProbe(reason.isAwaitingRecovery());
     scheduler.abandonPasses();
     if (wasRunning) {
       context.baselines().clearWatchedFlags();

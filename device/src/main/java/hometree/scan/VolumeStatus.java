@@ -41,7 +41,7 @@ public record VolumeStatus(
 
   /** What the volume's scanner is doing. */
   public enum State {
-    /** The replica is recovering, so nothing is scanned yet. */
+    /** The replica is recovering or lacks records of the volume, so nothing is recorded yet. */
     WAITING,
     SCANNING,
     READING_DATES,

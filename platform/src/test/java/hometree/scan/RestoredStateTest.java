@@ -2,10 +2,11 @@ package hometree.scan;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hometree.model.ErrorCode;
 import hometree.model.Id;
+import hometree.model.Revision;
 import hometree.scan.VolumeStatus.State;
 import hometree.store.KeyValueStore;
-import hometree.testing.KnownIssues;
 import hometree.tree.identity.Edges;
 import java.time.Duration;
 import java.util.List;
@@ -143,9 +144,23 @@ class RestoredStateTest extends IdentityTestBase {
     assertThat(listTaggedPaths(laptop, "beach")).containsExactly("a/trip/renamed.bak");
   }
 
-  /** Each device has shown its own ID for the file, so they cannot agree and both keep theirs. */
   @Test
-  void fileThatIsRecordedAgainWithoutAPeerKeepsItsIdOnBothDevices() throws Exception {
+  void fileOfALostScanKeepsItsId() throws Exception {
+    runScript("echo hotel > a/trip/new");
+    scanAndRestore();
+    assertThat(laptop.rescan().message()).contains("has lost its latest records", "volume accept");
+    assertThat(laptop.replica.getRollbackStatus().isProven()).isTrue();
+    assertThat(laptop.readText("trip/photo")).isEqualTo("beach\n");
+    assertThat(laptop.volumes.isScanning()).isFalse();
+
+    laptop.receiveFrom(nas);
+    scanAndHash(laptop);
+
+    assertThat(listPaths(laptop)).containsKey("a/trip/new").isEqualTo(listPaths(nas));
+  }
+
+  @Test
+  void fileThatIsRecordedAgainAfterAcceptResolvesByBothIds() throws Exception {
     runScript("echo hotel > a/trip/new");
     scanAndRestore();
     scanWithoutPeer();
@@ -158,7 +173,6 @@ class RestoredStateTest extends IdentityTestBase {
         .allMatch(id ->
             keptId.equals(id)
                 || keptId.equals(Edges.findAliasTarget(laptop.replica.getSnapshot(), id)));
-    KnownIssues.expectFailure("unexpected", () -> assertThat(shownIds).containsOnly(keptId));
   }
 
   @Test
@@ -188,35 +202,81 @@ class RestoredStateTest extends IdentityTestBase {
     assertThat(laptop.readText("trip/photo")).isEqualTo("unrelated\n");
   }
 
-  /** The state directory and the disk are those of a device that has lost only saves. */
-  @Test
-  void reusedPathIsToldFromASaveWithoutTheDeletionLog() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void laterFileOfEqualSizeIsNotRecordedBeforeTheFirstSync(boolean isReadOnly) throws Exception {
+    laptop.faults.isReadOnly = isReadOnly;
+    Revision deletedFile = laptop.findEntry("trip/photo");
     runScript("rm a/trip/photo");
-    scanAndRestore();
-    runScript("rm a/.hometree/deletions; echo unrelated > a/trip/photo");
-    scanWithoutPeer();
+    laptop.rescan();
+    laptop.close();
+    nas.receiveFrom(laptop);
+    setRecordAge(Duration.ZERO);
+    runScript("echo other > a/trip/photo");
+    laptop.isRecovering = true;
+    laptop.startFrom(backup);
+    if (isReadOnly) {
+      laptop.replica.getRollbackStatus().markSuspected();
+    }
+    laptop.isRecovering = false;
 
-    KnownIssues.expectFailure(
-        "a/trip/photo", () -> assertThat(listTaggedPaths(laptop, "beach")).isEmpty());
-    syncAndRepair();
+    assertThat(laptop.rescan().state()).isEqualTo(State.WAITING);
+    assertThat(laptop.findEntry("trip/photo")).isEqualTo(deletedFile);
+    assertFailure(ErrorCode.REVISION_CHANGED, () -> laptop.readText(deletedFile));
+
+    laptop.receiveFrom(nas);
+    laptop.replica.getRollbackStatus().markKnown();
+    scanAndHash(laptop);
+    assertThat(laptop.readText("trip/photo")).isEqualTo("other\n");
     assertThat(listTaggedPaths(laptop, "beach")).isEmpty();
   }
 
-  /** The assumed save loses against the deletion, but leaves its inode as that of the entry. */
   @Test
-  void pathReusedAfterLostDeletionLosesTheTagThoughTheClockWasSetBack() throws Exception {
+  void waitEndsOnceNoMemberHasTheLostScan() throws Exception {
+    runAndScan("echo hotel > a/trip/new");
+    laptop.close();
+    laptop.startFrom(backup);
+    assertThat(laptop.rescan().state()).isEqualTo(State.WAITING);
+
+    laptop.replica.getRollbackStatus().markCaughtUpWith(nas.replica.getDeviceId());
+
+    assertThat(laptop.rescan().state()).isEqualTo(State.IDLE);
+    laptop.close();
+    laptop.start();
+    assertThat(laptop.rescan().state()).isEqualTo(State.IDLE);
+    assertThat(laptop.readText("trip/new")).isEqualTo("hotel\n");
+  }
+
+  @Test
+  void fixedDiskIsRecordedWhileReadOnlyAndItsMarkerCatchesUp() throws Exception {
+    laptop.faults.isReadOnly = true;
+    runAndScan("echo hotel > a/trip/new");
+    assertThat(laptop.readText("trip/new")).isEqualTo("hotel\n");
+    laptop.close();
+    laptop.faults.isReadOnly = false;
+    laptop.start();
+    assertThat(laptop.rescan().state()).isEqualTo(State.IDLE);
+    assertThat(laptop.replica.getRollbackStatus().isProven()).isFalse();
+
+    scanAndRestore();
+
+    assertThat(laptop.rescan().state()).isEqualTo(State.WAITING);
+  }
+
+  @Test
+  void pathReusedAfterLostDeletionGetsNoTagThoughTheClockWasSetBack() throws Exception {
     runScript("rm a/trip/photo");
     scanAndRestore();
     setRecordAge(Duration.ofDays(60));
-    runScript("rm a/.hometree/deletions; echo unrelated > a/trip/photo");
-    scanWithoutPeer();
+    runScript("rm -f a/.hometree/deletions; echo unrelated > a/trip/photo");
+    scanAndHash(laptop);
     setRecordAge(Duration.ZERO);
 
-    syncAndRepair();
+    laptop.receiveFrom(nas);
+    scanAndHash(laptop);
 
     assertThat(laptop.readText("trip/photo")).isEqualTo("unrelated\n");
-    KnownIssues.expectFailure(
-        "a/trip/photo", () -> assertThat(listTaggedPaths(laptop, "beach")).isEmpty());
+    assertThat(listTaggedPaths(laptop, "beach")).isEmpty();
   }
 
   @ParameterizedTest

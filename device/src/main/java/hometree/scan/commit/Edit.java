@@ -6,7 +6,6 @@ import hometree.model.RecordKey;
 import hometree.scan.baseline.Baseline;
 import hometree.scan.record.Directory;
 import hometree.scan.record.DiskEntry;
-import hometree.scan.volume.ScanPosition;
 import org.jspecify.annotations.Nullable;
 
 /** One change that the scanner sends to the apply thread. */
@@ -30,7 +29,4 @@ sealed interface Edit {
 
   /** A change that is local to this device. */
   record BaselineUpdate(Id id, Baseline baseline) implements Edit {}
-
-  /** A position that the marker already has. */
-  record PositionUpdate(ScanPosition position) implements Edit {}
 }

@@ -8,23 +8,19 @@ import hometree.model.RecordKey;
 import hometree.model.Revision;
 import hometree.replica.Futures;
 import hometree.replica.Replica;
-import hometree.replica.Transaction;
 import hometree.scan.ScanEnvironment;
 import hometree.scan.baseline.Baseline;
 import hometree.scan.baseline.BaselineTable;
 import hometree.scan.disk.FileName;
-import hometree.scan.disk.FileStatus;
 import hometree.scan.record.Directory;
 import hometree.scan.record.DiskEntry;
 import hometree.scan.record.Records;
-import hometree.scan.volume.ScanPosition;
 import hometree.scan.volume.VolumeGuard;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -68,6 +64,10 @@ public final class EditBatch {
   private long firstEditNanos;
   private long positionNanos;
   private boolean isPositionBehind;
+
+  /** Whether the marker may lack a commit. After a start or a failure, that is unknown. */
+  private boolean isMarkerBehind = true;
+
   private boolean isDiskAbsent;
 
   public EditBatch(
@@ -76,7 +76,7 @@ public final class EditBatch {
     this.environment = environment;
     this.baselines = baselines;
     this.guard = guard;
-    writer = new EditWriter(baselines, guard, environment::getWallClockMillis);
+    writer = new EditWriter(baselines, environment::getWallClockMillis);
     positionNanos = environment.getMonotonicNanos() - POSITION_INTERVAL_NANOS;
   }
 
@@ -107,7 +107,7 @@ public final class EditBatch {
   }
 
   public void deleteRecord(Id id, Body deletion) {
-    isPositionBehind = true;
+    filling.hasDiskChanges = true;
     filling.records.add(id);
     addEdit(new Edit.Rewrite(id, deletion, null));
   }
@@ -167,22 +167,30 @@ public final class EditBatch {
   }
 
   public void commitIfDue() {
-    if (isFull()
-        || (filling.edits.isEmpty()
-            ? isPositionDue()
-            : environment.getMonotonicNanos() - firstEditNanos > commitDelayNanos)) {
-      startCommit(isPositionDue());
+    if (isFull()) {
+      updateMarkerIfDue();
+      startCommit();
+    } else if (!filling.edits.isEmpty()
+        && environment.getMonotonicNanos() - firstEditNanos > commitDelayNanos) {
+      commit();
     } else if (commitResult.isDone()) {
       awaitCommit();
+      updateMarkerIfDue();
     }
   }
 
   /** Returns once every edit is visible. */
   public void commit() {
+    boolean hasRevisions = filling.hasRevisions;
     if (!filling.edits.isEmpty()) {
-      startCommit(isPositionDue());
+      startCommit();
     }
     awaitCommit();
+    if (hasRevisions && replica.getCommitPacer().getPauseNanos() == 0) {
+      updateMarker();
+    } else if (hasRevisions) {
+      updateMarkerIfDue();
+    }
   }
 
   /** Like {@link #commit}, but creations may stay pending if they are the only edits. */
@@ -197,10 +205,10 @@ public final class EditBatch {
   /** Commits, and leaves every earlier copy of the disk recognisable as old. */
   public void commitWithPosition() {
     awaitCommit();
-    if (!filling.edits.isEmpty() || isPositionBehind || baselines.hasDirtyPages()) {
-      startCommit(isPositionBehind);
-      awaitCommit();
+    if (!filling.edits.isEmpty() || baselines.hasDirtyPages()) {
+      startCommit();
     }
+    updateMarker();
   }
 
   /** Drops the edits that are not being committed, and the listeners. */
@@ -223,6 +231,7 @@ public final class EditBatch {
       }
     }
     baselines.cancelReservations();
+    isMarkerBehind = true;
     commitResult = CompletableFuture.completedFuture(0);
     committing = new PendingEdits();
     filling = new PendingEdits();
@@ -240,47 +249,47 @@ public final class EditBatch {
     }
   }
 
-  private boolean isPositionDue() {
-    return isPositionBehind
-        && !isDiskAbsent
-        && environment.getMonotonicNanos() - positionNanos > POSITION_INTERVAL_NANOS;
+  private void updateMarkerIfDue() {
+    if (isMarkerBehind
+        && environment.getMonotonicNanos() - positionNanos > POSITION_INTERVAL_NANOS) {
+      updateMarker();
+    }
   }
 
-  private void startCommit(boolean advancesPosition) {
+  private void updateMarker() {
+    awaitCommit();
+    if (isDiskAbsent) {
+      return;
+    }
+    if (isPositionBehind || (isMarkerBehind && guard.getWriter().isAheadOfMarker())) {
+      guard.getWriter().updateMarker(guard.checkVolume(), isPositionBehind);
+      positionNanos = environment.getMonotonicNanos();
+    }
+    isMarkerBehind = false;
+    isPositionBehind = false;
+  }
+
+  private void startCommit() {
     awaitCommit();
     guard.requireRecovered();
-    List<Edit> edits = filling.edits;
-    ScanPosition position = null;
-    if (advancesPosition) {
-      position = advanceMarker();
-    } else if (isPositionBehind && !isDiskAbsent) {
+    if (filling.hasRevisions && !isDiskAbsent) {
       // Entries are read by path, at which another disk may have been mounted since the last check.
       guard.checkVolume();
     }
-    if (position != null) {
-      edits.add(new Edit.PositionUpdate(position));
-    }
     committing = filling;
     filling = new PendingEdits();
-    Function<Transaction, Integer> write = transaction -> writer.writeEdits(transaction, edits);
+    isMarkerBehind |= committing.hasRevisions;
+    isPositionBehind |= committing.hasDiskChanges;
+    List<Edit> edits = committing.edits;
+    boolean isBulk = edits.size() >= MAX_EDITS;
     long startNanos = environment.getMonotonicNanos();
-    commitResult =
-        edits.size() < MAX_EDITS
-            ? replica.submit(write).thenRun(() -> updateCommitDelay(startNanos))
-            : replica.submitBulk(write);
-    if (advancesPosition) {
-      // The guard must not see the new position before it knows it as its own.
-      awaitCommit();
-      isPositionBehind = false;
-      positionNanos = environment.getMonotonicNanos();
-    }
-  }
-
-  private @Nullable ScanPosition advanceMarker() {
-    FileStatus root = guard.checkVolume();
-    return replica
-        .getCommitPacer()
-        .<@Nullable ScanPosition>runWrite(() -> guard.advanceMarker(root));
+    CompletableFuture<?> result =
+        committing.hasRevisions
+            ? guard
+                .getWriter()
+                .submitChanges(transaction -> writer.writeEdits(transaction, edits), isBulk)
+            : replica.submit(transaction -> writer.writeEdits(transaction, edits));
+    commitResult = isBulk ? result : result.thenRun(() -> updateCommitDelay(startNanos));
   }
 
   private void updateCommitDelay(long commitStartNanos) {
@@ -306,10 +315,11 @@ public final class EditBatch {
       firstEditNanos = environment.getMonotonicNanos();
     }
     filling.edits.add(edit);
+    filling.hasRevisions |= !(edit instanceof Edit.BaselineUpdate);
   }
 
   private void trackEntry(DiskEntry entry) {
-    isPositionBehind = true;
+    filling.hasDiskChanges = true;
     filling.addEntry(entry);
   }
 }

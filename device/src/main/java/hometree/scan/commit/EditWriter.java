@@ -10,7 +10,6 @@ import hometree.scan.baseline.Baseline;
 import hometree.scan.baseline.BaselineTable;
 import hometree.scan.identity.WriteTimes;
 import hometree.scan.record.DiskEntry;
-import hometree.scan.volume.VolumeGuard;
 import hometree.tree.identity.Edges;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -20,7 +19,7 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Writes the edits of one volume, and the baselines that they change, on the apply thread. */
-record EditWriter(BaselineTable baselines, VolumeGuard guard, LongSupplier wallClockMillis) {
+record EditWriter(BaselineTable baselines, LongSupplier wallClockMillis) {
   /** Returns the number of {@code edits}. */
   int writeEdits(Transaction transaction, List<Edit> edits) {
     IntList reservedSlots = new IntArrayList();
@@ -46,7 +45,6 @@ record EditWriter(BaselineTable baselines, VolumeGuard guard, LongSupplier wallC
           Edges.mergeDuplicate(transaction, merge.dropped(), merge.kept());
         }
         case Edit.BaselineUpdate update -> putBaseline(transaction, update.id(), update.baseline());
-        case Edit.PositionUpdate update -> guard.writePosition(transaction, update.position());
       }
     }
     baselines.bindSlots(reservedSlots, createdIds);

@@ -18,6 +18,12 @@ final class PendingEdits {
   final Map<Id, Directory> parents = new HashMap<>();
   final List<Directory> createdDirectories = new ArrayList<>();
 
+  /** Whether an edit is replicated. */
+  boolean hasRevisions;
+
+  /** Whether an edit records a change of the disk, which outdates the disk's copies. */
+  boolean hasDiskChanges;
+
   private final Map<Id, List<DiskEntry>> entriesByDirectory = new HashMap<>();
 
   /** No other listing can reach a directory before it has an ID. */

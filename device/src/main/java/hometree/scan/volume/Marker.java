@@ -22,6 +22,8 @@ import org.slf4j.LoggerFactory;
 /**
  * The content of {@code .hometree/volume}: which volume a disk holds, and how recent it is.
  *
+ * @param lastChange the latest change of the volume's records, which was durable before the marker
+ *     named it; {@link Id#NONE} in a marker of an earlier version
  * @param restriction the result of {@link AttachmentRecords#findRestriction} on {@code writer}
  * @param generations by device, the last generation that it wrote to this disk or to the one that
  *     this was copied from; empty if unknown
@@ -30,6 +32,7 @@ record Marker(
     Id volume,
     ScanPosition position,
     DeviceId writer,
+    Id lastChange,
     Id restriction,
     Map<DeviceId, Long> generations) {
   /** With more, the marker could exceed the 4 KiB that are read of it. */
@@ -39,7 +42,7 @@ record Marker(
   private static final String GENERATION_PREFIX = "generation.";
 
   Marker(Id volume, ScanPosition position, DeviceId writer) {
-    this(volume, position, writer, Id.NONE, Map.of());
+    this(volume, position, writer, volume, Id.NONE, Map.of());
   }
 
   /** Returns the marker on {@code fileSystem}, or null if it is absent or damaged. */
@@ -65,9 +68,8 @@ record Marker(
           Id.parse(fields.getProperty("volume", "")),
           ScanPosition.parse(fields.getProperty("position", "")),
           DeviceId.parse(fields.getProperty("writer", "")),
-          fields.containsKey("restriction")
-              ? Id.parse(fields.getProperty("restriction", ""))
-              : Id.NONE,
+          parseOptionalId(fields, "change"),
+          parseOptionalId(fields, "restriction"),
           generations);
     } catch (HometreeException | IllegalArgumentException e) {
       return null;
@@ -97,6 +99,15 @@ record Marker(
     return false;
   }
 
+  /** Returns whether {@code snapshot} holds every change that this marker stands for. */
+  boolean isCoveredBy(ReplicaSnapshot snapshot) {
+    // A new volume has a marker of generation 1 before any scan.
+    return lastChange.isNone()
+        ? position.generation()
+            <= Math.max(1, ScanPosition.findLatest(snapshot, volume).generation())
+        : snapshot.covers(lastChange);
+  }
+
   /** Returns whether the marker was written, which a read-only or full disk prevents. */
   boolean tryWriteTo(VolumeFileSystem fileSystem) {
     String text =
@@ -107,6 +118,9 @@ record Marker(
         writer=%s
         """
             .formatted(volume, position, writer);
+    if (!lastChange.isNone()) {
+      text += "change=" + lastChange + "\n";
+    }
     if (!restriction.isNone()) {
       text += "restriction=" + restriction + "\n";
     }
@@ -137,5 +151,9 @@ record Marker(
       throw new IOException("the root directory is not that of position " + position);
     }
     return root;
+  }
+
+  private static Id parseOptionalId(Properties fields, String key) {
+    return fields.containsKey(key) ? Id.parse(fields.getProperty(key, "")) : Id.NONE;
   }
 }

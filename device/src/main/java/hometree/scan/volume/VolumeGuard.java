@@ -3,19 +3,11 @@ package hometree.scan.volume;
 import static hometree.scan.ScanStoppedException.describeFailure;
 import static hometree.scan.ScanStoppedException.ofUnavailable;
 
-import hometree.codec.BodyCodec;
 import hometree.index.ReplicaSnapshot;
-import hometree.model.DeviceId;
-import hometree.model.HometreeException;
 import hometree.model.Id;
-import hometree.model.RecordKey;
-import hometree.model.RecordState;
-import hometree.model.Revision;
 import hometree.model.Volume;
 import hometree.replica.Replica;
-import hometree.replica.Transaction;
 import hometree.scan.DriveBundles;
-import hometree.scan.ScanEnvironment;
 import hometree.scan.ScanStoppedException;
 import hometree.scan.VolumeStatus.State;
 import hometree.scan.disk.FileName;
@@ -25,11 +17,8 @@ import hometree.scan.disk.VolumePath;
 import hometree.scan.record.Records;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.io.IOException;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -38,8 +27,8 @@ public final class VolumeGuard {
   public static final String REMOVAL_MESSAGE =
       "the household no longer has this volume; restore it or add it again";
 
-  /** Two devices that see the same disk would otherwise take it from each other forever. */
-  private static final int MAX_CLAIMS = 2;
+  public static final String RECOVERY_MESSAGE =
+      "this device is catching up with its peers; the scan starts afterwards";
 
   private static final int MAX_SAMPLED_ENTRIES = 1000;
 
@@ -50,14 +39,8 @@ public final class VolumeGuard {
   private final VolumeFileSystem fileSystem;
   private final BooleanSupplier isRecovering;
   private final DriveBundles bundles;
-  private final Set<Id> seenPositions = new HashSet<>();
-  private final ForeignEntries foreignEntries;
-  private final LostScanWait lostScanWait;
-  private volatile boolean hasSupersededForeignPosition;
-  private volatile boolean hasSeenAllMountPoints;
-  private volatile boolean areOptionsAccepted;
-  private long seenRollbackCount;
-  private int claimCount;
+  private final VolumeWriter writer;
+  private final WriterGate gate;
 
   /** What last showed the disk to be an old copy, so that a poll need not compare every entry. */
   private RecordedFiles.@Nullable Mismatch mismatch;
@@ -67,7 +50,6 @@ public final class VolumeGuard {
 
   public VolumeGuard(
       Replica replica,
-      ScanEnvironment environment,
       Attachment attachment,
       VolumeFileSystem fileSystem,
       BooleanSupplier isRecovering,
@@ -77,9 +59,9 @@ public final class VolumeGuard {
     this.fileSystem = fileSystem;
     this.isRecovering = isRecovering;
     this.bundles = bundles;
-    foreignEntries = new ForeignEntries(attachment.volume(), replica.getDeviceId());
-    lostScanWait = new LostScanWait(replica, environment);
     mounts = new VolumeMounts(replica, attachment.volume(), fileSystem);
+    writer = new VolumeWriter(replica, attachment.volume(), fileSystem);
+    gate = new WriterGate(replica, attachment, writer, () -> updateBundle(false));
   }
 
   /**
@@ -103,10 +85,13 @@ public final class VolumeGuard {
     return mounts;
   }
 
+  public VolumeWriter getWriter() {
+    return writer;
+  }
+
   public void requireRecovered() {
     if (isRecovering.getAsBoolean()) {
-      throw new ScanStoppedException(
-          State.WAITING, "this device is catching up with its peers; the scan starts afterwards");
+      throw new ScanStoppedException(State.WAITING, RECOVERY_MESSAGE);
     }
   }
 
@@ -128,29 +113,16 @@ public final class VolumeGuard {
     try {
       root = readRoot();
       checkPools(volume, root, false);
-      checkMarker(snapshot, volume, root);
-      requireConfirmedOptions(volume);
+      gate.requireCurrentReplica(volume, root, checkMarker(snapshot, volume, root));
+      // The peer that ended a wait may have started a recovery.
+      requireRecovered();
     } catch (ScanStoppedException e) {
       allowClaims();
       mounts.clearRecognisedDisks();
       throw e;
     }
     mounts.markRecognised(attachment.volume(), VolumePath.ROOT, root);
-    if (!volume.host().equals(replica.getDeviceId())) {
-      if (claimCount >= MAX_CLAIMS) {
-        throw ofUnavailable(
-            "device \"%s\" also has this disk attached and scans it; detach it from one of them"
-                .formatted(snapshot.getHousehold().getDeviceName(volume.host())));
-      }
-      try {
-        claimVolume(root);
-      } catch (HometreeException e) {
-        // On a full disk the claim does not count, and the saved changes are exported without it.
-        updateBundle(false);
-        throw e;
-      }
-      claimCount++;
-    }
+    gate.requireHost(root);
     return root;
   }
 
@@ -168,7 +140,7 @@ public final class VolumeGuard {
 
   /** Lets this device take the volume from its host again, since the disk may have moved. */
   public void allowClaims() {
-    claimCount = 0;
+    gate.allowClaims();
   }
 
   /** Makes the disk at the path the current copy of the volume, whatever its marker says. */
@@ -176,165 +148,24 @@ public final class VolumeGuard {
     requireRecovered();
     FileStatus root = readRoot();
     checkPools(getVolume(replica.getSnapshot()), root, true);
-    claimVolume(root);
+    gate.acceptDisk(root, readMarker());
     mounts.markRecognised(attachment.volume(), VolumePath.ROOT, root);
     isAcceptancePending = true;
-    areOptionsAccepted = true;
-  }
-
-  /**
-   * Writes the next position to the marker, and returns it for {@link #writePosition}. Returns null
-   * if the volume has had a marker and cannot be written now.
-   */
-  public @Nullable ScanPosition advanceMarker(FileStatus root) {
-    ScanPosition latest = ScanPosition.findLatest(replica.getSnapshot(), attachment.volume());
-    Marker marker = readMarker();
-    long generation = latest.generation();
-    if (marker != null && marker.volume().equals(attachment.volume())) {
-      generation = Math.max(generation, marker.position().generation());
-    }
-    ScanPosition next = new ScanPosition(generation + 1, root.identity());
-    if (createMarker(next, mergeGenerations(marker, next)).tryWriteTo(fileSystem)) {
-      return next;
-    }
-    return latest.generation() == 0 ? new ScanPosition(0, root.identity()) : null;
-  }
-
-  /** Replicates {@code position}. The scanner's thread must wait for {@code transaction}. */
-  public void writePosition(Transaction transaction, ScanPosition position) {
-    RecordKey key = ScanPosition.createKey(attachment.volume(), replica.getDeviceId());
-    RecordState previous = transaction.findState(key);
-    if (previous != null && !previous.areLeavesSeen(seenPositions::contains)) {
-      hasSupersededForeignPosition = true;
-    }
-    ReplicaSnapshot snapshot = replica.getSnapshot();
-    boolean areMountPointsRecorded =
-        hasSeenAllMountPoints || ScanPosition.areMountPointsRecorded(snapshot, attachment.volume());
-    seenPositions.add(transaction.putResolved(key, position.encodeBody(areMountPointsRecorded)));
   }
 
   /** Reports a full pass that has committed the property of every mount point that it saw. */
   public void recordFullPass() {
-    hasSeenAllMountPoints = getMounts().getUnavailableMountPoints().isEmpty();
+    writer.setMountPointsRecorded(getMounts().getUnavailableMountPoints().isEmpty());
   }
 
-  /**
-   * Returns whether another host's scan, or one that a restore lost, has arrived since the previous
-   * call.
-   */
+  /** See {@link VolumeWriter#pollForeignScans}. */
   public boolean pollForeignScans() {
-    List<Id> current =
-        ScanPosition.listRevisions(replica.getSnapshot(), attachment.volume()).stream()
-            .map(Revision::id)
-            .toList();
-    seenPositions.retainAll(current);
-    long rollbackCount = replica.getRollbackStatus().getReportCount();
-    boolean hasForeignEntries = foreignEntries.pollArrivals(replica.getSnapshot());
-    boolean hasArrived =
-        seenPositions.addAll(current)
-            || hasForeignEntries
-            || hasSupersededForeignPosition
-            || rollbackCount != seenRollbackCount;
-    hasSupersededForeignPosition = false;
-    // Not every commit has a position. The lost changes have all arrived once the recovery ends.
-    if (!isRecovering.getAsBoolean()) {
-      seenRollbackCount = rollbackCount;
-    }
-    return hasArrived;
+    return writer.pollForeignScans(isRecovering);
   }
 
   /** Returns whether a restore may have undone a restriction of the options. */
   public boolean hasLostRestriction() throws IOException {
-    Marker marker = Marker.readFrom(fileSystem);
-    return hasUnconfirmedOptions() || (marker != null && hasLostRestriction(marker));
-  }
-
-  /** The marker is no evidence if it is read-only, was restored too, or is another host's. */
-  private boolean hasUnconfirmedOptions() {
-    return attachment.options().includesAnyClass()
-        && !areOptionsAccepted
-        && replica.getRollbackStatus().isSuspected();
-  }
-
-  private void requireConfirmedOptions(Volume volume) {
-    if (hasUnconfirmedOptions()) {
-      throw new ScanStoppedException(
-          State.WAITING,
-          ("this device was restored, may have lost a `volume edit` that excluded files, and waits for"
-                  + " a peer; to scan now, repeat any such edit and run `hometree volume accept \"%s\"`")
-              .formatted(volume.name()));
-    }
-    // The peer that ended the suspicion may have started a recovery.
-    requireRecovered();
-  }
-
-  private boolean hasLostRestriction(Marker marker) {
-    return attachment.options().includesAnyClass()
-        && marker.volume().equals(attachment.volume())
-        && marker.writer().equals(replica.getDeviceId())
-        && !marker.restriction().isNone()
-        && !replica.getSnapshot().covers(marker.restriction());
-  }
-
-  /** Also records a new restriction, which need not cause a scan that advances the marker. */
-  private void checkRestriction(Marker marker, String remedy) {
-    if (hasLostRestriction(marker)) {
-      throw new ScanStoppedException(
-          State.WAITING,
-          "this device was restored from before a `volume edit` that excluded files, and waits for a"
-              + " peer; to scan now, repeat that edit and "
-              + remedy);
-    }
-    Marker current = createMarker(marker.position(), marker.generations());
-    if (marker.writer().equals(current.writer()) && !marker.equals(current)) {
-      current.tryWriteTo(fileSystem);
-    }
-  }
-
-  private Marker createMarker(ScanPosition position, Map<DeviceId, Long> generations) {
-    Id restriction = new AttachmentRecords(replica).findRestriction(attachment.volume());
-    return new Marker(
-        attachment.volume(), position, replica.getDeviceId(), restriction, generations);
-  }
-
-  /** Returns generations that cover {@code previous}, every known position and {@code own}. */
-  private Map<DeviceId, Long> mergeGenerations(@Nullable Marker previous, ScanPosition own) {
-    ReplicaSnapshot snapshot = replica.getSnapshot();
-    Map<DeviceId, Long> generations = new TreeMap<>();
-    if (previous != null && previous.volume().equals(attachment.volume())) {
-      generations.putAll(previous.generations());
-      generations.merge(previous.writer(), previous.position().generation(), Math::max);
-    }
-    for (Revision revision : ScanPosition.listRevisions(snapshot, attachment.volume())) {
-      ScanPosition position = ScanPosition.decodeBody(revision.body());
-      if (position != null) {
-        // A marker of 0.2.0 may follow unsynced scans by any earlier host of this root.
-        long generation =
-            previous != null
-                    && previous.volume().equals(attachment.volume())
-                    && previous.generations().isEmpty()
-                    && position.rootIdentity() == own.rootIdentity()
-                ? Math.max(position.generation(), previous.position().generation())
-                : position.generation();
-        generations.merge(snapshot.getAuthor(revision.id()), generation, Math::max);
-      }
-    }
-    generations.merge(replica.getDeviceId(), own.generation(), Math::max);
-    generations.keySet().removeAll(snapshot.getHousehold().retiredDevices());
-    return generations.size() <= Marker.MAX_GENERATIONS ? generations : Map.of();
-  }
-
-  private void claimVolume(FileStatus root) {
-    Volume volume = getVolume(replica.getSnapshot());
-    Volume claimed = new Volume(volume.name(), replica.getDeviceId(), volume.portable());
-    ScanPosition position = advanceMarker(root);
-    replica.write(transaction -> {
-      if (position != null) {
-        writePosition(transaction, position);
-      }
-      return transaction.putResolved(
-          RecordKey.ofEntity(attachment.volume()), BodyCodec.encodeVolume(claimed));
-    });
+    return gate.hasLostRestriction(Marker.readFrom(fileSystem));
   }
 
   private Volume getVolume(ReplicaSnapshot snapshot) {
@@ -360,7 +191,8 @@ public final class VolumeGuard {
     }
   }
 
-  private void checkMarker(ReplicaSnapshot snapshot, Volume volume, FileStatus root) {
+  /** Returns the marker, or null if the disk is recognised without one. */
+  private @Nullable Marker checkMarker(ReplicaSnapshot snapshot, Volume volume, FileStatus root) {
     ScanPosition latest = ScanPosition.findLatest(snapshot, attachment.volume());
     Marker marker = readMarker();
     String remedy = "run `hometree volume accept \"" + volume.name() + "\"`";
@@ -397,22 +229,16 @@ public final class VolumeGuard {
                     + " with the right copy, which drops what that copy lacks")
                 .formatted(attachment.root(), remedy));
       }
-      checkRestriction(marker, remedy);
-      if (lostScanWait.isWaiting(snapshot, marker)) {
-        throw new ScanStoppedException(
-            State.WAITING,
-            "this device lacks its latest scans of the volume, and waits up to %d minutes for a peer; to scan now, %s"
-                .formatted(LostScanWait.TIMEOUT.toMinutes(), remedy));
-      }
-      if (isOutdated || isForked) {
-        ScanPosition position = isOutdated ? latest : marker.position();
-        createMarker(position, mergeGenerations(marker, position)).tryWriteTo(fileSystem);
-      }
-    } else if (!isRecognisedWithoutMarker(snapshot, latest, root, marker)) {
+      return isOutdated || isForked
+          ? writer.replaceRestoredMarker(marker, isOutdated ? latest : marker.position())
+          : marker;
+    }
+    if (!isRecognisedWithoutMarker(snapshot, latest, root, marker)) {
       throw ofUnavailable(
           "%s does not hold this volume; mount its drive, or %s if the files are really gone"
               .formatted(attachment.root(), remedy));
     }
+    return null;
   }
 
   /** Without a root identity, a disk with the tags of two volumes may be either of them. */

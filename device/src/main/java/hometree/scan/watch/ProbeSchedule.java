@@ -2,7 +2,6 @@ package hometree.scan.watch;
 
 import hometree.scan.ScanEnvironment;
 import hometree.scan.ScanReport;
-import hometree.scan.VolumeStatus.State;
 import java.time.Duration;
 
 /** When a scanner next looks at its marker, retries its problems and rescans. */
@@ -41,12 +40,12 @@ public final class ProbeSchedule {
     if (environment.getMonotonicNanos() - probeNanos < 0) {
       return false;
     }
-    postponeProbe(State.IDLE);
+    postponeProbe(/* isRecovering= */ false);
     return true;
   }
 
-  public void postponeProbe(State state) {
-    Duration interval = state == State.WAITING ? RECOVERY_PROBE_INTERVAL : PROBE_INTERVAL;
+  public void postponeProbe(boolean isRecovering) {
+    Duration interval = isRecovering ? RECOVERY_PROBE_INTERVAL : PROBE_INTERVAL;
     probeNanos = environment.getMonotonicNanos() + interval.toNanos();
   }
 

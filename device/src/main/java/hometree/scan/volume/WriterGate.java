@@ -1,0 +1,149 @@
+package hometree.scan.volume;
+
+import hometree.index.ReplicaSnapshot;
+import hometree.model.DeviceId;
+import hometree.model.HometreeException;
+import hometree.model.Member;
+import hometree.model.Volume;
+import hometree.replica.Replica;
+import hometree.scan.ScanStoppedException;
+import hometree.scan.VolumeStatus.State;
+import hometree.scan.disk.FileStatus;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Enforces a single writer per volume: a device records it only if its replica holds every earlier
+ * record of it. For the scanner's thread, except where stated. See {@code
+ * journal/single-writer.md}.
+ */
+final class WriterGate {
+  /** Two devices that see the same disk would otherwise take it from each other forever. */
+  private static final int MAX_CLAIMS = 2;
+
+  private final Replica replica;
+  private final Attachment attachment;
+  private final VolumeWriter writer;
+  private final Runnable updateBundle;
+  private volatile boolean isAccepted;
+  private int claimCount;
+
+  /** Afterwards, an unknown change in this device's name is that of a running clone. */
+  private boolean hasBeenCurrent;
+
+  WriterGate(Replica replica, Attachment attachment, VolumeWriter writer, Runnable updateBundle) {
+    this.replica = replica;
+    this.attachment = attachment;
+    this.writer = writer;
+    this.updateBundle = updateBundle;
+  }
+
+  /**
+   * Throws {@link ScanStoppedException} if the replica may lack records of {@code volume}.
+   *
+   * @param marker null if the disk at {@code root} is recognised without one
+   */
+  void requireCurrentReplica(Volume volume, FileStatus root, @Nullable Marker marker) {
+    writer.observeMarker(marker);
+    boolean isBehind =
+        marker != null
+            && !volume.portable()
+            && !marker.isCoveredBy(replica.getSnapshot())
+            && !writer.isAheadOfMarker();
+    if (marker != null && isBehind && isOwn(marker) && !marker.lastChange().isNone()) {
+      replica.getRollbackStatus().markProven();
+    }
+    if (hasLostRestriction(marker)) {
+      throw createWait(
+          "this device was restored, may have lost a `volume edit` that excluded files, and waits for a peer; to scan now, repeat any such edit and",
+          volume);
+    }
+    if (replica.getRollbackStatus().isSuspected()
+        && streamOtherMembers().findAny().isPresent()
+        && !isAccepted) {
+      throw createWait("this device was restored, and waits for a peer; to scan now,", volume);
+    }
+    if (marker != null && isBehind) {
+      if (!areChangesLost(marker)) {
+        throw createWait(describeMissingChanges(marker) + "; to scan without them,", volume);
+      }
+      writer.claimVolume(root);
+    }
+    hasBeenCurrent = true;
+  }
+
+  /** Makes this device the host of the disk at {@code root}, unless it is. */
+  void requireHost(FileStatus root) {
+    ReplicaSnapshot snapshot = replica.getSnapshot();
+    Volume volume =
+        Objects.requireNonNull(snapshot.getHousehold().volumes().get(attachment.volume()));
+    if (!volume.host().equals(replica.getDeviceId())) {
+      if (claimCount >= MAX_CLAIMS) {
+        throw ScanStoppedException.ofUnavailable(
+            "device \"%s\" also has this disk attached and scans it; detach it from one of them"
+                .formatted(snapshot.getHousehold().getDeviceName(volume.host())));
+      }
+      try {
+        writer.claimVolume(root);
+      } catch (HometreeException e) {
+        // On a full disk the claim does not count, and the saved changes are exported without it.
+        updateBundle.run();
+        throw e;
+      }
+      claimCount++;
+    }
+  }
+
+  void allowClaims() {
+    claimCount = 0;
+  }
+
+  /** Ends every wait, and makes this device the host of the disk at {@code root}. */
+  void acceptDisk(FileStatus root, @Nullable Marker marker) {
+    writer.observeMarker(marker);
+    writer.claimVolume(root);
+    isAccepted = true;
+  }
+
+  /** Returns whether a restore may have undone a restriction of the options. Thread-safe. */
+  boolean hasLostRestriction(@Nullable Marker marker) {
+    // The marker is no evidence if it is read-only, was restored too, or is another host's.
+    return attachment.options().includesAnyClass()
+        && ((!isAccepted && replica.getRollbackStatus().isSuspected())
+            || (marker != null
+                && marker.volume().equals(attachment.volume())
+                && isOwn(marker)
+                && !replica.getSnapshot().covers(marker.restriction())));
+  }
+
+  /** Returns whether neither the writer of {@code marker} nor any member can supply its changes. */
+  private boolean areChangesLost(Marker marker) {
+    return (isOwn(marker)
+            ? !hasBeenCurrent
+            : !replica.getSnapshot().getHousehold().isActive(marker.writer()))
+        && streamOtherMembers().allMatch(replica.getRollbackStatus()::hasCaughtUpWith);
+  }
+
+  private String describeMissingChanges(Marker marker) {
+    return isOwn(marker)
+        ? "this device has lost its latest records of the volume, and waits for a peer that has them"
+        : "this device lacks the latest records that device \"%s\" made of the volume, and waits for a peer that has them"
+            .formatted(replica.getSnapshot().getHousehold().getDeviceName(marker.writer()));
+  }
+
+  private Stream<DeviceId> streamOtherMembers() {
+    return replica.getSnapshot().getHousehold().getActiveMembers().stream()
+        .map(Member::id)
+        .filter(member -> !member.equals(replica.getDeviceId()));
+  }
+
+  private boolean isOwn(Marker marker) {
+    return marker.writer().equals(replica.getDeviceId());
+  }
+
+  private static ScanStoppedException createWait(String reason, Volume volume) {
+    return new ScanStoppedException(
+        State.WAITING, "%s run `hometree volume accept \"%s\"`".formatted(reason, volume.name()));
+  }
+}
