@@ -12,6 +12,7 @@ public final class RollbackStatus {
   private volatile boolean isKnown;
   private volatile boolean isSuspected;
   private volatile boolean isProven;
+  private volatile boolean isLossAccepted;
 
   RollbackStatus() {}
 
@@ -68,5 +69,14 @@ public final class RollbackStatus {
 
   public void markCaughtUpWith(DeviceId peer) {
     caughtUpPeers.add(peer);
+  }
+
+  /** Returns whether the operator has told this process to continue without its lost changes. */
+  public boolean isLossAccepted() {
+    return isLossAccepted;
+  }
+
+  public void markLossAccepted() {
+    isLossAccepted = true;
   }
 }

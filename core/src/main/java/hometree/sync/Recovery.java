@@ -163,6 +163,7 @@ final class Recovery {
 
   void acceptStale() {
     saveState(new Ready());
+    replica.getRollbackStatus().markLossAccepted();
     state = new Ready();
   }
 

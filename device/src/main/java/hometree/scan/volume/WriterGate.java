@@ -122,7 +122,8 @@ final class WriterGate {
     return (isOwn(marker)
             ? !hasBeenCurrent
             : !replica.getSnapshot().getHousehold().isActive(marker.writer()))
-        && streamOtherMembers().allMatch(replica.getRollbackStatus()::hasCaughtUpWith);
+        && ((isOwn(marker) && replica.getRollbackStatus().isLossAccepted())
+            || streamOtherMembers().allMatch(replica.getRollbackStatus()::hasCaughtUpWith));
   }
 
   private String describeMissingChanges(Marker marker) {
