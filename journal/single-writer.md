@@ -1,0 +1,29 @@
+# One writer per volume
+
+## Problem
+
+Two replicas could record one disk without having seen each other's records: a device and its own restored backup, or two hosts of a portable drive.
+Each took the other's renames for saves and gave new files second IDs. Repairs then guessed the order from clocks, and six known issues were the cases that they missed.
+
+## Fixed disks
+
+The marker must prove that a replica is behind, and a crash must never produce that proof.
+
+| Option | Verdict |
+|---|---|
+| Compare generations, as before | The marker was written before the commit, so a crash in between looks like a restore. That is why the old wait had a timeout of 5 minutes, after which it forked |
+| Store an intent before each marker write | One more fsync before a change is visible |
+| Put each batch on the disk, in a stream of its own | Exact, but a vector entry per volume and four fsyncs per batch of a crawl |
+| Commit, then name the change in the marker, then commit the position | Chosen. One marker write as before, and now after the change is visible |
+
+The options were compared by their writes; none was timed.
+
+The wait has no timeout. It ends when the change arrives, with `volume accept`, or, if the writer is this device or a retired one, once every member has been seen to lack the change.
+A local key remembers the last commit, so a marker that a crash or a full disk left behind is updated later.
+
+A rollback stays undetected if the state directory keeps its inode and the marker names none of the lost changes: the disk was unwritable, or the process died between the commit and the marker, which in a crawl are up to 2 s apart. `ForkRepair` still merges those scans.
+
+## Wrong guesses
+
+- "A device without other members can give up a missing change at once." Two running clones on one disk then took it from each other in every round. A change that appears in the device's name after it has been current is now never given up.
+- A waiting volume counted as scanning. Without a timeout, that would have stopped the comparison of copies on every other volume.
