@@ -219,3 +219,8 @@ These failed on `da2e4a3d`, and replay on `6b702648` too:
 | `RECORDS` | `da2e4a3d` | About 27,000 from 140,000,000 | 1 failed, on the error of a write with a damaged index. It passes with the later fix |
 | `FILES` | `da2e4a3d` | About 31,000 from 140,000,000 | 6 failed on A3, and 1 on a hard link's outdated mtime. 5 pass with the later fixes |
 | `DISKS` | `da2e4a3d` | About 27,000 from 140,000,000 | 8 failed on A3. 4 pass with the later fixes |
+
+## Seeds that replay only on `54846531`
+
+`FILES` 156201071 and `DISKS` 500167 and 170002508 stopped failing when [copies were nominated by size and kind](copy-evidence.md). Nobody traced why.
+That change hashes other files, which can alter a seed's schedule, so their causes count as open. `FILES` 51002476, 51006364 and 51010892 are untraced too.

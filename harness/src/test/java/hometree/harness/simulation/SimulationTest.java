@@ -1,9 +1,9 @@
 package hometree.harness.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import hometree.harness.identity.Promise;
-import hometree.testing.KnownIssues;
 import java.util.EnumSet;
 import java.util.Map;
 import java.util.Set;
@@ -96,14 +96,11 @@ class SimulationTest {
             "fault: full_disk");
   }
 
+  /** These fail on commit 54846531, for unknown causes: see journal/rare-identity-failures.md. */
   @ParameterizedTest
-  @CsvSource({
-    "FILES, 156201071, 'which kept its [METADATA], lacks link='",
-    "DISKS, 500167, 'which kept its [DIGEST], lacks note='",
-    "DISKS, 170002508, 'which kept its [PATH], lacks note='"
-  })
-  void annotationsFollowEntriesOnAnUntracedSeed(Scenario scenario, long seed, String messagePart) {
-    KnownIssues.expectFailure(messagePart, () -> scenario.runSeed(seed, PROMISES));
+  @CsvSource({"FILES, 156201071", "DISKS, 500167", "DISKS, 170002508"})
+  void annotationsFollowEntriesOnAnUntracedSeed(Scenario scenario, long seed) {
+    assertThatCode(() -> scenario.runSeed(seed, PROMISES)).doesNotThrowAnyException();
   }
 
   @ParameterizedTest
