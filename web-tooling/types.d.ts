@@ -153,6 +153,14 @@ interface MissingEntry {
   successor_path: string | null;
   reason: "deleted" | "volume_removed" | "not_transferred";
   values: FieldRevision[];
+  suggestions?: MissingSuggestion[];
+}
+
+interface MissingSuggestion {
+  id: string;
+  path: string;
+  evidence: ("digest" | "size_and_mtime" | "name" | "position")[];
+  unambiguous: boolean;
 }
 
 interface DeletedFolder {

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param lastPath null, like {@code anchor}, if no record retains the entry's name
  * @param successorPath for {@link Reason#NOT_TRANSFERRED}, the entry that {@code id} resolves to
  * @param values greatest first; a field with an open conflict has several
+ * @param suggestions the best first; empty unless the {@link MissingQuery} includes them
  */
 public record MissingEntry(
     Id id,
@@ -21,7 +22,8 @@ public record MissingEntry(
     @Nullable String lastPath,
     @Nullable Anchor anchor,
     @Nullable String successorPath,
-    List<RevisionInfo> values) {
+    List<RevisionInfo> values,
+    List<Suggestion> suggestions) {
 
   /** Why the annotations are not shown. */
   public enum Reason {

@@ -99,7 +99,12 @@ public interface TreeEditor {
    *
    * @param target null for the entry at {@link MissingEntry#successorPath}
    */
-  void attachMissing(Id id, @Nullable Id target);
+  default void attachMissing(Id id, @Nullable Id target) {
+    attachMissing(List.of(new MissingAttachment(id, target)));
+  }
+
+  /** Applies all {@code attachments} or none. Differing values become conflicts. */
+  MissingAttachment.Result attachMissing(List<MissingAttachment> attachments);
 
   /** Removes the annotations of missing entries. Any other ID is {@code NOT_FOUND}. */
   void dismissMissing(List<Id> ids);

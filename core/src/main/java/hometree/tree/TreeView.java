@@ -72,7 +72,13 @@ public interface TreeView extends TreeReader {
    *
    * @param folderPath null for all; otherwise only the entries that are linked into this folder
    */
-  Page<MissingEntry> listMissing(@Nullable String folderPath, int limit, @Nullable String cursor);
+  default Page<MissingEntry> listMissing(
+      @Nullable String folderPath, int limit, @Nullable String cursor) {
+    return searchMissing(new MissingQuery(folderPath, null, null, false), limit, cursor);
+  }
+
+  /** As {@link #listMissing}, for the entries that {@code query} selects. */
+  Page<MissingEntry> searchMissing(MissingQuery query, int limit, @Nullable String cursor);
 
   /** Returns a page of the deleted virtual folders, the last deleted first. */
   Page<DeletedFolder> listDeletedFolders(int limit, @Nullable String cursor);

@@ -471,6 +471,9 @@ paths:
       summary: One page of the annotations that no entry shows, ordered by ID
       parameters:
         - { name: folder, in: query, description: Only the entries that are linked into this folder, schema: { type: string } }
+        - { name: path, in: query, description: Only the entries whose last path is at or below this one, schema: { type: string } }
+        - { name: suggestions, in: query, description: Derive `suggestions` for the entries of the page, schema: { type: boolean } }
+        - { name: to, in: query, description: "Suggest only entries in this directory below `/Devices`, which replaces `path` when positions are compared", schema: { type: string } }
         - $ref: "#/components/parameters/limit"
         - $ref: "#/components/parameters/cursor"
       responses:
@@ -494,12 +497,24 @@ paths:
           application/json:
             schema:
               type: object
-              required: [id]
               properties:
                 id: { $ref: "#/components/schemas/Id" }
                 to: { type: string, description: "The ID of the existing entry; by default, the entry at `successor_path`" }
+                attachments:
+                  description: Instead of `id` and `to`. All are applied or none, and no entry may occur twice
+                  type: array
+                  maxItems: 10000
+                  items: { type: object, required: [id], properties: { id: { $ref: "#/components/schemas/Id" }, to: { type: string } } }
       responses:
-        "200": { $ref: "#/components/responses/Empty" }
+        "200":
+          description: The existing entries show the attached values
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  conflict_count: { type: integer, description: The fields that differed and now have an open conflict }
+                  remaining_value_count: { type: integer, description: The values of an alias or a full component that stay missing }
         default: { $ref: "#/components/responses/Problem" }
   /v1/missing/dismiss:
     post:
@@ -1154,6 +1169,16 @@ components:
         modified: { type: [string, "null"], format: date-time }
         reason: { enum: [deleted, volume_removed, not_transferred] }
         successor_path: { type: [string, "null"], description: "For `not_transferred`, the entry that the values never reached" }
+        suggestions:
+          description: Up to three existing entries, the best first. Empty unless requested
+          type: array
+          items:
+            type: object
+            properties:
+              id: { $ref: "#/components/schemas/Id" }
+              path: { type: string }
+              evidence: { type: array, items: { enum: [digest, size_and_mtime, name, position] } }
+              unambiguous: { type: boolean, description: "No other entry, nor another missing entry of the page, ranks as high, and no value differs" }
         values: { type: array, items: { $ref: "#/components/schemas/FieldRevision" } }
     Side: { enum: [entry, others, both] }
     Component:

@@ -10,10 +10,15 @@ import hometree.cli.output.Json;
 import hometree.cli.output.Table;
 import hometree.cli.output.Terminal;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
 
 @Command(name = "missing", description = "List the tags, notes and album links whose file is gone.")
 final class MissingCommand implements Runnable {
@@ -24,6 +29,8 @@ final class MissingCommand implements Runnable {
       paramLabel = "PATH",
       description = "List only the files of this album.")
   @Nullable String folder;
+
+  @Spec @Nullable CommandSpec specification;
 
   private final CommandContext context;
 
@@ -54,7 +61,8 @@ final class MissingCommand implements Runnable {
     ArrayNode entries = Json.createObject().arrayNode();
     ApiRequest request =
         ApiRequest.get("/v1/missing")
-            .withParameter("folder", folder == null ? null : Entries.normalizePath(folder));
+            .withParameter("folder", folder == null ? null : Entries.normalizePath(folder))
+            .withParameter("suggestions", "true");
     context.getClient().forEachEntry(request, entries::add);
     context.printResult(
         Json.createObject().put("total_count", entries.size()).set("entries", entries),
@@ -63,21 +71,51 @@ final class MissingCommand implements Runnable {
 
   @Command(name = "attach", description = "Give a missing file's annotations to an existing one.")
   void attachEntry(
-      @Parameters(index = "0", paramLabel = "ID", description = ID_HELP) String id,
+      @Mixin SuggestedAttachments suggested,
+      @Parameters(
+              index = "0",
+              arity = "0..1",
+              paramLabel = "ID",
+              description =
+                  ID_HELP + " With --suggested, the path where the files were (default: all).")
+          @Nullable String id,
       @Parameters(
               index = "1",
               arity = "0..1",
               paramLabel = "PATH",
               description = "The existing entry (default: the listed successor).")
           @Nullable String path) {
+    if (suggested.isEnabled && path == null) {
+      suggested.attachEntries(context, id);
+      return;
+    }
+    if (id == null || suggested.isEnabled || suggested.isDryRun || suggested.targetPath != null) {
+      throw new ParameterException(
+          Objects.requireNonNull(specification).subcommands().get("attach"),
+          "give either ID [PATH], or --suggested [--dry-run] [--to DIRECTORY] [PATH]");
+    }
     ObjectNode body = Json.createObject().put("id", id.strip());
     if (path != null) {
       body.set("to", context.getClient().statEntry(path).path("id"));
     }
+    JsonNode result =
+        context.getClient().sendRequest(ApiRequest.post("/v1/missing/attach").withBody(body));
     context.printResult(
-        context.getClient().sendRequest(ApiRequest.post("/v1/missing/attach").withBody(body)),
+        result,
         "Attached %s to %s"
-            .formatted(id, path == null ? "its successor" : Entries.normalizePath(path)));
+                .formatted(id, path == null ? "its successor" : Entries.normalizePath(path))
+            + formatRemainder(
+                result, "conflict_count", "differing value", "kept in conflicts", "conflicts")
+            + formatRemainder(result, "remaining_value_count", "value", "not attached", "missing"));
+  }
+
+  private static String formatRemainder(
+      JsonNode result, String member, String noun, String state, String command) {
+    int count = result.path(member).asInt();
+    return count == 0
+        ? ""
+        : "; %s %s: see \"hometree %s\""
+            .formatted(Formats.formatCount(count, noun), state, command);
   }
 
   @Command(name = "dismiss", description = "Remove the annotations of missing files.")
@@ -107,13 +145,19 @@ final class MissingCommand implements Runnable {
             "  " + (value.hasNonNull("value") ? field.replaceFirst(":.*", "") : field),
             HistoryCommand.formatRevisionValue(value));
       }
+      for (JsonNode suggestion : entry.path("suggestions")) {
+        table.addRow(
+            suggestion.path("unambiguous").asBoolean() ? "  suggested" : "  possibly",
+            SuggestedAttachments.formatSuggestion(suggestion));
+      }
       table.printRows(terminal);
     }
     terminal.printLine(
         entries.isEmpty()
             ? "No annotated file is missing."
             : Formats.formatCount(entries.size(), "missing file")
-                + ". Use \"hometree missing attach ID PATH\" or \"hometree missing dismiss ID\".");
+                + ". Use \"hometree missing attach ID PATH\", \"hometree missing attach --suggested\""
+                + " or \"hometree missing dismiss ID\".");
   }
 
   private static String formatReason(JsonNode entry) {

@@ -84,6 +84,37 @@ class IdentityCommandsTest {
   }
 
   @Test
+  void suggestionsArePreviewedAndAcceptedInBulk() throws IOException {
+    Files.delete(root.resolve("pictures/beach.jpg"));
+    Files.writeString(
+        Files.createDirectory(root.resolve("pictures/edited")).resolve("beach.jpg"), "cropped");
+    device.node().getVolumeManager().rescanAll();
+
+    assertThat(runCommand("missing")).contains(VOLUME + "edited/beach.jpg (same name)");
+    assertThat(runCommand("missing", "attach", "--suggested", "--dry-run"))
+        .contains("Would attach 1 missing file");
+    assertThat(runCommand("missing", "attach", "--suggested", VOLUME + "other"))
+        .contains("Attached 0");
+    assertThat(runCommand("missing", "attach", "--suggested", VOLUME, "--to", VOLUME + "edited"))
+        .contains("(same position)", "Attached 1 missing file");
+    assertThat(runCommand("stat", VOLUME + "edited/beach.jpg")).contains("sunset");
+  }
+
+  @Test
+  void attachingReportsAConflict() throws IOException {
+    String id = getJson("/v1/stat?path=" + VOLUME + "beach.jpg").path("id").asText();
+    runCommand("set", VOLUME + "retouched.jpg", "note=newer");
+    Files.delete(root.resolve("pictures/beach.jpg"));
+    device.node().getVolumeManager().rescanAll();
+
+    assertThat(runCommand("missing", "attach", id, VOLUME + "retouched.jpg"))
+        .contains("1 differing value kept in conflicts");
+    JsonNode details = getJson("/v1/stat?path=" + VOLUME + "retouched.jpg");
+    assertThat(details.at("/attributes/note").asText()).isEqualTo("newer");
+    assertThat(details.path("conflicts").findValuesAsText("value")).containsExactly("sunset");
+  }
+
+  @Test
   void aDeletedFolderIsListedAndRestored() {
     runCommand("folder", "delete", "--yes", "/Café");
     assertThat(runCommand("ls")).doesNotContain("Café");

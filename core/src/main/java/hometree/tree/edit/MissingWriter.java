@@ -10,14 +10,17 @@ import hometree.model.RecordKey;
 import hometree.model.RecordType;
 import hometree.model.Revision;
 import hometree.replica.Transaction;
+import hometree.tree.MissingAttachment;
 import hometree.tree.identity.AnnotationWriter;
 import hometree.tree.identity.Component;
 import hometree.tree.identity.Edges;
 import hometree.tree.listing.TreeState;
 import hometree.tree.view.Identities;
 import hometree.tree.view.MissingEntries;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -27,14 +30,26 @@ final class MissingWriter {
   private final Transaction transaction;
   private final long firstSequence;
 
+  /** The members of the components that this transaction has joined, which no snapshot shows. */
+  private final Set<Id> attachedMembers = new HashSet<>();
+
+  private int conflictCount;
+  private int remainingValueCount;
+
   MissingWriter(TreeState state, Transaction transaction) {
     this.state = state;
     this.transaction = transaction;
     firstSequence = transaction.getNextId().sequence();
   }
 
+  MissingAttachment.Result attachEntries(List<MissingAttachment> attachments) {
+    attachments.forEach(attachment -> attachEntry(attachment.id(), attachment.target()));
+    return new MissingAttachment.Result(conflictCount, remainingValueCount);
+  }
+
   /** Gives the annotations of {@code id} to {@code target}, or for null to its alias's target. */
-  void attachEntry(Id id, @Nullable Id target) {
+  private void attachEntry(Id id, @Nullable Id target) {
+    checkChangeCount("attach");
     List<Revision> leaves = requireMissingLeaves(id);
     if (target == null && Identities.findDiskEntry(state, id) == NONE) {
       throw new HometreeException(
@@ -49,21 +64,35 @@ final class MissingWriter {
     AnnotationWriter writer = new AnnotationWriter(transaction, state.snapshot, entry);
     int memberCount =
         Component.of(state.snapshot, id).getMemberCount() + writer.getComponent().getMemberCount();
+    if (!attachedMembers.addAll(Component.of(state.snapshot, id).listMembers())
+        || !attachedMembers.addAll(writer.getComponent().listMembers())) {
+      throw new HometreeException(
+          ErrorCode.INVALID_REQUEST,
+          "the request names %s or %s twice: use separate requests".formatted(id, entry));
+    }
     if (isAlias(id) || memberCount > Component.MAX_MEMBERS) {
       transferWinners(leaves, writer);
     } else {
       writer.writeAnchor();
       Edges.writeEdge(transaction, id, entry);
+      conflictCount +=
+          Component.of(transaction.getSnapshot(), id)
+              .listDifferingFields(writer.getComponent())
+              .size();
+    }
+  }
+
+  private void checkChangeCount(String verb) {
+    if (transaction.getNextId().sequence() - firstSequence > AttributeWriter.MAX_CHANGES) {
+      throw new HometreeException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "the entries have over %d annotations: %s fewer in one request"
+              .formatted(AttributeWriter.MAX_CHANGES, verb));
     }
   }
 
   void dismissEntry(Id id) {
-    if (transaction.getNextId().sequence() - firstSequence > AttributeWriter.MAX_CHANGES) {
-      throw new HometreeException(
-          ErrorCode.LIMIT_EXCEEDED,
-          "the entries have over %d annotations: dismiss fewer in one request"
-              .formatted(AttributeWriter.MAX_CHANGES));
-    }
+    checkChangeCount("dismiss");
     List<Revision> leaves = requireMissingLeaves(id);
     if (isAlias(id)) {
       // A removal would itself be a value that has not reached the target.
@@ -91,11 +120,12 @@ final class MissingWriter {
     Map<String, Body> winners = new TreeMap<>();
     leaves.forEach(leaf -> winners.putIfAbsent(leaf.key().field(), leaf.body()));
     winners.forEach(writer::putValue);
-    AnnotationWriter.writeMarkers(
-        transaction,
+    List<Revision> transferred =
         leaves.stream()
             .filter(leaf -> leaf.body().equals(winners.get(leaf.key().field())))
-            .toList());
+            .toList();
+    AnnotationWriter.writeMarkers(transaction, transferred);
+    remainingValueCount += leaves.size() - transferred.size();
   }
 
   private List<Revision> requireMissingLeaves(Id id) {

@@ -15,6 +15,7 @@ import hometree.tree.Delivery;
 import hometree.tree.DeliveryId;
 import hometree.tree.Edit;
 import hometree.tree.FolderEdit;
+import hometree.tree.MissingAttachment;
 import hometree.tree.TreeEditor;
 import hometree.tree.clutter.ClutterPattern;
 import hometree.tree.clutter.ClutterSettings;
@@ -242,9 +243,11 @@ public final class ReplicaEditor implements TreeEditor {
   }
 
   @Override
-  public void attachMissing(Id id, @Nullable Id target) {
+  public MissingAttachment.Result attachMissing(List<MissingAttachment> attachments) {
+    checkCount(attachments.size(), "entries");
     TreeState state = getState.get();
-    write(state, transaction -> new MissingWriter(state, transaction).attachEntry(id, target));
+    return runTransaction(
+        state, transaction -> new MissingWriter(state, transaction).attachEntries(attachments));
   }
 
   @Override

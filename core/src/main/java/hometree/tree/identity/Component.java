@@ -206,6 +206,21 @@ public final class Component {
     return annotationRows.intStream().anyMatch(table::isDeleted);
   }
 
+  /** Returns the fields whose winners, removals included, differ here and in {@code other}. */
+  public List<String> listDifferingFields(Component other) {
+    Map<String, RecordState> otherAnnotations = other.readAnnotations();
+    List<String> fields = new ArrayList<>();
+    readAnnotations()
+        .forEach((field, annotation) -> {
+          RecordState otherAnnotation = otherAnnotations.get(field);
+          if (otherAnnotation != null
+              && !otherAnnotation.winner().body().equals(annotation.winner().body())) {
+            fields.add(field);
+          }
+        });
+    return fields;
+  }
+
   public boolean hasRejectedEdge() {
     return !rejectedEdges.isEmpty();
   }

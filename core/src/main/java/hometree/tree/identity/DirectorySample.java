@@ -18,6 +18,7 @@ import hometree.replica.Transaction;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
@@ -41,7 +42,19 @@ public record DirectorySample(List<SampledFile> files) {
    *
    * @param names the raw names from the sampled directory to the file
    */
-  public record SampledFile(List<byte[]> names, long size, long modifiedMillis) {}
+  public record SampledFile(List<byte[]> names, long size, long modifiedMillis) {
+    /** Returns the ancestor from which {@code fileRow} has these names, or NONE. */
+    public int findDirectoryRow(ReplicaSnapshot snapshot, int fileRow) {
+      int row = fileRow;
+      for (byte[] name : names.reversed()) {
+        if (row == NONE || !Arrays.equals(snapshot.getTable().readData(row), name)) {
+          return NONE;
+        }
+        row = snapshot.findRow(snapshot.getTable().getParentRecord(row));
+      }
+      return row;
+    }
+  }
 
   /** Returns the stored sample of {@code directory}; empty if it has none or a malformed one. */
   public static DirectorySample readStored(ReplicaSnapshot snapshot, Id directory) {

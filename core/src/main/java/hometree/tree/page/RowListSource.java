@@ -13,11 +13,16 @@ public final class RowListSource<T> implements PageSource<T> {
   private static final int BATCH_ROW_COUNT = 4;
 
   private final int[] rows;
-  private final Function<int[], List<T>> createElements;
+  private final Function<int[], Function<int[], List<T>>> preparePage;
 
   public RowListSource(int[] rows, Function<int[], List<T>> createElements) {
+    this(_ -> createElements, rows);
+  }
+
+  /** {@code preparePage} gets the rows of a whole page, and returns the factory of its batches. */
+  public RowListSource(Function<int[], Function<int[], List<T>>> preparePage, int[] rows) {
     this.rows = rows;
-    this.createElements = createElements;
+    this.preparePage = preparePage;
   }
 
   @Override
@@ -37,12 +42,13 @@ public final class RowListSource<T> implements PageSource<T> {
 
   @Override
   public Slice<T> readSlice(int offset, int previousRow, int limit) {
+    int[] page = Arrays.stream(rows).skip(offset).limit(limit).toArray();
+    Function<int[], List<T>> createElements = preparePage.apply(page);
     return new Slice<>(
         new LazyList<>(
-            Math.clamp((long) rows.length - offset, 0, limit),
+            page.length,
             BATCH_ROW_COUNT,
-            (start, end) ->
-                createElements.apply(Arrays.copyOfRange(rows, offset + start, offset + end))),
+            (start, end) -> createElements.apply(Arrays.copyOfRange(page, start, end))),
         NONE);
   }
 }

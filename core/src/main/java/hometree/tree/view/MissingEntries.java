@@ -11,6 +11,8 @@ import hometree.model.RecordState;
 import hometree.model.Revision;
 import hometree.model.Volume;
 import hometree.tree.MissingEntry;
+import hometree.tree.MissingQuery;
+import hometree.tree.Suggestion;
 import hometree.tree.column.Names;
 import hometree.tree.column.ParallelBlocks;
 import hometree.tree.identity.Anchor;
@@ -29,10 +31,13 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.ints.IntSets;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -53,8 +58,9 @@ public final class MissingEntries {
     this.table = state.table;
   }
 
-  /** Returns the missing entries by ID: all, or those linked into the folder {@code folderPath}. */
-  PageSource<MissingEntry> openSource(@Nullable String folderPath) {
+  /** Returns the missing entries that {@code query} selects, by ID. */
+  PageSource<MissingEntry> openSource(MissingQuery query) {
+    String folderPath = query.folderPath();
     List<Id> folders = folderPath == null ? null : findFolderIds(folderPath);
     int[] records =
         (folders == null ? state.annotations.computeAllCandidates() : findLinkedRecords(folders))
@@ -74,8 +80,47 @@ public final class MissingEntries {
         IntArrayList.toList(rows.intStream().map(table::getRecord).sorted());
     missingRecords.sort((int a, int b) -> table.getRecordId(a).compareTo(table.getRecordId(b)));
     return new RowListSource<>(
-        missingRecords.intStream().map(snapshot::findRow).toArray(),
-        page -> Arrays.stream(page).mapToObj(this::describeEntry).toList());
+        (int[] page) -> preparePage(query, page),
+        missingRecords
+            .intStream()
+            .map(snapshot::findRow)
+            .filter(row -> wasWithin(row, query.sourcePath()))
+            .toArray());
+  }
+
+  private Function<int[], List<MissingEntry>> preparePage(MissingQuery query, int[] page) {
+    Suggestions suggestions =
+        new Suggestions(
+            state,
+            query,
+            query.includesSuggestions()
+                ? Arrays.stream(page).mapToObj(this::findSubject).filter(Objects::nonNull).toList()
+                : List.of());
+    return rows ->
+        Arrays.stream(rows)
+            .mapToObj(row -> describeEntry(row, suggestions.listSuggestions(row)))
+            .toList();
+  }
+
+  private boolean wasWithin(int row, @Nullable String path) {
+    if (path == null) {
+      return true;
+    }
+    Suggestions.Subject subject = findSubject(row);
+    return subject != null && Suggestions.isWithin(subject.lastPath(), path);
+  }
+
+  /** Describes the entry in {@code row}, or else the first member that has an anchor. */
+  private Suggestions.@Nullable Subject findSubject(int row) {
+    List<Id> members = new ArrayList<>(Component.of(snapshot, getId(row)).listMembers());
+    members.addFirst(getId(row));
+    for (Id member : members) {
+      Anchor anchor = Anchor.findLatest(snapshot, member);
+      if (anchor != null) {
+        return new Suggestions.Subject(row, member, anchor, formatPath(anchor));
+      }
+    }
+    return null;
   }
 
   /** Visits the last member of each missing component that has one of {@code records}. */
@@ -167,14 +212,11 @@ public final class MissingEntries {
     return records;
   }
 
-  private MissingEntry describeEntry(int row) {
+  private MissingEntry describeEntry(int row, List<Suggestion> suggestions) {
     Id id = getId(row);
     Component component = Component.of(snapshot, id);
-    Anchor anchor =
-        Stream.concat(Stream.of(id), component.listMembers().stream())
-            .flatMap(member -> Stream.ofNullable(Anchor.findLatest(snapshot, member)))
-            .findFirst()
-            .orElse(null);
+    Suggestions.Subject subject = findSubject(row);
+    Anchor anchor = subject == null ? null : subject.anchor();
     int successor = Identities.findDiskEntry(state, id);
     MissingEntry.Reason reason =
         snapshot.isLive(row) ? MissingEntry.Reason.VOLUME_REMOVED : MissingEntry.Reason.DELETED;
@@ -186,7 +228,8 @@ public final class MissingEntries {
         anchor,
         successor == NONE ? null : new CanonicalPaths(state, successor).getPath(successor),
         new Inspector(state)
-            .describeRevisions(Component.selectDistinctValues(listMissingLeaves(component))));
+            .describeRevisions(Component.selectDistinctValues(listMissingLeaves(component))),
+        successor == NONE ? suggestions : List.of());
   }
 
   private Id getId(int row) {

@@ -8,6 +8,7 @@ import hometree.tree.DeletedFolder;
 import hometree.tree.Entry;
 import hometree.tree.EntryDetails;
 import hometree.tree.MissingEntry;
+import hometree.tree.MissingQuery;
 import hometree.tree.Page;
 import hometree.tree.PageRequest;
 import hometree.tree.RowAccess;
@@ -183,13 +184,9 @@ public final class SnapshotView extends AbstractView implements TreeView {
   }
 
   @Override
-  public Page<MissingEntry> listMissing(
-      @Nullable String folderPath, int limit, @Nullable String cursor) {
+  public Page<MissingEntry> searchMissing(MissingQuery query, int limit, @Nullable String cursor) {
     return readListPage(
-        cursors.missingEntries(),
-        () -> new MissingEntries(state).openSource(folderPath),
-        limit,
-        cursor);
+        cursors.missingEntries(), () -> new MissingEntries(state).openSource(query), limit, cursor);
   }
 
   @Override

@@ -143,7 +143,7 @@ final class DirectoryMatcher {
     RoaringBitmap visitedRows = new RoaringBitmap();
     for (SampledFile file : files) {
       for (int record : tracker.findCandidateRecords(snapshot, file.size())) {
-        int row = findSampledDirectory(snapshot.findRow(record), file);
+        int row = file.findDirectoryRow(snapshot, snapshot.findRow(record));
         Candidate candidate =
             row != NONE && visitedRows.checkedAdd(row)
                 ? context.findCandidate(row, RecordType.DIRECTORY)
@@ -262,18 +262,6 @@ final class DirectoryMatcher {
                     candidate,
                     Long.MAX_VALUE,
                     other.deletionMillis()));
-  }
-
-  /** Returns the ancestor from which {@code fileRow} has the names of {@code file}, or NONE. */
-  private int findSampledDirectory(int fileRow, SampledFile file) {
-    int row = fileRow;
-    for (byte[] name : file.names().reversed()) {
-      if (row == NONE || !Arrays.equals(snapshot.getTable().readData(row), name)) {
-        return NONE;
-      }
-      row = snapshot.findRow(snapshot.getTable().getParentRecord(row));
-    }
-    return row;
   }
 
   /**

@@ -182,6 +182,25 @@ class HouseholdPagesIT extends WebPageFixture {
   }
 
   @Test
+  void acceptsSuggestionsAfterAPreview() throws IOException {
+    String volume =
+        addNasVolume(
+            "suggested", Map.of("essay.txt", "first", "final/essay.txt", "second version"));
+    nas.getClient()
+        .applyEdits(
+            List.of(Edit.addTag(nas.getClient().getFileId(volume + "/essay.txt"), "school")));
+    Files.delete(getDirectory("suggested").resolve("essay.txt"));
+    browser.openPage("missing");
+    browser.waitForText(".missing-entry", volume + "/final/essay.txt");
+    browser.clickElement(".page button", "Review suggestions");
+    browser.waitForText("dialog", volume + "/final/essay.txt");
+    browser.clickElement("dialog button.primary");
+    browser.waitForText(".page", "No files are missing");
+    assertThat(laptop.getClient().statPath(volume + "/final/essay.txt").path("tags").toString())
+        .contains("school");
+  }
+
+  @Test
   void attachesDetachesAndDismissesAMissingFile() throws IOException {
     String volume =
         addNasVolume("lost", Map.of("draft.txt", "first words", "final draft.txt", "other"));

@@ -11,8 +11,11 @@ import hometree.http.Timestamps;
 import hometree.model.Id;
 import hometree.node.Node;
 import hometree.tree.ComponentDetails;
+import hometree.tree.MissingAttachment;
 import hometree.tree.MissingEntry;
+import hometree.tree.MissingQuery;
 import hometree.tree.Page;
+import hometree.tree.Suggestion;
 import hometree.tree.Tree;
 import hometree.tree.TreeEditor;
 import hometree.tree.TreeView;
@@ -37,7 +40,7 @@ public final class IdentityEndpoints implements Endpoints {
   public List<Route> getRoutes() {
     return List.of(
         Route.of("GET", "/v1/missing", this::sendMissing)
-            .withParameters("folder", "limit", "cursor"),
+            .withParameters("folder", "path", "to", "suggestions", "limit", "cursor"),
         Route.of("POST", "/v1/missing/attach", this::attachMissing),
         Route.of("POST", "/v1/missing/dismiss", this::dismissMissing),
         Route.of("GET", "/v1/component", this::sendComponent).withParameters("path", "id"),
@@ -48,20 +51,36 @@ public final class IdentityEndpoints implements Endpoints {
     Query query = exchange.getQuery();
     Page<MissingEntry> page =
         tree.getView()
-            .listMissing(
-                query.findString("folder"),
+            .searchMissing(
+                new MissingQuery(
+                    query.findString("folder"),
+                    query.findString("path"),
+                    query.findString("to"),
+                    query.getBoolean("suggestions")),
                 TreeEndpoints.parseLimit(query),
                 query.findString("cursor"));
     exchange.sendJson(json -> EntryWriter.writePage(json, page, IdentityEndpoints::writeMissing));
   }
 
   private void attachMissing(Exchange exchange) throws IOException {
-    JsonObject body = exchange.readJson("id", "to");
-    String target = body.findString("to");
-    tree.getEditor()
-        .attachMissing(
-            Id.parse(body.requireString("id")), target == null ? null : Id.parse(target));
-    exchange.sendSuccess();
+    JsonObject body = exchange.readJson("id", "to", "attachments");
+    List<JsonObject> items =
+        body.hasMember("attachments")
+            ? body.restrictTo("attachments").requireObjects("attachments", TreeEditor.MAX_EDITS)
+            : List.of(body);
+    MissingAttachment.Result result =
+        tree.getEditor()
+            .attachMissing(items.stream().map(IdentityEndpoints::parseAttachment).toList());
+    exchange.sendJson(json -> {
+      json.writeNumberField("conflict_count", result.conflictCount());
+      json.writeNumberField("remaining_value_count", result.remainingValueCount());
+    });
+  }
+
+  private static MissingAttachment parseAttachment(JsonObject item) {
+    String target = item.restrictTo("id", "to").findString("to");
+    return new MissingAttachment(
+        Id.parse(item.requireString("id")), target == null ? null : Id.parse(target));
   }
 
   private void dismissMissing(Exchange exchange) throws IOException {
@@ -109,6 +128,20 @@ public final class IdentityEndpoints implements Endpoints {
     json.writeStringField("reason", entry.reason().name().toLowerCase(Locale.ROOT));
     json.writeStringField("successor_path", entry.successorPath());
     Json.writeObjects(json, "values", entry.values(), EntryWriter::writeRevision);
+    Json.writeObjects(json, "suggestions", entry.suggestions(), IdentityEndpoints::writeSuggestion);
+  }
+
+  private static void writeSuggestion(JsonGenerator json, Suggestion suggestion)
+      throws IOException {
+    json.writeStringField("id", suggestion.id().toString());
+    json.writeStringField("path", suggestion.path());
+    Json.writeStrings(
+        json,
+        "evidence",
+        suggestion.evidence().stream()
+            .map(evidence -> evidence.name().toLowerCase(Locale.ROOT))
+            .toList());
+    json.writeBooleanField("unambiguous", suggestion.isUnambiguous());
   }
 
   private static void writeMember(JsonGenerator json, ComponentDetails.OtherMember member)

@@ -20,15 +20,25 @@ const MAX_LISTED_DIRECTORIES = 500;
 export function openAttachDialog(missing) {
   const { content, loadId } =
     missing.type === "directory" ? createDirectoryChooser() : createFileChooser(missing.name ?? "");
-  async function attachEntry() {
-    await sendJson("POST", "missing/attach", {}, { id: missing.id, to: await loadId() });
-    showToast("Attached");
-  }
+  const attachEntry = async () => attachMissingEntry(missing.id, await loadId());
   openDialog({
     title: `Where is “${missing.name ?? "it"}” now?`,
     content,
     submit: { label: "Attach", action: attachEntry },
   });
+}
+
+/**
+ * @param {string} id the missing entry
+ * @param {string} to the existing entry
+ */
+export async function attachMissingEntry(id, to) {
+  const result = await sendJson("POST", "missing/attach", {}, { id, to });
+  if (result.remaining_value_count > 0)
+    showToast("Attached in part. Some values are still missing");
+  else if (result.conflict_count > 0)
+    showToast("Attached. The values that differed are in Conflicts");
+  else showToast("Attached");
 }
 
 /** @param {string} name */

@@ -9,6 +9,7 @@ import { confirmAction } from "../ui/dialog.js";
 import { createBox, createKeyedBox, createUserText } from "../ui/dom.js";
 import { openAttachDialog } from "./attach-dialog.js";
 import { createReportPage, createSectionHeader } from "./report-page.js";
+import { createSuggestionRows, openSuggestionsDialog } from "./suggestions.js";
 
 const INITIAL_LIMIT = 50;
 const MAX_LIMIT = 10_000;
@@ -29,7 +30,7 @@ export function createMissingPage(parameters, signal) {
   /** @param {() => unknown} reload */
   async function loadContent(reload) {
     const [missing, deletedFolders] = await Promise.all([
-      getJson("missing", { folder, limit }, signal),
+      getJson("missing", { folder, limit, suggestions: "true" }, signal),
       getJson("folders/deleted", { limit }, signal),
     ]);
     const raiseLimit = () => {
@@ -40,6 +41,13 @@ export function createMissingPage(parameters, signal) {
       totalCount > limit && createButton(`Show more of ${formatInteger(totalCount)}`, raiseLimit);
     return [
       missing.total_count === 0 && createEmptyState("check", "No files are missing"),
+      missing.total_count > 0 &&
+        createBox(
+          "button-row",
+          createButton("Review suggestions…", () => openSuggestionsDialog(folder), {
+            requires: "household",
+          }),
+        ),
       missing.entries.map(createMissingCard),
       createMoreButton(missing),
       !folder &&
@@ -89,6 +97,7 @@ function createMissingCard(entry) {
       "",
       entry.values.map(({ field, value }) => createFieldValue(field, value)),
     ),
+    createSuggestionRows(entry),
     createBox(
       "button-row",
       successorPath

@@ -1,0 +1,114 @@
+package hometree.cli.command;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import hometree.cli.client.ApiRequest;
+import hometree.cli.client.Entries;
+import hometree.cli.output.Formats;
+import hometree.cli.output.Json;
+import hometree.cli.output.Terminal;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options and the work of {@code missing attach --suggested}. */
+final class SuggestedAttachments {
+  private static final int ATTACHMENTS_PER_REQUEST = 1000;
+
+  @Option(names = "--suggested", description = "Accept every unambiguous suggestion.")
+  boolean isEnabled;
+
+  @Option(names = "--dry-run", description = "With --suggested: only print the pairs.")
+  boolean isDryRun;
+
+  @Option(
+      names = "--to",
+      paramLabel = "DIRECTORY",
+      description = "With --suggested: the directory in which the files are now.")
+  @Nullable String targetPath;
+
+  static String formatSuggestion(JsonNode suggestion) {
+    List<String> evidence = new ArrayList<>();
+    suggestion.path("evidence").forEach(item -> evidence.add(item.asText().replace('_', ' ')));
+    return "%s (same %s)".formatted(suggestion.path("path").asText(), String.join(", ", evidence));
+  }
+
+  /** Attaches the missing entries that were at or below {@code sourcePath}; for null, all. */
+  void attachEntries(CommandContext context, @Nullable String sourcePath) {
+    ApiRequest request =
+        ApiRequest.get("/v1/missing")
+            .withParameter("suggestions", "true")
+            .withParameter("path", sourcePath == null ? null : Entries.normalizePath(sourcePath))
+            .withParameter(
+                "to",
+                targetPath == null
+                    ? null
+                    : context.getClient().statEntry(targetPath).path("path").asText());
+    List<JsonNode> entries = new ArrayList<>();
+    context.getClient().forEachEntry(request, entries::add);
+    if (entries.isEmpty() && sourcePath != null) {
+      context
+          .getTerminal()
+          .printNotice(
+              "no missing file was at or below " + sourcePath + ": see \"hometree missing\"");
+    }
+    List<JsonNode> accepted = selectUnambiguous(entries);
+    if (!isDryRun) {
+      accepted.stream()
+          .gather(Gatherers.windowFixed(ATTACHMENTS_PER_REQUEST))
+          .forEach(batch -> sendAttachments(context, batch));
+    }
+    int remainingCount = entries.size() - accepted.size();
+    ObjectNode result =
+        Json.createObject()
+            .put("dry_run", isDryRun)
+            .put("total_count", accepted.size())
+            .put("remaining_count", remainingCount);
+    result.putArray("entries").addAll(accepted);
+    context.printResult(result, () -> printPairs(context.getTerminal(), accepted, remainingCount));
+  }
+
+  /** The device compares the entries of one page, so those of two pages can share a target. */
+  private static List<JsonNode> selectUnambiguous(List<JsonNode> entries) {
+    return entries.stream()
+        .filter(entry -> entry.at("/suggestions/0/unambiguous").asBoolean())
+        .collect(
+            Collectors.groupingBy(
+                entry -> entry.at("/suggestions/0/id"), LinkedHashMap::new, Collectors.toList()))
+        .values()
+        .stream()
+        .filter(group -> group.size() == 1)
+        .map(List::getFirst)
+        .toList();
+  }
+
+  private static void sendAttachments(CommandContext context, List<JsonNode> entries) {
+    ObjectNode body = Json.createObject();
+    ArrayNode attachments = body.putArray("attachments");
+    for (JsonNode entry : entries) {
+      attachments
+          .addObject()
+          .put("id", entry.path("id").asText())
+          .put("to", entry.at("/suggestions/0/id").asText());
+    }
+    context.getClient().sendRequest(ApiRequest.post("/v1/missing/attach").withBody(body));
+  }
+
+  private void printPairs(Terminal terminal, List<JsonNode> entries, int remainingCount) {
+    for (JsonNode entry : entries) {
+      terminal.printLine(
+          entry.path("last_path").asText() + " -> " + formatSuggestion(entry.at("/suggestions/0")));
+    }
+    terminal.printLine(
+        "%s %s; %d without an unambiguous suggestion"
+            .formatted(
+                isDryRun ? "Would attach" : "Attached",
+                Formats.formatCount(entries.size(), "missing file"),
+                remainingCount));
+  }
+}

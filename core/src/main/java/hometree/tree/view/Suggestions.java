@@ -1,0 +1,338 @@
+package hometree.tree.view;
+
+import static hometree.index.RecordTable.NONE;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import hometree.index.RecordTable;
+import hometree.index.ReplicaSnapshot;
+import hometree.model.Id;
+import hometree.model.RecordType;
+import hometree.model.Sha256;
+import hometree.tree.MissingQuery;
+import hometree.tree.Suggestion;
+import hometree.tree.Suggestion.Evidence;
+import hometree.tree.column.Names;
+import hometree.tree.copies.Fingerprint;
+import hometree.tree.identity.Anchor;
+import hometree.tree.identity.Component;
+import hometree.tree.listing.CanonicalPaths;
+import hometree.tree.listing.TreeState;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.longs.Long2IntMap;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.HexFormat;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Ranks the existing entries that resemble some missing ones, in one pass over the rows.
+ *
+ * <p>A <i>rank</i> is a pair of a {@link Content} and a {@link Location}, and 0 is the best. A
+ * missing entry has one 64-bit key for each rank, and each key retains two rows, which is enough to
+ * detect a tie. The cost therefore stays linear when thousands of entries share a name or a digest.
+ */
+final class Suggestions {
+  private static final int MAX_SUGGESTIONS = 3;
+  private static final long NO_KEY = 0;
+  private static final List<Content> CONTENTS = List.of(Content.values());
+  private static final List<Location> LOCATIONS = List.of(Location.values());
+
+  /** The last pair shares nothing, and is no rank. */
+  private static final int RANK_COUNT = CONTENTS.size() * LOCATIONS.size() - 1;
+
+  private enum Content {
+    DIGEST,
+    SIZE_AND_MTIME,
+    ANY
+  }
+
+  private enum Location {
+    POSITION,
+    LAST_THREE_NAMES,
+    LAST_TWO_NAMES,
+    NAME,
+    ANY
+  }
+
+  /** What was last known of a missing entry. */
+  record Subject(int row, Id member, Anchor anchor, String lastPath) {}
+
+  private record Match(int row, int rank) {}
+
+  private final TreeState state;
+  private final ReplicaSnapshot snapshot;
+  private final RecordTable table;
+  private final MissingEntries missingEntries;
+  private final CanonicalPaths paths;
+  private final List<String> sourceNames;
+  private final List<String> targetNames;
+  private final LongSet sizes = new LongOpenHashSet();
+  private final Set<String> names = new HashSet<>();
+  private final Long2IntMap firstRows = new Long2IntOpenHashMap();
+  private final Long2IntMap secondRows = new Long2IntOpenHashMap();
+  private final Map<Integer, Subject> subjectsByRow = new HashMap<>();
+  private final Map<Integer, List<Match>> matchesByRow = new HashMap<>();
+
+  /** By existing row: the rank at which each subject has it as its first match. */
+  private final Map<Integer, IntList> claimedRanks = new HashMap<>();
+
+  Suggestions(TreeState state, MissingQuery query, List<Subject> subjects) {
+    this.state = state;
+    snapshot = state.snapshot;
+    table = state.table;
+    missingEntries = new MissingEntries(state);
+    sourceNames = splitFolded(query.sourcePath());
+    targetNames = splitFolded(query.targetPath());
+    SampleSearch samples = new SampleSearch(snapshot);
+    for (Subject subject : subjects) {
+      addSubject(subject);
+      samples.addDirectory(subject.member());
+    }
+    for (int row = 0; row < snapshot.getRowCount() && !subjects.isEmpty(); row++) {
+      if (snapshot.isLive(row) && table.getType(row).isDiskEntry()) {
+        examineRow(row);
+        samples.examineRow(row);
+      }
+    }
+    for (Subject subject : subjects) {
+      for (int row : samples.listCopies(subject.member())) {
+        addCandidate(row, null, subject.member().toString());
+      }
+      rankMatches(subject);
+    }
+    claimedRanks.values().forEach(ranks -> ranks.sort(null));
+    paths =
+        new CanonicalPaths(
+            state,
+            matchesByRow.values().stream().flatMap(List::stream).mapToInt(Match::row).toArray());
+  }
+
+  /** Returns whether {@code path} is at or below {@code ancestor}, whatever the case and form. */
+  static boolean isWithin(String path, String ancestor) {
+    return startsWith(splitFolded(path), splitFolded(ancestor));
+  }
+
+  /** Returns the suggestions for the missing entry in {@code row}, the best first. */
+  List<Suggestion> listSuggestions(int row) {
+    Subject subject = subjectsByRow.get(row);
+    List<Match> matches = matchesByRow.getOrDefault(row, List.of());
+    if (subject == null || matches.isEmpty()) {
+      return List.of();
+    }
+    return matches.stream()
+        .map(match ->
+            new Suggestion(
+                getId(match.row()),
+                paths.getPath(match.row()),
+                listEvidence(match),
+                match.equals(matches.getFirst()) && isUnambiguous(subject, matches)))
+        .toList();
+  }
+
+  private void addSubject(Subject subject) {
+    subjectsByRow.put(subject.row(), subject);
+    names.add(splitFolded(subject.lastPath()).getLast());
+    if (subject.anchor().getSize() > 0) {
+      sizes.add(subject.anchor().getSize());
+    }
+    names.add(computePosition(subject).getLast());
+    for (long key : computeKeys(subject)) {
+      if (key != NO_KEY) {
+        firstRows.put(key, NONE);
+      }
+    }
+  }
+
+  private void examineRow(int row) {
+    if (sizes.contains(table.getSize(row))
+        || names.contains(Names.foldText(Names.decodeName(table.readData(row))))) {
+      addCandidate(
+          row,
+          findDigest(row),
+          table.getType(row) == RecordType.DIRECTORY
+              ? null
+              : formatMetadata(table.getSize(row), table.getModifiedMillis(row)));
+    }
+  }
+
+  private void addCandidate(int row, @Nullable String digest, @Nullable String metadata) {
+    Anchor anchor = state.isShown(row) ? Anchor.describeEntry(snapshot, getId(row)) : null;
+    if (anchor == null) {
+      return;
+    }
+    List<String> path = splitFolded(missingEntries.formatPath(anchor));
+    if (!startsWith(path, targetNames)) {
+      return;
+    }
+    for (long key : computeKeys(table.getType(row), digest, metadata, path, path)) {
+      int firstRow = firstRows.getOrDefault(key, row);
+      if (firstRow == NONE) {
+        firstRows.put(key, row);
+      } else if (firstRow != row) {
+        secondRows.putIfAbsent(key, row);
+      }
+    }
+  }
+
+  private void rankMatches(Subject subject) {
+    Component component = Component.of(snapshot, subject.member());
+    String digest = findDigest(subject);
+    Map<Integer, Match> matches = new LinkedHashMap<>();
+    long[] keys = computeKeys(subject);
+    for (int rank = 0; rank < RANK_COUNT && matches.size() < MAX_SUGGESTIONS; rank++) {
+      for (Long2IntMap rows : List.of(firstRows, secondRows)) {
+        int row = rows.getOrDefault(keys[rank], NONE);
+        if (row == NONE || component.isDetachedFrom(Component.of(snapshot, getId(row)))) {
+          continue;
+        }
+        // Two known digests have either matched at a better rank, or they differ.
+        if (getContent(rank) != Content.SIZE_AND_MTIME
+            || digest == null
+            || findDigest(row) == null) {
+          matches.putIfAbsent(row, new Match(row, rank));
+        }
+      }
+    }
+    List<Match> best = matches.values().stream().limit(MAX_SUGGESTIONS).toList();
+    if (!best.isEmpty()) {
+      matchesByRow.put(subject.row(), best);
+      claimedRanks
+          .computeIfAbsent(best.getFirst().row(), _ -> new IntArrayList(1))
+          .add(best.getFirst().rank());
+    }
+  }
+
+  private boolean isUnambiguous(Subject subject, List<Match> matches) {
+    Match best = matches.getFirst();
+    IntList ranks = Objects.requireNonNull(claimedRanks.get(best.row()));
+    return !secondRows.containsKey(computeKeys(subject)[best.rank()])
+        && (ranks.size() == 1 || ranks.getInt(1) > best.rank())
+        && Component.of(snapshot, subject.member())
+            .listDifferingFields(Component.of(snapshot, getId(best.row())))
+            .isEmpty();
+  }
+
+  private static List<Evidence> listEvidence(Match match) {
+    Stream<Evidence> content =
+        switch (getContent(match.rank())) {
+          case DIGEST -> Stream.of(Evidence.DIGEST);
+          case SIZE_AND_MTIME -> Stream.of(Evidence.SIZE_AND_MTIME);
+          case ANY -> Stream.empty();
+        };
+    Stream<Evidence> location =
+        switch (getLocation(match.rank())) {
+          case POSITION -> Stream.of(Evidence.POSITION);
+          case LAST_THREE_NAMES, LAST_TWO_NAMES, NAME -> Stream.of(Evidence.NAME);
+          case ANY -> Stream.empty();
+        };
+    return Stream.concat(content, location).toList();
+  }
+
+  /** Returns the path that {@code subject} has if the source directory became the target. */
+  private List<String> computePosition(Subject subject) {
+    List<String> path = splitFolded(subject.lastPath());
+    return sourceNames.isEmpty() || targetNames.isEmpty()
+        ? path
+        : Stream.concat(targetNames.stream(), path.stream().skip(sourceNames.size())).toList();
+  }
+
+  private long[] computeKeys(Subject subject) {
+    RecordType type = table.getType(subject.row());
+    return computeKeys(
+        type,
+        findDigest(subject),
+        type == RecordType.DIRECTORY
+            ? subject.member().toString()
+            : formatMetadata(subject.anchor().getSize(), subject.anchor().getModifiedMillis()),
+        splitFolded(subject.lastPath()),
+        computePosition(subject));
+  }
+
+  /** Returns the key of each rank; {@link #NO_KEY} where its content is unknown. */
+  private static long[] computeKeys(
+      RecordType type,
+      @Nullable String digest,
+      @Nullable String metadata,
+      List<String> path,
+      List<String> position) {
+    long[] keys = new long[RANK_COUNT];
+    for (int rank = 0; rank < RANK_COUNT; rank++) {
+      String content =
+          switch (getContent(rank)) {
+            case DIGEST -> digest;
+            case SIZE_AND_MTIME -> metadata;
+            case ANY -> "";
+          };
+      List<String> location =
+          switch (getLocation(rank)) {
+            case POSITION -> position;
+            case LAST_THREE_NAMES -> path.subList(Math.max(0, path.size() - 3), path.size());
+            case LAST_TWO_NAMES -> path.subList(Math.max(0, path.size() - 2), path.size());
+            case NAME -> List.of(path.getLast());
+            case ANY -> List.of();
+          };
+      if (content != null) {
+        String text = rank + "/" + type + "/" + content + "/" + String.join("/", location);
+        keys[rank] = ByteBuffer.wrap(Sha256.computeDigest(text.getBytes(UTF_8))).getLong();
+      }
+    }
+    return keys;
+  }
+
+  /** Empty files have no content to compare. */
+  private static @Nullable String formatMetadata(long size, long modifiedMillis) {
+    return size == 0 ? null : size + "@" + modifiedMillis;
+  }
+
+  private @Nullable String findDigest(Subject subject) {
+    return subject.anchor().getSize() == 0
+        ? null
+        : findDigest(subject.member(), subject.anchor().getContentVersion());
+  }
+
+  private @Nullable String findDigest(int row) {
+    return findDigest(getId(row), table.readWinner(row).contentVersion());
+  }
+
+  private @Nullable String findDigest(Id file, Id contentVersion) {
+    byte[] digest = Fingerprint.findSha256(snapshot, file, contentVersion);
+    return digest == null ? null : HexFormat.of().formatHex(digest);
+  }
+
+  private Id getId(int row) {
+    return table.getRecordId(table.getRecord(row));
+  }
+
+  private static Content getContent(int rank) {
+    return CONTENTS.get(rank / LOCATIONS.size());
+  }
+
+  private static Location getLocation(int rank) {
+    return LOCATIONS.get(rank % LOCATIONS.size());
+  }
+
+  private static List<String> splitFolded(@Nullable String path) {
+    return path == null
+        ? List.of()
+        : Arrays.stream(path.split("/"))
+            .filter(name -> !name.isEmpty())
+            .map(Names::foldText)
+            .toList();
+  }
+
+  private static boolean startsWith(List<String> path, List<String> prefix) {
+    return path.size() >= prefix.size() && path.subList(0, prefix.size()).equals(prefix);
+  }
+}
