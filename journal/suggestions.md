@@ -10,7 +10,8 @@ A client sends back the pairs of IDs that it has listed.
 |---|---|
 | Scoring all pairs of one name or size | Quadratic in the number of files called `cover.jpg` |
 | One join for all missing entries | Its memory has no bound. The price is that entries of different pages do not compete, so the command line skips a target that two of them have |
-| Refusing to attach if a value differs | The manual promises a conflict there. The command reports the conflict instead |
+| Refusing to attach if a value differs | The manual promises a conflict there. The command reports the conflict instead, and exits with status 1 if an attached value lost |
+| Status 1 for every conflict | If the attached value wins, the command did what it says, and scripts that attach and then resolve rely on status 0 |
 
 **Failed.** Writing the attached value again made it win, but superseded its revision without an edit, and `DISKS` seed 16 failed `AnnotationsSurvive`. That was removed.
 

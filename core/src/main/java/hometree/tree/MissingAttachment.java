@@ -13,7 +13,8 @@ public record MissingAttachment(Id id, @Nullable Id target) {
    * What a person still has to settle after attaching.
    *
    * @param conflictCount the fields in which the two entries differed, each now an open conflict
+   * @param lostValueCount those conflicts in which the attached value lost, so that it is not shown
    * @param remainingValueCount the values that stay missing because their entry can get no edge
    */
-  public record Result(int conflictCount, int remainingValueCount) {}
+  public record Result(int conflictCount, int lostValueCount, int remainingValueCount) {}
 }

@@ -514,6 +514,7 @@ paths:
                 type: object
                 properties:
                   conflict_count: { type: integer, description: The fields that differed and now have an open conflict }
+                  lost_value_count: { type: integer, description: Those conflicts in which the attached value lost }
                   remaining_value_count: { type: integer, description: The values of an alias or a full component that stay missing }
         default: { $ref: "#/components/responses/Problem" }
   /v1/missing/dismiss:

@@ -100,22 +100,16 @@ final class MissingCommand implements Runnable {
     }
     JsonNode result =
         context.getClient().sendRequest(ApiRequest.post("/v1/missing/attach").withBody(body));
+    SuggestedAttachments.checkResults(List.of(result));
+    int conflictCount = result.path("conflict_count").asInt();
     context.printResult(
         result,
         "Attached %s to %s"
                 .formatted(id, path == null ? "its successor" : Entries.normalizePath(path))
-            + formatRemainder(
-                result, "conflict_count", "differing value", "kept in conflicts", "conflicts")
-            + formatRemainder(result, "remaining_value_count", "value", "not attached", "missing"));
-  }
-
-  private static String formatRemainder(
-      JsonNode result, String member, String noun, String state, String command) {
-    int count = result.path(member).asInt();
-    return count == 0
-        ? ""
-        : "; %s %s: see \"hometree %s\""
-            .formatted(Formats.formatCount(count, noun), state, command);
+            + (conflictCount == 0
+                ? ""
+                : "; %s of that entry lost (see \"hometree conflicts\")"
+                    .formatted(Formats.formatCount(conflictCount, "earlier value"))));
   }
 
   @Command(name = "dismiss", description = "Remove the annotations of missing files.")

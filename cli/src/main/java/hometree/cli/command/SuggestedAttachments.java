@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import hometree.cli.client.ApiRequest;
 import hometree.cli.client.Entries;
+import hometree.cli.output.CommandException;
 import hometree.cli.output.Formats;
 import hometree.cli.output.Json;
 import hometree.cli.output.Terminal;
@@ -38,6 +39,30 @@ final class SuggestedAttachments {
     return "%s (same %s)".formatted(suggestion.path("path").asText(), String.join(", ", evidence));
   }
 
+  /** Fails if {@code results} of attach requests count an attached value that is not shown. */
+  static void checkResults(List<JsonNode> results) {
+    List<String> causes = new ArrayList<>();
+    int lostCount = sumMembers(results, "lost_value_count");
+    if (lostCount > 0) {
+      causes.add(
+          "%s lost to a later one (see \"hometree conflicts\")"
+              .formatted(Formats.formatCount(lostCount, "value")));
+    }
+    int remainingCount = sumMembers(results, "remaining_value_count");
+    if (remainingCount > 0) {
+      causes.add(
+          "%s stayed missing (see \"hometree missing\")"
+              .formatted(Formats.formatCount(remainingCount, "value")));
+    }
+    if (!causes.isEmpty()) {
+      throw new CommandException("attached only in part: " + String.join("; ", causes));
+    }
+  }
+
+  private static int sumMembers(List<JsonNode> results, String member) {
+    return results.stream().mapToInt(result -> result.path(member).asInt()).sum();
+  }
+
   /** Attaches the missing entries that were at or below {@code sourcePath}; for null, all. */
   void attachEntries(CommandContext context, @Nullable String sourcePath) {
     ApiRequest request =
@@ -59,9 +84,11 @@ final class SuggestedAttachments {
     }
     List<JsonNode> accepted = selectUnambiguous(entries);
     if (!isDryRun) {
-      accepted.stream()
-          .gather(Gatherers.windowFixed(ATTACHMENTS_PER_REQUEST))
-          .forEach(batch -> sendAttachments(context, batch));
+      checkResults(
+          accepted.stream()
+              .gather(Gatherers.windowFixed(ATTACHMENTS_PER_REQUEST))
+              .map(batch -> sendAttachments(context, batch))
+              .toList());
     }
     int remainingCount = entries.size() - accepted.size();
     ObjectNode result =
@@ -87,7 +114,7 @@ final class SuggestedAttachments {
         .toList();
   }
 
-  private static void sendAttachments(CommandContext context, List<JsonNode> entries) {
+  private static JsonNode sendAttachments(CommandContext context, List<JsonNode> entries) {
     ObjectNode body = Json.createObject();
     ArrayNode attachments = body.putArray("attachments");
     for (JsonNode entry : entries) {
@@ -96,7 +123,7 @@ final class SuggestedAttachments {
           .put("id", entry.path("id").asText())
           .put("to", entry.at("/suggestions/0/id").asText());
     }
-    context.getClient().sendRequest(ApiRequest.post("/v1/missing/attach").withBody(body));
+    return context.getClient().sendRequest(ApiRequest.post("/v1/missing/attach").withBody(body));
   }
 
   private void printPairs(Terminal terminal, List<JsonNode> entries, int remainingCount) {

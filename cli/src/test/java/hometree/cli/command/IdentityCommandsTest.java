@@ -101,14 +101,14 @@ class IdentityCommandsTest {
   }
 
   @Test
-  void attachingReportsAConflict() throws IOException {
+  void attachingFailsIfAValueLosesAConflict() throws IOException {
     String id = getJson("/v1/stat?path=" + VOLUME + "beach.jpg").path("id").asText();
     runCommand("set", VOLUME + "retouched.jpg", "note=newer");
     Files.delete(root.resolve("pictures/beach.jpg"));
     device.node().getVolumeManager().rescanAll();
 
-    assertThat(runCommand("missing", "attach", id, VOLUME + "retouched.jpg"))
-        .contains("1 differing value kept in conflicts");
+    assertThat(runCommand(1, "missing", "attach", id, VOLUME + "retouched.jpg"))
+        .contains("1 value lost to a later one");
     JsonNode details = getJson("/v1/stat?path=" + VOLUME + "retouched.jpg");
     assertThat(details.at("/attributes/note").asText()).isEqualTo("newer");
     assertThat(details.path("conflicts").findValuesAsText("value")).containsExactly("sunset");
@@ -167,11 +167,15 @@ class IdentityCommandsTest {
 
   /** Returns both output streams of a command that must succeed. */
   private String runCommand(String... arguments) {
+    return runCommand(0, arguments);
+  }
+
+  private String runCommand(int expectedStatus, String... arguments) {
     ByteArrayOutputStream output = new ByteArrayOutputStream();
     Map<String, String> environment =
         Map.of("HOMETREE_HOME", device.home().toString(), "HOME", root.toString());
     int exitStatus = Main.runCommand(new Terminal(output, output, false), environment, arguments);
-    assertThat(exitStatus).as(output.toString(UTF_8)).isZero();
+    assertThat(exitStatus).as(output.toString(UTF_8)).isEqualTo(expectedStatus);
     return output.toString(UTF_8);
   }
 }

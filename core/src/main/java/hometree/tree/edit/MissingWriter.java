@@ -7,6 +7,7 @@ import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
 import hometree.model.Id;
 import hometree.model.RecordKey;
+import hometree.model.RecordState;
 import hometree.model.RecordType;
 import hometree.model.Revision;
 import hometree.replica.Transaction;
@@ -34,6 +35,7 @@ final class MissingWriter {
   private final Set<Id> attachedMembers = new HashSet<>();
 
   private int conflictCount;
+  private int lostValueCount;
   private int remainingValueCount;
 
   MissingWriter(TreeState state, Transaction transaction) {
@@ -44,7 +46,7 @@ final class MissingWriter {
 
   MissingAttachment.Result attachEntries(List<MissingAttachment> attachments) {
     attachments.forEach(attachment -> attachEntry(attachment.id(), attachment.target()));
-    return new MissingAttachment.Result(conflictCount, remainingValueCount);
+    return new MissingAttachment.Result(conflictCount, lostValueCount, remainingValueCount);
   }
 
   /** Gives the annotations of {@code id} to {@code target}, or for null to its alias's target. */
@@ -75,11 +77,21 @@ final class MissingWriter {
     } else {
       writer.writeAnchor();
       Edges.writeEdge(transaction, id, entry);
-      conflictCount +=
-          Component.of(transaction.getSnapshot(), id)
-              .listDifferingFields(writer.getComponent())
-              .size();
+      countConflicts(Component.of(transaction.getSnapshot(), id), writer.getComponent());
     }
+  }
+
+  private void countConflicts(Component missing, Component target) {
+    Map<String, RecordState> attached = missing.readAnnotations();
+    target
+        .readAnnotations()
+        .forEach((field, own) -> {
+          RecordState other = attached.get(field);
+          if (other != null && !other.winner().body().equals(own.winner().body())) {
+            conflictCount++;
+            lostValueCount += other.winner().compareTo(own.winner()) < 0 ? 1 : 0;
+          }
+        });
   }
 
   private void checkChangeCount(String verb) {

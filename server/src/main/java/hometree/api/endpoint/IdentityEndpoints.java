@@ -73,6 +73,7 @@ public final class IdentityEndpoints implements Endpoints {
             .attachMissing(items.stream().map(IdentityEndpoints::parseAttachment).toList());
     exchange.sendJson(json -> {
       json.writeNumberField("conflict_count", result.conflictCount());
+      json.writeNumberField("lost_value_count", result.lostValueCount());
       json.writeNumberField("remaining_value_count", result.remainingValueCount());
     });
   }

@@ -36,6 +36,8 @@ export async function attachMissingEntry(id, to) {
   const result = await sendJson("POST", "missing/attach", {}, { id, to });
   if (result.remaining_value_count > 0)
     showToast("Attached in part. Some values are still missing");
+  else if (result.lost_value_count > 0)
+    showToast("Attached in part. Some values lost to later ones: see Conflicts");
   else if (result.conflict_count > 0)
     showToast("Attached. The values that differed are in Conflicts");
   else showToast("Attached");
