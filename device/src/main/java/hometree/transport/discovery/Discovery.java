@@ -61,10 +61,10 @@ public final class Discovery implements AutoCloseable {
     this.addressConsumer = addressConsumer;
   }
 
-  /** Runs on the networks of exactly these local addresses, except loopback and IPv6 ones. */
+  /** Runs on the networks of {@code hosts}, with one responder per interface that has no IPv4. */
   public synchronized void setHosts(List<InetAddress> hosts) {
     if (!isClosed) {
-      this.hosts = hosts;
+      this.hosts = LocalHosts.selectDiscoveryHosts(hosts);
       executor.execute(this::updateResponders);
     }
   }
@@ -101,8 +101,7 @@ public final class Discovery implements AutoCloseable {
         .filter(host -> !hosts.contains(host))
         .forEach(this::closeResponder);
     for (InetAddress host : hosts) {
-      if (host instanceof Inet4Address
-          && !host.isLoopbackAddress()
+      if (!host.isLoopbackAddress()
           && !failedHosts.contains(host)
           && !responders.containsKey(host)) {
         startResponder(host);
@@ -175,7 +174,7 @@ public final class Discovery implements AutoCloseable {
     public void serviceResolved(ServiceEvent event) {
       Matcher matcher = INSTANCE_NAME.matcher(event.getName());
       if (matcher.matches()) {
-        for (InetAddress host : event.getInfo().getInet4Addresses()) {
+        for (InetAddress host : event.getInfo().getInetAddresses()) {
           addressConsumer.accept(
               DeviceId.parse(matcher.group(1)), Address.of(host, event.getInfo().getPort()));
         }

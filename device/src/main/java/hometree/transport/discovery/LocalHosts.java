@@ -1,5 +1,8 @@
 package hometree.transport.discovery;
 
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.Set;
 import java.net.Inet4Address;
 import java.net.InetAddress;
 import java.net.NetworkInterface;
@@ -50,6 +53,24 @@ public final class LocalHosts {
       LOG.debug("cannot list the network interfaces", e);
       return selectHosts(List.of());
     }
+  }
+
+  /** Returns the IPv4 {@code hosts}, and one IPv6 host of each interface that has no IPv4 one. */
+  static List<InetAddress> selectDiscoveryHosts(List<InetAddress> hosts) {
+    Set<NetworkInterface> coveredInterfaces = new HashSet<>();
+    List<InetAddress> selectedHosts = new ArrayList<>();
+    for (InetAddress host : hosts) {
+      try {
+        if (coveredInterfaces.add(NetworkInterface.getByInetAddress(host))
+            || host instanceof Inet4Address) {
+          selectedHosts.add(host);
+        }
+      } catch (SocketException e) {
+        LOG.debug("cannot find the interface of {}", host, e);
+        selectedHosts.add(host);
+      }
+    }
+    return selectedHosts;
   }
 
   /** Returns whether an interface of this machine that is up still has {@code host}. */
