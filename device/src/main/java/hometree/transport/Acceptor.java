@@ -22,7 +22,7 @@ final class Acceptor {
 
   /** Takes over a connection that may be served. */
   interface Dispatcher {
-    void dispatch(Connection connection, Hello hello) throws IOException;
+    void dispatch(Connection connection, Hello hello) throws IOException, InterruptedException;
   }
 
   private final Tls tls;

@@ -7,11 +7,16 @@ import hometree.transport.channel.SocketRegistry;
 import hometree.transport.tls.Tls;
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.SocketTimeoutException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
@@ -24,6 +29,9 @@ final class Dialer {
 
   /** Allows one retransmitted SYN; after that a new attempt is faster than TCP's own backoff. */
   private static final int CONNECT_TIMEOUT_MILLIS = 2_000;
+
+  /** {@code host} is one IP address of {@code address}, or null before the lookup. */
+  private record Target(Address address, @Nullable InetAddress host) {}
 
   private record Outcome(
       MeteredSocket socket, @Nullable Connection connection, @Nullable IOException failure) {}
@@ -60,30 +68,29 @@ final class Dialer {
       DeviceId device, List<Address> addresses, Duration timeout, Runnable connectListener)
       throws IOException {
     long deadline = System.nanoTime() + timeout.toNanos();
+    // An attempt adds the further IP addresses of its host name before it reports its outcome.
+    Queue<Target> targets = new ConcurrentLinkedQueue<>();
+    addresses.forEach(address -> targets.add(new Target(address, null)));
     BlockingQueue<Outcome> outcomes = new LinkedBlockingQueue<>();
     List<MeteredSocket> attempts = new ArrayList<>();
     IOException firstFailure = null;
     boolean hasTimedOut = false;
     try {
-      for (int failureCount = 0; failureCount < addresses.size(); ) {
-        if (attempts.size() < addresses.size()) {
-          Address address = addresses.get(attempts.size());
+      for (int failureCount = 0; failureCount < attempts.size() || !targets.isEmpty(); ) {
+        Target target = targets.poll();
+        if (target != null) {
           MeteredSocket socket = new MeteredSocket();
           attempts.add(socket);
           sockets.register(socket);
-          executor.execute(
-              () -> outcomes.add(attemptConnection(socket, device, address, connectListener)));
+          executor.execute(() ->
+              outcomes.add(attemptConnection(socket, device, target, targets, connectListener)));
         }
         long remainingNanos = deadline - System.nanoTime();
         if (remainingNanos <= 0) {
           throw new SocketTimeoutException("no answer from " + addresses + " in time");
         }
         Outcome outcome =
-            outcomes.poll(
-                attempts.size() < addresses.size()
-                    ? Math.min(remainingNanos, ATTEMPT_DELAY_NANOS)
-                    : remainingNanos,
-                TimeUnit.NANOSECONDS);
+            outcomes.poll(Math.min(remainingNanos, ATTEMPT_DELAY_NANOS), TimeUnit.NANOSECONDS);
         if (outcome != null && outcome.connection() != null) {
           attempts.remove(outcome.socket());
           return outcome.connection();
@@ -107,10 +114,27 @@ final class Dialer {
     }
   }
 
+  /** Returns the first IP address of {@code target}, and adds the others to {@code targets}. */
+  private static InetAddress resolveHost(Target target, Queue<Target> targets) throws IOException {
+    if (target.host() != null) {
+      return target.host();
+    }
+    InetAddress[] hosts = InetAddress.getAllByName(target.address().host());
+    Arrays.stream(hosts).skip(1).forEach(host -> targets.add(new Target(target.address(), host)));
+    return hosts[0];
+  }
+
   private Outcome attemptConnection(
-      MeteredSocket socket, DeviceId device, Address address, Runnable connectListener) {
+      MeteredSocket socket,
+      DeviceId device,
+      Target target,
+      Queue<Target> targets,
+      Runnable connectListener) {
+    Address address = target.address();
     try {
-      socket.connect(address.resolve(), CONNECT_TIMEOUT_MILLIS);
+      socket.connect(
+          new InetSocketAddress(resolveHost(target, targets), address.port()),
+          CONNECT_TIMEOUT_MILLIS);
       connectListener.run();
       Connection connection = tls.performHandshake(socket, address);
       if (!connection.getDevice().equals(device)) {

@@ -37,7 +37,9 @@ public record Hello(
     CONTENT,
     JOIN,
     /** Only the hellos are exchanged. */
-    INTRODUCTION
+    INTRODUCTION,
+    /** A content stream on which the dialer serves. {@code linkId} is the request's token. */
+    DIAL_BACK
   }
 
   static final int MAGIC = 0x484d5452;

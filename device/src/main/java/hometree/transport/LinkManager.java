@@ -22,6 +22,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -55,6 +56,7 @@ final class LinkManager {
   private final Set<Link> runningLinks = new HashSet<>();
   private final AtomicLong metadataBytes = new AtomicLong();
   private final Dialer dialer;
+  private final DialBack dialBack;
   private final Acceptor acceptor;
   private final Introducer introducer;
   private volatile List<Address> addresses;
@@ -79,6 +81,7 @@ final class LinkManager {
     sockets.setEnabled(false);
     addresses = listener.findAddresses();
     dialer = new Dialer(tls, sockets, threads, this::handleDiscovered);
+    dialBack = new DialBack(threads);
     introducer =
         new Introducer(
             Hello.ofIntroduction(household, admissions),
@@ -172,14 +175,32 @@ final class LinkManager {
     if (!directory.isAuthorized(device)) {
       throw new IOException("the device is not an active member");
     }
-    long startNanos = System.nanoTime();
     Peer peer = getPeer(device);
+    DialBack.DirectDial directDial =
+        () -> dialStream(peer, createHello(Hello.Purpose.CONTENT, peer), timeout);
+    return peer.hasInboundLink()
+        ? dialBack.openStream(peer, timeout, directDial)
+        : directDial.connect();
+  }
+
+  private void serveDialBack(Peer peer, long token) {
+    Hello hello = createHello(Hello.Purpose.DIAL_BACK, peer, token);
+    try (Connection connection = dialStream(peer, hello, Acceptor.HANDSHAKE_TIMEOUT)) {
+      getHandler().serveContent(peer.getId(), connection);
+    } catch (IOException e) {
+      LOG.debug("cannot dial back to device {}: {}", peer.getId(), e.toString());
+    }
+  }
+
+  private Connection dialStream(Peer peer, Hello hello, Duration timeout) throws IOException {
+    long startNanos = System.nanoTime();
+    DeviceId device = peer.getId();
     Connection connection =
         dialer.connect(device, directory.getAddresses(device), timeout, peer::markDialable);
     try {
       connection.attributeTo(peer.getTraffic());
       peer.addStream(connection);
-      connection.sendFrame(createHello(Hello.Purpose.CONTENT, peer).encode());
+      connection.sendFrame(hello.encode());
       connection.setReadTimeout(timeout.minusNanos(System.nanoTime() - startNanos));
       Hello.read(connection);
       connection.setReadTimeout(Duration.ZERO);
@@ -265,11 +286,15 @@ final class LinkManager {
   }
 
   private Hello createHello(Hello.Purpose purpose, Peer peer) {
+    return createHello(purpose, peer, random.nextLong());
+  }
+
+  private Hello createHello(Hello.Purpose purpose, Peer peer, long linkId) {
     return new Hello(
         purpose,
         household,
         runId,
-        random.nextLong(),
+        linkId,
         peer.getLostLinkId(),
         listener.getObservablePort(),
         addresses,
@@ -304,7 +329,8 @@ final class LinkManager {
     }
   }
 
-  private void serveInbound(Connection connection, Hello hello) throws IOException {
+  private void serveInbound(Connection connection, Hello hello)
+      throws IOException, InterruptedException {
     if (hello.purpose() == Hello.Purpose.JOIN) {
       JoinExchange.serveRequest(connection, getHandler());
       return;
@@ -313,6 +339,15 @@ final class LinkManager {
     connection.attributeTo(peer.getTraffic());
     connection.sendFrame(createHello(hello.purpose(), peer).encode());
     if (hello.purpose() == Hello.Purpose.INTRODUCTION) {
+      return;
+    }
+    if (hello.purpose() == Hello.Purpose.DIAL_BACK) {
+      peer.addStream(connection);
+      peer.markDialable();
+      connection.setReadTimeout(Duration.ZERO);
+      if (dialBack.offerConnection(connection, hello.linkId())) {
+        connection.awaitClose(); // The acceptor closes the socket when this method returns.
+      }
       return;
     }
     if (hello.purpose() == Hello.Purpose.CONTENT) {
@@ -349,6 +384,11 @@ final class LinkManager {
             getHandler().handleRetirements(RetirementNotice.decode(frame));
             return;
           }
+          OptionalLong token = DialBack.findToken(frame);
+          if (token.isPresent()) {
+            threads.execute(() -> serveDialBack(peer, token.getAsLong()));
+            return;
+          }
           receiver.receive(frame);
           peer.getFirstContact().complete(true);
         });
@@ -363,6 +403,9 @@ final class LinkManager {
       removeRunningLink(link);
       recordSeen(peer);
       peer.removeLink(link);
+      if (!peer.isConnected()) {
+        dialBack.failRequests(peer.getId());
+      }
       prepareRedialer(peer.getId())
           .handleLinkEnd(System.nanoTime() - link.getStartNanos() > STABLE_LINK_AGE.toNanos());
     }

@@ -40,6 +40,9 @@ final class Peer {
   /** Whether a TCP connection to the device has succeeded since it was last disconnected. */
   private volatile boolean dialable;
 
+  /** Whether the device dialed the last content stream that this one requested. */
+  private volatile boolean isDialingBack;
+
   private long lostLinkId;
   private boolean refusesThisDevice;
   private @Nullable String lastError;
@@ -59,6 +62,18 @@ final class Peer {
 
   boolean isConnected() {
     return connected;
+  }
+
+  boolean isDialingBack() {
+    return isDialingBack;
+  }
+
+  void setDialingBack(boolean isDialingBack) {
+    this.isDialingBack = isDialingBack;
+  }
+
+  boolean hasInboundLink() {
+    return listLinks().stream().anyMatch(link -> link.getConnection().getDialedAddress() == null);
   }
 
   void markDialable() {

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 /** Keeps a link to every reachable member and opens content connections. Thread-safe. */
 public final class Transport implements ContentPeers, AutoCloseable {
   /** Devices with different values refuse each other. */
-  public static final int PROTOCOL_VERSION = 6;
+  public static final int PROTOCOL_VERSION = 7;
 
   private final TaskGroup threads = TaskGroup.ofBlockingTasks("transport");
   private final TransportStore store;

@@ -21,6 +21,7 @@ final class ParallelRequests implements AutoCloseable {
 
   private final ConnectionPool pool;
   private final List<Attempt> pendingAttempts = new ArrayList<>();
+  private final List<Response> deferredResponses = new ArrayList<>();
   private final BlockingQueue<Attempt> completedAttempts = new LinkedBlockingQueue<>();
 
   ParallelRequests(ConnectionPool pool) {
@@ -56,9 +57,23 @@ final class ParallelRequests implements AutoCloseable {
     return attempt;
   }
 
+  /** Keeps {@code response} until {@link #takeDeferredResponse} or {@link #close}. */
+  void deferResponse(Response response) {
+    deferredResponses.add(response);
+  }
+
+  boolean hasDeferredResponse() {
+    return !deferredResponses.isEmpty();
+  }
+
+  Response takeDeferredResponse() {
+    return deferredResponses.removeFirst();
+  }
+
   /** Releases the connection of each pending attempt once it has one. */
   @Override
   public void close() {
+    deferredResponses.forEach(response -> pool.releaseConnection(response.connection()));
     for (Attempt attempt : pendingAttempts) {
       var _ = attempt.response().thenAccept(late -> pool.releaseConnection(late.connection()));
     }

@@ -38,6 +38,9 @@ public final class Reachability {
     final AtomicLong refreshDueNanos = new AtomicLong(System.nanoTime());
     volatile VolumeReport report = VolumeReport.EMPTY;
     volatile long reportNanos;
+
+    /** The start of the timeout after which a read was last refused, or null if none was. */
+    volatile @Nullable Long unansweredSinceNanos;
   }
 
   private final Replica replica;
@@ -62,9 +65,22 @@ public final class Reachability {
     if (!peers.isConnected(host)) {
       return Availability.OFFLINE;
     }
-    return pollHost(host).report.absentVolumes().contains(volume)
+    HostState state = pollHost(host);
+    return state.report.absentVolumes().contains(volume) || isSilentSinceRefusal(host, state)
         ? Availability.OFFLINE
         : Availability.ONLINE;
+  }
+
+  private boolean isSilentSinceRefusal(DeviceId host, HostState state) {
+    Long sinceNanos = state.unansweredSinceNanos;
+    if (sinceNanos == null) {
+      return false;
+    }
+    if (peers.getReplyAge(host).compareTo(Duration.ofNanos(System.nanoTime() - sinceNanos)) >= 0) {
+      return true;
+    }
+    state.unansweredSinceNanos = null;
+    return false;
   }
 
   /** Never blocks, so the first call after a pause returns null. */
@@ -118,13 +134,20 @@ public final class Reachability {
   }
 
   /**
-   * Returns the error for an uncached file, naming the device or drive that is needed.
+   * Returns the error for an uncached file, naming the device or drive that is needed. A silent
+   * owner is offline from now until it answers.
    *
    * @param ownerRefusal the cause and remedy that the owner gave, or null if it did not answer
    */
   HometreeException createRefusal(ListedFile file, @Nullable String ownerRefusal) {
     Volume volume = file.volume();
     String host = replica.getSnapshot().getHousehold().getDeviceName(volume.host());
+    if (ownerRefusal == null
+        && peers.isConnected(volume.host())
+        && !pool.isResponsive(volume.host())) {
+      hosts.computeIfAbsent(volume.host(), _ -> new HostState()).unansweredSinceNanos =
+          System.nanoTime() - Protocol.REFUSAL_TIMEOUT.toNanos();
+    }
     String message;
     if (ownerRefusal != null || volume.host().equals(replica.getDeviceId())) {
       message =

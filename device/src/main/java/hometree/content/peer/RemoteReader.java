@@ -138,7 +138,7 @@ final class RemoteReader implements ChunkReader {
       } catch (IOException | HometreeException e) {
         source.close();
         connection = null;
-        search.recordFailure(source.getDevice(), e);
+        search.recordTransferFailure(source.getDevice(), e);
       }
     }
   }

@@ -12,8 +12,10 @@ import java.io.IOException;
 import java.net.SocketTimeoutException;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -41,9 +43,17 @@ public final class SourceSearch {
   private final DeviceId owner;
   private final ReadDeadline deadline;
   private final Map<DeviceId, Integer> failureCounts = new HashMap<>();
+
+  /** The devices that opened the file and then delivered no bytes. */
+  private final Set<DeviceId> stalledDevices = new HashSet<>();
+
+  /** Supplies the holders' deadline. It restarts after a stall while the owner is reachable. */
+  private ReadDeadline holderSearchDeadline;
+
   private Duration hedgeDelay = INITIAL_HEDGE_DELAY;
   private Deadline hedgeDeadline = Deadline.after(INITIAL_HEDGE_DELAY);
   private boolean hasOwnerFailed;
+  private boolean wasTransferInterrupted;
   private @Nullable String ownerRefusal;
 
   public SourceSearch(
@@ -53,6 +63,7 @@ public final class SourceSearch {
     this.file = file;
     this.owner = file.volume().host();
     this.deadline = deadline;
+    holderSearchDeadline = deadline;
   }
 
   /** Returns the owner's result for {@code request}, which opens no file. */
@@ -73,12 +84,27 @@ public final class SourceSearch {
     return runAttempts(request, true, isCached);
   }
 
+  /** Like {@link #recordFailure}, for a stream on which {@code device} had opened the file. */
+  void recordTransferFailure(DeviceId device, Throwable failure) {
+    recordFailure(device, failure);
+    wasTransferInterrupted |= device.equals(owner);
+    if (failure instanceof SocketTimeoutException) {
+      stalledDevices.add(device);
+      if (!isExcluded(owner)
+          && pool.isConnected(owner)
+          && !pool.createFallbackTimeout(owner, deadline).isExceeded()
+          && !deadline.getBusyDeadline().hasPassed()) {
+        holderSearchDeadline = ReadDeadline.startNow();
+      }
+    }
+  }
+
   /**
    * Counts {@code failure} of a stream against {@code device}.
    *
    * @throws HometreeException if it is the owner's answer that the file has changed or is gone
    */
-  void recordFailure(DeviceId device, Throwable failure) {
+  private void recordFailure(DeviceId device, Throwable failure) {
     LOG.debug("device {} did not serve {}: {}", device, file.getKey(), failure.toString());
     switch (failure) {
       case SocketTimeoutException _ -> {
@@ -104,7 +130,9 @@ public final class SourceSearch {
     boolean isFallbackPending = usesHolders;
     try (ParallelRequests requests = new ParallelRequests(pool)) {
       while (true) {
-        askOwnerIfDue(requests, request);
+        if (!requests.hasDeferredResponse()) {
+          askOwnerIfDue(requests, request);
+        }
         if (isFallbackPending && isFallbackDue(requests)) {
           if (isCached.getAsBoolean()) {
             return null;
@@ -112,17 +140,26 @@ public final class SourceSearch {
           askHolders(requests);
           isFallbackPending = false;
         }
-        if (!requests.hasPending(this::isAwaited)) {
+        if (!requests.hasPending(this::isAwaited)
+            && (requests.hasDeferredResponse() || !isReconnectionAwaited())) {
           break;
         }
         Attempt attempt = requests.pollCompleted();
-        if (attempt != null) {
-          if (!attempt.response().isCompletedExceptionally()) {
-            return attempt.response().resultNow();
-          }
+        if (attempt == null) {
+          continue;
+        }
+        if (attempt.response().isCompletedExceptionally()) {
           hasOwnerFailed |= isToOwner(attempt);
           recordFailure(attempt.device(), attempt.response().exceptionNow());
+        } else if (!stalledDevices.contains(attempt.device())) {
+          return attempt.response().resultNow();
+        } else {
+          // A small reply does not show that a stalled device works, so any other is preferred.
+          requests.deferResponse(attempt.response().resultNow());
         }
+      }
+      if (requests.hasDeferredResponse()) {
+        return requests.takeDeferredResponse();
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
@@ -157,7 +194,8 @@ public final class SourceSearch {
   }
 
   private void askHolders(ParallelRequests requests) {
-    PeerRequest request = PeerRequest.ofOpenExact(file.getKey(), deadline.getHolderDeadline());
+    PeerRequest request =
+        PeerRequest.ofOpenExact(file.getKey(), holderSearchDeadline.getHolderDeadline());
     for (DeviceId device : reachability.listConnectedDevices()) {
       if (!device.equals(owner) && !isExcluded(device) && !request.deadline().hasPassed()) {
         // A holder has not been pinged yet, so its earlier silence does not count.
@@ -166,11 +204,18 @@ public final class SourceSearch {
     }
   }
 
+  /** Returns whether the owner, whose transfer broke off, may yet reconnect at another address. */
+  private boolean isReconnectionAwaited() {
+    return wasTransferInterrupted
+        && !isExcluded(owner)
+        && !new Deadline(deadline.getStartNanos() + Protocol.REFUSAL_TIMEOUT.toNanos()).hasPassed();
+  }
+
   private boolean isAwaited(Attempt attempt) {
     return attempt.response().isDone()
         || (isToOwner(attempt)
             ? !pool.createRefusalTimeout(owner, deadline).isExceeded()
-            : !deadline.getHolderDeadline().hasPassed());
+            : !holderSearchDeadline.getHolderDeadline().hasPassed());
   }
 
   private boolean isToOwner(Attempt attempt) {

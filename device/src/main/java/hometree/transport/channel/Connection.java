@@ -76,6 +76,10 @@ public final class Connection implements ContentStream {
     socket.setArrivalListener(listener);
   }
 
+  public void awaitClose() throws InterruptedException {
+    socket.awaitClose();
+  }
+
   public boolean isClosed() {
     return socket.isClosed();
   }

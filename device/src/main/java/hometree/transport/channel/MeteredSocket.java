@@ -9,6 +9,7 @@ import java.io.OutputStream;
 import java.net.Proxy;
 import java.net.Socket;
 import java.net.SocketImpl;
+import java.util.concurrent.CountDownLatch;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,7 @@ public final class MeteredSocket extends Socket {
   /** A read that returns sooner found its bytes in the socket's buffer, so their age is unknown. */
   private static final long MIN_BLOCKED_NANOS = 1_000_000;
 
+  private final CountDownLatch closure = new CountDownLatch(1);
   private volatile Traffic traffic = new Traffic();
   private volatile Consumer<MeteredSocket> closeListener = _ -> {};
   private volatile LongConsumer arrivalListener = _ -> {};
@@ -103,6 +105,11 @@ public final class MeteredSocket extends Socket {
     } catch (IOException e) {
       LoggerFactory.getLogger(MeteredSocket.class).debug("cannot close {}", this, e);
     }
+    closure.countDown();
     closeListener.accept(this);
+  }
+
+  void awaitClose() throws InterruptedException {
+    closure.await();
   }
 }

@@ -6,7 +6,6 @@ import hometree.runtime.SystemTaskRunner;
 import hometree.runtime.WorkClass;
 import hometree.transport.Address;
 import java.io.IOException;
-import java.net.Inet4Address;
 import java.net.InetAddress;
 import java.time.Duration;
 import java.util.HexFormat;
