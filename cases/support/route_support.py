@@ -10,12 +10,13 @@ def start_devices(fixture, *names, **options_by_name):
     devices = []
     for index, name in enumerate(names):
         namespace = fixture.create_host(name, f"10.77.0.{index + 2}")
-        devices.append(fixture.start_device(name, devices[0] if devices else None, namespace=namespace, **options_by_name.get(name, {})))
+        inviter = devices[0] if devices else None
+        devices.append(fixture.start_device(name, inviter, namespace=namespace, **options_by_name.get(name, {})))
     return devices
 
 
 def measure_request(device, method, route, body=None, timeout_s=10, **query):
-    """Returns the outcome (200, an error's code and detail, "timeout" or "short response") and the duration in seconds."""
+    """Returns the outcome (200, an error's code and detail, "timeout" or "short response") and its seconds."""
     start_time = time.monotonic()
     try:
         outcome, content = device.send_request(method, route, body, timeout_s=timeout_s, **query)

@@ -15,13 +15,17 @@ MULTICAST_ADDRESS = ("224.0.0.251", 5353)
 LAPTOP_ADDRESS, CLIENT_ADDRESS = "10.77.0.2", "10.77.0.3"
 PTR_QUERY = struct.pack(">6H", 0, 0, 1, 0, 0, 0) + b"\x09_hometree\x04_tcp\x05local\x00" + struct.pack(">2H", 12, 1)
 RESPONSE_FLAG = 0x80
-OUTBOUND_FIREWALL = "table inet filter { chain output { type filter hook output priority 0; udp dport 5353 limit rate 1/hour burst 1 packets drop; }; }"
+OUTBOUND_FIREWALL = (
+    "table inet filter { chain output { type filter hook output priority 0; "
+    "udp dport 5353 limit rate 1/hour burst 1 packets drop; }; }"
+)
 
 
 def is_query_answered(host):
     with host.create_socket(socket.AF_INET, socket.SOCK_DGRAM) as client, contextlib.suppress(TimeoutError):
         client.bind(MULTICAST_ADDRESS)
-        client.setsockopt(socket.IPPROTO_IP, socket.IP_ADD_MEMBERSHIP, socket.inet_aton(MULTICAST_ADDRESS[0]) + socket.inet_aton(CLIENT_ADDRESS))
+        membership = socket.inet_aton(MULTICAST_ADDRESS[0]) + socket.inet_aton(CLIENT_ADDRESS)
+        client.setsockopt(socket.IPPROTO_IP, socket.IP_ADD_MEMBERSHIP, membership)
         client.settimeout(3)
         client.sendto(PTR_QUERY, MULTICAST_ADDRESS)
         while True:
@@ -32,7 +36,8 @@ def is_query_answered(host):
 
 
 def find_violation(fixture):
-    laptop_host, client_host = fixture.create_host("laptop", LAPTOP_ADDRESS), fixture.create_host("client", CLIENT_ADDRESS)
+    laptop_host = fixture.create_host("laptop", LAPTOP_ADDRESS)
+    client_host = fixture.create_host("client", CLIENT_ADDRESS)
     laptop = fixture.start_device("laptop", namespace=laptop_host, has_discovery=True)
     time.sleep(20)  # Exceeds the initial probes and announcements, whose send failures are handled.
     if not is_query_answered(client_host):
@@ -42,7 +47,7 @@ def find_violation(fixture):
     laptop_host.set_firewall()
     time.sleep(12)  # Exceeds the goodbye packets of a closing responder, which are responses too.
     if not wait_until(lambda: is_query_answered(client_host), 48):
-        return f"no query was answered for 60 s after the firewall was removed; status has the errors {laptop.get_status()['errors']}"
+        return f"no query was answered for 60 s after the firewall was removed; errors: {laptop.get_status()['errors']}"
     return None
 
 

@@ -12,7 +12,8 @@ from network_support import IS_CONTROL, run_case
 def find_violation(fixture):
     hosts = {2: fixture.create_host("nas", "10.77.0.2"), 3: fixture.create_host("laptop", "10.77.0.3")}
     for suffix, host in hosts.items():
-        host.run_ip(f"address delete 10.77.0.{suffix}/24 dev eth0", f"address add 2001:db8:1::{suffix}/64 dev eth0 nodad")
+        host.run_ip(f"address delete 10.77.0.{suffix}/24 dev eth0")
+        host.run_ip(f"address add 2001:db8:1::{suffix}/64 dev eth0 nodad")
     nas = fixture.start_device("nas", namespace=hosts[2], has_discovery=True)
     laptop = fixture.start_device("laptop", nas, namespace=hosts[3], has_discovery=True)
     for suffix, host in hosts.items():
@@ -25,7 +26,7 @@ def find_violation(fixture):
         probe.settimeout(5)
         probe.connect(("2001:db8:2::2", nas.peer_port))
     if not wait_until(lambda: "Holiday" in laptop.list_names("/"), 70):
-        return f"no sync after 70 s although TCP connects; the laptop's status has the errors {laptop.get_status()['errors']}"
+        return f"no sync after 70 s although TCP connects; errors: {laptop.get_status()['errors']}"
     return None
 
 

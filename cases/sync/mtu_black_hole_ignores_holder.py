@@ -30,7 +30,8 @@ def find_violation(fixture):
             "table ip p4 { chain input { type filter hook input priority 0; "
             f"ip saddr 10.77.0.2 meta length > {MAX_PACKET_BYTES} drop; }}; }}"
         )
-        outcome, duration_s = measure_request(laptop, "GET", "content", timeout_s=90, path=f"/Devices/nas/photos/{index}.bin")
+        path = f"/Devices/nas/photos/{index}.bin"
+        outcome, duration_s = measure_request(laptop, "GET", "content", timeout_s=90, path=path)
         if outcome != 200:
             return f"read {index + 1} failed after {duration_s} s although a connected holder has the file: {outcome}"
         # Closes the pooled streams, with which the holder would win the next race.

@@ -7,7 +7,10 @@ from household import wait_for_convergence
 from network_support import IS_CONTROL, run_case
 from route_support import measure_request, start_devices
 
-INBOUND_FIREWALL = 'table inet filter { chain input { type filter hook input priority 0; iifname "eth0" tcp flags & (syn|ack) == syn drop; }; }'
+INBOUND_FIREWALL = (
+    "table inet filter { chain input { type filter hook input priority 0; "
+    'iifname "eth0" tcp flags & (syn|ack) == syn drop; }; }'
+)
 
 
 def find_violation(fixture):

@@ -23,13 +23,15 @@ def find_violation(fixture):
     volume.mkdir()
     (volume / "archive.bin").write_bytes(expected_content)
     nas.add_volume(volume)
-    nas_host.run_ip(f"link add eth1 type veth peer name eth1 netns {laptop_host.holder.pid}", "address add 10.88.0.2/24 dev eth1", "link set eth1 up")
+    nas_host.run_ip(f"link add eth1 type veth peer name eth1 netns {laptop_host.holder.pid}")
+    nas_host.run_ip("address add 10.88.0.2/24 dev eth1", "link set eth1 up")
     laptop_host.run_ip("address add 10.88.0.3/24 dev eth1", "link set eth1 up")
     if not wait_until(lambda: len(laptop.get_status()["peers"][0]["addresses"]) == 2):
         raise RuntimeError("the laptop did not receive the second address of the NAS within 60 s")
     wait_for_convergence(nas, laptop)
     with contextlib.closing(laptop.open_api_connection()) as connection:
-        connection.request("GET", "/dav/Devices/nas/media/archive.bin", headers={"Authorization": f"Bearer {laptop.api['token']}"})
+        headers = {"Authorization": f"Bearer {laptop.api['token']}"}
+        connection.request("GET", "/dav/Devices/nas/media/archive.bin", headers=headers)
         response = connection.getresponse()
         content = response.read(PREFIX_BYTES)
         laptop_host.run_ip(f"link set {'eth1' if IS_CONTROL else 'eth0'} down")
@@ -37,7 +39,8 @@ def find_violation(fixture):
             content += response.read()
         except http.client.IncompleteRead as error:
             peers = wait_until(laptop.list_connected_peers, 1)
-            return f"the download ended after {PREFIX_BYTES + len(error.partial)} of {FILE_BYTES} bytes; connected peers within 1 s: {peers}"
+            byte_count = PREFIX_BYTES + len(error.partial)
+            return f"the download ended after {byte_count} of {FILE_BYTES} bytes; connected peers within 1 s: {peers}"
     return None if content == expected_content else "the downloaded bytes differ from the file"
 
 
