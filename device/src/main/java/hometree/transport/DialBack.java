@@ -27,6 +27,9 @@ final class DialBack {
 
   private static final int FRAME_BYTES = 1 + Long.BYTES;
 
+  /** Per requesting device. Further requests are dropped, and their reader repeats them. */
+  static final int MAX_PENDING_DIAL_COUNT = 64;
+
   interface DirectDial {
     Connection connect() throws IOException;
   }

@@ -184,11 +184,19 @@ final class LinkManager {
   }
 
   private void serveDialBack(Peer peer, long token) {
-    Hello hello = createHello(Hello.Purpose.DIAL_BACK, peer, token);
-    try (Connection connection = dialStream(peer, hello, Acceptor.HANDSHAKE_TIMEOUT)) {
+    try (Connection connection = dialOnRequest(peer, token)) {
       getHandler().serveContent(peer.getId(), connection);
     } catch (IOException e) {
       LOG.debug("cannot dial back to device {}: {}", peer.getId(), e.toString());
+    }
+  }
+
+  private Connection dialOnRequest(Peer peer, long token) throws IOException {
+    try {
+      return dialStream(
+          peer, createHello(Hello.Purpose.DIAL_BACK, peer, token), Acceptor.HANDSHAKE_TIMEOUT);
+    } finally {
+      peer.getDialBackPermits().release();
     }
   }
 
@@ -386,7 +394,9 @@ final class LinkManager {
           }
           OptionalLong token = DialBack.findToken(frame);
           if (token.isPresent()) {
-            threads.execute(() -> serveDialBack(peer, token.getAsLong()));
+            if (peer.getDialBackPermits().tryAcquire()) {
+              threads.execute(() -> serveDialBack(peer, token.getAsLong()));
+            }
             return;
           }
           receiver.receive(frame);

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
 /** The connections to one device. Thread-safe. */
@@ -35,6 +36,7 @@ final class Peer {
   private final Map<Long, Link> linksByRun = new HashMap<>();
   private final List<Connection> streams = new ArrayList<>();
   private final CompletableFuture<Boolean> firstContact = new CompletableFuture<>();
+  private final Semaphore dialBackPermits = new Semaphore(DialBack.MAX_PENDING_DIAL_COUNT);
   private volatile boolean connected;
 
   /** Whether a TCP connection to the device has succeeded since it was last disconnected. */
@@ -62,6 +64,10 @@ final class Peer {
 
   boolean isConnected() {
     return connected;
+  }
+
+  Semaphore getDialBackPermits() {
+    return dialBackPermits;
   }
 
   boolean isDialingBack() {
