@@ -20,6 +20,7 @@ import hometree.store.log.StreamChains;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -96,6 +97,19 @@ public record Bundle(
     }
   }
 
+  /**
+   * Returns this bundle with {@code prepared}, which follow {@link #vector}. An import ignores
+   * them.
+   */
+  public Bundle withPreparedBatches(List<Batch> prepared) {
+    List<Batch> all = Stream.concat(batches.stream(), prepared.stream()).toList();
+    return new Bundle(exporter, base, vector, confirmations, streams, all, checkpoint, chunks);
+  }
+
+  public List<Batch> listPreparedBatches() {
+    return batches.stream().filter(batch -> !vector.covers(batch.getLast())).toList();
+  }
+
   /** Returns a descriptor, then the batches and the chunks, which are not copied. */
   public List<byte[]> encodeParts() {
     List<byte[]> parts = new ArrayList<>();
@@ -148,25 +162,19 @@ public record Bundle(
       List<Confirmation> confirmations,
       long checkpointId) {
     ReplicaStorage storage = replica.storage;
+    Bundle logged = tryExportLog(replica, replica.getSnapshot(), heldByAll, confirmations);
+    if (logged != null) {
+      return logged;
+    }
     // Holding the monitor keeps compaction from deleting what is being read.
     synchronized (storage) {
       ReplicaSnapshot snapshot = replica.getSnapshot();
       VersionVector vector = snapshot.getFullVector();
       List<StreamHeader> streams = StreamChains.sortHeaders(snapshot.getStreamHeaders());
-      List<Batch> batches = readBatches(storage, heldByAll, vector);
-      if (batches != null) {
-        return new Bundle(
-            replica.getDeviceId(),
-            heldByAll,
-            vector,
-            confirmations,
-            streams,
-            batches,
-            null,
-            List.of());
-      }
+
       Manifest manifest = storage.checkpoints.findWholeCheckpoint(VersionVector.EMPTY);
-      batches = manifest == null ? null : readBatches(storage, manifest.vector(), vector);
+      List<Batch> batches =
+          manifest == null ? null : readBatches(storage, manifest.vector(), vector);
       if (manifest == null || batches == null || !vector.covers(manifest.vector())) {
         manifest =
             storage.writeCheckpoint(
@@ -211,6 +219,23 @@ public record Bundle(
       }
     }
     return batches;
+  }
+
+  /**
+   * Returns null unless the log has all changes after {@code base}. Never waits for a checkpoint.
+   */
+  private static @Nullable Bundle tryExportLog(
+      Replica replica,
+      ReplicaSnapshot snapshot,
+      VersionVector base,
+      List<Confirmation> confirmations) {
+    VersionVector vector = snapshot.getFullVector();
+    List<StreamHeader> streams = StreamChains.sortHeaders(snapshot.getStreamHeaders());
+    List<Batch> batches = readBatches(replica.storage, base, vector);
+    return batches == null
+        ? null
+        : new Bundle(
+            replica.getDeviceId(), base, vector, confirmations, streams, batches, null, List.of());
   }
 
   private static long countBytes(List<Batch> batches) {

@@ -35,6 +35,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -97,7 +99,7 @@ public final class Replica {
   private static final int MAX_PACED_BYTES = 16 << 10;
 
   /** Leaves room in a stream for any one group commit. */
-  private static final long STREAM_ROLLOVER_SEQUENCE = Id.MAX_SEQUENCE / 2;
+  static final long STREAM_ROLLOVER_SEQUENCE = Id.MAX_SEQUENCE / 2;
 
   public final Environment environment;
   public final ReplicaStorage storage;
@@ -111,6 +113,7 @@ public final class Replica {
   final IdleMemoryReleaser memoryReleaser;
 
   private final DeviceId deviceId;
+  private final DriveStreams driveStreams = new DriveStreams(this);
   private final RollbackStatus rollbackStatus = new RollbackStatus();
 
   private final List<Consumer<ReplicaSnapshot>> listeners = new CopyOnWriteArrayList<>();
@@ -130,7 +133,7 @@ public final class Replica {
   private volatile @Nullable String storageError;
   private int rebuildCount;
   private volatile int publishedRebuildCount;
-  private volatile Runnable changeGuard = () -> {};
+  volatile Runnable changeGuard = () -> {};
 
   /** By entry: writes the anchor that it had at start. */
   final Map<Id, Consumer<Transaction>> salvageAnchors = new ConcurrentHashMap<>();
@@ -169,6 +172,10 @@ public final class Replica {
         store,
         deviceId,
         Environment.ofSystem(new SerialExecutor(), Runnable::run, PageAllocator.HEAP));
+  }
+
+  public DriveStreams getDriveStreams() {
+    return driveStreams;
   }
 
   public RollbackStatus getRollbackStatus() {
@@ -538,7 +545,12 @@ public final class Replica {
         pipeline.startNextGroup(index, snapshot, batches, maxReceivedChanges);
       }
       applyBatches(batches);
-      publish(local, List.copyOf(received.rows().keySet()));
+      Map<Boolean, List<Batch>> byIsLocal =
+          batches.keySet().stream()
+              .collect(
+                  Collectors.partitioningBy(batch ->
+                      local.contains(batch) || driveStreams.isOpen(batch.getFirst().stream())));
+      publish(byIsLocal.getOrDefault(true, List.of()), byIsLocal.getOrDefault(false, List.of()));
     }
     completions.forEach(Runnable::run);
     if (!writeRequests.isEmpty() || (!batches.isEmpty() && !receivedBatches.isEmpty())) {
@@ -558,24 +570,32 @@ public final class Replica {
   private void encodeLocalChanges(
       StreamHeader stream, Transaction transaction, Map<Batch, ChangeRows> target) {
     List<Change> changes = transaction.getChanges();
-    // After a restore this device has several chains of streams, and its changes follow them all.
-    List<Id> earlierChanges =
-        Stream.concat(getOwnHeads().stream(), transaction.getDependencies().stream())
-            .filter(id -> id.stream() != stream.stream())
-            .toList();
-    Limits limits = environment.limits();
-    BaseResolver bases =
-        changes.size() >= limits.getMinStrippedChanges()
-            ? new SnapshotBases(snapshot)
-            : BaseResolver.NONE;
     int start = 0;
-    for (Batch batch :
-        Batch.encode(stream, changes, earlierChanges, limits.batchChanges(), bases)) {
+    for (Batch batch : encodeBatches(stream, transaction)) {
       index.addStream(stream);
       target.put(
           batch, index.prepareChanges(changes.subList(start, start + batch.getChangeCount())));
       start += batch.getChangeCount();
     }
+  }
+
+  /** Thread-safe. */
+  List<Batch> encodeBatches(StreamHeader stream, Transaction transaction) {
+    List<Change> changes = transaction.getChanges();
+    // With a drive or after a restore this device has several chains of streams, and its changes
+    // follow them all.
+    List<Id> earlierChanges =
+        Stream.concat(
+                listOwnHeads(transaction.getSnapshot()).stream(),
+                transaction.getDependencies().stream())
+            .filter(id -> id.stream() != stream.stream())
+            .toList();
+    Limits limits = environment.limits();
+    BaseResolver bases =
+        changes.size() >= limits.getMinStrippedChanges()
+            ? new SnapshotBases(transaction.getSnapshot())
+            : BaseResolver.NONE;
+    return Batch.encode(stream, changes, earlierChanges, limits.batchChanges(), bases);
   }
 
   /** Thread-safe. */
@@ -671,18 +691,24 @@ public final class Replica {
     StreamHeader stream = ownStream;
     long sequence = stream == null ? 0 : index.getSequence(stream.stream());
     if (stream == null || sequence == 0 || sequence > STREAM_ROLLOVER_SEQUENCE) {
-      List<Id> heads = getOwnHeads();
-      stream =
-          new StreamHeader(
-              environment.generateId(), deviceId, heads.isEmpty() ? Id.NONE : heads.getFirst());
+      Id predecessor =
+          listOwnHeads(snapshot).stream()
+              .filter(head -> !StreamHeader.isDriveStream(head.stream()))
+              .findFirst()
+              .orElse(Id.NONE);
+      long id =
+          LongStream.generate(environment::generateId)
+              .filter(candidate -> !StreamHeader.isDriveStream(candidate))
+              .findFirst()
+              .orElseThrow();
+      stream = new StreamHeader(id, deviceId, predecessor);
       ownStream = stream;
     }
     return stream;
   }
 
   /** Returns the last change of each of this device's streams that no other stream continues. */
-  private List<Id> getOwnHeads() {
-    ReplicaSnapshot current = snapshot;
+  List<Id> listOwnHeads(ReplicaSnapshot current) {
     return current.getVector().getEntries().stream()
         .filter(head -> current.getAuthor(head).equals(deviceId))
         .toList();

@@ -39,6 +39,7 @@ final class ForkDetector {
   boolean revealsRollback(Id entry) {
     StreamHeader header = directory.find(entry.stream());
     if (replica.getSnapshot().covers(entry)
+        || StreamHeader.isDriveStream(entry.stream())
         || header == null
         || !header.device().equals(replica.getDeviceId())) {
       return false;

@@ -1,9 +1,12 @@
 package hometree.scan;
 
-import hometree.scan.disk.MarkerDirectories.ContentWriter;
+import hometree.model.VersionVector;
+import hometree.store.log.Batch;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.nio.file.Path;
+import java.util.List;
 
 /**
  * Exchanges changes with the bundles that a portable volume carries. The methods are thread-safe,
@@ -35,11 +38,26 @@ public interface DriveBundles {
    */
   void updateBundle(Path root, boolean isUrgent);
 
-  /** Opens the file in which the hosts of the volume at {@code root} share its inode identities. */
-  default InputStream openInodeFile(Path root) throws IOException {
-    return InputStream.nullInputStream();
+  /**
+   * Returns the changes that every member has confirmed, or that this device's bundle under {@code
+   * root} holds.
+   */
+  default VersionVector computeCarriedVector(Path root) throws IOException {
+    return VersionVector.EMPTY;
   }
 
-  /** Replaces the file of {@link #openInodeFile} atomically. */
-  default void replaceInodeFile(Path root, ContentWriter writer) throws IOException {}
+  /**
+   * Writes a bundle of the replica's changes after {@code base}, with the {@code prepared} batches.
+   */
+  default void exportSegment(VersionVector base, List<Batch> prepared, OutputStream output)
+      throws IOException {}
+
+  /**
+   * Imports the result of {@link #exportSegment}, and returns its prepared batches.
+   *
+   * @throws hometree.model.HometreeException if the bundle is refused
+   */
+  default List<Batch> importSegment(InputStream input) throws IOException {
+    return List.of();
+  }
 }

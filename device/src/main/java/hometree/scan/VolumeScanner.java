@@ -9,13 +9,13 @@ import hometree.replica.Replica;
 import hometree.scan.VolumeStatus.State;
 import hometree.scan.baseline.Baseline;
 import hometree.scan.baseline.BaselineTable;
+import hometree.scan.baseline.InodeLog;
 import hometree.scan.commit.EditBatch;
-import hometree.scan.diff.AbsentDriveRepair;
 import hometree.scan.diff.AssumedSaves;
+import hometree.scan.diff.BaselineAdopter;
 import hometree.scan.diff.DirectoryLister;
 import hometree.scan.diff.EntryRecorder;
 import hometree.scan.diff.HashedFileSweep;
-import hometree.scan.diff.InodeFile;
 import hometree.scan.diff.Pass;
 import hometree.scan.diff.PassScheduler;
 import hometree.scan.diff.ScanContext;
@@ -63,7 +63,7 @@ final class VolumeScanner implements ScannedVolume, ScannerLoop.Handler, AutoClo
 
   private final DirtyPaths dirtyPaths;
   private final DirectoryLister lister;
-  private final InodeFile inodeFile;
+  private final BaselineAdopter adopter;
   private final PassScheduler scheduler;
   private final CaptureDatePass datePass;
   private final ProbeSchedule schedule;
@@ -94,7 +94,8 @@ final class VolumeScanner implements ScannedVolume, ScannerLoop.Handler, AutoClo
     dirtyPaths = new DirtyPaths(environment, () -> loop.post(() -> {}));
     VolumeGuard guard = new VolumeGuard(replica, attachment, fileSystem, isRecovering, bundles);
     BaselineTable baselines = new BaselineTable(replica, attachment.volume());
-    EditBatch batch = new EditBatch(replica, environment, baselines, guard);
+    InodeLog inodeLog = new InodeLog(fileSystem, baselines, guard::isPortable);
+    EditBatch batch = new EditBatch(replica, environment, baselines, guard, inodeLog);
     context =
         new ScanContext(
             replica,
@@ -119,8 +120,8 @@ final class VolumeScanner implements ScannedVolume, ScannerLoop.Handler, AutoClo
             new DateContext(replica, attachment.volume(), fileSystem, baselines, batch),
             environment,
             loop::post);
-    inodeFile = new InodeFile(context, bundles, attachment.root());
-    scheduler = new PassScheduler(context, lister, inodeFile, attachment, stateDirectory);
+    adopter = new BaselineAdopter(context, inodeLog);
+    scheduler = new PassScheduler(context, lister, adopter, attachment, stateDirectory);
     schedule = new ProbeSchedule(environment);
   }
 
@@ -241,7 +242,8 @@ final class VolumeScanner implements ScannedVolume, ScannerLoop.Handler, AutoClo
     return !context.isPortable()
         ? completedFuture(true)
         : loop.submit(() -> {
-          updateDrive(context.guard().checkVolume().identity(), true);
+          context.guard().checkVolume();
+          context.guard().updateBundle(true);
           return completedFuture(true);
         });
   }
@@ -250,6 +252,7 @@ final class VolumeScanner implements ScannedVolume, ScannerLoop.Handler, AutoClo
   CompletableFuture<Boolean> rescan(boolean acceptsDisk) {
     return loop.submit(() -> {
       context.guard().allowClaims();
+      context.guard().getWriter().clearWriteFailure();
       context.unscannedCopies().clearPauses();
       if (acceptsDisk) {
         context.guard().acceptDisk();
@@ -364,8 +367,11 @@ final class VolumeScanner implements ScannedVolume, ScannerLoop.Handler, AutoClo
       if (e.getCause() instanceof IOException) {
         context.unscannedCopies().checkRoot(context);
       }
-      if (e.getState() == State.UNAVAILABLE && context.guard().pollForeignScans()) {
-        AbsentDriveRepair.repairRecords(context);
+      if (e.getState() == State.WAITING
+          && !activity.isAwaitingRecovery()
+          && context.guard().pollForeignScans()) {
+        // Makes the unchanged files readable on a host that has not scanned them.
+        runTask(adopter::adoptBaselines);
       }
       return false;
     }
@@ -413,7 +419,7 @@ final class VolumeScanner implements ScannedVolume, ScannerLoop.Handler, AutoClo
       context.watcher().releaseExpiredWatches();
     }
     remounted.forEach(dirtyPaths::onEntryChanged);
-    updateDrive(rootIdentity, false);
+    context.guard().updateBundle(false);
     if (scheduler.isCrawling()) {
       return;
     }
@@ -429,13 +435,6 @@ final class VolumeScanner implements ScannedVolume, ScannerLoop.Handler, AutoClo
     }
     context.hashedFileSweep().runStep(context);
     scheduler.updateLastSeen();
-  }
-
-  private void updateDrive(long rootIdentity, boolean isUrgent) {
-    context.guard().updateBundle(isUrgent);
-    if (isRunning && !scheduler.isCrawling()) {
-      inodeFile.updateFile(rootIdentity, isUrgent);
-    }
   }
 
   private void resume() {

@@ -2,10 +2,13 @@ package hometree.scan;
 
 import hometree.scan.disk.FileName;
 import hometree.scan.disk.FileStatus;
+import hometree.scan.disk.MarkerDirectories;
+import hometree.scan.disk.MetadataFiles;
 import hometree.scan.disk.VolumeFileSystem;
 import hometree.scan.disk.VolumeMount;
 import hometree.scan.disk.VolumePath;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.FileSystemException;
@@ -38,6 +41,9 @@ public class FaultyFileSystem implements VolumeFileSystem {
     volatile Hook beforeWritingMarker = _ -> {};
     volatile UnaryOperator<FileStatus> statusFilter = status -> status;
     volatile boolean isReadOnly;
+
+    /** Runs before and after each write in the marker's directory. */
+    volatile Hook aroundWriting = _ -> {};
 
     /** Overrides the kinds of the mounts at these paths. */
     volatile Map<String, VolumeMount.Kind> mountKinds = Map.of();
@@ -225,13 +231,44 @@ public class FaultyFileSystem implements VolumeFileSystem {
   }
 
   @Override
-  public byte[] readDeletionLog() throws IOException {
-    return disk.readDeletionLog();
+  public MetadataFiles getMetadataFiles() {
+    MetadataFiles files = disk.getMetadataFiles();
+    return new MetadataFiles() {
+      @Override
+      public List<String> listFiles() throws IOException {
+        return files.listFiles();
+      }
+
+      @Override
+      public InputStream openFile(String name) throws IOException {
+        return files.openFile(name);
+      }
+
+      @Override
+      public void replaceFile(String name, MarkerDirectories.ContentWriter writer)
+          throws IOException {
+        runWrite(_ -> files.replaceFile(name, writer));
+      }
+
+      @Override
+      public void appendToFile(String name, byte[] content, boolean isDurable) throws IOException {
+        runWrite(_ -> files.appendToFile(name, content, isDurable));
+      }
+
+      @Override
+      public void deleteFile(String name) throws IOException {
+        runWrite(_ -> files.deleteFile(name));
+      }
+    };
   }
 
-  @Override
-  public void writeDeletionLog(byte[] content) throws IOException {
-    disk.writeDeletionLog(content);
+  private void runWrite(Hook write) throws IOException {
+    if (faults.isReadOnly) {
+      throw new FileSystemException(MARKER_DIRECTORY, null, "read-only file system");
+    }
+    faults.aroundWriting.run(VolumePath.ROOT);
+    write.run(VolumePath.ROOT);
+    faults.aroundWriting.run(VolumePath.ROOT);
   }
 
   @Override
@@ -248,11 +285,10 @@ public class FaultyFileSystem implements VolumeFileSystem {
 
   @Override
   public void writeMarker(byte[] content) throws IOException {
-    if (faults.isReadOnly) {
-      throw new FileSystemException(MARKER_DIRECTORY, null, "read-only file system");
-    }
-    faults.beforeWritingMarker.run(VolumePath.ROOT);
-    disk.writeMarker(content);
+    runWrite(root -> {
+      faults.beforeWritingMarker.run(root);
+      disk.writeMarker(content);
+    });
   }
 
   @Override

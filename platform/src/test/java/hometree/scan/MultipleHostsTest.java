@@ -1,6 +1,5 @@
 package hometree.scan;
 
-import static hometree.testing.KnownIssues.expectFailure;
 import static hometree.testing.Waiting.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -8,22 +7,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import hometree.model.Body;
 import hometree.model.ErrorCode;
 import hometree.model.Id;
-import hometree.model.RecordKey;
 import hometree.model.RecordType;
 import hometree.model.Revision;
 import hometree.scan.VolumeStatus.State;
-import hometree.scan.diff.AbsentDriveRepair;
 import hometree.scan.record.Records;
 import hometree.store.KeyValueStore;
-import hometree.tree.identity.Edges;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.List;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -75,6 +70,7 @@ class MultipleHostsTest extends ScanTestBase {
     Path copy = copyDisk("on-reader");
     Files.writeString(copy.resolve("deleted"), "");
     reader.addVolume(copy, "drive", true);
+    reader.volumes.acceptVolume("drive");
     reader.close();
     assertThat(reader.listEntries()).containsKey("deleted");
     laptop.rescan();
@@ -82,29 +78,6 @@ class MultipleHostsTest extends ScanTestBase {
     laptop.receiveFrom(reader);
 
     waitUntil("the entry is deleted", () -> laptop.findEntry("deleted") == null);
-  }
-
-  @Test
-  void scansAreMergedAfterDriveHasLeftReadOnlyHost() throws IOException {
-    writeFile("kept", "");
-    laptop.addVolume(disk, "drive", true);
-    TestDevice reader = createSyncedDevice("reader");
-    reader.faults.isReadOnly = true;
-    writeFile("scanned-twice", "");
-    laptop.rescan();
-    disk = Files.move(disk, disk.resolveSibling("on-reader"));
-    writeFile("scanned-by-reader", "");
-    Id volume = reader.addVolume(disk, "drive", true).id();
-    disk = unplugDisk();
-
-    reader.syncWith(laptop);
-    reader.rescan();
-    laptop.rescan();
-    reader.syncWith(laptop);
-
-    assertThat(reader.findEntry("scanned-by-reader")).isNotNull();
-    int entryCount = Records.listChildRows(reader.replica.getSnapshot(), volume).size();
-    expectFailure("but was: 4", () -> assertThat(entryCount).isEqualTo(3));
   }
 
   @Test
@@ -190,188 +163,12 @@ class MultipleHostsTest extends ScanTestBase {
     assertThat(laptop.findEntry("edited").body().size()).isEqualTo(3);
     assertThat(laptop.hasConflicts()).isFalse();
     Id kept = laptop.getId("trip/day/photo");
-    Id dropped = kept.equals(laptopId) ? desktopId : laptopId;
-    assertThat(Edges.findAliasTarget(laptop.replica.getSnapshot(), dropped)).isEqualTo(kept);
+    assertThat(List.of(laptopId, desktopId)).containsOnly(kept);
     assertThat(laptop.listTags(kept)).containsExactlyInAnyOrder("from-laptop", "from-desktop");
 
-    laptop.addTag(dropped, "late");
+    laptop.addTag(kept, "late");
     desktop.receiveFrom(laptop);
     waitUntil("the late tag is shared", () -> desktop.listTags(kept).contains("late"));
-  }
-
-  @Test
-  void laterScanThatArrivesDuringRepairOfAbsentDriveIsKept() throws IOException {
-    writeFile("kept", "");
-    laptop.addVolume(disk, "drive", true);
-    TestDevice desktop = createSyncedDevice("desktop");
-    TestDevice lastHost = createSyncedDevice("last");
-    writeFile("scanned-twice", "");
-    laptop.rescan();
-    laptop.close();
-    desktop.addVolume(disk, "drive", true);
-    disk = Files.move(disk, disk.resolveSibling("on-last-host"));
-    desktop.rescan();
-    writeFile("latest", "latest");
-    lastHost.addVolume(disk, "drive", true);
-    AtomicBoolean hasArrived = new AtomicBoolean();
-    desktop.beforeRecoveryCheck =
-        () -> {
-          if (isCalledFrom(AbsentDriveRepair.class) && !hasArrived.getAndSet(true)) {
-            desktop.receiveFrom(lastHost);
-          }
-        };
-
-    desktop.receiveFrom(laptop);
-    waitUntil("the last scan arrives during the repair", hasArrived::get);
-    desktop.rescan();
-
-    assertThat(Records.isDeleted(desktop.replica.getSnapshot(), lastHost.getId("latest")))
-        .isFalse();
-  }
-
-  @Test
-  void directoryThatAnotherHostMergedSurvivesRepairOfAbsentDrive() throws Throwable {
-    assertThat(repairAfterForeignMerge(() -> writeFile("trip/later", "")))
-        .containsOnlyKeys("kept", "trip", "trip/photo", "trip/later");
-  }
-
-  @Test
-  void deletedDirectoryThatAnotherHostMergedStaysDeleted() throws Throwable {
-    assertThat(repairAfterForeignMerge(() -> deleteTree(disk.resolve("trip"))))
-        .containsOnlyKeys("kept");
-  }
-
-  @Test
-  void renamedDirectoryThatAnotherHostMergedKeepsItsFiles() throws Throwable {
-    var entries =
-        repairAfterForeignMerge(() -> Files.move(disk.resolve("trip"), disk.resolve("renamed")));
-
-    expectFailure("renamed/photo", () -> assertThat(entries).containsKey("renamed/photo"));
-  }
-
-  /**
-   * Returns the entries of the last host, which scans {@code change} before it receives a merge.
-   */
-  private Map<String, Revision> repairAfterForeignMerge(Executable change) throws Throwable {
-    writeFile("kept", "");
-    laptop.addVolume(disk, "drive", true);
-    TestDevice desktop = createSyncedDevice("desktop");
-    Map<TestDevice, Path> roots = Map.of(laptop, disk, desktop, disk.resolveSibling("on-desktop"));
-    writeFile("trip/photo", "");
-    laptop.rescan();
-    disk = Files.move(disk, roots.get(desktop));
-    desktop.addVolume(disk, "drive", true);
-    // A merge keeps the smaller ID, and lastHost must have the dropped one.
-    boolean isLaptopIdKept = laptop.getId("trip").compareTo(desktop.getId("trip")) < 0;
-    TestDevice mergingHost = isLaptopIdKept ? laptop : desktop;
-    TestDevice lastHost = isLaptopIdKept ? desktop : laptop;
-    mergingHost.receiveFrom(lastHost);
-    disk = Files.move(disk, roots.get(mergingHost));
-    mergingHost.rescan();
-    disk = Files.move(disk, roots.get(lastHost));
-    change.execute();
-    renewClaim(lastHost, RecordKey.ofEntity(lastHost.rescan().id()));
-    disk = unplugDisk();
-    lastHost.rescan();
-
-    lastHost.receiveFrom(mergingHost);
-    awaitRepair(lastHost);
-
-    return lastHost.listEntries();
-  }
-
-  @Test
-  void deletedEntriesThatAnotherHostMergesLaterStayDeleted() throws Throwable {
-    TestDevice lastHost =
-        repairAfterLateMerge(() -> {
-          Files.delete(disk.resolve("first"));
-          deleteTree(disk.resolve("trip"));
-        });
-
-    assertThat(lastHost.listEntries()).containsOnlyKeys("kept", "second", "later");
-  }
-
-  @Test
-  void swappedFilesThatAnotherHostMergesLaterKeepSeparateTags() throws Throwable {
-    TestDevice lastHost =
-        repairAfterLateMerge(() -> {
-          moveEntry("first", "temporary");
-          moveEntry("second", "first");
-          moveEntry("temporary", "second");
-        });
-
-    assertThat(lastHost.listTags(lastHost.getId("second"))).contains("beach");
-    var otherTags = lastHost.listTags(lastHost.getId("first"));
-    expectFailure("beach", () -> assertThat(otherTags).containsExactly("city"));
-  }
-
-  /**
-   * Returns the closed last host, which tags two files and scans {@code change} before the other
-   * host merges their IDs without the drive.
-   */
-  private TestDevice repairAfterLateMerge(Executable change) throws Throwable {
-    writeFile("kept", "");
-    RecordKey volumeKey = RecordKey.ofEntity(laptop.addVolume(disk, "drive", true).id());
-    TestDevice desktop = createSyncedDevice("desktop");
-    Map<TestDevice, Path> roots = Map.of(laptop, disk, desktop, disk.resolveSibling("on-desktop"));
-    laptop.close();
-    writeFile("trip/photo", "");
-    writeFile("first", "text");
-    writeFile("second", "longer text");
-    disk = unplugDisk();
-    scanAndClose(laptop, roots.get(laptop));
-    disk = Files.move(disk, roots.get(desktop));
-    desktop.addVolume(disk, "drive", true);
-    desktop.close();
-    disk = unplugDisk();
-    // A merge keeps the smaller ID, and lastHost must have the dropped one.
-    boolean isLaptopIdKept = laptop.getId("first").compareTo(desktop.getId("first")) < 0;
-    TestDevice mergingHost = isLaptopIdKept ? laptop : desktop;
-    TestDevice lastHost = isLaptopIdKept ? desktop : laptop;
-    Id droppedId = lastHost.getId("first");
-
-    writeFile("later", "");
-    scanAndClose(mergingHost, roots.get(mergingHost));
-    renewClaim(mergingHost, volumeKey);
-    lastHost.addTag(droppedId, "beach");
-    lastHost.addTag(lastHost.getId("second"), "city");
-    mergingHost.receiveFrom(lastHost);
-    change.execute();
-    scanAndClose(lastHost, roots.get(lastHost));
-    renewClaim(lastHost, volumeKey);
-    repairAndClose(mergingHost);
-    assertThat(Records.isDeleted(mergingHost.replica.getSnapshot(), droppedId)).isTrue();
-
-    lastHost.receiveFrom(mergingHost);
-    repairAndClose(lastHost);
-    return lastHost;
-  }
-
-  /** Starts {@code host} with the drive at {@code root}, and unplugs the drive afterwards. */
-  private void scanAndClose(TestDevice host, Path root) throws IOException {
-    disk = Files.move(disk, root);
-    host.start();
-    host.rescan();
-    host.close();
-    disk = unplugDisk();
-  }
-
-  private static void repairAndClose(TestDevice host) {
-    host.start();
-    awaitRepair(host);
-    host.close();
-  }
-
-  /** The repair follows a failed rescan on the scanner's thread, so the second one awaits it. */
-  private static void awaitRepair(TestDevice host) {
-    host.rescan();
-    host.rescan();
-  }
-
-  /** A host claims the volume again when the drive's bundle contains another host's claim. */
-  private static void renewClaim(TestDevice host, RecordKey volumeKey) {
-    Body claim = host.replica.getSnapshot().findWinner(volumeKey).body();
-    host.replica.write(transaction -> transaction.put(volumeKey, claim));
   }
 
   @Test
@@ -393,7 +190,8 @@ class MultipleHostsTest extends ScanTestBase {
     desktop.rescan();
 
     var tags = desktop.listTags(desktop.getId("report"));
-    expectFailure("\"old\"", () -> assertThat(tags).isEmpty());
+    assertThat(tags).isEmpty();
+    assertThat(desktop.listTags(desktop.getId("archive"))).containsExactly("old");
   }
 
   @Test
@@ -499,10 +297,5 @@ class MultipleHostsTest extends ScanTestBase {
 
     Id target = nas.getId("photo");
     waitUntil("the tag follows", () -> nas.listTags(target).contains("beach"));
-  }
-
-  private static boolean isCalledFrom(Class<?> caller) {
-    return StackWalker.getInstance()
-        .walk(frames -> frames.anyMatch(frame -> frame.getClassName().equals(caller.getName())));
   }
 }

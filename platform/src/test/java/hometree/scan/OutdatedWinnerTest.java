@@ -1,6 +1,5 @@
 package hometree.scan;
 
-import static hometree.testing.KnownIssues.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
@@ -72,10 +71,8 @@ class OutdatedWinnerTest extends IdentityTestBase {
 
     returnDrive(desktop);
 
-    // The file has both tags or neither, depending on which of the merged IDs is the smaller.
     var tags = laptop.listTags(getId(laptop, "a/report"));
-    expectFailure(
-        "tags of a/report", () -> assertThat(tags).as("tags of a/report").containsExactly("new"));
+    assertThat(tags).containsExactly("new");
   }
 
   @Test

@@ -89,7 +89,7 @@ public final class TestDevice implements AutoCloseable {
               beforeRecoveryCheck.run();
               return isRecovering;
             },
-            DriveBundles.NONE,
+            new UnencryptedSegments(replica, engine),
             root -> new FaultyFileSystem(fileSystems.apply(root), faults));
   }
 

@@ -22,7 +22,6 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,6 +55,7 @@ public final class BaselineTable {
   private final BitSet allocatedSlots = new BitSet();
 
   private final BitSet dirtyPages = new BitSet();
+  private final BitSet changedSlots = new BitSet();
   private final BitSet captureDateQueue = new BitSet();
   private final Set<Id> writtenIds = new HashSet<>();
   private BitSet expiringSlots = new BitSet();
@@ -97,6 +97,7 @@ public final class BaselineTable {
           return true;
         });
     dirtyPages.clear();
+    changedSlots.clear();
     clearWatchedFlags();
     List.copyOf(writtenIds).forEach(this::markWritten);
   }
@@ -120,19 +121,17 @@ public final class BaselineTable {
   }
 
   public synchronized @Nullable Baseline find(Id id) {
-    int slot = findSlot(id);
-    return slot == NONE
+    return findBySlot(findSlot(id));
+  }
+
+  synchronized @Nullable Baseline findBySlot(int slot) {
+    return slot == NONE || !usedSlots.get(slot)
         ? null
         : new Baseline(
             identities.get(slot),
             changeStamps.get(slot),
             revisionHashes.get(slot),
             flags.get(slot));
-  }
-
-  /** Returns the records with a baseline. No slot may be freed while the stream is in use. */
-  public synchronized Stream<Id> streamIds() {
-    return ((BitSet) usedSlots.clone()).stream().mapToObj(this::getId);
   }
 
   /** Returns the records, deleted ones included, that were last seen with {@code identity}. */
@@ -206,6 +205,17 @@ public final class BaselineTable {
     expiringSlots = deletedSlots;
   }
 
+  synchronized BitSet copyUsedSlots() {
+    return (BitSet) usedSlots.clone();
+  }
+
+  /** Returns the slots that have changed since the previous call. */
+  synchronized int[] takeChangedSlots() {
+    int[] slots = changedSlots.stream().toArray();
+    changedSlots.clear();
+    return slots;
+  }
+
   public synchronized boolean hasDirtyPages() {
     return !dirtyPages.isEmpty();
   }
@@ -257,13 +267,13 @@ public final class BaselineTable {
     }
   }
 
-  private int findSlot(Id id) {
+  synchronized int findSlot(Id id) {
     return slotsById.findSlot(
         hashId(id),
         slot -> sequences.get(slot) == id.sequence() && streams.get(slot) == id.stream());
   }
 
-  private synchronized Id getId(int slot) {
+  synchronized Id getId(int slot) {
     return new Id(streams.get(slot), sequences.get(slot));
   }
 
@@ -294,6 +304,7 @@ public final class BaselineTable {
   private void markChanged(int slot) {
     updateCaptureDateQueue(slot);
     expiringSlots.clear(slot);
+    changedSlots.set(slot);
     dirtyPages.set(slot / PAGE_SLOTS);
   }
 

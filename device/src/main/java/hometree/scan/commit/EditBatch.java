@@ -8,19 +8,24 @@ import hometree.model.RecordKey;
 import hometree.model.Revision;
 import hometree.replica.Futures;
 import hometree.replica.Replica;
+import hometree.replica.Transaction;
 import hometree.scan.ScanEnvironment;
 import hometree.scan.baseline.Baseline;
 import hometree.scan.baseline.BaselineTable;
+import hometree.scan.baseline.InodeLog;
 import hometree.scan.disk.FileName;
+import hometree.scan.disk.FileStatus;
 import hometree.scan.record.Directory;
 import hometree.scan.record.DiskEntry;
 import hometree.scan.record.Records;
 import hometree.scan.volume.VolumeGuard;
+import hometree.store.KeyValueStore.Mutation;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,6 +60,7 @@ public final class EditBatch {
   private final ScanEnvironment environment;
   private final BaselineTable baselines;
   private final VolumeGuard guard;
+  private final InodeLog inodeLog;
   private final EditWriter writer;
   private final Set<CommitListener> listeners = new HashSet<>();
   private PendingEdits filling = new PendingEdits();
@@ -65,17 +71,19 @@ public final class EditBatch {
   private long positionNanos;
   private boolean isPositionBehind;
 
-  /** Whether the marker may lack a commit. After a start or a failure, that is unknown. */
-  private boolean isMarkerBehind = true;
-
-  private boolean isDiskAbsent;
+  private boolean isMarkerBehind;
 
   public EditBatch(
-      Replica replica, ScanEnvironment environment, BaselineTable baselines, VolumeGuard guard) {
+      Replica replica,
+      ScanEnvironment environment,
+      BaselineTable baselines,
+      VolumeGuard guard,
+      InodeLog inodeLog) {
     this.replica = replica;
     this.environment = environment;
     this.baselines = baselines;
     this.guard = guard;
+    this.inodeLog = inodeLog;
     writer = new EditWriter(baselines, environment::getWallClockMillis);
     positionNanos = environment.getMonotonicNanos() - POSITION_INTERVAL_NANOS;
   }
@@ -214,6 +222,7 @@ public final class EditBatch {
   /** Drops the edits that are not being committed, and the listeners. */
   public void discard() {
     listeners.clear();
+    guard.getWriter().markFindingsCurrent();
     if (commitResult.handle((_, failure) -> failure != null).join()) {
       baselines.load();
       // A failed write may still have reached the store, so that a baseline is ahead of its record.
@@ -231,22 +240,11 @@ public final class EditBatch {
       }
     }
     baselines.cancelReservations();
-    isMarkerBehind = true;
+    isMarkerBehind = false;
     commitResult = CompletableFuture.completedFuture(0);
     committing = new PendingEdits();
     filling = new PendingEdits();
     positionNanos = environment.getMonotonicNanos() - POSITION_INTERVAL_NANOS;
-  }
-
-  /** Commits the edits of {@code repair}, which does not need the disk, without a position. */
-  public void commitWithoutDisk(Runnable repair) {
-    isDiskAbsent = true;
-    try {
-      repair.run();
-      commit();
-    } finally {
-      isDiskAbsent = false;
-    }
   }
 
   private void updateMarkerIfDue() {
@@ -258,10 +256,8 @@ public final class EditBatch {
 
   private void updateMarker() {
     awaitCommit();
-    if (isDiskAbsent) {
-      return;
-    }
-    if (isPositionBehind || (isMarkerBehind && guard.getWriter().isAheadOfMarker())) {
+
+    if (isPositionBehind || guard.getWriter().isAheadOfMarker()) {
       guard.getWriter().updateMarker(guard.checkVolume(), isPositionBehind);
       positionNanos = environment.getMonotonicNanos();
     }
@@ -272,9 +268,14 @@ public final class EditBatch {
   private void startCommit() {
     awaitCommit();
     guard.requireRecovered();
-    if (filling.hasRevisions && !isDiskAbsent) {
+    if (filling.hasRevisions) {
       // Entries are read by path, at which another disk may have been mounted since the last check.
-      guard.checkVolume();
+      FileStatus root = guard.checkVolume();
+      guard.getWriter().requireCurrentFindings();
+      if (guard.getWriter().commitsOnDrive()) {
+        commitOnDrive(root);
+        return;
+      }
     }
     committing = filling;
     filling = new PendingEdits();
@@ -292,6 +293,32 @@ public final class EditBatch {
     commitResult = isBulk ? result : result.thenRun(() -> updateCommitDelay(startNanos));
   }
 
+  private void commitOnDrive(FileStatus root) {
+    committing = filling;
+    filling = new PendingEdits();
+    List<Edit> edits = committing.edits;
+    long startNanos = environment.getMonotonicNanos();
+    try {
+      List<Mutation> baselinePages =
+          guard
+              .getWriter()
+              .commitOnDrive(
+                  root,
+                  transaction -> writer.writeEdits(transaction, edits),
+                  inodeLog::appendChanges,
+                  committing.hasDiskChanges);
+      Function<Transaction, Integer> write =
+          transaction -> writer.finishDriveCommit(transaction, edits, baselinePages);
+      commitResult =
+          edits.size() < MAX_EDITS
+              ? replica.submit(write).thenRun(() -> updateCommitDelay(startNanos))
+              : replica.submitBulk(write);
+    } catch (RuntimeException | Error e) {
+      commitResult = CompletableFuture.failedFuture(e);
+      throw e;
+    }
+  }
+
   private void updateCommitDelay(long commitStartNanos) {
     commitDelayNanos =
         Math.clamp(
@@ -303,6 +330,7 @@ public final class EditBatch {
   private void awaitCommit() {
     Futures.awaitResult(commitResult);
     if (!committing.edits.isEmpty()) {
+      inodeLog.appendChanges();
       committing.createdDirectories.forEach(Directory::markCommitted);
       filling.indexNewDirectories();
       listeners.forEach(CommitListener::onCommit);

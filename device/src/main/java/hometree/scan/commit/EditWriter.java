@@ -10,6 +10,7 @@ import hometree.scan.baseline.Baseline;
 import hometree.scan.baseline.BaselineTable;
 import hometree.scan.identity.WriteTimes;
 import hometree.scan.record.DiskEntry;
+import hometree.store.KeyValueStore.Mutation;
 import hometree.tree.identity.Edges;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -18,7 +19,7 @@ import java.util.List;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** Writes the edits of one volume, and the baselines that they change, on the apply thread. */
+/** Writes the edits of one volume, and the baselines that they change, into a transaction. */
 record EditWriter(BaselineTable baselines, LongSupplier wallClockMillis) {
   /** Returns the number of {@code edits}. */
   int writeEdits(Transaction transaction, List<Edit> edits) {
@@ -52,6 +53,25 @@ record EditWriter(BaselineTable baselines, LongSupplier wallClockMillis) {
     return edits.size();
   }
 
+  /**
+   * Stores the {@code baselinePages} of {@code edits} that a drive has committed, and withdraws the
+   * fingerprints that were written meanwhile. Returns the number of {@code edits}.
+   */
+  int finishDriveCommit(Transaction transaction, List<Edit> edits, List<Mutation> baselinePages) {
+    baselinePages.forEach(transaction::putLocal);
+    for (Edit edit : edits) {
+      switch (edit) {
+        case Edit.Update update -> withdrawFingerprint(transaction, update.id(), update.baseline());
+        case Edit.Rewrite rewrite ->
+            withdrawFingerprint(transaction, rewrite.id(), rewrite.baseline());
+        case Edit.BaselineUpdate update ->
+            withdrawFingerprint(transaction, update.id(), update.baseline());
+        default -> {}
+      }
+    }
+    return edits.size();
+  }
+
   /** A copy of the winner keeps its baseline valid, without which the file cannot be verified. */
   private void putResolution(Transaction transaction, RecordKey key, Body body) {
     RecordState previous = transaction.findState(key);
@@ -76,7 +96,12 @@ record EditWriter(BaselineTable baselines, LongSupplier wallClockMillis) {
   /** A file stops counting as a copy in the commit that marks its bytes as unverified. */
   private void putBaseline(Transaction transaction, Id id, Baseline baseline) {
     baselines.put(id, baseline);
-    if (baseline.hasFlag(Baseline.UNVERIFIED)) {
+    withdrawFingerprint(transaction, id, baseline);
+  }
+
+  private static void withdrawFingerprint(
+      Transaction transaction, Id id, @Nullable Baseline baseline) {
+    if (baseline != null && baseline.hasFlag(Baseline.UNVERIFIED)) {
       RecordKey key = new RecordKey(id, Fields.FINGERPRINT);
       RecordState fingerprint = transaction.findState(key);
       if (fingerprint != null && !fingerprint.winner().body().deleted()) {

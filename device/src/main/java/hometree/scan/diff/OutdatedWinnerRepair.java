@@ -27,18 +27,6 @@ import java.util.function.Function;
 final class OutdatedWinnerRepair {
   private OutdatedWinnerRepair() {}
 
-  /** Prefers the leaves that this device observed. It must have the latest complete scan. */
-  static void restoreScannedLeaves(ScanContext context) {
-    restoreLeaves(
-        context,
-        leaves ->
-            leaves.stream()
-                .filter(leaf -> findBoundBaseline(context, leaf).isPresent())
-                .findFirst()
-                .or(() ->
-                    leaves.stream().filter(leaf -> isOwnDeletion(context, leaf)).findFirst()));
-  }
-
   /**
    * Prefers the leaves whose path, size and mtime are those of a file on the attached drive, unless
    * {@code rules} exclude that file or a winner already describes it.
@@ -112,11 +100,6 @@ final class OutdatedWinnerRepair {
   private static Optional<Baseline> findBoundBaseline(ScanContext context, Revision leaf) {
     return Optional.ofNullable(context.baselines().find(leaf.key().subject()))
         .filter(baseline -> baseline.isBoundTo(leaf.id()));
-  }
-
-  static boolean isOwnDeletion(ScanContext context, Revision leaf) {
-    return leaf.body().deleted()
-        && context.getSnapshot().getAuthor(leaf.id()).equals(context.replica().getDeviceId());
   }
 
   private static boolean matchesDisk(ScanContext context, Revision leaf) {

@@ -26,11 +26,11 @@ public final class PassScheduler implements Pass.PendingChanges {
 
   private final ScanContext context;
   private final DirectoryLister lister;
-  private final InodeFile inodeFile;
+  private final BaselineAdopter adopter;
   private final DirtyPaths dirtyPaths;
   private final Attachment attachment;
   private final IgnoreRules rules;
-  private final DeletionLog deletionLog;
+
   private final List<Pass> passes = new ArrayList<>();
 
   /** Records that were notified as moved, and that no pass has found at their new path. */
@@ -46,13 +46,13 @@ public final class PassScheduler implements Pass.PendingChanges {
   public PassScheduler(
       ScanContext context,
       DirectoryLister lister,
-      InodeFile inodeFile,
+      BaselineAdopter adopter,
       Attachment attachment,
       @Nullable VolumePath stateDirectory) {
     this.context = context;
     this.lister = lister;
-    this.inodeFile = inodeFile;
-    this.deletionLog = new DeletionLog(context);
+    this.adopter = adopter;
+
     this.dirtyPaths = context.dirtyPaths();
     this.attachment = attachment;
     this.rules =
@@ -182,9 +182,17 @@ public final class PassScheduler implements Pass.PendingChanges {
 
   /** A partial pass can start before a probe has noticed the records of a drive's other host. */
   private void repairArrivedScans() {
+    markFindingsCurrentIfNone();
     if (context.isPortable() && context.guard().pollForeignScans()) {
       requestForkRepair();
       OutdatedWinnerRepair.restoreLeavesOnDisk(context, rules);
+      adopter.adoptBaselines();
+    }
+  }
+
+  private void markFindingsCurrentIfNone() {
+    if (passes.isEmpty() && context.batch().isEmpty()) {
+      context.guard().getWriter().markFindingsCurrent();
     }
   }
 
@@ -194,6 +202,7 @@ public final class PassScheduler implements Pass.PendingChanges {
       dirtyPaths.clear();
     }
     Directory root = Objects.requireNonNull(context.openDirectory(context.volume()));
+    markFindingsCurrentIfNone();
     mayHaveForks |= context.guard().pollForeignScans();
     context.report().startFullScan();
     fullPassStartMillis = context.environment().getWallClockMillis();
@@ -202,10 +211,13 @@ public final class PassScheduler implements Pass.PendingChanges {
       OutdatedWinnerRepair.restoreLeavesOnDisk(context, rules);
     }
     Baseline rootBaseline = context.baselines().find(context.volume());
+    if (rootBaseline == null || mayHaveForks) {
+      adopter.adoptBaselines();
+    }
     if (rootBaseline == null || (mayHaveForks && context.isPortable())) {
-      inodeFile.adoptIdentities(root.getStatus().identity(), root.isCopy());
       ForkRepair.adoptRecordedIdentities(context);
     }
+    adopter.repairLog(root.getStatus());
     if (root.isCopy()
         || rootBaseline == null
         || rootBaseline.changeStamp() != root.getStatus().changeStamp()) {
@@ -227,7 +239,7 @@ public final class PassScheduler implements Pass.PendingChanges {
       context.guard().recordFullPass();
       if (mayHaveForks) {
         ForkRepair.finishFullPass(context);
-        deletionLog.repairReusedPaths();
+
         mayHaveForks = requestedKind != null;
       }
       ReplicaSnapshot snapshot = context.getSnapshot();
@@ -243,9 +255,7 @@ public final class PassScheduler implements Pass.PendingChanges {
       // The crawl's next position covers these edits too.
       context.batch().commit();
     }
-    if (!mayHaveForks) {
-      deletionLog.writeDeletions();
-    }
+
     if (pass.kind == Pass.Kind.NOTIFIED && pauseNanos > 0) {
       dirtyPaths.postponePasses(pauseNanos);
     }
@@ -253,11 +263,8 @@ public final class PassScheduler implements Pass.PendingChanges {
       context.report().finishFullScan(context.environment().getWallClockMillis());
       context.identities().requestFullRound();
     }
-    if (passes.size() == 1 && requestedKind == null && unmatchedMoves.isEmpty()) {
-      AbsentDriveRepair.recordCompleteScan(context);
-      if (pass.isFull) {
-        context.report().updateLastSeen(fullPassStartMillis);
-      }
+    if (pass.isFull && passes.size() == 1 && requestedKind == null && unmatchedMoves.isEmpty()) {
+      context.report().updateLastSeen(fullPassStartMillis);
     }
   }
 

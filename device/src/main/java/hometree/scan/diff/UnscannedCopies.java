@@ -50,7 +50,8 @@ public final class UnscannedCopies {
   public void checkRoot(ScanContext context) {
     if (context.isHostedHere()) {
       queuePath(VolumePath.ROOT);
-      context.batch().commitWithoutDisk(() -> checkQueuedPaths(context));
+      checkQueuedPaths(context);
+      context.batch().commit();
     }
   }
 

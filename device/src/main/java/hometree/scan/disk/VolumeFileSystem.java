@@ -238,13 +238,9 @@ public interface VolumeFileSystem {
    */
   void writeMarker(byte[] content) throws IOException;
 
-  /** Returns what {@link #writeDeletionLog} has stored, or null. */
-  default byte @Nullable [] readDeletionLog() throws IOException {
-    return null;
+  default MetadataFiles getMetadataFiles() {
+    return MetadataFiles.READ_ONLY;
   }
-
-  /** Replaces a file beside the marker, neither atomically nor durably. */
-  default void writeDeletionLog(byte[] content) throws IOException {}
 
   /** Starts reporting changes to {@code listener}, which tolerates any extra notification. */
   Watcher startWatcher(ChangeListener listener) throws IOException;

@@ -11,10 +11,12 @@ import hometree.scan.disk.VolumePath;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.Map;
 import java.util.Properties;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,6 +26,8 @@ import org.slf4j.LoggerFactory;
  *
  * @param lastChange the latest change of the volume's records, which was durable before the marker
  *     named it; {@link Id#NONE} in a marker of an earlier version
+ * @param segments the files of a drive's {@link DriveLog} that lead to {@code lastChange}, oldest
+ *     first
  * @param restriction the result of {@link AttachmentRecords#findRestriction} on {@code writer}
  * @param generations by device, the last generation that it wrote to this disk or to the one that
  *     this was copied from; empty if unknown
@@ -33,6 +37,7 @@ record Marker(
     ScanPosition position,
     DeviceId writer,
     Id lastChange,
+    List<String> segments,
     Id restriction,
     Map<DeviceId, Long> generations) {
   /** With more, the marker could exceed the 4 KiB that are read of it. */
@@ -42,7 +47,7 @@ record Marker(
   private static final String GENERATION_PREFIX = "generation.";
 
   Marker(Id volume, ScanPosition position, DeviceId writer) {
-    this(volume, position, writer, volume, Id.NONE, Map.of());
+    this(volume, position, writer, volume, List.of(), Id.NONE, Map.of());
   }
 
   /** Returns the marker on {@code fileSystem}, or null if it is absent or damaged. */
@@ -69,6 +74,9 @@ record Marker(
           ScanPosition.parse(fields.getProperty("position", "")),
           DeviceId.parse(fields.getProperty("writer", "")),
           parseOptionalId(fields, "change"),
+          Stream.of(fields.getProperty("segments", "").split(" "))
+              .filter(DriveLog::isSegmentName)
+              .toList(),
           parseOptionalId(fields, "restriction"),
           generations);
     } catch (HometreeException | IllegalArgumentException e) {
@@ -110,6 +118,16 @@ record Marker(
 
   /** Returns whether the marker was written, which a read-only or full disk prevents. */
   boolean tryWriteTo(VolumeFileSystem fileSystem) {
+    try {
+      writeTo(fileSystem);
+      return true;
+    } catch (IOException failure) {
+      logger.debug("cannot write the marker of volume {}", volume, failure);
+      return false;
+    }
+  }
+
+  void writeTo(VolumeFileSystem fileSystem) throws IOException {
     String text =
         """
         # hometree recognises this volume, and old copies of it, by this file.
@@ -121,6 +139,9 @@ record Marker(
     if (!lastChange.isNone()) {
       text += "change=" + lastChange + "\n";
     }
+    if (!segments.isEmpty()) {
+      text += "segments=" + String.join(" ", segments) + "\n";
+    }
     if (!restriction.isNone()) {
       text += "restriction=" + restriction + "\n";
     }
@@ -128,21 +149,15 @@ record Marker(
         generations.entrySet().stream()
             .map(entry -> GENERATION_PREFIX + entry.getKey() + "=" + entry.getValue() + "\n")
             .collect(Collectors.joining());
-    try {
-      // After an unmount, the write must fail for lack of a directory in the empty mount point.
-      if (fileSystem.readMarker() == null) {
-        requireRoot(fileSystem);
-        fileSystem.createMarkerDirectory();
-      }
-      if (!requireRoot(fileSystem).hasUniqueIdentity()) {
-        fileSystem.writeMarkerTag(volume.toString());
-      }
-      fileSystem.writeMarker(text.getBytes(StandardCharsets.US_ASCII));
-      return true;
-    } catch (IOException e) {
-      logger.debug("cannot write the marker of volume {}", volume, e);
-      return false;
+    // After an unmount, the write must fail for lack of a directory in the empty mount point.
+    if (fileSystem.readMarker() == null) {
+      requireRoot(fileSystem);
+      fileSystem.createMarkerDirectory();
     }
+    if (!requireRoot(fileSystem).hasUniqueIdentity()) {
+      fileSystem.writeMarkerTag(volume.toString());
+    }
+    fileSystem.writeMarker(text.getBytes(StandardCharsets.US_ASCII));
   }
 
   private FileStatus requireRoot(VolumeFileSystem fileSystem) throws IOException {

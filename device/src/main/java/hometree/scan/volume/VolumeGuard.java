@@ -60,7 +60,7 @@ public final class VolumeGuard {
     this.isRecovering = isRecovering;
     this.bundles = bundles;
     mounts = new VolumeMounts(replica, attachment.volume(), fileSystem);
-    writer = new VolumeWriter(replica, attachment.volume(), fileSystem);
+    writer = new VolumeWriter(replica, attachment, fileSystem, bundles);
     gate = new WriterGate(replica, attachment, writer, () -> updateBundle(false));
   }
 

@@ -10,13 +10,19 @@ import hometree.model.RecordKey;
 import hometree.model.RecordState;
 import hometree.model.Revision;
 import hometree.model.Volume;
+import hometree.replica.DriveStreams;
 import hometree.replica.Futures;
 import hometree.replica.Replica;
 import hometree.replica.Transaction;
+import hometree.scan.DriveBundles;
+import hometree.scan.ScanStoppedException;
+import hometree.scan.VolumeStatus.State;
 import hometree.scan.disk.FileStatus;
 import hometree.scan.disk.VolumeFileSystem;
 import hometree.store.KeySpace;
 import hometree.store.KeyValueStore.Mutation;
+import java.io.IOException;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -35,12 +41,21 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A change is durable before the marker names it, and a position is in the marker before it is
  * replicated. So no crash makes the replica look restored, or the disk look like an old copy.
+ *
+ * <p>On a fixed disk, a change is durable in the store. On a portable drive it is durable in the
+ * {@link DriveLog}, and the replica gets it only after the marker has named it.
  */
 public final class VolumeWriter {
   /** This device committed {@code lastChange} while the marker named {@code markedChange}. */
   private record LastCommit(Id markedChange, Id lastChange) {}
 
+  /** A write that the drive refused while it had {@code usableBytes} free. */
+  private record WriteFailure(String cause, long usableBytes, long timeNanos) {}
+
+  private static final Duration WRITE_RETRY_INTERVAL = Duration.ofMinutes(1);
+
   private final Replica replica;
+  private final DriveLog driveLog;
   private final Id volume;
   private final VolumeFileSystem fileSystem;
   private final ForeignEntries foreignEntries;
@@ -49,6 +64,10 @@ public final class VolumeWriter {
   private volatile boolean hasSupersededForeignPosition;
   private boolean hasSeenAllMountPoints;
   private long seenRollbackCount;
+  private @Nullable WriteFailure writeFailure;
+
+  /** Whether another host has committed since the scanner last had no findings. */
+  private boolean areFindingsOutdated;
 
   /** The volume's marker as it was last read or written. */
   private @Nullable Marker marker;
@@ -56,10 +75,12 @@ public final class VolumeWriter {
   /** False while {@link #lastCommit} is that of an earlier run, which may have found changes. */
   private boolean hasCommitted;
 
-  VolumeWriter(Replica replica, Id volume, VolumeFileSystem fileSystem) {
+  VolumeWriter(
+      Replica replica, Attachment attachment, VolumeFileSystem fileSystem, DriveBundles bundles) {
     this.replica = replica;
-    this.volume = volume;
     this.fileSystem = fileSystem;
+    volume = attachment.volume();
+    driveLog = new DriveLog(replica, attachment.root(), fileSystem, bundles);
     foreignEntries = new ForeignEntries(volume, replica.getDeviceId());
     byte[] stored = replica.getStore().get(createLastCommitKey());
     if (stored != null) {
@@ -68,15 +89,94 @@ public final class VolumeWriter {
     }
   }
 
-  /** Starts the commit of {@code write}, which changes the volume's records. */
+  /**
+   * Returns whether changes must go through {@link #commitOnDrive}: the volume is portable, has had
+   * a marker, and has not been accepted while it was unwritable.
+   */
+  public boolean commitsOnDrive() {
+    return isPortable()
+        && !isAheadOfMarker()
+        && (marker != null
+            || ScanPosition.findLatest(replica.getSnapshot(), volume).generation() > 0);
+  }
+
+  /**
+   * Commits {@code write} on the drive, then applies it, and returns its local mutations for the
+   * caller to store.
+   *
+   * @param beforeMarker writes what must be durable on the drive with the commit
+   * @throws ScanStoppedException if the drive refuses a write; the commit may still take effect
+   */
+  public List<Mutation> commitOnDrive(
+      FileStatus root,
+      Consumer<Transaction> write,
+      Runnable beforeMarker,
+      boolean advancesPosition) {
+    Marker previous = Objects.requireNonNull(marker);
+    boolean advances = advancesPosition || isOtherHostOrCopy(previous, root);
+    ScanPosition position = advances ? computeNextPosition(root) : previous.position();
+    DriveStreams.PreparedCommit commit =
+        replica
+            .getDriveStreams()
+            .prepareCommit(
+                volume,
+                transaction -> {
+                  addDependencyIfCovered(transaction, getLastChange());
+                  write.accept(transaction);
+                  if (advances) {
+                    writePosition(transaction, position);
+                  }
+                });
+    Marker next;
+    try {
+      List<String> segments = driveLog.writeSegment(previous, commit.batches());
+      beforeMarker.run();
+      // During a suspend, the drive may have been to another host and back.
+      if (!previous.equals(Marker.readFrom(fileSystem))) {
+        throw new IOException("its marker has changed");
+      }
+      next =
+          createMarker(
+              position, commit.getLastChange(), segments, mergeGenerations(previous, position));
+      next.writeTo(fileSystem);
+    } catch (IOException e) {
+      throw recordWriteFailure(ScanStoppedException.describeFailure(e));
+    }
+    marker = next;
+    writeFailure = null;
+    replica.getDriveStreams().applyBatches(commit.batches());
+    driveLog.deleteObsoleteSegments(previous, next);
+    return commit.localMutations();
+  }
+
+  /** Makes the next check try a drive again that has refused a write. */
+  public void clearWriteFailure() {
+    writeFailure = null;
+  }
+
+  /** Reports that no pass is open and no edit is pending. */
+  public void markFindingsCurrent() {
+    areFindingsOutdated = false;
+  }
+
+  /**
+   * Throws if pending edits may result from a comparison with records that another host has
+   * replaced.
+   */
+  public void requireCurrentFindings() {
+    if (areFindingsOutdated) {
+      throw new ScanStoppedException(
+          State.WAITING, "another device has recorded the volume meanwhile; the scan starts again");
+    }
+  }
+
+  /** Starts the commit of {@code write} in the store. */
   public CompletableFuture<?> submitChanges(Consumer<Transaction> write, boolean isBulk) {
     hasCommitted = true;
     Id markedChange = getMarkedChange();
     Function<Transaction, LastCommit> function =
         transaction -> {
-          if (!markedChange.isNone() && transaction.getSnapshot().covers(markedChange)) {
-            transaction.addDependency(markedChange);
-          }
+          addDependencyIfCovered(transaction, markedChange);
           write.accept(transaction);
           Id next = transaction.getNextId();
           Id last = new Id(next.stream(), next.sequence() - 1);
@@ -105,35 +205,155 @@ public final class VolumeWriter {
    */
   public void updateMarker(FileStatus root, boolean advancesPosition) {
     Marker current = marker;
-    if (advancesPosition
-        || (current != null
-            && (!hasCommitted
-                || !current.writer().equals(replica.getDeviceId())
-                || current.position().rootIdentity() != root.identity()))) {
+    if (current != null && isPortable()) {
+      if (isAheadOfMarker()) {
+        tryCommitOnDrive(root, _ -> {});
+      }
+    } else if (advancesPosition
+        || (current != null && (!hasCommitted || isOtherHostOrCopy(current, root)))) {
       advancePosition(root);
     } else if (current != null) {
-      tryWriteMarker(createMarker(current.position(), getLastChange(), current.generations()));
+      tryWriteMarker(
+          createMarker(current.position(), getLastChange(), List.of(), current.generations()));
     }
   }
 
   /** Takes note of the disk's marker, and adds a new restriction to this device's own. */
   void observeMarker(@Nullable Marker observed) {
+    Marker previous = marker;
     marker = observed != null && observed.volume().equals(volume) ? observed : null;
+    areFindingsOutdated |=
+        previous != null
+            && marker != null
+            && !marker.writer().equals(replica.getDeviceId())
+            && !marker.equals(previous);
     if (marker != null
         && marker.writer().equals(replica.getDeviceId())
         && replica.getSnapshot().covers(marker.restriction())) {
       Marker restricted =
-          createMarker(marker.position(), marker.lastChange(), marker.generations());
+          createMarker(
+              marker.position(), marker.lastChange(), marker.segments(), marker.generations());
       if (!restricted.equals(marker)) {
         tryWriteMarker(restricted);
       }
     }
   }
 
-  /** Makes this device the volume's host, in a change that follows those of all earlier hosts. */
-  void claimVolume(FileStatus root) {
-    Futures.awaitResult(submitChanges(this::writeClaim, false));
-    updateMarker(root, true);
+  /**
+   * Makes this device the volume's host, in a change that follows those of all earlier hosts.
+   *
+   * @param acceptsUnwritableDrive whether this device records a drive that cannot hold the commits,
+   *     until its marker changes
+   */
+  void claimVolume(FileStatus root, boolean acceptsUnwritableDrive) {
+    if (commitsOnDrive() && tryCommitOnDrive(root, this::writeClaim)) {
+      return;
+    }
+    if (commitsOnDrive() && !acceptsUnwritableDrive) {
+      // Other devices read the unchanged files through the host.
+      replica.write(this::writeClaim);
+    } else {
+      Futures.awaitResult(submitChanges(this::writeClaim, false));
+      updateMarker(root, true);
+    }
+  }
+
+  /** Imports the commits that a drive's marker lists, and returns why that failed, or null. */
+  @Nullable String importCommits() {
+    return marker == null ? null : driveLog.importSegments(marker);
+  }
+
+  /**
+   * Throws {@link ScanStoppedException} if the volume's changes must be committed on a drive that
+   * cannot hold them.
+   */
+  void requireWritableDrive(FileStatus root) {
+    if (marker == null && commitsOnDrive()) {
+      advancePosition(root);
+    }
+    String cause = commitsOnDrive() ? findWriteObstacle() : null;
+    if (cause != null) {
+      throw createUnwritableFailure(cause);
+    }
+  }
+
+  private boolean tryCommitOnDrive(FileStatus root, Consumer<Transaction> write) {
+    if (findWriteObstacle() != null) {
+      return false;
+    }
+    try {
+      commitOnDrive(root, write, () -> {}, true);
+      return true;
+    } catch (ScanStoppedException e) {
+      if (e.getState() == State.UNAVAILABLE) {
+        throw e;
+      }
+      return false;
+    }
+  }
+
+  private @Nullable String findWriteObstacle() {
+    if (marker == null || !fileSystem.canReplaceMarker()) {
+      return "it is read-only for this user";
+    }
+    WriteFailure failure = writeFailure;
+    return failure != null
+            && replica.environment.monotonicNanos().getAsLong() - failure.timeNanos()
+                < WRITE_RETRY_INTERVAL.toNanos()
+            && readUsableBytes() <= failure.usableBytes()
+        ? failure.cause()
+        : null;
+  }
+
+  private ScanStoppedException recordWriteFailure(String cause) {
+    if (!AttachmentRecords.hasMarker(fileSystem, volume)) {
+      return ScanStoppedException.ofUnavailable("the drive was removed during a write; plug it in");
+    }
+    writeFailure =
+        new WriteFailure(
+            cause, readUsableBytes(), replica.environment.monotonicNanos().getAsLong());
+    return createUnwritableFailure(cause);
+  }
+
+  private ScanStoppedException createUnwritableFailure(String cause) {
+    return new ScanStoppedException(
+        State.WAITING,
+        ("cannot write to the drive (%s), so its changes are not recorded; make it writable and free some space, or run"
+                + " `hometree volume accept \"%s\"` and sync this device with the drive's next host first")
+            .formatted(cause, getRecord(replica.getSnapshot()).name()));
+  }
+
+  private long readUsableBytes() {
+    try {
+      return fileSystem.getMetadataFiles().readUsableBytes();
+    } catch (IOException e) {
+      return 0;
+    }
+  }
+
+  private boolean isPortable() {
+    return getRecord(replica.getSnapshot()).portable();
+  }
+
+  private Volume getRecord(ReplicaSnapshot snapshot) {
+    return Objects.requireNonNull(snapshot.getHousehold().volumes().get(volume));
+  }
+
+  private boolean isOtherHostOrCopy(Marker current, FileStatus root) {
+    return !current.writer().equals(replica.getDeviceId())
+        || current.position().rootIdentity() != root.identity();
+  }
+
+  private ScanPosition computeNextPosition(FileStatus root) {
+    long latest = ScanPosition.findLatest(replica.getSnapshot(), volume).generation();
+    return new ScanPosition(
+        Math.max(latest, marker == null ? 0 : marker.position().generation()) + 1, root.identity());
+  }
+
+  private static void addDependencyIfCovered(Transaction transaction, Id change) {
+    if (!change.isNone() && transaction.getSnapshot().covers(change)) {
+      transaction.addDependency(change);
+    }
   }
 
   /**
@@ -148,7 +368,9 @@ public final class VolumeWriter {
       return restored;
     }
     Id lastChange = isOwn && ownPosition != null ? ownPosition.id() : restored.lastChange();
-    Marker replacement = createMarker(position, lastChange, mergeGenerations(restored, position));
+    Marker replacement =
+        createMarker(
+            position, lastChange, restored.segments(), mergeGenerations(restored, position));
     return tryWriteMarker(replacement) ? replacement : restored;
   }
 
@@ -181,12 +403,12 @@ public final class VolumeWriter {
     return hasArrived;
   }
 
-  private void writeClaim(Transaction transaction) {
+  private Id writeClaim(Transaction transaction) {
     ReplicaSnapshot snapshot = transaction.getSnapshot();
     ScanPosition.listRevisions(snapshot, volume)
         .forEach(position -> transaction.addDependency(position.id()));
-    Volume record = Objects.requireNonNull(snapshot.getHousehold().volumes().get(volume));
-    transaction.putResolved(
+    Volume record = getRecord(snapshot);
+    return transaction.putResolved(
         RecordKey.ofEntity(volume),
         BodyCodec.encodeVolume(
             new Volume(record.name(), replica.getDeviceId(), record.portable())));
@@ -194,11 +416,10 @@ public final class VolumeWriter {
 
   private void advancePosition(FileStatus root) {
     long latest = ScanPosition.findLatest(replica.getSnapshot(), volume).generation();
-    long generation = Math.max(latest, marker == null ? 0 : marker.position().generation());
-    ScanPosition next = new ScanPosition(generation + 1, root.identity());
+    ScanPosition next = computeNextPosition(root);
     Id lastChange = getLastChange().isNone() ? volume : getLastChange();
     boolean isMarked =
-        tryWriteMarker(createMarker(next, lastChange, mergeGenerations(marker, next)));
+        tryWriteMarker(createMarker(next, lastChange, List.of(), mergeGenerations(marker, next)));
     if (isMarked || latest == 0) {
       replica.write(transaction ->
           writePosition(transaction, isMarked ? next : new ScanPosition(0, root.identity())));
@@ -241,10 +462,13 @@ public final class VolumeWriter {
   }
 
   private Marker createMarker(
-      ScanPosition position, Id lastChange, Map<DeviceId, Long> generations) {
+      ScanPosition position,
+      Id lastChange,
+      List<String> segments,
+      Map<DeviceId, Long> generations) {
     Id restriction = new AttachmentRecords(replica).findRestriction(volume);
     return new Marker(
-        volume, position, replica.getDeviceId(), lastChange, restriction, generations);
+        volume, position, replica.getDeviceId(), lastChange, segments, restriction, generations);
   }
 
   /** Returns generations that cover {@code previous}, every known position and {@code own}. */

@@ -46,12 +46,14 @@ final class WriterGate {
    */
   void requireCurrentReplica(Volume volume, FileStatus root, @Nullable Marker marker) {
     writer.observeMarker(marker);
-    boolean isBehind =
-        marker != null
-            && !volume.portable()
-            && !marker.isCoveredBy(replica.getSnapshot())
-            && !writer.isAheadOfMarker();
-    if (marker != null && isBehind && isOwn(marker) && !marker.lastChange().isNone()) {
+    String importFailure = isBehind(marker) ? writer.importCommits() : null;
+    boolean isBehind = isBehind(marker);
+    // A drive's marker names a change before the store has it.
+    if (marker != null
+        && isBehind
+        && isOwn(marker)
+        && !volume.portable()
+        && !marker.lastChange().isNone()) {
       replica.getRollbackStatus().markProven();
     }
     if (hasLostRestriction(marker)) {
@@ -65,15 +67,21 @@ final class WriterGate {
       throw createWait("this device was restored, and waits for a peer; to scan now,", volume);
     }
     if (marker != null && isBehind) {
-      if (!areChangesLost(marker)) {
-        throw createWait(describeMissingChanges(marker) + "; to scan without them,", volume);
+      // This device's own import may have failed for lack of space.
+      if (!areChangesLost(marker) || (importFailure != null && isOwn(marker))) {
+        throw createWait(
+            describeMissingChanges(marker)
+                + (importFailure == null ? "" : " (" + importFailure + ")")
+                + "; to scan without them,",
+            volume);
       }
-      writer.claimVolume(root);
+      writer.requireWritableDrive(root);
+      writer.claimVolume(root, false);
     }
     hasBeenCurrent = true;
   }
 
-  /** Makes this device the host of the disk at {@code root}, unless it is. */
+  /** Makes this device the host of the disk at {@code root}, and requires that it can commit. */
   void requireHost(FileStatus root) {
     ReplicaSnapshot snapshot = replica.getSnapshot();
     Volume volume =
@@ -85,7 +93,7 @@ final class WriterGate {
                 .formatted(snapshot.getHousehold().getDeviceName(volume.host())));
       }
       try {
-        writer.claimVolume(root);
+        writer.claimVolume(root, false);
       } catch (HometreeException e) {
         // On a full disk the claim does not count, and the saved changes are exported without it.
         updateBundle.run();
@@ -93,6 +101,7 @@ final class WriterGate {
       }
       claimCount++;
     }
+    writer.requireWritableDrive(root);
   }
 
   void allowClaims() {
@@ -102,7 +111,8 @@ final class WriterGate {
   /** Ends every wait, and makes this device the host of the disk at {@code root}. */
   void acceptDisk(FileStatus root, @Nullable Marker marker) {
     writer.observeMarker(marker);
-    writer.claimVolume(root);
+    writer.importCommits();
+    writer.claimVolume(root, true);
     isAccepted = true;
   }
 
@@ -137,6 +147,12 @@ final class WriterGate {
     return replica.getSnapshot().getHousehold().getActiveMembers().stream()
         .map(Member::id)
         .filter(member -> !member.equals(replica.getDeviceId()));
+  }
+
+  private boolean isBehind(@Nullable Marker marker) {
+    return marker != null
+        && !marker.isCoveredBy(replica.getSnapshot())
+        && !writer.isAheadOfMarker();
   }
 
   private boolean isOwn(Marker marker) {

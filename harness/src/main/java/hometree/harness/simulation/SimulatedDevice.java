@@ -1,12 +1,12 @@
 package hometree.harness.simulation;
 
 import hometree.harness.identity.DeviceClient;
+import hometree.harness.identity.DeviceClient.CopyReport;
 import hometree.harness.identity.DeviceState;
 import hometree.harness.identity.DeviceState.Leaf;
 import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
 import hometree.model.Id;
-import hometree.scan.DriveBundles;
 import hometree.scan.VolumeManager;
 import hometree.scan.compare.CopyComparer;
 import hometree.tree.Edit;
@@ -50,7 +50,7 @@ final class SimulatedDevice implements DeviceClient {
             new SimulatedScanEnvironment(world, process),
             MOUNT_DIRECTORY.resolve("state"),
             process.engine::isRecovering,
-            DriveBundles.NONE,
+            new SimulatedSegments(process, disks.segments, world.counters),
             root ->
                 new SimulatedVolume(
                     disks.getFileSystem(root.getFileName().toString()),

@@ -4,8 +4,10 @@ import static hometree.harness.simulation.EventQueue.MILLISECOND;
 
 import hometree.harness.identity.Disks;
 import hometree.model.Id;
+import hometree.replica.Bundle;
 import hometree.scan.disk.VolumePath;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +18,8 @@ import java.util.Queue;
 final class SimulatedDisks implements Disks {
   /** The bytes that reads have returned, by content version and position. */
   final Map<Map.Entry<Id, Long>, Long> servedWords = new HashMap<>();
+
+  final List<Bundle> segments = new ArrayList<>();
 
   private final World world;
   private final Map<String, SimulatedFileSystem> fileSystems = new HashMap<>();

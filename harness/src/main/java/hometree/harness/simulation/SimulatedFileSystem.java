@@ -6,8 +6,10 @@ import hometree.scan.disk.VolumePath;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +32,7 @@ final class SimulatedFileSystem {
   @Nullable SimulatedFileSystem substitute;
 
   byte @Nullable [] marker;
+  final Map<String, byte[]> metadataFiles = new TreeMap<>();
 
   private final World world;
   private final SimulatedInode root;

@@ -80,6 +80,7 @@ final class SimulatedHousehold implements TestedHousehold, Drives {
         machine.clockOffsetMillis = world.random.nextLong(-MAX_SKEW_MILLIS, MAX_SKEW_MILLIS);
       }
     }
+    world.addInvariant(new MarkedVolumesHaveOneWriter(world, household.disks));
     Invariant survival = new SavedChangesSurvive(world.model);
     world.addInvariant((process, snapshot) -> {
       if (process.indexDamage.isSuspect() || world.random.nextInt(STATES_PER_RECORD_CHECK) == 0) {

@@ -72,6 +72,10 @@ final class SimulatedProcess {
     return isAlive;
   }
 
+  boolean isCheckpointSuspended() {
+    return isCheckpointSuspended;
+  }
+
   boolean isFrozen() {
     return world.events.getNowMicros() < frozenUntilMicros;
   }

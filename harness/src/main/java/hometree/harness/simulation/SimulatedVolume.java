@@ -2,6 +2,7 @@ package hometree.harness.simulation;
 
 import hometree.scan.disk.FileName;
 import hometree.scan.disk.FileStatus;
+import hometree.scan.disk.MetadataFiles;
 import hometree.scan.disk.VolumeFileSystem;
 import hometree.scan.disk.VolumePath;
 import java.io.IOException;
@@ -12,6 +13,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -70,10 +72,35 @@ record SimulatedVolume(
 
   @Override
   public void writeMarker(byte[] content) throws IOException {
-    if (!canReplaceMarker()) {
-      throw new IOException("the simulated disk is read-only or unplugged");
+    runWrite(disk -> disk.marker = content);
+  }
+
+  @Override
+  public MetadataFiles getMetadataFiles() {
+    return new SimulatedMetadataFiles(this);
+  }
+
+  /** Fails if the disk is pulled meanwhile, whether or not {@code write} has taken effect. */
+  void runWrite(Consumer<SimulatedFileSystem> write) throws IOException {
+    SimulatedFileSystem disk = requireMountedDisk();
+    requireStillWritable(disk);
+    write.accept(disk);
+    requireStillWritable(disk);
+  }
+
+  SimulatedFileSystem requireMountedDisk() throws IOException {
+    SimulatedFileSystem mounted = findMountedDisk();
+    if (mounted == null) {
+      throw new NoSuchFileException("the simulated disk is unplugged");
     }
-    Objects.requireNonNull(findMountedDisk()).marker = content;
+    return mounted;
+  }
+
+  private void requireStillWritable(SimulatedFileSystem disk) throws IOException {
+    disks.interleaveSteps();
+    if (disk.isReadOnly || !disk.equals(findMountedDisk())) {
+      throw new IOException("the simulated disk is read-only or was pulled");
+    }
   }
 
   @Override

@@ -4,29 +4,27 @@ import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
 import hometree.scan.disk.FileStatus;
 import hometree.scan.disk.MarkerDirectories;
+import hometree.scan.disk.MetadataFiles;
 import hometree.scan.disk.VolumeFileSystem;
 import hometree.scan.disk.VolumePath;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
-import java.nio.file.NotDirectoryException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A volume that is a real directory. Holds its marker, the only file that a scan writes. */
 public abstract class DirectoryFileSystem implements VolumeFileSystem {
   private static final int MAX_MARKER_BYTES = 4096;
-  private static final String DELETION_LOG_NAME = "deletions";
+
   private static final String MARKER_NAME = "volume";
   private static final String TEMPORARY_NAME = "volume.new";
   private static final String TAG_PREFIX = "volume-";
@@ -91,15 +89,10 @@ public abstract class DirectoryFileSystem implements VolumeFileSystem {
 
   @Override
   public final List<String> listMarkerTags() throws IOException {
-    try (Stream<Path> files = Files.list(markerDirectory)) {
-      return files
-          .map(file -> file.getFileName().toString())
-          .filter(name -> name.startsWith(TAG_PREFIX))
-          .map(name -> name.substring(TAG_PREFIX.length()))
-          .toList();
-    } catch (UncheckedIOException e) {
-      throw e.getCause();
-    }
+    return getMetadataFiles().listFiles().stream()
+        .filter(name -> name.startsWith(TAG_PREFIX))
+        .map(name -> name.substring(TAG_PREFIX.length()))
+        .toList();
   }
 
   @Override
@@ -198,19 +191,8 @@ public abstract class DirectoryFileSystem implements VolumeFileSystem {
   }
 
   @Override
-  public final byte @Nullable [] readDeletionLog() throws IOException {
-    return readMarkerFile(markerDirectory, DELETION_LOG_NAME);
-  }
-
-  @Override
-  public final void writeDeletionLog(byte[] content) throws IOException {
-    if (!Files.isDirectory(markerDirectory, NOFOLLOW_LINKS)) {
-      throw new NotDirectoryException(markerDirectory.toString());
-    }
-    MarkerDirectories.replaceFile(
-        markerDirectory.resolve(DELETION_LOG_NAME),
-        markerDirectory.resolve(DELETION_LOG_NAME + ".new"),
-        output -> output.write(content));
+  public final MetadataFiles getMetadataFiles() {
+    return new MetadataDirectory(markerDirectory);
   }
 
   @Override

@@ -22,11 +22,11 @@ import java.util.regex.Pattern;
 
 /**
  * The files in {@code .hometree/bundles} of a volume: each device's current {@code <ID>.bundle},
- * and its archived {@code <ID>.<number>.bundle}. Also {@code .hometree/inodes}. Follows no link.
+ * and its archived {@code <ID>.<number>.bundle}. Follows no link.
  */
 final class BundleDirectory {
   private static final int MAX_FILE_COUNT = 256;
-  private static final String INODE_FILE_NAME = "inodes";
+
   private static final Pattern FILE_NAME = Pattern.compile("([0-9a-f]{32})(\\.[0-9]+)?\\.bundle");
 
   /** Changes when a file is replaced. */
@@ -113,22 +113,6 @@ final class BundleDirectory {
       DirectorySync.syncDirectory(markerDirectory);
     }
     MarkerDirectories.replaceFile(getFile(exporter), getTemporaryFile(exporter), writer);
-  }
-
-  /** Returns an empty stream unless the inode file is a regular file. */
-  InputStream openInodeFile() throws IOException {
-    Path file = markerDirectory.resolve(INODE_FILE_NAME);
-    return isMarked() && Files.isRegularFile(file, NOFOLLOW_LINKS)
-        ? openFile(file)
-        : InputStream.nullInputStream();
-  }
-
-  void replaceInodeFile(ContentWriter writer) throws IOException {
-    requireMarked();
-    MarkerDirectories.replaceFile(
-        markerDirectory.resolve(INODE_FILE_NAME),
-        markerDirectory.resolve(INODE_FILE_NAME + ".new"),
-        writer);
   }
 
   private void requireMarked() throws IOException {

@@ -9,6 +9,7 @@ import hometree.model.HometreeException;
 import hometree.model.VersionVector;
 import hometree.replica.Bundle;
 import hometree.replica.Replica;
+import hometree.store.log.Batch;
 import hometree.sync.SyncEngine;
 import hometree.transport.membership.AdmissionChain;
 import hometree.transport.membership.Membership;
@@ -48,9 +49,14 @@ public final class BundleService {
    *
    * @param newChangeCount the changes of the bundle that this device lacked
    * @param requestsAll whether the exporter asks for a complete bundle in return
+   * @param preparedBatches those of a drive's segment, which the import has not applied
    */
   public record ImportResult(
-      DeviceId exporter, String exporterName, long newChangeCount, boolean requestsAll) {}
+      DeviceId exporter,
+      String exporterName,
+      long newChangeCount,
+      boolean requestsAll,
+      List<Batch> preparedBatches) {}
 
   private final Replica replica;
   private final SyncEngine engine;
@@ -115,7 +121,8 @@ public final class BundleService {
           bundle.exporter(),
           getRecords().getDeviceName(bundle.exporter()),
           bundle.vector().countChanges() - held.countChanges(),
-          header.requestsAll());
+          header.requestsAll(),
+          bundle.listPreparedBatches());
     } finally {
       lock.unlock();
     }
@@ -147,21 +154,36 @@ public final class BundleService {
       throws IOException {
     acquireLock();
     try {
-      Bundle bundle = awaitResult(engine.exportBundle(includesAll));
-      // Read after the changes, so that a device is no recipient of anything that follows its
-      // retirement.
-      ReplicaSnapshot snapshot = replica.getSnapshot();
-      new BundleWriter(
-              key,
-              household,
-              admissions,
-              listRecipientKeys(snapshot.getHousehold()),
-              requestsAll,
-              bundle.encodeParts())
-          .writeTo(new BufferedOutputStream(output, BUFFER_BYTES));
+      writeBundle(awaitResult(engine.exportBundle(includesAll)), requestsAll, output);
     } finally {
       lock.unlock();
     }
+  }
+
+  VersionVector computeHeldByAll() throws InterruptedIOException {
+    return awaitResult(engine.computeHeldByAll());
+  }
+
+  /** Takes no lock, so that no scan waits for a slow download or another drive. */
+  void exportSegment(VersionVector base, List<Batch> prepared, OutputStream output)
+      throws IOException {
+    Bundle bundle = Bundle.export(replica, base, List.of(), replica.environment.generateId());
+    writeBundle(bundle.withPreparedBatches(prepared), false, output);
+  }
+
+  private void writeBundle(Bundle bundle, boolean requestsAll, OutputStream output)
+      throws IOException {
+    // Read after the changes, so that a device is no recipient of anything that follows its
+    // retirement.
+    ReplicaSnapshot snapshot = replica.getSnapshot();
+    new BundleWriter(
+            key,
+            household,
+            admissions,
+            listRecipientKeys(snapshot.getHousehold()),
+            requestsAll,
+            bundle.encodeParts())
+        .writeTo(new BufferedOutputStream(output, BUFFER_BYTES));
   }
 
   private List<byte[]> listRecipientKeys(Household records) {

@@ -85,6 +85,12 @@ final class PortableDrive {
     }
   }
 
+  /** Returns the changes that this device's bundle leads to, if that is still on the drive. */
+  synchronized VersionVector readExportedVector() throws IOException {
+    Stamp stamp = directory.listFiles().get(directory.getFile(replica.getDeviceId()));
+    return export != null && export.stamp().equals(stamp) ? export.vector() : VersionVector.EMPTY;
+  }
+
   private boolean lacksBase() {
     return attempts.values().stream()
         .anyMatch(attempt -> attempt.failure() == ErrorCode.REPLICA_BEHIND);
@@ -224,7 +230,7 @@ final class PortableDrive {
     Path file = directory.getFile(self);
     Attempt previous = attempts.get(file);
     if (previous != null
-        && new Export(previous.stamp(), snapshot.getVector(), includesAll, requestsAll)
+        && new Export(previous.stamp(), snapshot.getFullVector(), includesAll, requestsAll)
             .equals(export)) {
       return;
     }
@@ -234,7 +240,7 @@ final class PortableDrive {
     }
     directory.replaceFile(self, output -> service.exportBundle(includesAll, requestsAll, output));
     Stamp written = directory.readStamp(file);
-    export = new Export(written, snapshot.getVector(), includesAll, requestsAll);
+    export = new Export(written, snapshot.getFullVector(), includesAll, requestsAll);
     attempts.put(file, new Attempt(written, null, false, System.nanoTime()));
     problems.remove(file);
     Duration interval =

@@ -1,11 +1,13 @@
 package hometree.node.bundle;
 
+import hometree.model.VersionVector;
 import hometree.replica.Replica;
 import hometree.scan.DriveBundles;
 import hometree.scan.VolumeStatus;
-import hometree.scan.disk.MarkerDirectories.ContentWriter;
+import hometree.store.log.Batch;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -33,13 +35,19 @@ public final class PortableDrives implements DriveBundles {
   }
 
   @Override
-  public InputStream openInodeFile(Path root) throws IOException {
-    return new BundleDirectory(root).openInodeFile();
+  public VersionVector computeCarriedVector(Path root) throws IOException {
+    return service.computeHeldByAll().join(getDrive(root).readExportedVector());
   }
 
   @Override
-  public void replaceInodeFile(Path root, ContentWriter writer) throws IOException {
-    new BundleDirectory(root).replaceInodeFile(writer);
+  public void exportSegment(VersionVector base, List<Batch> prepared, OutputStream output)
+      throws IOException {
+    service.exportSegment(base, prepared, output);
+  }
+
+  @Override
+  public List<Batch> importSegment(InputStream input) throws IOException {
+    return service.importBundle(input).preparedBatches();
   }
 
   /** Returns one line for each bundle problem on the portable ones of {@code volumes}. No I/O. */

@@ -1,0 +1,82 @@
+package hometree.harness.simulation;
+
+import hometree.codec.BodyCodec;
+import hometree.harness.Counters;
+import hometree.index.ReplicaSnapshot;
+import hometree.model.Change;
+import hometree.model.Id;
+import hometree.model.RecordType;
+import hometree.model.Revision;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * The revisions of the entries of a volume with a marker are totally ordered: of any two that a
+ * replica shows, the writer of the later one held the earlier one.
+ */
+final class MarkedVolumesHaveOneWriter implements Invariant {
+  /** The writer of {@code later} lacked {@code earlier}, which is harmless only if that is lost. */
+  private record Fork(String volume, Id earlier, Id later) {}
+
+  private final ReferenceModel model;
+  private final SimulatedDisks disks;
+  private final Counters counters;
+  private final Set<Id> shownChanges = new HashSet<>();
+  private final Map<Id, List<Id>> revisionsByVolume = new HashMap<>();
+  private final List<Fork> forks = new ArrayList<>();
+
+  MarkedVolumesHaveOneWriter(World world, SimulatedDisks disks) {
+    this.model = world.model;
+    this.counters = world.counters;
+    this.disks = disks;
+  }
+
+  /** The first state that shows a revision is that of its writer, or of a drive's next host. */
+  @Override
+  public void check(SimulatedProcess process, ReplicaSnapshot snapshot) {
+    if (shownChanges.size() < model.getChanges().size()) {
+      for (Change change : model.getChanges()) {
+        Revision revision = change.revision();
+        if (!shownChanges.contains(revision.id()) && snapshot.covers(revision.id())) {
+          shownChanges.add(revision.id());
+          if (revision.body().type().isDiskEntry()) {
+            addRevision(snapshot, revision);
+          }
+        }
+      }
+    }
+    for (Fork fork : forks) {
+      require(
+          !snapshot.covers(fork.earlier()) || !snapshot.covers(fork.later()),
+          () -> process.machine + " shows " + fork);
+    }
+  }
+
+  private void addRevision(ReplicaSnapshot snapshot, Revision revision) {
+    Revision volume = model.getChange(revision.key().subject()).revision();
+    while (volume.body().type().isDiskEntry() && !volume.body().parent().isNone()) {
+      volume = model.getChange(volume.body().parent()).revision();
+    }
+    // A salvage creates deleted substitutes, which describe nothing on a disk.
+    if (volume.body().type() != RecordType.VOLUME
+        || model.getChange(revision.key().subject()).revision().body().deleted()) {
+      return;
+    }
+    String name = BodyCodec.decodeVolume(volume.body()).name();
+    if (!disks.getFileSystem(name).isReadOnly) {
+      List<Id> earlierRevisions =
+          revisionsByVolume.computeIfAbsent(volume.id(), _ -> new ArrayList<>());
+      earlierRevisions.stream()
+          .filter(earlier -> !snapshot.covers(earlier))
+          .forEach(earlier -> forks.add(new Fork(name, earlier, revision.id())));
+      earlierRevisions.add(revision.id());
+      List<Revision> leaves = model.computeState(revision.key(), snapshot::covers).leaves();
+      require(leaves.size() == 1, () -> name + " has the concurrent revisions " + leaves);
+      counters.increment("revisions of marked volumes");
+    }
+  }
+}
