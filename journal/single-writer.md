@@ -27,3 +27,24 @@ A rollback stays undetected if the state directory keeps its inode and the marke
 
 - "A device without other members can give up a missing change at once." Two running clones on one disk then took it from each other in every round. A change that appears in the device's name after it has been current is now never given up.
 - A waiting volume counted as scanning. Without a timeout, that would have stopped the comparison of copies on every other volume.
+
+## Portable drives
+
+| Option | Verdict |
+|---|---|
+| Commit in the store, then copy to the drive | A drive that is pulled in between forks, or makes its next host wait for a network |
+| Write to the drive from the apply thread | A slow drive blocks every edit |
+| A stream per drive: prepare, write a segment, write the marker, apply | Chosen |
+
+- A segment is an ordinary bundle with batches beyond its vector. With those inside the vector, an importer would note that the exporter holds them, and after a pulled drive would tell it that it had been rolled back.
+- For the same reason the ID of a drive's stream ends in a 16-bit tag, and `ForkDetector` ignores it.
+- A commit depends on its device's other streams, so each device's changes still appear in order. A segment therefore has all that the drive lacks, and segments are merged by size.
+- An unwritable drive serves only files that the inode log proves unchanged. Serving by size and mtime would put other bytes under an old content version.
+
+## The inode log
+
+The old file was rewritten whole, up to minutes after a commit. The log is appended before the marker, has a checksum per block, and is stored twice on a drive. It also holds the ctime, so the next host keeps the content versions.
+
+## Repairs
+
+`AbsentDriveRepair` and `DeletionLog` worked only on marked volumes, and are deleted. `ForkRepair`, `ForkedSaveRepair`, `ReusedPathRepair` and half of `OutdatedWinnerRepair` remain for unmarked volumes and `volume accept`. Their removal was not measured.
