@@ -47,4 +47,4 @@ The old file was rewritten whole, up to minutes after a commit. The log is appen
 
 ## Repairs
 
-`AbsentDriveRepair` and `DeletionLog` worked only on marked volumes, and are deleted. `ForkRepair`, `ForkedSaveRepair`, `ReusedPathRepair` and half of `OutdatedWinnerRepair` remain for unmarked volumes and `volume accept`. Their removal was not measured.
+`AbsentDriveRepair` worked only on marked volumes, and is deleted. Deleting `DeletionLog` too was a mistake: a restored device that scans without a peer then put a note on a later file. `ForkRepair`, `ForkedSaveRepair`, `ReusedPathRepair` and half of `OutdatedWinnerRepair` remain for unmarked volumes and `volume accept`. Their removal was not measured.

@@ -5,8 +5,6 @@ Cause: that file had the only copy of the inode, because the tag was set while t
 Found by: the independent test of the last fixes.
 """
 
-# Expected failure: the unrelated file has the tags
-
 from core_support import flip_bit
 from drive_support import PortableDrive
 from network_support import IS_CONTROL, run_case

@@ -106,8 +106,8 @@ class OutdatedWinnerTest extends IdentityTestBase {
             IntStream.range(startRow, snapshot.getRowCount())
                 .mapToObj(snapshot.getTable()::readWinner))
         .filteredOn(revision -> revision.key().equals(RecordKey.ofEntity(ignoredFile)))
-        .isNotEmpty()
-        .allMatch(revision -> revision.body().deleted());
+        .isEmpty();
+    assertThat(snapshot.findWinner(RecordKey.ofEntity(ignoredFile)).body().deleted()).isTrue();
   }
 
   /** Returns the second host, whose revisions after {@code script} outrank those of the first. */

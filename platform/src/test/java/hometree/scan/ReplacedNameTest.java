@@ -121,7 +121,7 @@ class ReplacedNameTest extends IdentityTestBase {
     scanAndHash(reinstalled);
 
     Id renamed = getId(reinstalled, "a/renamed");
-    KnownIssues.expectFailure(id.toString(), () -> assertThat(renamed).isEqualTo(id));
+    assertThat(renamed).isEqualTo(id);
   }
 
   /** The link arrives with its directory, which leaves the ctime of the file as it was recorded. */

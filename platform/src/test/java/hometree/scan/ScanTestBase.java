@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
 import hometree.model.Id;
+import hometree.scan.volume.AttachmentRecords;
 import hometree.scan.volume.ScanPosition;
 import hometree.store.KeyValueStore;
 import hometree.store.MemoryKeyValueStore;
@@ -94,9 +95,11 @@ public abstract class ScanTestBase {
     return copy;
   }
 
-  /** Stops the laptop, and leaves its position as release 0.2.0 writes it. */
-  void removeMountPointsMark(Id volume) {
+  /** Stops the laptop, and leaves its position and its disk as release 0.2.0 does. */
+  void removeMountPointsMark(Id volume) throws IOException {
+    Path root = new AttachmentRecords(laptop.replica).findAttachment(volume).root();
     laptop.close();
+    Files.deleteIfExists(root.resolve(".hometree/inodes"));
     ScanPosition position = ScanPosition.findLatest(laptop.replica.getSnapshot(), volume);
     laptop.replica.write(transaction ->
         transaction.put(

@@ -1,6 +1,5 @@
 package hometree.scan;
 
-import static hometree.testing.KnownIssues.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hometree.tree.copies.Fingerprint;
@@ -20,7 +19,7 @@ class SlowVerificationTest extends IdentityTestBase {
     List<String> paths = listTaggedPathsAfterSwap(Fingerprint.MAX_UNSAMPLED_BYTES + 1);
 
     assertThat(paths).doesNotContain("a/duplicate");
-    expectFailure("could not find", () -> assertThat(paths).contains("a/second"));
+    assertThat(paths).contains("a/second");
   }
 
   private List<String> listTaggedPathsAfterSwap(long sizeBytes) throws Exception {

@@ -57,6 +57,7 @@ class UnverifiedCopyTest extends IdentityTestBase {
   void fileOnAdoptedDriveIsHashedAgain(boolean isEdited) throws Exception {
     TestDevice nas = createSyncedDevice("nas");
     runScript(isEdited ? EDIT_SCRIPT : "true");
+    runScript("rm disk/.hometree/inodes*");
     nas.addVolume(unplugDisk(), "disk", true);
 
     assertHashedAgain(nas, "a", isEdited);
@@ -70,6 +71,7 @@ class UnverifiedCopyTest extends IdentityTestBase {
         "for i in $(seq %d); do echo $i > disk/$i; truncate -s 5M disk/$i; touch -r disk/a disk/$i; done"
             .formatted(fileCount));
     TestDevice nas = createSyncedDevice("nas");
+    runScript("rm disk/.hometree/inodes*");
     nas.addVolume(unplugDisk(), "disk", true);
     AtomicInteger commitCount = new AtomicInteger();
     nas.replica.addListener(_ -> commitCount.incrementAndGet());
@@ -141,5 +143,18 @@ class UnverifiedCopyTest extends IdentityTestBase {
           new CopyComparer(
               device.replica, tree::getView, device.volumes.getLocalFiles(), () -> false, () -> 0));
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void inodeLogTellsWhetherAFileOnAnAdoptedDriveWasEdited(boolean isEdited) throws Exception {
+    TestDevice nas = createSyncedDevice("nas");
+    Id version = nas.findEntry("a").contentVersion();
+    runScript(isEdited ? EDIT_SCRIPT : "true");
+
+    nas.addVolume(unplugDisk(), "disk", true);
+
+    assertThat(nas.volumes.getLocalFiles().findUnverified(nas.getId("a"))).isNull();
+    assertThat(!nas.findEntry("a").contentVersion().equals(version)).isEqualTo(isEdited);
   }
 }

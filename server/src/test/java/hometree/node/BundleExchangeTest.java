@@ -301,7 +301,7 @@ class BundleExchangeTest {
     home.getVolumeManager().rescanAll();
 
     assertThat(listNames(bundles)).containsExactly(home.getReplica().getDeviceId() + ".bundle");
-    assertThat(listNames(fixed.resolve(".hometree"))).containsExactly("volume");
+    assertThat(listNames(fixed.resolve(".hometree"))).containsExactly("inodes", "volume");
   }
 
   @Test

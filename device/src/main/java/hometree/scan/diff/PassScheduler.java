@@ -30,6 +30,7 @@ public final class PassScheduler implements Pass.PendingChanges {
   private final DirtyPaths dirtyPaths;
   private final Attachment attachment;
   private final IgnoreRules rules;
+  private final DeletionLog deletionLog;
 
   private final List<Pass> passes = new ArrayList<>();
 
@@ -52,6 +53,7 @@ public final class PassScheduler implements Pass.PendingChanges {
     this.context = context;
     this.lister = lister;
     this.adopter = adopter;
+    this.deletionLog = new DeletionLog(context);
 
     this.dirtyPaths = context.dirtyPaths();
     this.attachment = attachment;
@@ -239,6 +241,7 @@ public final class PassScheduler implements Pass.PendingChanges {
       context.guard().recordFullPass();
       if (mayHaveForks) {
         ForkRepair.finishFullPass(context);
+        deletionLog.repairReusedPaths();
 
         mayHaveForks = requestedKind != null;
       }
@@ -256,6 +259,9 @@ public final class PassScheduler implements Pass.PendingChanges {
       context.batch().commit();
     }
 
+    if (!mayHaveForks) {
+      deletionLog.writeDeletions();
+    }
     if (pass.kind == Pass.Kind.NOTIFIED && pauseNanos > 0) {
       dirtyPaths.postponePasses(pauseNanos);
     }

@@ -34,6 +34,20 @@ final class ReusedPathRepair {
     return deletion != null && repeatDeletion(context, deletion);
   }
 
+  /** As {@link #repairRecord}, for a deletion of which only its {@code timestamp} is known. */
+  static void repairLostDeletion(ScanContext context, Id id, long timestamp) {
+    RecordState state = context.getSnapshot().findState(RecordKey.ofEntity(id));
+    if (state == null) {
+      return;
+    }
+    state.history().stream()
+        .filter(revision -> revision.timestamp() < timestamp)
+        .max(Revision::compareTo)
+        .map(last -> new Revision(last.key(), last.id(), timestamp, last.body().asDeleted()))
+        .filter(deletion -> isLongBefore(deletion, state.winner().body()))
+        .ifPresent(deletion -> repeatDeletion(context, deletion));
+  }
+
   private static boolean repeatDeletion(ScanContext context, Revision deletion) {
     ReplicaSnapshot snapshot = context.getSnapshot();
     Id id = deletion.key().subject();
