@@ -39,7 +39,20 @@ A rollback stays undetected if the state directory keeps its inode and the marke
 - A segment is an ordinary bundle with batches beyond its vector. With those inside the vector, an importer would note that the exporter holds them, and after a pulled drive would tell it that it had been rolled back.
 - For the same reason the ID of a drive's stream ends in a 16-bit tag, and `ForkDetector` ignores it.
 - A commit depends on its device's other streams, so each device's changes still appear in order. A segment therefore has all that the drive lacks, and segments are merged by size.
-- An unwritable drive serves only files that the inode log proves unchanged. Serving by size and mtime would put other bytes under an old content version.
+
+## Reads while a device waits
+
+A file without a ctime, as on exFAT, is unverified after each mount, and its first read needs a new content version. That is a revision, which a waiting device must not write.
+
+| Option | Verdict |
+|---|---|
+| Serve only what the inode log proves unchanged | Built first. Nothing opened on a full or read-only exFAT drive, nor after `chmod -R a-w` |
+| Serve by size and mtime under the old version | No revision, but a tag editor's rewrite puts other bytes under one ETag, and a resumed download mixes them |
+| Serve only files with a recorded digest, after hashing | Few files have one |
+| Write a revision that changes only the content version and keeps its parent's timestamp | Chosen |
+
+Every other successor of that parent has a greater timestamp, whatever the clocks say. So such a renewal can be concurrent with another host's revision, but never wins, and the next repair drops it.
+It is the one kind of concurrent revision that `MarkedVolumesHaveOneWriter` admits, and only as a losing leaf.
 
 ## The inode log
 

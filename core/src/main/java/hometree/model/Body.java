@@ -62,6 +62,11 @@ public record Body(
     return new Body(type, true, parent, data, size, modifiedMillis, takenSeconds, contentVersion);
   }
 
+  /** Returns this body for a revision that is its own content version. */
+  public Body withNewContentVersion() {
+    return new Body(type, deleted, parent, data, size, modifiedMillis, takenSeconds, Id.NONE);
+  }
+
   /** Returns whether this deletes a disk entry and retains nothing, which also ends its history. */
   public boolean isCompactTombstone() {
     return deleted && data.length == 0 && type.isDiskEntry();

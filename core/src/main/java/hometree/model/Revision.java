@@ -4,7 +4,8 @@ package hometree.model;
  * One value of a record. Revisions are ordered by {@code (timestamp, id)}, except that a {@link
  * Body#MARKER} precedes every other revision.
  *
- * @param timestamp the writer's clock in milliseconds, raised above the winner that it replaced
+ * @param timestamp the writer's clock in milliseconds, raised above the winner that it replaced;
+ *     that winner's timestamp if the revision must lose every conflict
  */
 public record Revision(RecordKey key, Id id, long timestamp, Body body)
     implements Comparable<Revision> {

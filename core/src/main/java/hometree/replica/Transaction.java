@@ -23,6 +23,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -265,6 +266,18 @@ public final class Transaction {
     List<Id> leaves =
         state == null ? List.of() : state.leaves().stream().map(Revision::id).toList();
     return supersede(key, state, body, leaves);
+  }
+
+  /**
+   * Supersedes the winner of {@code key} without raising its timestamp, so that the new revision
+   * loses to every other successor of that winner. Returns its ID.
+   */
+  public Id putWithWinnersTimestamp(RecordKey key, Body body) {
+    RecordState state = Objects.requireNonNull(findState(key));
+    List<Id> leaves = state.leaves().stream().map(Revision::id).toList();
+    Change change = addChange(key, body, state.winner().timestamp(), leaves);
+    trackChange(state, change);
+    return change.revision().id();
   }
 
   /** Makes every replica apply {@code revision} before the changes of this transaction. */

@@ -20,6 +20,7 @@ import hometree.scan.diff.Pass;
 import hometree.scan.diff.PassScheduler;
 import hometree.scan.diff.ScanContext;
 import hometree.scan.diff.UnscannedCopies;
+import hometree.scan.diff.WaitingVolumeReads;
 import hometree.scan.diff.WallClockHistory;
 import hometree.scan.disk.VolumeFileSystem;
 import hometree.scan.disk.VolumePath;
@@ -55,6 +56,11 @@ final class VolumeScanner implements ScannedVolume, ScannerLoop.Handler, AutoClo
   private record Activity(State state, @Nullable String message) {
     boolean isAwaitingRecovery() {
       return VolumeGuard.RECOVERY_MESSAGE.equals(message);
+    }
+
+    /** Returns whether the disk is the volume's current one, and must not be recorded. */
+    boolean isAwaitingWriteAccess() {
+      return state == State.WAITING && !isAwaitingRecovery();
     }
   }
 
@@ -272,7 +278,13 @@ final class VolumeScanner implements ScannedVolume, ScannerLoop.Handler, AutoClo
               resume();
               return scheduler.checkRecord(file);
             })
-        .thenCompose(finished -> finished ? renewVersions(List.of(file)) : completedFuture(false));
+        .thenCompose(finished -> finished ? renewVersions(List.of(file)) : renewWhileWaiting(file));
+  }
+
+  private CompletableFuture<Boolean> renewWhileWaiting(Id file) {
+    return loop.submit(() ->
+        completedFuture(
+            activity.isAwaitingWriteAccess() && WaitingVolumeReads.tryRenewVersion(context, file)));
   }
 
   @Override
@@ -367,9 +379,7 @@ final class VolumeScanner implements ScannedVolume, ScannerLoop.Handler, AutoClo
       if (e.getCause() instanceof IOException) {
         context.unscannedCopies().checkRoot(context);
       }
-      if (e.getState() == State.WAITING
-          && !activity.isAwaitingRecovery()
-          && context.guard().pollForeignScans()) {
+      if (activity.isAwaitingWriteAccess() && context.guard().pollForeignScans()) {
         // Makes the unchanged files readable on a host that has not scanned them.
         runTask(adopter::adoptBaselines);
       }
@@ -440,6 +450,7 @@ final class VolumeScanner implements ScannedVolume, ScannerLoop.Handler, AutoClo
   private void resume() {
     if (!isRunning) {
       isRunning = true;
+      context.baselines().clearWatchedFlags();
       scheduler.requestForkRepair();
     }
   }
@@ -448,12 +459,12 @@ final class VolumeScanner implements ScannedVolume, ScannerLoop.Handler, AutoClo
     if (!reason.equals(activity) && !reason.isAwaitingRecovery()) {
       logger.info("not scanning {}: {}", attachment.root(), reason.message());
     }
-    boolean wasRunning = isRunning;
+    boolean hasStateChanged = isRunning || reason.state() != activity.state();
     isRunning = false;
     activity = reason;
     schedule.postponeProbe(reason.isAwaitingRecovery());
     scheduler.abandonPasses();
-    if (wasRunning) {
+    if (hasStateChanged) {
       context.baselines().clearWatchedFlags();
     }
     completeDateWaiters(false);

@@ -6,11 +6,16 @@ import hometree.model.ErrorCode;
 import hometree.model.Id;
 import hometree.model.Revision;
 import hometree.scan.VolumeStatus.State;
+import hometree.scan.disk.VolumePath;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.nio.file.attribute.PosixFilePermission;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -117,6 +122,76 @@ class DriveHandoverTest extends ScanTestBase {
     assertFailure(ErrorCode.REVISION_CHANGED, () -> desktop.readText("second"));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void unwritableFatDriveServesEachStateOfAFileUnderItsOwnVersion(boolean isFull)
+      throws IOException {
+    mountAsFat();
+    recordNewEntries();
+    desktop.faults.isReadOnly = !isFull;
+    desktop.faults.aroundWriting = DriveHandoverTest::failForLackOfSpace;
+    assertThat(scanOn(desktop).state()).isEqualTo(State.WAITING);
+    assertThat(desktop.readText("first")).isEqualTo("text");
+    Id version = desktop.findEntry("first").contentVersion();
+    assertThat(desktop.readText("first")).isEqualTo("text");
+    assertThat(desktop.findEntry("first").contentVersion()).isEqualTo(version);
+
+    disk = unplugDisk();
+    desktop.rescan();
+    FileTime modified = Files.getLastModifiedTime(disk.resolve("first"));
+    Files.setLastModifiedTime(writeFile("first", "TEXT"), modified);
+    writeFile("second", "changed");
+    scanOn(desktop);
+
+    assertThat(desktop.readText("first")).isEqualTo("TEXT");
+    assertThat(desktop.findEntry("first").contentVersion()).isNotEqualTo(version);
+    assertFailure(ErrorCode.REVISION_CHANGED, () -> desktop.readText("second"));
+  }
+
+  @Test
+  void readOnAReadOnlyHostUndoesNoChangeOfAnUnsyncedHost() throws IOException {
+    mountAsFat();
+    recordNewEntries();
+    desktop.faults.isReadOnly = true;
+    scanOn(desktop);
+    desktop.readText("first");
+    desktop.readText("second");
+    disk = unplugDisk();
+    desktop.rescan();
+    Files.delete(disk.resolve("first"));
+    writeFile("second", "changed");
+    laptop.clockOffset = Duration.ofHours(-1);
+    scanOn(laptop);
+    Revision expected = laptop.findEntry("second");
+
+    disk = unplugDisk();
+    desktop.syncWith(laptop);
+
+    assertMatchesDisk(desktop);
+    assertThat(desktop.findEntry("second")).isEqualTo(expected);
+    laptop.rescan();
+    scanOn(laptop);
+    desktop.syncWith(laptop);
+    assertHostsAgree();
+  }
+
+  @Test
+  void readOnlyHostServesAFileWithANewCtimeAndRefusesSwappedOnes() throws IOException {
+    for (String name : List.of("first", "second")) {
+      writeFile(name, name.substring(0, 5));
+      setModifiedMillis(name, 1_000_000);
+    }
+    laptop.rescan();
+    disk = unplugDisk();
+    swapFiles();
+    Files.setPosixFilePermissions(disk.resolve("kept"), Set.of(PosixFilePermission.OWNER_READ));
+    desktop.faults.isReadOnly = true;
+    scanOn(desktop);
+
+    assertThat(desktop.readText("kept")).isEqualTo("kept");
+    assertFailure(ErrorCode.OWNER_UNREACHABLE, () -> desktop.readText(desktop.findEntry("first")));
+  }
+
   @Test
   void acceptedReadOnlyHostRecordsEachFileOnce() throws IOException {
     recordNewEntries();
@@ -147,10 +222,7 @@ class DriveHandoverTest extends ScanTestBase {
 
   @Test
   void fullDriveIsRecordedOnceItHasSpace() throws IOException {
-    laptop.faults.aroundWriting =
-        _ -> {
-          throw new IOException("No space left on device");
-        };
+    laptop.faults.aroundWriting = DriveHandoverTest::failForLackOfSpace;
     writeFile("new", "");
 
     assertThat(laptop.rescan().message()).contains("No space left on device");
@@ -212,6 +284,17 @@ class DriveHandoverTest extends ScanTestBase {
     laptop.addTag(laptop.getId("first"), "beach");
     laptop.addTag(laptop.getId("second"), "city");
     return laptop.listIds();
+  }
+
+  private void mountAsFat() {
+    roots
+        .keySet()
+        .forEach(
+            host -> host.faults.statusFilter = status -> convertToFat(status, status.identity()));
+  }
+
+  private static void failForLackOfSpace(VolumePath path) throws IOException {
+    throw new IOException("No space left on device");
   }
 
   private void swapFiles() throws IOException {

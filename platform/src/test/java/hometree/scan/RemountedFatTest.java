@@ -43,7 +43,7 @@ class RemountedFatTest extends ScanTestBase {
 
   /** Deletes first/raw with a tagged file, and returns the tags of the file in second/raw. */
   private List<String> listTagsAfterRenumbering(boolean isInodeReused) throws IOException {
-    laptop.faults.statusFilter = status -> convertToFat(status, 0);
+    laptop.faults.statusFilter = status -> renumberFile(status, 0);
     writeFile("first/raw/cover", "text");
     writeFile("second/raw/cover", "unrelated content");
     long deletedIdentity = readIdentity("first/raw");
@@ -59,8 +59,8 @@ class RemountedFatTest extends ScanTestBase {
     laptop.faults.statusFilter =
         status ->
             status.identity() == oldIdentity
-                ? createFatStatus(status, newIdentity)
-                : convertToFat(status, 1);
+                ? convertToFat(status, newIdentity)
+                : renumberFile(status, 1);
     scanAndClose();
     return laptop.listTags(laptop.getId("second/raw/cover"));
   }
@@ -77,33 +77,20 @@ class RemountedFatTest extends ScanTestBase {
 
   /** Returns the ID that the file had before its rename. */
   private Id renameBetweenMounts(int identityOffset) throws IOException {
-    laptop.faults.statusFilter = status -> convertToFat(status, 0);
+    laptop.faults.statusFilter = status -> renumberFile(status, 0);
     writeFile("draft", "text");
     laptop.addVolume(disk, "drive", true);
     Id id = laptop.getId("draft");
     Path unplugged = unplugDisk();
     laptop.rescan();
     Files.move(unplugged.resolve("draft"), unplugged.resolve("report"));
-    laptop.faults.statusFilter = status -> convertToFat(status, identityOffset);
+    laptop.faults.statusFilter = status -> renumberFile(status, identityOffset);
     Files.move(unplugged, disk);
     laptop.rescan();
     return id;
   }
 
-  private static FileStatus convertToFat(FileStatus status, int identityOffset) {
-    return createFatStatus(status, status.identity() + (status.isDirectory() ? 0 : identityOffset));
-  }
-
-  private static FileStatus createFatStatus(FileStatus status, long identity) {
-    return new FileStatus(
-        status.type(),
-        status.size(),
-        status.modifiedMillis() / 2000 * 2000,
-        identity,
-        status.changeStamp(),
-        status.mountId(),
-        FileStatus.NO_CHANGE_TIME,
-        /* hasUniqueIdentity= */ false,
-        /* placeholder= */ false);
+  private static FileStatus renumberFile(FileStatus status, int identityOffset) {
+    return convertToFat(status, status.identity() + (status.isDirectory() ? 0 : identityOffset));
   }
 }

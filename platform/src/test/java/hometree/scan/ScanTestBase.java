@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
 import hometree.model.Id;
+import hometree.scan.disk.FileStatus;
 import hometree.scan.volume.AttachmentRecords;
 import hometree.scan.volume.ScanPosition;
 import hometree.store.KeyValueStore;
@@ -110,6 +111,19 @@ public abstract class ScanTestBase {
   /** Unplugs the disk and returns where it is now. */
   Path unplugDisk() throws IOException {
     return Files.move(disk, disk.resolveSibling("unplugged"));
+  }
+
+  static FileStatus convertToFat(FileStatus status, long identity) {
+    return new FileStatus(
+        status.type(),
+        status.size(),
+        status.modifiedMillis() / 2000 * 2000,
+        identity,
+        status.changeStamp(),
+        status.mountId(),
+        FileStatus.NO_CHANGE_TIME,
+        /* hasUniqueIdentity= */ false,
+        /* placeholder= */ false);
   }
 
   static void deleteTree(Path root) throws IOException {

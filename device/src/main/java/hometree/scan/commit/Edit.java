@@ -3,6 +3,7 @@ package hometree.scan.commit;
 import hometree.model.Body;
 import hometree.model.Id;
 import hometree.model.RecordKey;
+import hometree.model.Revision;
 import hometree.scan.baseline.Baseline;
 import hometree.scan.record.Directory;
 import hometree.scan.record.DiskEntry;
@@ -20,6 +21,11 @@ sealed interface Edit {
 
   /** A revision with a complete {@code body}. A null {@code baseline} leaves the stored one. */
   record Rewrite(Id id, Body body, @Nullable Baseline baseline) implements Edit {}
+
+  /**
+   * A new content version for {@code winner}, which a device may write without being the writer.
+   */
+  record Renewal(Revision winner, Baseline baseline) implements Edit {}
 
   /** A revision that supersedes every leaf of {@code key}. */
   record Resolution(RecordKey key, Body body) implements Edit {}

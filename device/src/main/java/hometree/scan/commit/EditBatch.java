@@ -114,6 +114,12 @@ public final class EditBatch {
     addEdit(new Edit.Rewrite(id, body, baseline));
   }
 
+  /** Adds a new content version that is committed in the store, even while the volume waits. */
+  public void renewVersion(Revision winner, Baseline baseline) {
+    filling.records.add(winner.key().subject());
+    addEdit(new Edit.Renewal(winner, baseline));
+  }
+
   public void deleteRecord(Id id, Body deletion) {
     filling.hasDiskChanges = true;
     filling.records.add(id);
@@ -343,7 +349,7 @@ public final class EditBatch {
       firstEditNanos = environment.getMonotonicNanos();
     }
     filling.edits.add(edit);
-    filling.hasRevisions |= !(edit instanceof Edit.BaselineUpdate);
+    filling.hasRevisions |= !(edit instanceof Edit.BaselineUpdate || edit instanceof Edit.Renewal);
   }
 
   private void trackEntry(DiskEntry entry) {

@@ -39,6 +39,7 @@ record EditWriter(BaselineTable baselines, LongSupplier wallClockMillis) {
                 update.baseline());
         case Edit.Rewrite rewrite ->
             putRevision(transaction, rewrite.id(), rewrite.body(), rewrite.baseline());
+        case Edit.Renewal renewal -> putRenewal(transaction, renewal);
         case Edit.Resolution resolution ->
             putResolution(transaction, resolution.key(), resolution.body());
         case Edit.Merge merge -> {
@@ -83,6 +84,17 @@ record EditWriter(BaselineTable baselines, LongSupplier wallClockMillis) {
         && body.contentVersion().equals(previous.winner().contentVersion())) {
       baselines.put(key.subject(), baseline.bindTo(revision));
     }
+  }
+
+  private void putRenewal(Transaction transaction, Edit.Renewal renewal) {
+    RecordKey key = renewal.winner().key();
+    RecordState state = transaction.findState(key);
+    if (state == null || !state.winner().id().equals(renewal.winner().id())) {
+      return;
+    }
+    Body renewed = renewal.winner().body().withNewContentVersion();
+    Id revision = transaction.putWithWinnersTimestamp(key, renewed);
+    baselines.put(key.subject(), renewal.baseline().bindTo(revision));
   }
 
   private void putRevision(Transaction transaction, Id id, Body body, @Nullable Baseline baseline) {

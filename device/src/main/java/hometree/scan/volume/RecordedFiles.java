@@ -134,7 +134,7 @@ public final class RecordedFiles {
   }
 
   /** A copy may round mtimes to seconds, and FAT stores them in local time. */
-  static boolean matchesFile(Body file, FileStatus status) {
+  public static boolean matchesFile(Body file, FileStatus status) {
     long shiftMillis = Math.abs(file.modifiedMillis() - status.modifiedMillis());
     if (!status.hasChangeTime() && shiftMillis <= MAX_ZONE_SHIFT_MILLIS) {
       shiftMillis %= ZONE_STEP_MILLIS;

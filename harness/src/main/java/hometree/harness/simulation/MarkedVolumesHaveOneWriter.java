@@ -3,6 +3,7 @@ package hometree.harness.simulation;
 import hometree.codec.BodyCodec;
 import hometree.harness.Counters;
 import hometree.index.ReplicaSnapshot;
+import hometree.model.Body;
 import hometree.model.Change;
 import hometree.model.Id;
 import hometree.model.RecordType;
@@ -16,7 +17,8 @@ import java.util.Set;
 
 /**
  * The revisions of the entries of a volume with a marker are totally ordered: of any two that a
- * replica shows, the writer of the later one held the earlier one.
+ * replica shows, the writer of the later one held the earlier one. A device that waits may only
+ * renew a content version, and such a revision never wins against another kind.
  */
 final class MarkedVolumesHaveOneWriter implements Invariant {
   /** The writer of {@code later} lacked {@code earlier}, which is harmless only if that is lost. */
@@ -67,7 +69,9 @@ final class MarkedVolumesHaveOneWriter implements Invariant {
       return;
     }
     String name = BodyCodec.decodeVolume(volume.body()).name();
-    if (!disks.getFileSystem(name).isReadOnly) {
+    if (isRenewal(revision)) {
+      counters.increment("renewals by waiting devices");
+    } else if (!disks.getFileSystem(name).isReadOnly) {
       List<Id> earlierRevisions =
           revisionsByVolume.computeIfAbsent(volume.id(), _ -> new ArrayList<>());
       earlierRevisions.stream()
@@ -75,8 +79,20 @@ final class MarkedVolumesHaveOneWriter implements Invariant {
           .forEach(earlier -> forks.add(new Fork(name, earlier, revision.id())));
       earlierRevisions.add(revision.id());
       List<Revision> leaves = model.computeState(revision.key(), snapshot::covers).leaves();
-      require(leaves.size() == 1, () -> name + " has the concurrent revisions " + leaves);
+      require(
+          leaves.stream().skip(1).allMatch(this::isRenewal),
+          () -> name + " has the concurrent revisions " + leaves);
       counters.increment("revisions of marked volumes");
     }
+  }
+
+  /** Returns whether {@code revision} differs from a parent only in its content version. */
+  private boolean isRenewal(Revision revision) {
+    Body body = revision.body();
+    return model.getChange(revision.id()).parents().stream()
+        .map(parent -> model.getChange(parent).revision())
+        .filter(parent -> parent.timestamp() == revision.timestamp())
+        .map(Revision::body)
+        .anyMatch(parent -> body.equals(parent.withNewContentVersion()));
   }
 }
