@@ -14,3 +14,6 @@ Refusing unconfirmed bytes would also make a pinned file unreadable offline afte
 After a plain rename, however, a read without the owner returned 503 instead of the correct bytes, both for a pinned and for a cached file. The owner would also read every renamed file in full.
 
 **Test.** `cases/pins/ready_pin_serves_unconfirmed_renamed_file.py`, an expected failure.
+
+**A fix can exist.** The two histories look the same only because the file has no digest. If a pin had the owner record one before it is ready, the owner would verify the renamed file by itself.
+That takes a second read and a replicated record for each pinned file, so it needs batches. It was not built.

@@ -61,7 +61,12 @@ interface Responses {
   devices: { devices: Device[] };
   directories: DirectoryListing;
   du: Usage;
-  duplicates: { total_count: number; redundant_bytes: number; groups: Copies[] };
+  duplicates: {
+    total_count: number;
+    redundant_bytes: number;
+    uncompared_count: number;
+    groups: Copies[];
+  };
   "folders/deleted": Page<DeletedFolder>;
   lan: Lan;
   list: EntryPage;
@@ -185,10 +190,14 @@ interface Copies {
   file_count: number;
   device_count: number;
   other_entries: (Entry & { reason: "shared_storage" | "retired_device" })[];
-  entries: Entry[];
+  entries: (Entry & { verified: string | null })[];
+  uncompared_count?: number;
+  uncompared_entries?: Entry[];
 }
 
 interface Usage extends Page<Entry & { byte_count: number; file_count: number }> {
+  uncompared_count: number;
+  uncompared_bytes: number;
   byte_count: number;
   file_count: number;
 }

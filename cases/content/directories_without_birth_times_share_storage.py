@@ -5,8 +5,6 @@ Cause: two new drives that get the same `cp -a` have equal inode numbers, as har
 Found by: the developer of the volume guard, by reading the code.
 """
 
-# Expected failure: du counts 40 of 60 files
-
 import contextlib
 import subprocess
 

@@ -1,11 +1,10 @@
-"""Two devices that share only an exFAT drive with two equal files never reach the same tree digest.
+"""Two devices that share only an exFAT drive with two equal files reach the same tree digest.
 
 Cause: without a ctime, the files are unverified at each visit. The host withdraws their fingerprints and records them
-again, and the digest covers the IDs of those revisions.
+again, and the digest covered the IDs of those revisions.
 --control gives the files different sizes, so that they are not compared.
 Found by: the independent test of the operator's tools.
 """
-# Expected failure: the digests differ after each visit
 
 import os
 

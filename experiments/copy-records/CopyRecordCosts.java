@@ -35,7 +35,7 @@ final class CopyRecordCosts {
 
   static void main(String[] arguments) {
     Replica replica = openReplica();
-    new ReplicaPopulator(replica, 2_000_000);
+    new ReplicaPopulator(replica).createHousehold(2_000_000);
     BackupPopulator backups = new BackupPopulator(replica);
     int[] records = backups.createCopies(1_000_000);
     Map<ByteBuffer, Id> firstHolders = new HashMap<>();
@@ -97,7 +97,7 @@ final class CopyRecordCosts {
     return Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory();
   }
 
-  private static long measureCheckpoint(ReplicaSnapshot snapshot) {
+  static long measureCheckpoint(ReplicaSnapshot snapshot) {
     ChunkEncoder encoder =
         new ChunkEncoder(
             StreamTable.of(snapshot.getFullVector(), snapshot.getStreamHeaders()),
@@ -114,7 +114,7 @@ final class CopyRecordCosts {
         new Body(RecordType.PROPERTY, false, reference, data, 0, 0, Body.NO_DATE, file.id()));
   }
 
-  private static Replica openReplica() {
+  static Replica openReplica() {
     PageAllocator allocator =
         new PageAllocator() {
           @Override

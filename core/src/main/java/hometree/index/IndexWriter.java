@@ -39,6 +39,7 @@ public final class IndexWriter {
   private long repeatedBytes;
 
   private long leafHashSum;
+  private FingerprintCorrection fingerprints = new FingerprintCorrection(0);
 
   /** Shared by consecutive snapshots until a record of the household changes. */
   private AtomicReference<@Nullable Household> householdCache = new AtomicReference<>();
@@ -154,7 +155,12 @@ public final class IndexWriter {
   public ReplicaSnapshot createSnapshot() {
     return new ReplicaSnapshot(
         table,
-        new ReplicaSnapshot.Totals(rowCount, catalog.getRecordCount(), fileCount, leafHashSum),
+        new ReplicaSnapshot.Totals(
+            rowCount,
+            catalog.getRecordCount(),
+            fileCount,
+            leafHashSum,
+            fingerprints.computeSum(table)),
         liveRows.freeze(),
         conflictedRows.freeze(),
         positions.freeze(),
@@ -172,6 +178,7 @@ public final class IndexWriter {
       return false;
     }
     compaction.copyLastRows(rowCount);
+    fingerprints = new FingerprintCorrection(fingerprints.computeSum(table));
     table = compaction.target;
     repeatedBytes = 0;
     rowCount = mapping.countRetainedBefore(rowCount);
@@ -195,6 +202,7 @@ public final class IndexWriter {
     int recordCount = fields.readCount(Integer.MAX_VALUE);
     fileCount = fields.readVarint();
     leafHashSum = fields.readLong();
+    fingerprints = new FingerprintCorrection(fields.readLong());
     liveRows.readFrom(fields);
     conflictedRows.readFrom(fields);
     table.readFrom(image, rowCount, recordCount);
@@ -253,6 +261,9 @@ public final class IndexWriter {
         || hasType((int) block.flags[index], RecordType.VOLUME)
         || Fields.RETIRED.equals(field)) {
       householdCache = new AtomicReference<>();
+    }
+    if (Fields.FINGERPRINT.equals(field)) {
+      fingerprints.addRow(row);
     }
     // Addresses change without changing the tree, so presence stays out of digest and conflicts.
     boolean isPresence = isOfHousehold && field != null && field.startsWith(Fields.PRESENCE_PREFIX);

@@ -25,7 +25,12 @@ import org.jspecify.annotations.Nullable;
  * to the newer one.
  */
 public final class ReplicaSnapshot {
-  record Totals(int rowCount, int recordCount, long fileCount, long leafHashSum) {}
+  record Totals(
+      int rowCount,
+      int recordCount,
+      long fileCount,
+      long leafHashSum,
+      long fingerprintCorrection) {}
 
   private final RecordTable table;
   private final RecordCatalog catalog;
@@ -74,7 +79,7 @@ public final class ReplicaSnapshot {
 
   /** Returns a hash that is equal on replicas that show the same tree; see {@link TreeDigest}. */
   public String getDigest() {
-    return TreeDigest.computeDigest(this);
+    return TreeDigest.computeDigest(this, totals.fingerprintCorrection());
   }
 
   /**
@@ -269,7 +274,8 @@ public final class ReplicaSnapshot {
             mapping.countRetainedBefore(rowCount),
             totals.recordCount(),
             totals.fileCount(),
-            totals.leafHashSum()),
+            totals.leafHashSum(),
+            totals.fingerprintCorrection()),
         liveRows.mapRows(mapping),
         conflictedRows.mapRows(mapping),
         positions,
@@ -286,6 +292,7 @@ public final class ReplicaSnapshot {
                 .writeVarint(positions.getSequence(stream.index())));
     image.fields.writeVarint(rowCount).writeVarint(totals.recordCount());
     image.fields.writeVarint(totals.fileCount()).writeLong(totals.leafHashSum());
+    image.fields.writeLong(totals.fingerprintCorrection());
     liveRows.writeTo(image.fields);
     conflictedRows.writeTo(image.fields);
     table.writeTo(image, rowCount, totals.recordCount());

@@ -10,7 +10,8 @@ import java.util.Map;
 /**
  * A hash of the IDs and values of every record's leaves, and of the reference date. It leaves out
  * where devices and portable drives are: plugging a drive in changes its host and scan position but
- * not the tree, and two groups that sync through that drive alone can never agree on them.
+ * not the tree, and two groups that sync through that drive alone can never agree on them. For the
+ * same reason, fingerprints count {@linkplain FingerprintCorrection by value}.
  */
 final class TreeDigest {
   private final ReplicaSnapshot snapshot;
@@ -23,11 +24,14 @@ final class TreeDigest {
     this.sum = sum;
   }
 
-  static String computeDigest(ReplicaSnapshot snapshot) {
+  static String computeDigest(ReplicaSnapshot snapshot, long fingerprintCorrection) {
     Household household = snapshot.getHousehold();
     TreeDigest digest =
         new TreeDigest(
-            snapshot, snapshot.getLeafHashSum() + household.referenceDate().toEpochDay());
+            snapshot,
+            snapshot.getLeafHashSum()
+                + fingerprintCorrection
+                + household.referenceDate().toEpochDay());
     for (Map.Entry<Id, Volume> volume : household.volumes().entrySet()) {
       if (volume.getValue().portable()) {
         digest.removeDriveLocation(volume.getKey(), volume.getValue().name());

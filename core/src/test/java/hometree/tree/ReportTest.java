@@ -19,9 +19,11 @@ import hometree.tree.report.Copies;
 import hometree.tree.report.DiskUsage;
 import hometree.tree.report.DiskUsage.Total;
 import hometree.tree.report.Duplicates;
+import hometree.tree.report.UncomparedFiles;
 import hometree.tree.rule.Rule;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -207,30 +209,82 @@ class ReportTest extends TreeFixture {
   }
 
   @Test
-  void nominatesACopyWithANumberedName() {
-    Id original = createFile(volume, "contract.pdf");
-    Body body = replica.getSnapshot().findWinner(RecordKey.ofEntity(original)).body();
+  void nominatesBySizeAndKindOrMtime() {
+    int original = createRow("movie.mp4", 4711, 0);
+    int renamed = createRow("wedding.MOV", 4711, 60_000);
+    int backup = createRow("movie.bak", 4711, 0);
+    createRow("contract.pdf", 4711, 120_000);
+    createRow("other.mp4", 4712, 0);
+    TreeView view = tree.getView();
+    CopyCandidates candidates = new CopyCandidates(view.getSnapshot(), view.getColumns());
+
+    RoaringBitmap rows = candidates.findCandidates(0, row -> row >= original);
+
+    assertThat(rows).containsExactly(original, renamed, backup);
+    assertThat(candidates.selectProbableCopies(rows)).containsExactly(original, backup);
+  }
+
+  @Test
+  void reportsCountWhatIsNotCompared() {
+    List<Id> links =
+        List.of(
+            create(createFileBody(volume, "c.jpg", 100)),
+            create(createFileBody(old, "d.jpg", 100)));
+    assertUncomparedCount(2);
+
+    links.forEach(link -> putFingerprint(link, SAMPLES.withStorage(7, false)));
+    assertUncomparedCount(0);
+  }
+
+  @Test
+  void uncomparedFilesArePagedAndOmitRetiredDevices() {
+    List<Id> ids =
+        IntStream.range(0, 150)
+            .mapToObj(index -> create(createFileBody(old, index + ".bin", 100)))
+            .toList();
+    create(createFileBody(home, "retired.bin", 100));
+    put(RecordKey.ofHousehold(Fields.RETIRED_PREFIX + LAPTOP), Body.ofText(""));
+    TreeView view = tree.getView();
+    Entry photo = view.resolve(MEDIA + "/a.jpg");
+
+    UncomparedFiles first = UncomparedFiles.findFiles(view, photo, null);
+
+    assertThat(first.fileCount()).isEqualTo(150);
+    assertThat(first.files()).extracting(Entry::recordId).isEqualTo(ids.subList(0, 100));
+    assertThat(UncomparedFiles.findFiles(view, photo, ids.get(99)).files())
+        .extracting(Entry::recordId)
+        .isEqualTo(ids.subList(100, 150));
+  }
+
+  @Test
+  void treeDigestCoversFingerprintsByValue() {
+    String digest = replica.getSnapshot().getDigest();
     put(
-        RecordKey.ofEntity(original),
-        new Body(RecordType.FILE, false, volume, body.data(), 4711, 0, Body.NO_DATE, Id.NONE));
-    Id copy =
+        new RecordKey(photoOnDrive, Fields.FINGERPRINT),
+        SAMPLES.encodeBody(photoOnDrive).asDeleted());
+    assertThat(replica.getSnapshot().getDigest()).isNotEqualTo(digest);
+    putFingerprint(photoOnDrive, SAMPLES.withStorage(1, false));
+    assertThat(replica.getSnapshot().getDigest()).isNotEqualTo(digest);
+    putFingerprint(photoOnDrive, SAMPLES);
+    assertThat(replica.getSnapshot().getDigest()).isEqualTo(digest);
+  }
+
+  private void assertUncomparedCount(int fileCount) {
+    TreeView view = tree.getView();
+    assertThat(DiskUsage.measurePath(view, MEDIA, 1).uncompared())
+        .isEqualTo(new Total(100L * fileCount, fileCount));
+    assertThat(UncomparedFiles.countCandidates(view)).isEqualTo(fileCount);
+    assertThat(UncomparedFiles.findFiles(view, view.resolve(MEDIA + "/a.jpg"), null).files())
+        .hasSize(fileCount);
+  }
+
+  private int createRow(String name, long size, long modifiedMillis) {
+    byte[] data = name.getBytes(StandardCharsets.UTF_8);
+    Id file =
         create(
             new Body(
-                RecordType.FILE,
-                false,
-                volume,
-                "contract (1).pdf".getBytes(StandardCharsets.UTF_8),
-                4711,
-                60_000,
-                Body.NO_DATE,
-                Id.NONE));
-    TreeView view = tree.getView();
-
-    RoaringBitmap rows =
-        new CopyCandidates(view.getSnapshot(), view.getColumns()).findCandidates(0, _ -> true);
-
-    assertThat(List.of(original, copy))
-        .allMatch(id -> rows.contains(view.getSnapshot().findRow(RecordKey.ofEntity(id))));
+                RecordType.FILE, false, volume, data, size, modifiedMillis, Body.NO_DATE, Id.NONE));
+    return replica.getSnapshot().findRow(RecordKey.ofEntity(file));
   }
 
   private void assertCopiesOfNasPhoto(int fileCount, boolean isConfirmed) {

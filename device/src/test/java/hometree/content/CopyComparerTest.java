@@ -9,6 +9,7 @@ import hometree.model.Id;
 import hometree.model.Sha256;
 import hometree.scan.LocalFiles.Storage;
 import hometree.tree.column.Digests;
+import hometree.tree.copies.Fingerprint;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -26,6 +27,19 @@ class CopyComparerTest extends CopyTestBase {
     assertThat(locateFile(original).isConfirmed()).isTrue();
     runRound();
     assertThat(getComparer(nas).isIdle()).isTrue();
+  }
+
+  @Test
+  void recordsTheDigestOfAnImprobableCopyOnlyOnceItsSamplesMatch() {
+    Id original = nas.volume.createFile("IMG_1.jpg", createBytes(1, 1000), 10_000);
+    Id unrelated = nas.volume.createFile("IMG_2.jpg", createBytes(2, 1000), 20_000);
+    laptop.volume.createFile("beach.jpg", createBytes(1, 1000), 30_000);
+    runRound();
+    runRound();
+
+    assertThat(locateFile(original).fileCount()).isEqualTo(2);
+    assertThat(locateFile(original).isConfirmed()).isTrue();
+    assertThat(Fingerprint.findSha256(nas.replica.getSnapshot(), unrelated, unrelated)).isNull();
   }
 
   @ParameterizedTest

@@ -61,6 +61,23 @@ final class MemoryVolume implements LocalFiles {
     return id;
   }
 
+  Id createFile(String name, byte[] bytes, long modifiedMillis) {
+    byte[] data = createBody(name, bytes).data();
+    Body body =
+        new Body(
+            RecordType.FILE,
+            false,
+            volumeId,
+            data,
+            bytes.length,
+            modifiedMillis,
+            Body.NO_DATE,
+            Id.NONE);
+    Id id = replica.write(transaction -> transaction.create(body));
+    files.put(id, new DiskFile(name, bytes, id));
+    return id;
+  }
+
   /** Changes the disk without recording it, as a save that the scanner has not noticed. */
   void overwriteFile(Id file, byte[] bytes) {
     files.put(file, new DiskFile(getFile(file).name(), bytes, Id.NONE));

@@ -8,7 +8,6 @@ import hometree.model.RecordKey;
 import hometree.platform.disk.TestFileSystems;
 import hometree.scan.disk.VolumeMount;
 import hometree.scan.disk.VolumePath;
-import hometree.testing.KnownIssues;
 import hometree.testing.Waiting;
 import java.util.List;
 import java.util.Map;
@@ -130,24 +129,19 @@ class HardLinkRewriteTest extends IdentityTestBase {
         () -> !getContentVersion("a/2019/photo").equals(version));
   }
 
-  /** The sweep ends with the hashed file, whose records are the oldest. */
   @Test
   void writeThroughANewLinkRenewsAnUnhashedFileWithoutBirthTimes() throws Exception {
     attachFileWithoutBirthTimes();
     addTag(laptop, "a/2019/photo", "hashed");
     runAndScan("true", "echo unique size > a/2019/text; touch -d 2019-07-01 a/2019/text");
-    Id hashedVersion = getContentVersion("a/2019/photo");
     Id version = getContentVersion("a/2019/text");
 
     runScript("ln a/2019/text a/text; echo edited >> a/text");
     requireNonNull(laptop.faults.listener).onEntryChanged(VolumePath.parse("text"));
-    writeThroughNewLink();
-    Waiting.waitUntil(
-        "the sweep has ended", () -> !getContentVersion("a/2019/photo").equals(hashedVersion));
 
-    KnownIssues.expectFailure(
-        "not to be equal",
-        () -> assertThat(getContentVersion("a/2019/text")).isNotEqualTo(version));
+    Waiting.waitUntil(
+        "the file has a new content version",
+        () -> !getContentVersion("a/2019/text").equals(version));
   }
 
   private void attachFileWithoutBirthTimes() throws Exception {

@@ -166,6 +166,8 @@ paths:
                 properties:
                   byte_count: { type: integer }
                   file_count: { type: integer }
+                  uncompared_count: { type: integer, description: "The counted files that have the size and mtime of another, and may be hard links until they are compared" }
+                  uncompared_bytes: { type: integer }
                   total_count: { type: integer }
                   entries:
                     type: array
@@ -190,6 +192,7 @@ paths:
                 properties:
                   total_count: { type: integer }
                   redundant_bytes: { type: integer }
+                  uncompared_count: { type: integer, description: "The household's nominated files that have not been compared, whatever the rule" }
                   rule_warnings: { $ref: "#/components/schemas/RuleWarnings" }
                   groups: { type: array, items: { $ref: "#/components/schemas/Copies" } }
         default: { $ref: "#/components/responses/Problem" }
@@ -199,6 +202,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/path"
         - $ref: "#/components/parameters/id"
+        - { name: uncompared_after, in: query, description: Continues `uncompared_entries` after this ID, schema: { $ref: "#/components/schemas/Id" } }
       responses:
         "200": { description: The copies, content: { application/json: { schema: { $ref: "#/components/schemas/Copies" } } } }
         default: { $ref: "#/components/responses/Problem" }
@@ -1037,7 +1041,15 @@ components:
         file_count: { type: integer }
         device_count: { type: integer }
         redundant_bytes: { type: integer }
-        entries: { type: array, maxItems: 100, items: { $ref: "#/components/schemas/Entry" } }
+        entries:
+          type: array
+          maxItems: 100
+          items:
+            allOf:
+              - $ref: "#/components/schemas/Entry"
+              - { type: object, properties: { verified: { type: [string, "null"], format: date-time, description: When its owner last hashed all of it } } }
+        uncompared_count: { type: integer, description: "In `whereis`: the files of this size that have not been compared with it" }
+        uncompared_entries: { type: array, maxItems: 100, description: "The first of those, by ID", items: { $ref: "#/components/schemas/Entry" } }
         other_entries:
           type: array
           description: Files with this content that add no copy

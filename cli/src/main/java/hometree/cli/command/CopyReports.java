@@ -7,6 +7,9 @@ import hometree.cli.output.Formats;
 import hometree.cli.output.ProgressBar;
 import hometree.cli.output.Table;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -56,17 +59,37 @@ final class CopyReports {
                     fileCount <= 1 ? "" : " (" + group.path("match").asText() + " copies)"));
     Table table = new Table();
     for (JsonNode entry : group.path("entries")) {
-      table.addRow("", entry.path("availability").asText(), entry.path("path").asText());
+      table.addRow(
+          "",
+          entry.path("availability").asText(),
+          entry.path("path").asText(),
+          formatVerification(entry));
     }
     long omittedCount = fileCount - group.path("entries").size();
     if (omittedCount > 0) {
-      table.addRow("", "", "and " + Formats.formatCount(omittedCount) + " more");
+      table.addRow("", "", "and " + Formats.formatCount(omittedCount) + " more", "");
     }
     for (JsonNode entry : group.path("other_entries")) {
       String reason = entry.path("reason").asText().replace('_', ' ');
-      table.addRow("", "no copy (" + reason + ")", entry.path("path").asText());
+      table.addRow("", "no copy (" + reason + ")", entry.path("path").asText(), "");
     }
     table.printRows(context.getTerminal());
+    long uncomparedCount = group.path("uncompared_count").asLong();
+    if (uncomparedCount > 0) {
+      context
+          .getTerminal()
+          .printLine(
+              "Not compared with %s of this size."
+                  .formatted(Formats.formatCount(uncomparedCount, "file")));
+    }
+  }
+
+  private static String formatVerification(JsonNode entry) {
+    return entry.hasNonNull("verified")
+        ? "verified "
+            + LocalDate.ofInstant(
+                Instant.parse(entry.path("verified").asText()), ZoneId.systemDefault())
+        : "";
   }
 
   private List<CommandException> hashFiles(Iterable<JsonNode> groups) {

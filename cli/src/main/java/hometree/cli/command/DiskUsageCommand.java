@@ -45,6 +45,16 @@ final class DiskUsageCommand implements Runnable {
             ? "total"
             : "total, with " + Formats.formatCount(omittedCount) + " more not shown");
     table.printRows(context.getTerminal());
+    long uncomparedCount = usage.path("uncompared_count").asLong();
+    if (uncomparedCount > 0) {
+      context
+          .getTerminal()
+          .printLine(
+              "Not compared yet: %s (%s) that may be hard links, each counted in full."
+                  .formatted(
+                      Formats.formatCount(uncomparedCount, "file"),
+                      Formats.formatSize(usage.path("uncompared_bytes").asLong())));
+    }
   }
 
   private static void addRow(Table table, JsonNode total, String label) {

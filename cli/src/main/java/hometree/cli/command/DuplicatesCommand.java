@@ -44,6 +44,14 @@ final class DuplicatesCommand implements Runnable {
         report -> {
           report.path("groups").forEach(reports::printGroup);
           context.getTerminal().printLine(formatSummary(report));
+          long uncomparedCount = report.path("uncompared_count").asLong();
+          if (uncomparedCount > 0) {
+            context
+                .getTerminal()
+                .printLine(
+                    "Not compared yet: %s with the size of another."
+                        .formatted(Formats.formatCount(uncomparedCount, "file")));
+          }
         });
   }
 

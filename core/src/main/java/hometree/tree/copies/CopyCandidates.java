@@ -2,26 +2,21 @@ package hometree.tree.copies;
 
 import hometree.index.RecordTable;
 import hometree.index.ReplicaSnapshot;
-import hometree.model.Body;
-import hometree.tree.column.Names;
 import hometree.tree.column.RowColumns;
 import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.roaringbitmap.BitSetUtil;
 import org.roaringbitmap.RoaringBitmap;
 import org.roaringbitmap.RoaringBitmapWriter;
 
 /**
  * Nominates the files that are worth comparing: those that are not empty, and share their size and
- * also their name, mtime or capture time with another file. A name counts without what file
- * managers and browsers add to that of a copy.
+ * either their kind or their mtime with another file.
  */
 public final class CopyCandidates {
   /** Bounds the array of one sort to about 8 MB. */
@@ -33,10 +28,8 @@ public final class CopyCandidates {
   private static final int MIN_FILTER_BITS = 1 << 16;
   private static final long MTIME_STEP_MILLIS = 2000;
 
-  private static final Pattern COPY_AFFIX =
-      Pattern.compile(
-          "^copy of |(?: ?\\((?:\\d+|copy(?: \\d+)?)\\)|(?: -)? copy(?: \\d+)?)+(?=\\.|$)",
-          Pattern.CASE_INSENSITIVE);
+  /** The attribute of a file that equals no other. */
+  private static final long NO_VALUE = Long.MIN_VALUE;
 
   private final ReplicaSnapshot snapshot;
   private final RecordTable table;
@@ -67,41 +60,60 @@ public final class CopyCandidates {
       }
       isAffected = createSizeFilter(newFiles);
     }
-    RoaringBitmap eligible = selectFiles(0, isAffected.and(isEligible));
-    if (eligible.isEmpty()) {
-      return eligible;
-    }
-    RoaringBitmap peers = selectFiles(0, createSizeFilter(eligible));
+    return selectMatches(
+        selectFiles(0, isAffected.and(isEligible)),
+        row -> columns.getKind(row).name().hashCode(),
+        this::readRoundedTime);
+  }
+
+  /**
+   * Returns those of {@code rows} that share their size and their name or mtime with another file.
+   * Most of them have a copy, and most other candidates have none.
+   */
+  public RoaringBitmap selectProbableCopies(RoaringBitmap rows) {
+    return selectMatches(rows, columns::getNameHash, this::readRoundedTime);
+  }
+
+  /** Returns those of {@code rows} whose samples, withdrawn or not, are those of another file. */
+  public RoaringBitmap selectSampleMatches(RoaringBitmap rows) {
+    return selectMatches(
+        rows,
+        row -> {
+          Fingerprint current = Fingerprint.findCurrent(snapshot, row);
+          Fingerprint known = current != null ? current : Fingerprint.findWithdrawn(snapshot, row);
+          return known == null ? NO_VALUE : known.sampleHash();
+        });
+  }
+
+  /** Returns those of {@code rows} that have the size and mtime of another, as hard links do. */
+  public BitSet selectPossibleLinks(BitSet rows) {
     BitSet matched = new BitSet();
-    List<IntToLongFunction> attributes =
-        List.of(
-            this::hashOriginalName,
-            row -> roundModifiedTime(table.getModifiedMillis(row)),
-            table::getTakenSeconds);
-    attributes.forEach(attribute -> markEqualFiles(peers, attribute, matched));
-    return RoaringBitmap.and(eligible, BitSetUtil.bitmapOf(matched));
+    markEqualFiles(
+        BitSetUtil.bitmapOf(rows),
+        row -> table.getSize(row) == 0 ? NO_VALUE : table.getModifiedMillis(row),
+        matched);
+    return matched;
   }
 
-  private long hashOriginalName(int row) {
-    byte[] name = table.readData(row);
-    if (!mayHaveAffix(name)) {
-      return columns.getNameHash(row);
-    }
-    Matcher affix = COPY_AFFIX.matcher(Names.decodeName(name));
-    return affix.find() ? Names.computeHash(affix.replaceAll("")) : columns.getNameHash(row);
-  }
-
-  /** Every match of {@link #COPY_AFFIX} has a parenthesis or "py", which few names do. */
-  private static boolean mayHaveAffix(byte[] name) {
-    for (int index = 1; index < name.length; index++) {
-      if (name[index] == ')' || ((name[index] | 0x20) == 'y' && (name[index - 1] | 0x20) == 'p')) {
-        return true;
+  /** Returns those of {@code rows} that equal any file in size and one of {@code attributes}. */
+  private RoaringBitmap selectMatches(RoaringBitmap rows, IntToLongFunction... attributes) {
+    RoaringBitmap unmatched = rows.clone();
+    for (IntToLongFunction attribute : attributes) {
+      if (!unmatched.isEmpty()) {
+        BitSet matched = new BitSet();
+        markEqualFiles(selectFiles(0, createSizeFilter(unmatched)), attribute, matched);
+        unmatched.andNot(BitSetUtil.bitmapOf(matched));
       }
     }
-    return false;
+    return RoaringBitmap.andNot(rows, unmatched);
   }
 
-  private RoaringBitmap selectFiles(int fromRow, IntPredicate filter) {
+  private long readRoundedTime(int row) {
+    return roundModifiedTime(table.getModifiedMillis(row));
+  }
+
+  /** Returns the live, nonempty files from {@code fromRow} on that {@code filter} accepts. */
+  public RoaringBitmap selectFiles(int fromRow, IntPredicate filter) {
     RoaringBitmapWriter<RoaringBitmap> rows = RoaringBitmapWriter.writer().get();
     for (int start = fromRow;
         start < snapshot.getRowCount();
@@ -134,10 +146,7 @@ public final class CopyCandidates {
     };
   }
 
-  /**
-   * Marks those of {@code rows} that equal another in size and {@code attribute}. It sorts 33-bit
-   * hashes, so about one in 10,000 other files is marked too, which costs only its comparison.
-   */
+  /** Marks those of {@code rows} that equal another in size and {@code attribute}. */
   private void markEqualFiles(RoaringBitmap rows, IntToLongFunction attribute, BitSet matched) {
     int partitionCount = Math.ceilDiv(rows.getCardinality(), ROWS_PER_PARTITION);
     LongArrayList keys = new LongArrayList();
@@ -147,19 +156,41 @@ public final class CopyCandidates {
       rows.forEach((int row) -> {
         long value = attribute.applyAsLong(row);
         long hash = HashCommon.murmurHash3(HashCommon.murmurHash3(table.getSize(row)) + value);
-        if (value != Body.NO_DATE
-            && ((int) hash & Integer.MAX_VALUE) % partitionCount == partition) {
+        if (value != NO_VALUE && ((int) hash & Integer.MAX_VALUE) % partitionCount == partition) {
           keys.add((hash & ~(long) Integer.MAX_VALUE) | row);
         }
       });
       long[] sorted = keys.elements();
       Arrays.sort(sorted, 0, keys.size());
-      for (int i = 1; i < keys.size(); i++) {
-        if ((sorted[i] | Integer.MAX_VALUE) == (sorted[i - 1] | Integer.MAX_VALUE)) {
-          matched.set((int) sorted[i] & Integer.MAX_VALUE);
-          matched.set((int) sorted[i - 1] & Integer.MAX_VALUE);
+      IntArrayList run = new IntArrayList();
+      for (int i = 0; i < keys.size(); i++) {
+        run.add((int) sorted[i] & Integer.MAX_VALUE);
+        if (i + 1 == keys.size()
+            || (sorted[i] | Integer.MAX_VALUE) != (sorted[i + 1] | Integer.MAX_VALUE)) {
+          drainRun(run, attribute, matched);
         }
       }
     }
+  }
+
+  /** Marks the equal files in {@code run}, whose 33-bit hashes are equal, and empties it. */
+  private void drainRun(IntArrayList run, IntToLongFunction attribute, BitSet matched) {
+    while (run.size() > 1) {
+      int pivot = run.popInt();
+      long size = table.getSize(pivot);
+      long value = attribute.applyAsLong(pivot);
+      int remainingCount = 0;
+      for (int index = 0; index < run.size(); index++) {
+        int row = run.getInt(index);
+        if (table.getSize(row) == size && attribute.applyAsLong(row) == value) {
+          matched.set(pivot);
+          matched.set(row);
+        } else {
+          run.set(remainingCount++, row);
+        }
+      }
+      run.size(remainingCount);
+    }
+    run.clear();
   }
 }

@@ -5,6 +5,7 @@ import static hometree.index.RecordTable.NONE;
 import hometree.index.ReplicaSnapshot;
 import hometree.tree.order.RowSelection;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
@@ -96,6 +97,25 @@ public final class CopyGroups {
   public boolean isOnActiveDevice(int row) {
     GroupingContext.Holder holder = context.findHolders(row)[0];
     return holder != null && holder.isActive();
+  }
+
+  /** Returns those of the files {@code rows} that {@link #isOnActiveDevice} accepts. */
+  public RoaringBitmap selectActiveRows(RoaringBitmap rows) {
+    return RowSelection.selectRows(
+        rows,
+        executor,
+        () ->
+            (batch, length) -> {
+              var holders = context.findHolders(Arrays.copyOf(batch, length));
+              int count = 0;
+              for (int index = 0; index < length; index++) {
+                GroupingContext.Holder holder = holders[index];
+                if (holder != null && holder.isActive()) {
+                  batch[count++] = batch[index];
+                }
+              }
+              return count;
+            });
   }
 
   /** Returns how many members of the group of {@code row} add a copy; at least 1. */

@@ -13,6 +13,7 @@ import hometree.model.Revision;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.OptionalLong;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -49,7 +50,7 @@ public record Fingerprint(long sampleHash, int inodeHash, boolean isOnNetworkMou
     return ofSamples(sha256).withDigest(sha256);
   }
 
-  /** Returns the fingerprint of a larger file whose samples have the digest {@code sha256}. */
+  /** Returns a fingerprint without a digest, of a file whose samples have {@code sha256}. */
   public static Fingerprint ofSamples(byte[] sha256) {
     return new Fingerprint(decodeSampleHash(sha256), UNKNOWN_INODE, false, new byte[0]);
   }
@@ -57,6 +58,23 @@ public record Fingerprint(long sampleHash, int inodeHash, boolean isOnNetworkMou
   /** Returns the fingerprint of the content version that {@code fileRow} lists, or null. */
   public static @Nullable Fingerprint findCurrent(ReplicaSnapshot snapshot, int fileRow) {
     return decodeCurrent(snapshot, fileRow, readProperty(snapshot, fileRow, Fields.FINGERPRINT));
+  }
+
+  /** Returns whether {@link #findCurrent} has a result, without decoding it. */
+  public static boolean isRecorded(ReplicaSnapshot snapshot, int fileRow) {
+    return findPropertyRow(snapshot, fileRow, Fields.FINGERPRINT) != NONE;
+  }
+
+  /**
+   * Returns when the owner last recorded the whole digest of the content version that {@code
+   * fileRow} lists, in milliseconds by its clock.
+   */
+  public static OptionalLong findVerificationTime(ReplicaSnapshot snapshot, int fileRow) {
+    return Stream.of(Fields.FINGERPRINT, Fields.SHA256)
+        .mapToInt(field -> findPropertyRow(snapshot, fileRow, field))
+        .filter(row -> row != NONE && snapshot.getTable().getDataLength(row) >= DIGEST_BYTES)
+        .mapToLong(row -> snapshot.getTable().readWinner(row).timestamp())
+        .max();
   }
 
   /** Returns the SHA-256 of {@code contentVersion} of {@code file}, deleted or not, or null. */
@@ -209,10 +227,15 @@ public record Fingerprint(long sampleHash, int inodeHash, boolean isOnNetworkMou
 
   /** Returns the value of {@code field}; empty unless it describes the listed content version. */
   private static byte[] readProperty(ReplicaSnapshot snapshot, int fileRow, String field) {
+    int row = findPropertyRow(snapshot, fileRow, field);
+    return row == NONE ? new byte[0] : snapshot.getTable().readData(row);
+  }
+
+  private static int findPropertyRow(ReplicaSnapshot snapshot, int fileRow, String field) {
     RecordTable table = snapshot.getTable();
     int row = snapshot.findPropertyRow(table.getRecord(fileRow), field);
     return row != NONE && snapshot.isLive(row) && table.hasSameContentVersion(row, fileRow)
-        ? table.readData(row)
-        : new byte[0];
+        ? row
+        : NONE;
   }
 }

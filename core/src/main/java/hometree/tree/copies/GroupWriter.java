@@ -169,7 +169,7 @@ final class GroupWriter {
     long inodeKey = fingerprint.inodeHash();
     int firstIndex = indexesByKey.getOrDefault(inodeKey, index);
     if (lineage != null && lineage.isSeparateFrom(members.get(firstIndex).holder().lineage())) {
-      inodeKey |= (lineage.volume().hashCode() & (long) Integer.MAX_VALUE) << Integer.SIZE;
+      inodeKey |= (lineage.disk().hashCode() & (long) Integer.MAX_VALUE) << Integer.SIZE;
     }
     int storageIndex =
         sameDiskIndex != index ? sameDiskIndex : indexesByKey.getOrDefault(inodeKey, index);

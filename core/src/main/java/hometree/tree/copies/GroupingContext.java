@@ -38,13 +38,14 @@ public final class GroupingContext {
   record Holder(Object device, boolean isActive, @Nullable Lineage lineage) {}
 
   /** One of the volumes that share {@code origin}, a value of {@link Fields#ORIGIN}. */
-  record Lineage(String origin, Id volume, InodeEvidence evidence, @Nullable DeviceId observer) {
-    /** Returns whether one device has had both volumes mounted at once, as whole disks. */
+  record Lineage(
+      String origin, Id volume, InodeEvidence evidence, @Nullable DeviceId observer, Id disk) {
+    /** Returns whether one device has had both volumes mounted at once, on different disks. */
     boolean isSeparateFrom(@Nullable Lineage other) {
       return other != null
           && observer != null
           && observer.equals(other.observer)
-          && !volume.equals(other.volume);
+          && !disk.equals(other.disk);
     }
   }
 
@@ -89,7 +90,14 @@ public final class GroupingContext {
             new Holder(
                 volume.portable() ? entry.getKey() : volume.host(),
                 !household.retiredDevices().contains(volume.host()),
-                origin == null ? null : new Lineage(origin, entry.getKey(), evidence, observer)));
+                origin == null
+                    ? null
+                    : new Lineage(
+                        origin,
+                        entry.getKey(),
+                        evidence,
+                        observer,
+                        InodeEvidence.findDisk(snapshot, entry.getKey()))));
       }
     }
   }

@@ -17,8 +17,9 @@ public enum InodeEvidence {
   INEXACT,
 
   /**
-   * As {@link #INEXACT}, on a whole disk that was mounted beside every earlier such disk of its
-   * {@linkplain #findObserver observer}: an equal hash on one of those is a coincidence.
+   * As {@link #INEXACT}, wholly on one {@linkplain #findDisk disk} that was mounted beside every
+   * earlier such disk of its {@linkplain #findObserver observer}: an equal hash on another of those
+   * is a coincidence.
    */
   INEXACT_WHOLE_DISK;
 
@@ -28,6 +29,14 @@ public enum InodeEvidence {
     return property != null && findRecorded(snapshot, volume) == INEXACT_WHOLE_DISK
         ? snapshot.getAuthor(property.id())
         : null;
+  }
+
+  /** Returns the observer's first volume on the disk of {@code volume}. */
+  public static Id findDisk(ReplicaSnapshot snapshot, Id volume) {
+    Revision property = snapshot.findWinner(new RecordKey(volume, Fields.INODE_EVIDENCE));
+    return property == null || property.body().parent().isNone()
+        ? volume
+        : property.body().parent();
   }
 
   /** Returns the value of {@link Fields#INODE_EVIDENCE}. An unknown one is {@link #INEXACT}. */

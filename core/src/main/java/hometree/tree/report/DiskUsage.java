@@ -8,7 +8,9 @@ import hometree.tree.Entry;
 import hometree.tree.EntryType;
 import hometree.tree.RowAccess;
 import hometree.tree.TreeView;
+import hometree.tree.copies.CopyCandidates;
 import hometree.tree.copies.CopyGroups;
+import hometree.tree.copies.Fingerprint;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -21,9 +23,11 @@ import org.roaringbitmap.RoaringBitmap;
  * The regular files below one path. A file with several names, as hard links and virtual folders
  * give it, counts once in {@code total} and once in each child that shows it.
  *
+ * @param uncompared the files in {@code total} that may be hard links of another one in it, until
+ *     their owners have compared them
  * @param childCount the number of children, of which {@code children} holds the largest
  */
-public record DiskUsage(Total total, int childCount, List<Child> children) {
+public record DiskUsage(Total total, Total uncompared, int childCount, List<Child> children) {
   public record Total(long byteCount, long fileCount) {}
 
   public record Child(Entry entry, Total total) {}
@@ -35,7 +39,7 @@ public record DiskUsage(Total total, int childCount, List<Child> children) {
     Entry entry = view.resolve(path);
     if (!entry.isDirectory()) {
       Total total = entry.type() == EntryType.FILE ? new Total(entry.size(), 1) : new Total(0, 0);
-      return new DiskUsage(total, 0, List.of());
+      return new DiskUsage(total, new Total(0, 0), 0, List.of());
     }
     RecordTable table = view.getSnapshot().getTable();
     CopyGroups groups = view.getCopyGroups();
@@ -77,8 +81,14 @@ public record DiskUsage(Total total, int childCount, List<Child> children) {
     results.sort(
         Comparator.comparingLong((Child child) -> -child.total().byteCount())
             .thenComparing(child -> child.entry().name()));
+    Counter uncompared = new Counter(table);
+    new CopyCandidates(view.getSnapshot(), view.getColumns())
+        .selectPossibleLinks(total.rows).stream()
+            .filter(row -> !Fingerprint.isRecorded(view.getSnapshot(), row))
+            .forEach(uncompared);
     return new DiskUsage(
         total.getTotal(),
+        uncompared.getTotal(),
         children.subfolders().size() + children.rows().getCardinality(),
         results.stream().limit(limit).toList());
   }

@@ -51,6 +51,12 @@ final class ComparisonQueue {
   final RoaringBitmap candidateRows = new RoaringBitmap();
   final RoaringBitmap unconfirmedRows = new RoaringBitmap();
 
+  /**
+   * Those of {@link #candidateRows} that only their size and kind nominate. Few have a copy, so
+   * their fingerprints omit the digest, which every device would store.
+   */
+  final RoaringBitmap improbableRows = new RoaringBitmap();
+
   /** The unverified files with a fingerprint that another host or an earlier release has left. */
   final RoaringBitmap unprovenRows = new RoaringBitmap();
 
@@ -74,6 +80,13 @@ final class ComparisonQueue {
   private final LongSupplier monotonicMillis;
   private final RoaringBitmap failedCandidateRows = new RoaringBitmap();
   private final RoaringBitmap failedUnconfirmedRows = new RoaringBitmap();
+
+  /**
+   * The files that would be {@link #renewableRows} if they resembled another. A new content version
+   * would only make caches and pins fetch them again.
+   */
+  private final RoaringBitmap unmatchedRows = new RoaringBitmap();
+
   private volatile @Nullable Search lastSearch;
   private long nextSearchMillis = Long.MIN_VALUE;
   private long debounceMillis;
@@ -183,6 +196,8 @@ final class ComparisonQueue {
     lastSearch = null;
     observedRowCount = 0;
     candidateRows.clear();
+    improbableRows.clear();
+    unmatchedRows.clear();
     unconfirmedRows.clear();
     unprovenRows.clear();
     unverifiedRows.clear();
@@ -207,13 +222,17 @@ final class ComparisonQueue {
     int fromRow = search == null ? 0 : search.snapshot().getRowCount();
     searchUnverifiedRows(snapshot, fromRow, isLocal);
     searchUncheckedStorageRows(view, volumes);
-    candidateRows.or(
-        new CopyCandidates(snapshot, view.getColumns())
-            .findCandidates(
-                fromRow,
-                isLocal.and(row ->
-                    Fingerprint.findCurrent(snapshot, row) == null
-                        && Fingerprint.findWithdrawn(snapshot, row) == null)));
+    CopyCandidates candidates = new CopyCandidates(snapshot, view.getColumns());
+    queueMatchedRows(snapshot, candidates);
+    RoaringBitmap nominatedRows =
+        candidates.findCandidates(
+            fromRow,
+            isLocal.and(row ->
+                !Fingerprint.isRecorded(snapshot, row)
+                    && Fingerprint.findWithdrawn(snapshot, row) == null));
+    candidateRows.or(nominatedRows);
+    improbableRows.or(nominatedRows);
+    improbableRows.andNot(candidates.selectProbableCopies(nominatedRows));
     candidateRows.andNot(failedCandidateRows);
     unconfirmedRows.clear();
     view.getCopyGroups()
@@ -223,6 +242,19 @@ final class ComparisonQueue {
           }
         });
     lastSearch = new Search(snapshot, volumes);
+  }
+
+  private void queueMatchedRows(ReplicaSnapshot snapshot, CopyCandidates candidates) {
+    unmatchedRows.andNot(
+        RoaringBitmap.bitmapOf(
+            unmatchedRows.stream().filter(row -> !snapshot.isLive(row)).toArray()));
+    RoaringBitmap rows =
+        RoaringBitmap.or(
+            candidates.selectProbableCopies(unmatchedRows),
+            candidates.selectSampleMatches(unmatchedRows));
+    unmatchedRows.andNot(rows);
+    unverifiedRows.or(rows);
+    renewableRows.or(rows);
   }
 
   private void searchUncheckedStorageRows(TreeView view, List<Id> volumes) {
@@ -267,12 +299,12 @@ final class ComparisonQueue {
     RecordTable table = snapshot.getTable();
     int record = table.getRecord(row);
     if (Fingerprint.findWithdrawn(snapshot, row) != null) {
-      unverifiedRows.add(row);
       Revision file = table.readWinner(row);
-      if (Fingerprint.findDigestTest(snapshot, file.key().subject(), file.contentVersion())
-          == null) {
-        renewableRows.add(row);
-      }
+      Id id = file.key().subject();
+      boolean needsNewVersion =
+          Fingerprint.findDigestTest(snapshot, id, file.contentVersion()) == null
+              && localFiles.findUnverified(id) != null;
+      (needsNewVersion ? unmatchedRows : unverifiedRows).add(row);
     } else if (localFiles.findUnverified(table.getRecordId(record)) != null) {
       (Fingerprint.findCurrent(snapshot, row) == null ? unverifiedRows : unprovenRows).add(row);
     }

@@ -331,8 +331,9 @@ public final class CopyComparer {
       if (storage == null || storage.isPlaceholder()) {
         return null;
       }
-      if (purpose == Purpose.STORAGE_CHECK) {
-        correctStorage(file, Objects.requireNonNull(recorded), storage);
+      // A fingerprint's timestamp says when the file was verified, so a correction hashes it too.
+      if (purpose == Purpose.STORAGE_CHECK
+          && hasStorage(Objects.requireNonNull(recorded), storage)) {
         return null;
       }
       if (isExpected != null && unverified != null) {
@@ -357,23 +358,25 @@ public final class CopyComparer {
       if (purpose == Purpose.REQUESTED_DIGEST) {
         return new Job(file, wholeFile, (output, digest) -> output.addDigest(file, digest));
       }
-      if (recorded != null) {
+      if (recorded != null && (purpose != Purpose.STORAGE_CHECK || recorded.hasDigest())) {
         return createFingerprintJob(file, storage, wholeFile, recorded::withDigest);
       }
       return file.body().size() <= Fingerprint.MAX_UNSAMPLED_BYTES
-          ? createFingerprintJob(file, storage, wholeFile, Fingerprint::ofWholeFile)
+          ? createFingerprintJob(
+              file,
+              storage,
+              wholeFile,
+              queue.improbableRows.contains(row)
+                  ? Fingerprint::ofSamples
+                  : Fingerprint::ofWholeFile)
           : createFingerprintJob(file, storage, FileHasher.ofSamples(file), Fingerprint::ofSamples);
     }
 
-    private void correctStorage(Revision file, Fingerprint recorded, Storage storage) {
+    private static boolean hasStorage(Fingerprint recorded, Storage storage) {
       Fingerprint current =
           recorded.withStorage(storage.inodeIdentity(), storage.isOnNetworkMount());
-      if (current.inodeHash() != recorded.inodeHash()
-          || current.isOnNetworkMount() != recorded.isOnNetworkMount()) {
-        // Fails if the storage is that of another content version.
-        localFiles.open(file.key().subject(), file.contentVersion()).close();
-        results.addFingerprint(file, recorded, storage);
-      }
+      return current.inodeHash() == recorded.inodeHash()
+          && current.isOnNetworkMount() == recorded.isOnNetworkMount();
     }
 
     private static Job createFingerprintJob(

@@ -9,47 +9,68 @@ import hometree.scan.volume.VolumeMounts;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
- * Compares the change stamps of a mount's hashed files after a notified name has vanished unseen,
- * or has appeared without a unique identity. That name may have been a hard link through which one
- * was written. Not thread-safe.
+ * Compares the status of a mount's files with their records after a notified name has vanished
+ * unseen, or has appeared without a unique identity. That name may have been a hard link through
+ * which one was written. Not thread-safe.
  */
 public final class HashedFileSweep {
   /** A step runs at each probe, so a volume with constant temporary files costs 1% of a thread. */
   private static final long STEP_NANOS = Duration.ofMillis(20).toNanos();
 
-  private final Set<VolumePath> requestedMountPoints = new HashSet<>();
-  private Set<VolumePath> sweptMountPoints = Set.of();
+  /** A hashed file may count as a copy, so it does not wait behind all the others. */
+  private final Cursor hashedFiles =
+      new Cursor(field -> field.equals(Fields.FINGERPRINT) || field.equals(Fields.SHA256));
 
-  /** The running sweep has yet to visit the records below this index. */
-  private int remainingRecordCount;
+  private final Cursor allFiles = new Cursor(String::isEmpty);
 
   /** A hard link cannot cross mounts. FAT has none, and a pool's sweep would wake all its disks. */
   void requestSweep(VolumeMounts mounts, Directory directory) {
     if (directory.getStatus().hasChangeTime() && !mounts.isInPool(directory.getPath())) {
-      requestedMountPoints.add(mounts.findMountPoint(directory.getPath()));
+      VolumePath mountPoint = mounts.findMountPoint(directory.getPath());
+      hashedFiles.requestedMountPoints.add(mountPoint);
+      allFiles.requestedMountPoints.add(mountPoint);
     }
   }
 
-  /** Continues the running sweep, or else starts a requested one. */
+  /** Continues the running sweeps, or else starts the requested ones. */
   public void runStep(ScanContext context) {
-    ReplicaSnapshot snapshot = context.getSnapshot();
-    RecordTable table = snapshot.getTable();
-    if (remainingRecordCount == 0 && !requestedMountPoints.isEmpty()) {
-      sweptMountPoints = Set.copyOf(requestedMountPoints);
-      requestedMountPoints.clear();
-      remainingRecordCount = snapshot.getRecordCount();
+    long startNanos = context.environment().getMonotonicNanos();
+    hashedFiles.visitRecords(context, startNanos + STEP_NANOS * 3 / 4);
+    allFiles.visitRecords(context, startNanos + STEP_NANOS);
+  }
+
+  /** One sweep over the subjects of the records whose field {@code isSwept} accepts. */
+  private static final class Cursor {
+    final Set<VolumePath> requestedMountPoints = new HashSet<>();
+    private final Predicate<String> isSwept;
+    private Set<VolumePath> sweptMountPoints = Set.of();
+
+    /** The running sweep has yet to visit the records below this index. */
+    private int remainingRecordCount;
+
+    Cursor(Predicate<String> isSwept) {
+      this.isSwept = isSwept;
     }
-    // A rebuilt index can have fewer records.
-    remainingRecordCount = Math.min(remainingRecordCount, snapshot.getRecordCount());
-    long deadlineNanos = context.environment().getMonotonicNanos() + STEP_NANOS;
-    while (remainingRecordCount > 0
-        && context.environment().getMonotonicNanos() - deadlineNanos < 0) {
-      int record = --remainingRecordCount;
-      String field = table.getField(record);
-      if (field.equals(Fields.FINGERPRINT) || field.equals(Fields.SHA256)) {
-        context.recheckHashedFile(table.getRecordId(record), sweptMountPoints);
+
+    void visitRecords(ScanContext context, long deadlineNanos) {
+      ReplicaSnapshot snapshot = context.getSnapshot();
+      RecordTable table = snapshot.getTable();
+      if (remainingRecordCount == 0 && !requestedMountPoints.isEmpty()) {
+        sweptMountPoints = Set.copyOf(requestedMountPoints);
+        requestedMountPoints.clear();
+        remainingRecordCount = snapshot.getRecordCount();
+      }
+      // A rebuilt index can have fewer records.
+      remainingRecordCount = Math.min(remainingRecordCount, snapshot.getRecordCount());
+      while (remainingRecordCount > 0
+          && context.environment().getMonotonicNanos() - deadlineNanos < 0) {
+        int record = --remainingRecordCount;
+        if (isSwept.test(table.getField(record))) {
+          context.recheckLinkedFile(table.getRecordId(record), sweptMountPoints);
+        }
       }
     }
   }

@@ -164,21 +164,24 @@ public record ScanContext(
     }
   }
 
-  /** Queues {@code file} if its mount is in {@code mountPoints} and its hash may be outdated. */
-  void recheckHashedFile(Id file, Set<VolumePath> mountPoints) {
+  /** Queues {@code file} if its mount is in {@code mountPoints} and its record may be outdated. */
+  void recheckLinkedFile(Id file, Set<VolumePath> mountPoints) {
     Baseline baseline = baselines.find(file);
     VolumePath path = baseline == null ? null : findPath(file);
     Revision winner = path == null ? null : Records.findLiveWinner(getSnapshot(), file);
     if (baseline == null
         || path == null
         || winner == null
+        || winner.body().type() != RecordType.FILE
         || !mountPoints.contains(guard.getMounts().findMountPoint(path))) {
       return;
     }
     FileStatus status = tryReadStatus(path);
     if (status != null
         && (status.identity() == baseline.identity() || !status.hasUniqueIdentity())
-        && mayHaveOutdatedHash(winner, status)) {
+        && (status.size() != winner.body().size()
+            || status.modifiedMillis() != winner.body().modifiedMillis()
+            || mayHaveOutdatedHash(winner, status))) {
       dirtyPaths.onEntryChanged(path);
     }
   }

@@ -4,8 +4,13 @@ package hometree.scan.disk;
  * A mounted file system in a volume.
  *
  * @param id differs between the file systems that are mounted at the same time
+ * @param blockDevice the number of the block device, as {@code MAJOR:MINOR}; empty if unknown
  */
-public record VolumeMount(long id, Kind kind) {
+public record VolumeMount(long id, Kind kind, String blockDevice) {
+  public VolumeMount(long id, Kind kind) {
+    this(id, kind, "");
+  }
+
   /** Where the files of a mount are stored. */
   public enum Kind {
     LOCAL,

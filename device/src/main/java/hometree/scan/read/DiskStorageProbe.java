@@ -81,7 +81,7 @@ final class DiskStorageProbe implements LocalFiles.StorageProbe {
             scanner.getFileSystem(),
             path.getParent(),
             stored,
-            this::isMounted);
+            this::findMounted);
         examinedDirectories.add(parent);
       }
       if (stored != null && !stored.hasChangeTime()) {
@@ -153,9 +153,11 @@ final class DiskStorageProbe implements LocalFiles.StorageProbe {
     return hasBranch;
   }
 
-  private boolean isMounted(Id volume) {
+  private @Nullable VolumeFileSystem findMounted(Id volume) {
     ScannedVolume scanner = scanners.get(volume);
-    return scanner != null && AttachmentRecords.hasMarker(scanner.getFileSystem(), volume);
+    return scanner != null && AttachmentRecords.hasMarker(scanner.getFileSystem(), volume)
+        ? scanner.getFileSystem()
+        : null;
   }
 
   private static VolumePath findMountPoint(Map<VolumePath, VolumeMount> mounts, VolumePath path) {

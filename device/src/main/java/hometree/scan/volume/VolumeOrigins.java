@@ -5,20 +5,24 @@ import hometree.model.Body;
 import hometree.model.Fields;
 import hometree.model.Id;
 import hometree.model.RecordKey;
+import hometree.model.RecordType;
 import hometree.model.Revision;
 import hometree.replica.Replica;
 import hometree.scan.disk.FileStatus;
 import hometree.scan.disk.VolumeFileSystem;
+import hometree.scan.disk.VolumeMount;
 import hometree.scan.disk.VolumeMount.Branch;
 import hometree.scan.disk.VolumePath;
 import hometree.tree.copies.InodeEvidence;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.Predicate;
-import java.util.stream.Stream;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Records which volumes may share a disk whose inode numbers cannot show that. */
 public final class VolumeOrigins {
@@ -28,7 +32,7 @@ public final class VolumeOrigins {
    * Records what encloses {@code directory}, whose file with {@code status} has no unique identity.
    * It must precede the fingerprints of that directory's files.
    *
-   * @param isMounted tests whether another volume's root has that volume's marker now
+   * @param findMounted returns another volume's file system if its root has its marker now
    */
   public static void recordMarkers(
       Replica replica,
@@ -36,32 +40,66 @@ public final class VolumeOrigins {
       VolumeFileSystem fileSystem,
       VolumePath directory,
       FileStatus status,
-      Predicate<Id> isMounted)
+      Function<Id, @Nullable VolumeFileSystem> findMounted)
       throws IOException {
     Set<String> origins = listMarkedVolumes(fileSystem, directory);
     if (status.hasChangeTime()) {
-      boolean isWholeDisk =
+      Id disk =
           origins.contains(volume.toString())
-              && fileSystem.isWholeDisk()
-              && isSeparateDisk(replica, volume, isMounted);
-      recordEvidence(
-          replica, volume, isWholeDisk ? InodeEvidence.INEXACT_WHOLE_DISK : InodeEvidence.INEXACT);
+              ? identifyDisk(replica, volume, fileSystem, findMounted)
+              : null;
+      if (disk == null) {
+        recordEvidence(replica, volume, InodeEvidence.INEXACT);
+      } else {
+        recordEvidence(replica, volume, InodeEvidence.INEXACT_WHOLE_DISK, disk);
+      }
     } else if (origins.isEmpty()) {
       origins.add(Id.NONE.toString());
     }
     addOrigins(replica, volume, origins);
   }
 
-  /** A whole disk that is absent may be that of {@code volume}, whose marker was deleted. */
-  private static boolean isSeparateDisk(Replica replica, Id volume, Predicate<Id> isMounted) {
+  /** Returns the result for {@link InodeEvidence#findDisk}, or null if nothing proves one. */
+  private static @Nullable Id identifyDisk(
+      Replica replica,
+      Id volume,
+      VolumeFileSystem fileSystem,
+      Function<Id, @Nullable VolumeFileSystem> findMounted) {
+    String blockDevice = findBlockDevice(fileSystem);
+    if (blockDevice.isEmpty() && !fileSystem.isWholeDisk()) {
+      return null;
+    }
     ReplicaSnapshot snapshot = replica.getSnapshot();
-    return InodeEvidence.findObserver(snapshot, volume) != null
-        || Stream.concat(
-                VolumeRegistrar.listActiveVolumes(snapshot.getHousehold()).keySet().stream(),
-                VolumeRetirement.listRestorableVolumes(snapshot).keySet().stream())
-            .filter(
-                other -> replica.getDeviceId().equals(InodeEvidence.findObserver(snapshot, other)))
-            .allMatch(isMounted);
+    boolean isRecorded = InodeEvidence.findObserver(snapshot, volume) != null;
+    Set<Id> disks = new HashSet<>();
+    if (isRecorded) {
+      disks.add(InodeEvidence.findDisk(snapshot, volume));
+    }
+    Set<Id> others = new TreeSet<>(VolumeRetirement.listRestorableVolumes(snapshot).keySet());
+    others.addAll(VolumeRegistrar.listActiveVolumes(snapshot.getHousehold()).keySet());
+    others.removeIf(
+        other -> !replica.getDeviceId().equals(InodeEvidence.findObserver(snapshot, other)));
+    for (Id other : others) {
+      VolumeFileSystem mounted = findMounted.apply(other);
+      if (mounted == null && !isRecorded) {
+        return null; // The absent disk may be this one, after the deletion of a marker.
+      }
+      if (mounted != null
+          && !blockDevice.isEmpty()
+          && blockDevice.equals(findBlockDevice(mounted))) {
+        disks.add(InodeEvidence.findDisk(snapshot, other));
+      }
+    }
+    return disks.size() > 1 ? null : disks.stream().findAny().orElse(volume);
+  }
+
+  /** Returns the block device that holds all of {@code fileSystem}, or an empty string. */
+  private static String findBlockDevice(VolumeFileSystem fileSystem) {
+    Map<VolumePath, VolumeMount> mounts = fileSystem.listMounts();
+    VolumeMount root = mounts.get(VolumePath.ROOT);
+    return root != null && mounts.size() == 1 && root.kind() == VolumeMount.Kind.LOCAL
+        ? root.blockDevice()
+        : "";
   }
 
   /** Returns whether {@code volume} has had a file without a ctime that no marker enclosed. */
@@ -110,10 +148,15 @@ public final class VolumeOrigins {
 
   /** {@link InodeEvidence#INEXACT} is final, since it counts the fewest copies. */
   static void recordEvidence(Replica replica, Id volume, InodeEvidence evidence) {
+    recordEvidence(replica, volume, evidence, Id.NONE);
+  }
+
+  private static void recordEvidence(Replica replica, Id volume, InodeEvidence evidence, Id disk) {
     InodeEvidence recorded = InodeEvidence.findRecorded(replica.getSnapshot(), volume);
     if (recorded != evidence && recorded != InodeEvidence.INEXACT) {
       RecordKey key = new RecordKey(volume, Fields.INODE_EVIDENCE);
-      replica.write(transaction -> transaction.putResolved(key, Body.ofText(evidence.name())));
+      Body body = Body.of(RecordType.PROPERTY, disk, Body.ofText(evidence.name()).data());
+      replica.write(transaction -> transaction.putResolved(key, body));
     }
   }
 

@@ -56,10 +56,13 @@ public final class MountTable {
       List<String> fields = List.of(line.split(" ", -1));
       int separator = fields.indexOf("-");
       if (separator > MOUNT_POINT_FIELD) {
+        String device = fields.get(ROOT_FIELD - 1); // Major number 0 is that of virtual devices.
         addMount(
             decodeEscapes(fields.get(MOUNT_POINT_FIELD)),
             new VolumeMount(
-                Long.parseLong(fields.getFirst()), classifyType(fields.get(separator + 1))));
+                Long.parseLong(fields.getFirst()),
+                classifyType(fields.get(separator + 1)),
+                device.startsWith("0:") ? "" : device));
         if (fields.get(ROOT_FIELD).equals("/")) {
           fileSystemRoots.add(splitNames(decodeEscapes(fields.get(MOUNT_POINT_FIELD))));
         }

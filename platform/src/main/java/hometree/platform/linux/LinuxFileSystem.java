@@ -167,7 +167,8 @@ public final class LinuxFileSystem extends UnixFileSystem {
   public boolean hasLowerLayerOrigin(VolumePath path) throws IOException {
     int descriptor = requireSuccess(openPath(path, O_PATH | O_NOFOLLOW), path);
     try {
-      return OverlayHandles.namesLowerLayer(descriptor);
+      // Without a handle, nothing proves that the inode number is the file's own.
+      return !OverlayHandles.namesUpperLayer(descriptor);
     } finally {
       closeDescriptor(descriptor);
     }

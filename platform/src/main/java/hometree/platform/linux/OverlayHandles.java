@@ -20,8 +20,8 @@ final class OverlayHandles {
 
   private OverlayHandles() {}
 
-  /** Returns whether {@code descriptor} has an overlay's handle that is not of the upper layer. */
-  static boolean namesLowerLayer(int descriptor) {
+  /** Returns whether {@code descriptor} has an overlay's handle, and that is of the upper layer. */
+  static boolean namesUpperLayer(int descriptor) {
     try (NativeBuffer buffer = NativeBuffer.allocate(PATH_OFFSET + 1)) {
       buffer.bytes().putInt(0, MAX_HANDLE_BYTES);
       long address = buffer.address();
@@ -30,7 +30,7 @@ final class OverlayHandles {
               descriptor, address + PATH_OFFSET, address, address + MOUNT_ID_OFFSET, FLAGS);
       return result == 0
           && buffer.bytes().getInt(TYPE_OFFSET) == OVL_FILEID_V1
-          && (buffer.bytes().get(OVERLAY_FLAGS_OFFSET) & OVL_FH_FLAG_PATH_UPPER) == 0;
+          && (buffer.bytes().get(OVERLAY_FLAGS_OFFSET) & OVL_FH_FLAG_PATH_UPPER) != 0;
     }
   }
 }

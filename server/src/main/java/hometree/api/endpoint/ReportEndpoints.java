@@ -7,9 +7,12 @@ import hometree.http.Exchange;
 import hometree.http.Json;
 import hometree.http.Query;
 import hometree.http.Route;
+import hometree.http.Timestamps;
 import hometree.index.ReplicaSnapshot;
 import hometree.model.ErrorCode;
+import hometree.model.Fields;
 import hometree.model.HometreeException;
+import hometree.model.Id;
 import hometree.model.RecordKey;
 import hometree.model.Revision;
 import hometree.node.Node;
@@ -22,12 +25,14 @@ import hometree.tree.copies.Fingerprint;
 import hometree.tree.report.Copies;
 import hometree.tree.report.DiskUsage;
 import hometree.tree.report.Duplicates;
+import hometree.tree.report.UncomparedFiles;
 import hometree.tree.rule.Rule;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -52,7 +57,8 @@ public final class ReportEndpoints implements Endpoints {
     return List.of(
         Route.of("GET", "/v1/du", this::sendDiskUsage).withParameters("path", "limit"),
         Route.of("GET", "/v1/duplicates", this::sendDuplicates).withParameters("rule", "limit"),
-        Route.of("GET", "/v1/whereis", this::sendCopies).withParameters("path", "id"),
+        Route.of("GET", "/v1/whereis", this::sendCopies)
+            .withParameters("path", "id", "uncompared_after"),
         Route.of("GET", "/v1/digest", this::sendRecordedDigest).withParameters("path", "id"),
         Route.of("POST", "/v1/digest", this::sendDigest).withParameters("path", "id", "verify"));
   }
@@ -66,6 +72,8 @@ public final class ReportEndpoints implements Endpoints {
             TreeEndpoints.parseLimit(query));
     exchange.sendJson(json -> {
       writeTotal(json, usage.total());
+      json.writeNumberField("uncompared_count", usage.uncompared().fileCount());
+      json.writeNumberField("uncompared_bytes", usage.uncompared().byteCount());
       json.writeNumberField("total_count", usage.childCount());
       Json.writeObjects(
           json,
@@ -91,15 +99,28 @@ public final class ReportEndpoints implements Endpoints {
     exchange.sendJson(json -> {
       json.writeNumberField("total_count", duplicates.groupCount());
       json.writeNumberField("redundant_bytes", duplicates.redundantBytes());
-      Json.writeObjects(json, "groups", duplicates.groups(), this::writeCopies);
+      json.writeNumberField("uncompared_count", UncomparedFiles.countCandidates(view));
+      Json.writeObjects(
+          json,
+          "groups",
+          duplicates.groups(),
+          (item, copies) -> writeCopies(item, view.getSnapshot(), copies));
       EntryWriter.writeRuleWarnings(json, summary);
     });
   }
 
   private void sendCopies(Exchange exchange) throws IOException {
     TreeView view = node.getTree().getView();
-    Copies copies = Copies.locateFile(view, TreeEndpoints.resolveEntry(view, exchange.getQuery()));
-    exchange.sendJson(json -> writeCopies(json, copies));
+    Entry file = TreeEndpoints.resolveEntry(view, exchange.getQuery());
+    Copies copies = Copies.locateFile(view, file);
+    String afterId = exchange.getQuery().findString("uncompared_after");
+    UncomparedFiles uncompared =
+        UncomparedFiles.findFiles(view, file, afterId == null ? null : Id.parse(afterId));
+    exchange.sendJson(json -> {
+      writeCopies(json, view.getSnapshot(), copies);
+      json.writeNumberField("uncompared_count", uncompared.fileCount());
+      Json.writeObjects(json, "uncompared_entries", uncompared.files(), entryWriter);
+    });
   }
 
   private void sendRecordedDigest(Exchange exchange) throws IOException {
@@ -118,13 +139,17 @@ public final class ReportEndpoints implements Endpoints {
     Entry file = TreeEndpoints.resolveEntry(node.getTree().getView(), exchange.getQuery());
     Copies.requireFile(file);
     String path = file.path() == null ? exchange.getQuery().requireString("path") : file.path();
+    boolean isVerification = exchange.getQuery().getBoolean("verify");
+    RecordKey key = new RecordKey(file.recordId(), Fields.SHA256);
+    Revision replaced = isVerification ? node.getReplica().getSnapshot().findWinner(key) : null;
     DerivedData digest =
-        exchange.getQuery().getBoolean("verify")
+        isVerification
             ? verifyDigest(file, path)
             : node.getContentService().getDigest(file.recordId(), path);
     // The owner records the digest; until that replicates, reports still say "likely".
-    waitForReplication(
-        snapshot -> Digests.findDigest(snapshot, file.recordId(), digest.contentVersion()) != null);
+    waitForReplication(snapshot ->
+        Digests.findDigest(snapshot, file.recordId(), digest.contentVersion()) != null
+            && !Objects.equals(snapshot.findWinner(key), replaced));
     exchange.sendJson(json -> {
       json.writeStringField("sha256", HexFormat.of().formatHex(digest.bytes()));
       json.writeStringField("content_version", digest.contentVersion().toString());
@@ -153,13 +178,25 @@ public final class ReportEndpoints implements Endpoints {
     }
   }
 
-  private void writeCopies(JsonGenerator json, Copies copies) throws IOException {
+  private void writeCopies(JsonGenerator json, ReplicaSnapshot snapshot, Copies copies)
+      throws IOException {
     json.writeStringField("match", copies.isConfirmed() ? "confirmed" : "likely");
     json.writeNumberField("size", copies.size());
     json.writeNumberField("file_count", copies.fileCount());
     json.writeNumberField("device_count", copies.deviceCount());
     json.writeNumberField("redundant_bytes", copies.getRedundantBytes());
-    Json.writeObjects(json, "entries", copies.files(), entryWriter);
+    Json.writeObjects(
+        json,
+        "entries",
+        copies.files(),
+        (item, entry) -> {
+          entryWriter.writeMembers(item, entry);
+          OptionalLong time =
+              Fingerprint.findVerificationTime(
+                  snapshot, snapshot.findRow(RecordKey.ofEntity(entry.recordId())));
+          item.writeStringField(
+              "verified", time.isPresent() ? Timestamps.formatInstant(time.getAsLong()) : null);
+        });
     Json.writeObjects(
         json,
         "other_entries",

@@ -1,6 +1,6 @@
 // Where the copies of a file are.
 import { getJson, sendJson } from "../core/api.js";
-import { formatCount } from "../core/format.js";
+import { formatCount, formatDate } from "../core/format.js";
 import { buildEntryLink } from "../core/router.js";
 import { throttleCalls } from "../core/tasks.js";
 import { createAvailabilityMark } from "../ui/availability.js";
@@ -28,6 +28,7 @@ export function createCopiesSection(signal) {
     if (!element.open || !shownDetails) return;
     try {
       const copies = await getJson("whereis", { id: shownDetails.id }, signal);
+      const uncomparedCount = copies.uncompared_count ?? 0;
       const summary =
         copies.device_count > 1
           ? createBadge("good", `On ${formatCount(copies.device_count, "device")}`)
@@ -36,6 +37,8 @@ export function createCopiesSection(signal) {
         content,
         createBox("button-row", summary, createMatchControls(copies, loadCopies)),
         createCopyList(copies, shownDetails.annotated_copies),
+        uncomparedCount > 0 &&
+          createHint(`Not compared with ${formatCount(uncomparedCount, "file")} of this size`),
       );
     } catch (error) {
       updateChildren(content, createErrorText(error));
@@ -96,7 +99,7 @@ export function createCopyList(
   { entries, other_entries: otherEntries, file_count: fileCount },
   annotatedCopies = [],
 ) {
-  /** @param {Entry & {reason?: keyof typeof UNCOUNTED_LABELS}} entry */
+  /** @param {Entry & {reason?: keyof typeof UNCOUNTED_LABELS, verified?: string | null}} entry */
   function createItem(entry) {
     const path = entry.path ?? "/";
     const annotated = annotatedCopies.find((copy) => copy.id === entry.id);
@@ -107,6 +110,7 @@ export function createCopyList(
         "grow",
         createPathLink(path, buildEntryLink(path, entry.id)),
         entry.reason && createHint(UNCOUNTED_LABELS[entry.reason]),
+        entry.verified && createHint(`Verified on ${formatDate(entry.verified)}`),
         annotated && [
           annotated.tags.length > 0 && createFieldValue("tags", annotated.tags.join(", ")),
           Object.entries(annotated.attributes).map(([field, value]) =>

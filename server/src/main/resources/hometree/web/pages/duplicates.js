@@ -17,7 +17,13 @@ export function createDuplicatesPage(_parameters, signal) {
   /** @param {() => unknown} reload */
   async function loadContent(reload) {
     const report = await getJson("duplicates", { limit: MAX_SHOWN_GROUPS }, signal);
-    if (report.total_count === 0) return createEmptyState("check", "No duplicates");
+    const uncomparedHint =
+      report.uncompared_count > 0 &&
+      createHint(
+        `Not compared yet: ${formatCount(report.uncompared_count, "file")} with the size of another`,
+      );
+    if (report.total_count === 0)
+      return [createEmptyState("check", "No duplicates"), uncomparedHint];
     const extent =
       report.total_count > report.groups.length
         ? `; these are the ${report.groups.length} largest`
@@ -27,6 +33,7 @@ export function createDuplicatesPage(_parameters, signal) {
         "card",
         createBox("statistic", formatBytes(report.redundant_bytes)),
         createHint(`in extra copies of ${formatCount(report.total_count, "file")}${extent}`),
+        uncomparedHint,
       ),
       report.groups.map((copies) => createGroupCard(copies, reload)),
     ];

@@ -30,6 +30,10 @@ export function createStoragePage(parameters, signal) {
           createBreadcrumbs(path, buildStorageLink),
           createBox("statistic", formatBytes(usage.byte_count)),
           createHint(formatCount(usage.file_count, "file")),
+          usage.uncompared_count > 0 &&
+            createHint(
+              `${formatBytes(usage.uncompared_bytes)} of this is not compared yet, and may be hard links`,
+            ),
         ),
         createBox(
           "button-row",

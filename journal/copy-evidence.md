@@ -1,0 +1,55 @@
+# Which files are compared, and what proves separate storage
+
+## Nomination by size and kind
+
+**Problem.** A copy with another name and mtime was never compared. Nor was a confirmed one after a rename and a read had given it a new content version.
+
+`experiments/copy-records/NominationCosts` generates 3 million files with log-normal sizes per kind (29 TB), of which 1.49 million are in groups of copies. Size and kind nominate 368,422 more:
+177,778 photos, 133,915 source files, 53,456 documents, 572 songs, 5 videos and 2,696 others. An equal name or mtime would have nominated 10,595 of them. Their owners read 310 GB once, 1% of the household.
+
+| Record of such a file | Checkpoint | Per file |
+|---|---|---|
+| None | 89.5 MB | |
+| With the digest, if it has at most 4 MiB | 101.2 MB | 32 B |
+| **Without it, until the samples match** | 93.0 MB | 9.7 B |
+
+A small copy with another name and mtime is therefore read twice. One with an equal name or mtime is still confirmed in one round.
+
+A fingerprint without a digest cannot verify a renamed file, so the comparer gave such a file a new content version. For 368,000 files that would invalidate pins after a plain rename, and on exFAT at each start.
+It now waits until another file has its samples, name or mtime.
+
+Three runs in one process with 2 cores:
+
+| Step | ms |
+|---|---|
+| Nomination of all files | 1,284, 866, 776 |
+| Selecting the probable copies among them | 342, 306, 323 |
+| `du` with its uncompared files; the first run also derives the groups | 4,769, 1,047, 1,093 |
+| The count of uncompared files in `duplicates` | 872, 782, 806 |
+| Those of `whereis` | 53, 40, 33 |
+
+Nomination used to accept collisions of its 33-bit hashes. A report would count those files as uncompared for ever, so equal hashes are now checked.
+The time of a verification is the timestamp of its revision, and costs no byte.
+
+**Open.** `du` counts hard links several times until they are compared, and only says so. A fix needs the link count in the scanner's status, and a record for each linked file.
+
+## Separate storage
+
+- **Overlays.** A file without an accessible layer was separate unless its handle named a lower layer, and Linux before 6.6 has no handle. It is now separate only if the handle names the upper layer.
+  Never counting an overlay was rejected: a copied-up file and its lower file are two copies, which three cases require.
+- **No birth times.** Equal inode numbers were a coincidence only between whole disks. A volume now records the first volume on its block device, so directories of two drives are separate, and hard links on one are not.
+  **Open:** drives that one device never has at once. The file system's UUID would tell them apart.
+
+## Writes through hard links
+
+The sweep after an unseen name now also visits files that were never hashed, in the part of its 20 ms that the hashed ones leave.
+
+**No fix can exist for a link that is in no watched directory.** Take two histories: in one a program creates such a link and writes through it, and in the other nothing happens.
+inotify reports the link and the write only to that directory, and to watches on the inode itself. Those are limited per user, to fewer than a NAS has files, and a watch on a whole file system needs `CAP_SYS_ADMIN`.
+So the owner observes the same in both until it reads the status of that very file, and any other device until it hears from the owner. Reports answer offline, and must call the file a copy in the second history.
+Polling shortens that interval and cannot close it. The defined outcome is a copy with a date, until a full scan, a read or `--verify`: `cases/content/write_through_unindexed_link_keeps_copy.py`.
+
+## The tree digest
+
+Each host of an exFAT drive withdraws its fingerprints and records them again, so the last host always has revisions that the other lacks. `tree_digest` now covers fingerprints by value.
+The sum that peers and checkpoints check still covers every ID, so it detects the same damage.
