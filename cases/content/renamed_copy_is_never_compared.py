@@ -1,10 +1,11 @@
 """A copy is found whatever its name and mtime, and again after a rename and a restart.
 
-The report counts one of another kind as uncompared.
+`whereis --verify` also finds one of another kind, which the report counts as uncompared until then.
 Cause: only an equal name, mtime or capture date nominated a file.
 --control gives the first copy the original's mtime.
 """
 
+import json
 import os
 import random
 
@@ -43,6 +44,12 @@ def find_violation(size: int) -> str | None:
         wait_for_convergence(nas, laptop)
         if "Not compared with 1 file" not in nas.run_cli("whereis", TREE_PATH).stdout:
             return "whereis does not mention the uncompared file"
+        earlier_time = max(entry["verified"] for entry in nas.call_api("GET", "whereis", path=TREE_PATH)["entries"])
+        report = json.loads(nas.run_cli("whereis", "--verify", "--json", TREE_PATH).stdout)
+        if (report["match"], report["file_count"], report["uncompared_count"]) != ("confirmed", 3, 0):
+            return f"--verify did not confirm the copy of another kind: {report}"
+        if any(entry["verified"] <= earlier_time for entry in report["entries"]):
+            return f"--verify left a verification time at or before {earlier_time}: {report}"
     return None
 
 

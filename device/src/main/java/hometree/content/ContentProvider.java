@@ -15,6 +15,7 @@ import hometree.model.RecordKey;
 import hometree.replica.Replica;
 import hometree.runtime.ResourceBudget;
 import hometree.scan.LocalFiles;
+import hometree.scan.compare.VerificationRecorder;
 import hometree.tree.column.Digests;
 import hometree.tree.copies.Fingerprint;
 import java.util.Arrays;
@@ -87,7 +88,16 @@ public final class ContentProvider {
     byte[] recorded = Digests.findDigest(replica.getSnapshot(), key.file(), key.version());
     return recorded != null && (checksums.isHashed(key) || !mayHideWrites(key))
         ? recorded
-        : verifyDigest(key);
+        : recordDigest(key, hashFile(key));
+  }
+
+  private byte[] recordDigest(ContentKey key, byte[] value) {
+    if (Digests.findDigest(replica.getSnapshot(), key.file(), key.version()) == null) {
+      Body body = Digests.encodeBody(key.version(), value);
+      replica.write(transaction ->
+          Digests.putIfCurrent(transaction, new RecordKey(key.file(), Fields.SHA256), body));
+    }
+    return value;
   }
 
   private boolean mayHideWrites(ContentKey key) {
@@ -101,6 +111,12 @@ public final class ContentProvider {
    * it gets a new content version and this fails with {@code REVISION_CHANGED}.
    */
   public byte[] verifyDigest(ContentKey key) {
+    ListedFile file = resolveAttached(key.file(), key.version());
+    return VerificationRecorder.verifyFile(
+        replica, localFiles, file.revision(), () -> hashFile(key));
+  }
+
+  private byte[] hashFile(ContentKey key) {
     try (ChunkReader reader = openAttached(key).reader()) {
       byte[] value = reader.computeDigest(key.size());
       ReplicaSnapshot snapshot = replica.getSnapshot();
@@ -111,12 +127,6 @@ public final class ContentProvider {
         throw createChangeFailure(key);
       }
       checksums.markHashed(key);
-      if (Digests.findDigest(snapshot, key.file(), key.version()) != null) {
-        return value;
-      }
-      Body body = Digests.encodeBody(key.version(), value);
-      replica.write(transaction ->
-          Digests.putIfCurrent(transaction, new RecordKey(key.file(), Fields.SHA256), body));
       return value;
     }
   }

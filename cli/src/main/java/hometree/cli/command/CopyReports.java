@@ -11,7 +11,9 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneId;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -24,8 +26,9 @@ final class CopyReports {
   }
 
   /**
-   * Prints the response to {@code request}. With {@code verify}, the files of its groups are hashed
-   * first, and the command fails after printing if one of them was unavailable.
+   * Prints the response to {@code request}. With {@code verify}, the files of its groups and all
+   * uncompared files of their sizes are hashed first, and the command fails after printing if one
+   * of them was unavailable.
    */
   void printReport(
       ApiRequest request,
@@ -79,7 +82,7 @@ final class CopyReports {
       context
           .getTerminal()
           .printLine(
-              "Not compared with %s of this size."
+              "Not compared with %s of this size; --verify compares them."
                   .formatted(Formats.formatCount(uncomparedCount, "file")));
     }
   }
@@ -92,13 +95,31 @@ final class CopyReports {
         : "";
   }
 
-  private List<CommandException> hashFiles(Iterable<JsonNode> groups) {
+  /** Adds the files of {@code group} and the uncompared ones of its size to {@code filesById}. */
+  private void collectFiles(JsonNode group, Map<String, JsonNode> filesById) {
     List<JsonNode> files = new ArrayList<>();
-    for (JsonNode group : groups) {
-      if (group.path("file_count").asInt() > 1) {
-        group.path("entries").forEach(files::add);
-      }
+    group.path("entries").forEach(files::add);
+    JsonNode member = files.isEmpty() ? group.path("other_entries").path(0) : files.getFirst();
+    String afterId = null;
+    JsonNode page;
+    do {
+      ApiRequest request =
+          ApiRequest.get("/v1/whereis")
+              .withParameter("id", member.path("id").asText())
+              .withParameter("uncompared_after", afterId);
+      page = context.getClient().sendRequest(request).path("uncompared_entries");
+      page.forEach(files::add);
+      afterId = page.path(page.size() - 1).path("id").asText();
+    } while (!page.isEmpty());
+    if (files.size() > 1 || group.path("entries").isEmpty()) {
+      files.forEach(file -> filesById.putIfAbsent(file.path("id").asText(), file));
     }
+  }
+
+  private List<CommandException> hashFiles(Iterable<JsonNode> groups) {
+    Map<String, JsonNode> filesById = new LinkedHashMap<>();
+    groups.forEach(group -> collectFiles(group, filesById));
+    List<JsonNode> files = List.copyOf(filesById.values());
     List<CommandException> failures = new ArrayList<>();
     try (ProgressBar progress = new ProgressBar(context.getTerminal())) {
       for (int i = 0; i < files.size(); i++) {

@@ -23,7 +23,9 @@ final class DuplicatesCommand implements Runnable {
   @Option(names = "--limit", paramLabel = "N", description = "Groups to show. Default: 50.")
   int limit = 50;
 
-  @Option(names = "--verify", description = "Have the owners hash the files shown first.")
+  @Option(
+      names = "--verify",
+      description = "First hash the files shown and all uncompared files of their sizes.")
   boolean verify;
 
   private final CommandContext context;

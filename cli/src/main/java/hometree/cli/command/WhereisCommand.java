@@ -11,7 +11,9 @@ final class WhereisCommand implements Runnable {
   @Parameters(paramLabel = "PATH", description = "A file in the tree.")
   String path = "";
 
-  @Option(names = "--verify", description = "Have the owners read and hash the copies first.")
+  @Option(
+      names = "--verify",
+      description = "First hash the copies and all uncompared files of this size.")
   boolean verify;
 
   private final CommandContext context;

@@ -66,18 +66,21 @@ export function createCopiesSection(signal) {
 }
 
 /**
- * Says how certain the match is, and offers to have the owners hash a likely one.
+ * Says how certain the match is, and offers to have the owners hash what is not confirmed.
  * @param {Copies} copies
  * @param {() => unknown} reload called once the digests are recorded
  */
 export function createMatchControls(copies, reload) {
-  if (copies.file_count < 2) return null;
-  if (copies.match === "confirmed") return createBadge("good", "Identical");
+  const isConfirmed = copies.match === "confirmed";
+  const badge =
+    copies.file_count > 1 &&
+    (isConfirmed ? createBadge("good", "Identical") : createBadge("neutral", "Likely copies"));
+  if (!copies.uncompared_count && (isConfirmed || copies.file_count < 2)) return badge;
   async function verifyCopies() {
     const failures = [];
-    for (const { id } of copies.entries) {
+    for (const { id } of [...copies.entries, ...(await listUncomparedFiles(copies))]) {
       try {
-        await sendJson("POST", "digest", { id });
+        await sendJson("POST", "digest", { id, verify: true });
       } catch (error) {
         failures.push(error);
       }
@@ -85,10 +88,18 @@ export function createMatchControls(copies, reload) {
     await reload();
     if (failures.length > 0) throw failures[0];
   }
-  return [
-    createBadge("neutral", "Likely copies"),
-    createButton("Verify", verifyCopies, { variant: "quiet", requires: "household" }),
-  ];
+  return [badge, createButton("Verify", verifyCopies, { variant: "quiet", requires: "household" })];
+}
+
+/** @param {Copies} copies */
+async function listUncomparedFiles(copies) {
+  const id = (copies.entries[0] ?? copies.other_entries[0])?.id;
+  const files = /** @type {Entry[]} */ ([]);
+  for (;;) {
+    const page = await getJson("whereis", { id, uncompared_after: files.at(-1)?.id });
+    if (!page.uncompared_entries?.length) return files;
+    files.push(...page.uncompared_entries);
+  }
 }
 
 /**
