@@ -28,5 +28,6 @@ def find_violation(*command: str) -> str | None:
 
 
 run_case(
-    lambda: find_violation("whereis", "--verify", "/Devices/nas/disk/photos/beach.raw") or find_violation("volume", "rescan")
+    lambda: find_violation("whereis", "--verify", "/Devices/nas/disk/photos/beach.raw")
+    or find_violation("volume", "rescan")
 )
