@@ -40,6 +40,9 @@ Unfinished responses could be remembered without a bound only with unbounded sto
 
 **No fix can exist on the server.** One range must fail, because its bytes no longer exist. rclone 1.60 leaves the output at its full size. Its retry sends one `PROPFIND`, finds the sizes equal, and exits with 0.
 A second rclone with a complete copy sends the same `PROPFIND`, so neither a false size nor a refusal is right for both. If the network loses a range that the device has sent whole, the device sees no failure at all.
+Where the device refused the range itself, it could go on to refuse that client's `PROPFIND`. But the file with the hole stays on the client's disk, so a run on any later day, or through another member,
+finds the sizes equal too. The refusal would have to last for ever and on every member, for a client that has no identity beyond a password which all its runs share.
+Avoiding the refusal needs the old bytes, which a rename over the file has freed unless the device keeps every file open that a client has ever begun to read; a write in place destroys them even then.
 Withholding the last range until the others are sent would stall a player, whose first request is often for the end of a video.
 
 **Test.** `cases/content/rclone_retries_refused_parallel_download.py`.

@@ -115,8 +115,8 @@ public class FaultyFileSystem implements VolumeFileSystem {
   }
 
   @Override
-  public boolean hasLowerLayerOrigin(VolumePath path) {
-    return faults.hasLowerLayerHandles;
+  public boolean mayHaveLowerLayerOrigin(VolumePath path) throws IOException {
+    return faults.hasLowerLayerHandles || disk.mayHaveLowerLayerOrigin(path);
   }
 
   @Override

@@ -285,8 +285,8 @@ public interface VolumeFileSystem {
     return null;
   }
 
-  /** Returns whether an overlay's file is known to be on a lower layer, or copied up from one. */
-  default boolean hasLowerLayerOrigin(VolumePath path) throws IOException {
+  /** Returns false only if an overlay's file is known to have been created on the upper layer. */
+  default boolean mayHaveLowerLayerOrigin(VolumePath path) throws IOException {
     return false;
   }
 

@@ -93,7 +93,7 @@ final class DiskStorageProbe implements LocalFiles.StorageProbe {
       boolean mayBeAlias =
           stored == null
               // A copied-up file has the lower file's inode number, not that of the upper one.
-              || (layerStatus == null && scanner.getFileSystem().hasLowerLayerOrigin(path))
+              || (layerStatus == null && scanner.getFileSystem().mayHaveLowerLayerOrigin(path))
               || (kind == VolumeMount.Kind.POOL && hasBranchInVolume(scanner, mountPoint));
       return new LocalFiles.Storage(
           inode.hasChangeTime() ? inode.identity() : 0, mayBeAlias, status.placeholder());

@@ -164,7 +164,7 @@ public final class LinuxFileSystem extends UnixFileSystem {
   }
 
   @Override
-  public boolean hasLowerLayerOrigin(VolumePath path) throws IOException {
+  public boolean mayHaveLowerLayerOrigin(VolumePath path) throws IOException {
     int descriptor = requireSuccess(openPath(path, O_PATH | O_NOFOLLOW), path);
     try {
       // Without a handle, nothing proves that the inode number is the file's own.
