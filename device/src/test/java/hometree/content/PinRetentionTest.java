@@ -10,12 +10,16 @@ import hometree.content.cache.ContentKey;
 import hometree.content.pin.PinReport.PinStatus;
 import hometree.model.ErrorCode;
 import hometree.model.Id;
+import hometree.tree.Delivery;
+import hometree.tree.DeliveryId;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -134,8 +138,13 @@ class PinRetentionTest extends CopyTestBase {
     pinPath(laptop, "/Trip/1970");
     laptop.setConnected(false);
 
-    laptop.tree.getEditor().putFolder("/Best", "ext:txt", List.of());
-    laptop.tree.getEditor().createFolder("/Trip/1970/Best", "", List.of());
+    // Only a phone's queued edit can take the name of a group.
+    laptop
+        .tree
+        .getEditor()
+        .deliverEdit(
+            new Delivery(new DeliveryId(new UUID(1, 1), 1), Id.NONE, Set.of(), null, null),
+            editor -> editor.createFolder("/Trip/1970/Best", "", List.of()));
     waitForRelease(laptop);
 
     assertThat(laptop.readFile(file)).isEqualTo(BYTES);

@@ -70,6 +70,7 @@ final class TagCommand {
   private boolean isPath(String argument) {
     try {
       return argument.startsWith("/")
+          || argument.startsWith("Devices/")
           || (argument.contains("/")
               && !context.getClient().statEntry(argument).path("revision").isNull());
     } catch (CommandException e) {

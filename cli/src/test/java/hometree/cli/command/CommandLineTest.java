@@ -407,6 +407,8 @@ class CommandLineTest {
   @Test
   void tagRefusesPathsWithoutATag() {
     assertFailure(runCommand("tag", "add", "/a.jpg", "/b.jpg"), 2, "is a path, not a tag");
+    assertFailure(
+        runCommand("tag", "add", "/a.jpg", "Devices/nas/b.jpg"), 2, "is a path, not a tag");
   }
 
   @Test

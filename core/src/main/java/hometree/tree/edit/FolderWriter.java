@@ -73,11 +73,15 @@ final class FolderWriter {
         GroupLevel.parseLevels(groupBy).stream().map(GroupLevel::getKey).toList());
   }
 
-  Id putFolder(String path, Folder definition, boolean mayExist) {
+  Id putFolder(String path, Folder definition, boolean mayExist, boolean wasQueued) {
     List<String> segments = splitFolderPath(path);
     Node existing = findFolder(segments);
     if (existing == null) {
       checkDepth(segments.size());
+      // A refusal would lose the album that a phone has made offline.
+      if (!wasQueued) {
+        checkNoGroupIsDisplaced(segments);
+      }
       Id parent = createAncestors(segments);
       return createFolder(
           parent, new Folder(segments.getLast(), definition.rule(), definition.groupBy()));

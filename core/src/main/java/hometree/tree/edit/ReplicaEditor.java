@@ -132,13 +132,13 @@ public final class ReplicaEditor implements TreeEditor {
   @Override
   public Id putFolder(String path, String rule, List<String> groupBy) {
     Folder definition = FolderWriter.normalizeDefinition(rule, groupBy);
-    return writeFolders(writer -> writer.putFolder(path, definition, true));
+    return writeFolders(writer -> writer.putFolder(path, definition, true, receipt != null));
   }
 
   @Override
   public Id createFolder(String path, String rule, List<String> groupBy) {
     Folder definition = FolderWriter.normalizeDefinition(rule, groupBy);
-    return writeFolders(writer -> writer.putFolder(path, definition, false));
+    return writeFolders(writer -> writer.putFolder(path, definition, false, receipt != null));
   }
 
   @Override

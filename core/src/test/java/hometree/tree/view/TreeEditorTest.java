@@ -53,7 +53,7 @@ class TreeEditorTest extends TreeFixture {
   }
 
   @Test
-  void noMovedFolderTakesThePathOfAGroup() {
+  void noFolderTakesThePathOfAGroup() {
     editor.createFolder("/Files", "ext:jpg", List.of("kind"));
     editor.createFolder("/Album", "", List.of());
 
@@ -62,6 +62,10 @@ class TreeEditorTest extends TreeFixture {
           ErrorCode.ALREADY_EXISTS,
           "/Files/photo is a group",
           () -> editor.moveFolder("/Album", path));
+      assertRefused(
+          ErrorCode.ALREADY_EXISTS,
+          "/Files/photo is a group",
+          () -> editor.putFolder(path, "", List.of()));
     }
     editor.moveFolder("/Album", "/Files/Album");
     assertThat(listNames("/Files")).containsExactly("Album", "photo");

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.attribute.FileTime;
 import java.util.Map;
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
 
 /** When a phone keeps and deletes its files, and calls them ready. */
@@ -67,7 +68,17 @@ class PhonePinsIT extends PairedPhoneFixture {
     client.putFolder("/Papers", "ext:txt", "year");
     pinEntry("/Papers/2019");
 
-    client.putFolder("/Papers/2019/Best", "");
+    // Only a phone's queued edit can take the name of a group.
+    client.sendRequest(
+        "POST",
+        "/v1/offline/edits",
+        Map.of(
+            "delivery_id",
+            new UUID(1, 1) + "/1",
+            "action",
+            "create_folder",
+            "folder",
+            "/Papers/2019/Best"));
     browser.getDriver().navigate().refresh();
 
     browser.waitForText(".pin", "2019~", "1 file");
