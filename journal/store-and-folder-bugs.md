@@ -4,7 +4,7 @@
 |---|---|---|---|
 | `2027.log` in the state directory prevented the start | To read the tables without their log, the store named its parent as RocksDB's `wal_dir` | The runtime's `lib` directory. A temporary one would need free space | `RocksKeyValueStoreTest` |
 | `init` failed below a name with a character above U+FFFF | RocksDB's binding passes paths as modified UTF-8 | On Linux, a path through `/proc/self/fd`; elsewhere a refusal that names the cause. A symbolic link in a temporary directory could be deleted under a running store | `RocksKeyValueStoreTest` |
-| A folder moved below a month took the month's path | Missing ancestors were created, and a subfolder keeps its name against a group | The move is refused. Refusing a creation too was wrong: a phone's queued album must be accepted, so there the group still gets a suffix | `TreeEditorTest` |
+| A folder moved below a month took the month's path | Missing ancestors were created, and a subfolder keeps its name against a group | The move or creation is refused. Refusing every creation was wrong: a phone's queued album must be accepted, so only there the group gets a suffix | `TreeEditorTest` |
 | `tag add A B trip` stored `B` as a tag | Only the first argument was a path | Further paths are edited in one request. `tag remove` still removes such a tag from the first path | `IdentityCommandsTest` |
 | A merged placeholder was listed twice after a second deletion | Only its shown record was deleted | Deletions write the same records as moves | `MergedFoldersTest` |
 
@@ -15,7 +15,11 @@ both copies of the store, while the device is stopped and no index image holds t
 More copies only move the bound. The field keeps its previous value, and `status` reports the damage (`SalvageTest.editWhoseOnlyBatchIsDamagedLeavesThePreviousValue`).
 This does not cover the second folder and the replaced value that can show after a salvage, which stay open.
 
-**A sidecar's date that was removed under 0.2.0 (incomplete proof).** That version did not record which sidecar gave a date, and a tombstone has no name. In one history `a.xmp` gave the date
+**A sidecar's date that was removed under 0.2.0.** That version did not record which sidecar gave a date, and a tombstone has no name. In one history `a.xmp` gave the date
 and lost it, and a dateless `a.jpg.json` was deleted. In the other the deleted `a.jpg.json` gave the date, and `a.xmp` was edited without ever having one. Disks and records are equal,
 but the date must go in the first and stay in the second. It stays, because the record may be its only copy.
-This needs a deleted second sidecar, and does not cover a volume without one, so the known issue stays open.
+Any tombstone of a file can be that second sidecar, so withdrawing the date is wrong in some history of every volume on which a file was ever deleted (`CaptureDateTest.dateOfAnUnrecordedSidecarStays`).
+
+**A conflict with what a damaged edit had superseded.** A device holds S, the damaged P, and its own E, which supersedes P. In one history P superseded S. In the other P had not seen S, and won; an edit supersedes only the winner, so S is a kept conflict.
+Only P's bytes differ, and they are gone. Hiding S would lose a conflict in the second history, so it shows in both until a device that has P connects
+(`SalvageTest.valueThatTheDamagedParentSupersededIsAConflictUntilThatArrives` and the test after it).

@@ -108,10 +108,31 @@ class SalvageTest {
   void valueThatTheDamagedParentSupersededIsAConflictUntilThatArrives() {
     network.setNote(author, "note", "superseded");
     salvageEditWithDamagedParent(NOTE);
-    KnownIssues.expectFailure(
-        "superseded", () -> assertThat(readNoteLeaves()).containsExactly("salvaged"));
+    assertThat(readNoteLeaves()).containsExactly("salvaged", "superseded");
     reconnectAbsentPeer();
     assertThat(readNoteLeaves()).containsExactly("salvaged");
+  }
+
+  /** The salvaging device holds the same intact changes as in the previous test. */
+  @Test
+  void valueThatTheDamagedParentHadNotSeenStaysAConflict() {
+    network.runFor(1000);
+    absent.isRunning = false;
+    network.setNote(author, "note", "superseded");
+    network.runFor(1000);
+    absent.isRunning = true;
+    damagedChange =
+        network.write(
+            absent, transaction -> transaction.put(NOTE, Body.ofText("parent"), List.of()));
+    network.runFor(1000);
+    author.isRunning = false;
+    network.write(
+        author,
+        transaction -> transaction.put(NOTE, Body.ofText("salvaged"), List.of(damagedChange)));
+    salvageEdits();
+    assertThat(readNoteLeaves()).containsExactly("salvaged", "superseded");
+    reconnectAbsentPeer();
+    assertThat(readNoteLeaves()).containsExactly("salvaged", "superseded");
   }
 
   @Test

@@ -2,7 +2,6 @@ package hometree.content;
 
 import static hometree.content.ContentHousehold.createBytes;
 import static hometree.content.ContentHousehold.readAll;
-import static hometree.testing.KnownIssues.expectFailure;
 import static hometree.testing.Waiting.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -124,32 +123,33 @@ class HiddenWriteTest extends ContentTestBase {
   }
 
   @Test
-  void repeatedPinHoldsTheBytesOfAHiddenWrite() {
+  void pinHoldsTheListedVersionUntilAReadFindsAHiddenWrite() {
     laptop.pins.addPin("/Devices", false);
     waitUntil("the pin is ready", () -> laptop.pins.createReport().ready());
+    byte[] listedBytes = bytes.clone();
     bytes[0]++;
-    laptop.pins.addPin("/Devices", false);
+    nas.setConnected(false);
+    assertThat(laptop.readRevision(file, file)).isEqualTo(listedBytes);
+
+    nas.setConnected(true);
+    assertThat(laptop.readFile(file)).isEqualTo(bytes);
     household.replicateAll();
     waitUntil("the pin is ready", () -> laptop.pins.createReport().ready());
     nas.setConnected(false);
-
-    byte[] result = laptop.readFile(file);
-    expectFailure(
-        "the old bytes",
-        () -> assertThat(result).withFailMessage("the old bytes").isEqualTo(bytes));
+    assertThat(laptop.readFile(file)).isEqualTo(bytes);
   }
 
   @Test
-  void thumbnailShowsAHiddenWrite() throws IOException {
+  void thumbnailShowsTheListedVersionUntilAReadFindsAHiddenWrite() throws IOException {
     byte[] diskBytes = createBitmap(0xff0000);
     Id photo = publishFile("photo.bmp", diskBytes);
     byte[] oldThumbnail = getThumbnail(photo);
     System.arraycopy(createBitmap(0x0000ff), 0, diskBytes, 0, diskBytes.length);
+    assertThat(getThumbnail(photo)).isEqualTo(oldThumbnail);
 
-    byte[] result = getThumbnail(photo);
-    expectFailure(
-        "the old thumbnail",
-        () -> assertThat(result).withFailMessage("the old thumbnail").isNotEqualTo(oldThumbnail));
+    assertThat(laptop.readFile(photo)).isEqualTo(diskBytes);
+    household.replicateAll();
+    assertThat(getThumbnail(photo)).isNotEqualTo(oldThumbnail);
   }
 
   @Test

@@ -15,7 +15,6 @@ import hometree.model.RecordKey;
 import hometree.model.Revision;
 import hometree.scan.ScanTestBase;
 import hometree.store.KeyValueStore.Mutation;
-import hometree.testing.KnownIssues;
 import hometree.tree.column.TakenSources;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -136,19 +135,26 @@ class CaptureDateTest extends ScanTestBase {
     assertThat(getSource("a.jpg")).isEqualTo("metadata");
   }
 
-  @Test
-  void dateThatWasRemovedBeforeSidecarStatesExistedIsWithdrawn() throws IOException {
-    writeXmpSidecar("a.xmp", "1999-01-01T10:00:00");
+  /** Both histories leave one sidecar without a date, one tombstone and no sidecar state. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void dateOfAnUnrecordedSidecarStays(boolean isDateInDeletedSidecar) throws IOException {
+    writeXmpSidecar("a.xmp", isDateInDeletedSidecar ? "" : "1999-01-01T10:00:00");
+    writeXmpSidecar("a.jpg.xmp", isDateInDeletedSidecar ? "1999-01-01T10:00:00" : "");
     Files.write(disk.resolve("a.jpg"), createJpeg(EXIF_DATE));
     Id volume = attachFiles().id();
-    byte[] key = SidecarState.getKey(volume, laptop.findEntry("a.xmp").key().subject());
-    laptop.replica.getStore().write(List.of(new Mutation(key, null)), true);
+    long takenSeconds = laptop.findEntry("a.jpg").body().takenSeconds();
+    for (String name : List.of("a.xmp", "a.jpg.xmp")) {
+      byte[] key = SidecarState.getKey(volume, laptop.findEntry(name).key().subject());
+      laptop.replica.getStore().write(List.of(new Mutation(key, null)), true);
+    }
 
-    writeXmpSidecar("a.xmp", "");
+    Files.writeString(disk.resolve("a.xmp"), "<x:xmpmeta xmlns:x='adobe:ns:meta/'/>");
+    Files.delete(disk.resolve("a.jpg.xmp"));
     laptop.rescan();
 
-    KnownIssues.expectFailure(
-        "sidecar", () -> assertThat(getSource("a.jpg")).isEqualTo("metadata"));
+    assertThat(getSource("a.jpg")).isEqualTo("sidecar");
+    assertThat(laptop.findEntry("a.jpg").body().takenSeconds()).isEqualTo(takenSeconds);
   }
 
   @Test
