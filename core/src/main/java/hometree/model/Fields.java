@@ -54,6 +54,15 @@ public final class Fields {
    */
   public static final String ALIAS = "alias";
 
+  /**
+   * On a disk entry, written before its deletion: the entry is still on the volume {@link
+   * Body#parent}, but is no longer shared. An ordinary deletion removes it. The value is empty.
+   */
+  public static final String EXCLUDED = "excluded";
+
+  /** On a volume: the directories that a person has excluded; binary. */
+  public static final String EXCLUDED_DIRECTORIES = "excluded_directories";
+
   /** On a directory: it was a mount point when its owner last saw it. The value is empty. */
   public static final String MOUNT_POINT = "mount_point";
 

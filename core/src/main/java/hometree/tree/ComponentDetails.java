@@ -48,7 +48,7 @@ public record ComponentDetails(List<OtherMember> members, List<SharedValue> valu
     if (state.isShown(row)) {
       return new OtherMember(member, new CanonicalPaths(state, row).getPath(row), true);
     }
-    Anchor anchor = Anchor.findLatest(state.snapshot, member);
+    Anchor anchor = state.isWithheld(row) ? null : Anchor.findLatest(state.snapshot, member);
     return new OtherMember(
         member, anchor == null ? null : new MissingEntries(state).formatPath(anchor), false);
   }

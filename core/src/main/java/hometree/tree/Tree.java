@@ -50,7 +50,12 @@ public final class Tree implements AutoCloseable {
   private Tree(Replica replica, Executor workers, InstantSource clock) {
     this.replica = replica;
     index =
-        new TreeIndex(replica::getSnapshot, workers, clock, ResourceBudget.PROCESS.getHeapBytes());
+        new TreeIndex(
+            replica::getSnapshot,
+            workers,
+            clock,
+            ResourceBudget.PROCESS.getHeapBytes(),
+            replica.getDeviceId());
     Scheduler scheduler = replica.environment.scheduler();
     maintenanceJob =
         scheduler.createSlicedJob("sealing segments", WorkClass.MAINTENANCE, index::runMaintenance);

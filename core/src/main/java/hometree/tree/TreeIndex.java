@@ -2,6 +2,7 @@ package hometree.tree;
 
 import hometree.index.ReplicaSnapshot;
 import hometree.index.RowMapping;
+import hometree.model.DeviceId;
 import hometree.replica.RowPreparer;
 import hometree.runtime.HeapShare;
 import hometree.runtime.ResourceBudget;
@@ -33,6 +34,7 @@ public final class TreeIndex {
   private static final int MAX_UNPREPARED_ROWS = 256;
 
   private final Supplier<ReplicaSnapshot> getSnapshot;
+  private final @Nullable DeviceId viewer;
   private final Executor workers;
   private final InstantSource clock;
   private final long cacheBytes;
@@ -48,7 +50,7 @@ public final class TreeIndex {
   private volatile @Nullable TreeState newestState;
 
   /**
-   * Creates an index.
+   * Creates an index that belongs to no device, and so withholds every excluded entry.
    *
    * @param workers helps requests with large scans; may be direct
    * @param heapBytes the heap size, of which listings and cursors take their shares
@@ -58,6 +60,16 @@ public final class TreeIndex {
       Executor workers,
       InstantSource clock,
       long heapBytes) {
+    this(getSnapshot, workers, clock, heapBytes, null);
+  }
+
+  TreeIndex(
+      Supplier<ReplicaSnapshot> getSnapshot,
+      Executor workers,
+      InstantSource clock,
+      long heapBytes,
+      @Nullable DeviceId viewer) {
+    this.viewer = viewer;
     this.getSnapshot = getSnapshot;
     this.workers = workers;
     this.clock = clock;
@@ -178,6 +190,6 @@ public final class TreeIndex {
       RowColumns columns = new RowColumns(snapshot.getTable(), workers);
       segments = new Segments(columns, snapshot.getHousehold().timeZone());
     }
-    return new TreeState(null, snapshot, segments, new ListingCache(cacheBytes, clock));
+    return new TreeState(null, snapshot, segments, new ListingCache(cacheBytes, clock), viewer);
   }
 }

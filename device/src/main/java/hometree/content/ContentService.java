@@ -3,6 +3,7 @@ package hometree.content;
 import hometree.content.cache.ChunkRun;
 import hometree.content.cache.ContentCache;
 import hometree.content.cache.ContentKey;
+import hometree.content.cache.ExcludedContentEvictor;
 import hometree.content.peer.ConnectionPool;
 import hometree.content.peer.ContentServer;
 import hometree.content.peer.ContentThrottle;
@@ -127,8 +128,7 @@ public final class ContentService implements AutoCloseable {
 
   /** Starts the job that syncs the cache files once they are complete, so that no read waits. */
   public Job startCacheSync(Scheduler scheduler) {
-    List<ContentCache> caches =
-        List.of(cache, getThumbnailCache(), thumbnails.getCache(ThumbnailSize.PREVIEW));
+    List<ContentCache> caches = listCaches();
     Job job =
         scheduler.createSlicedJob(
             "syncing the cache",
@@ -136,6 +136,15 @@ public final class ContentService implements AutoCloseable {
             _ -> caches.stream().anyMatch(ContentCache::syncNextEntry));
     caches.forEach(each -> each.setSyncListener(() -> job.signalAfter(CACHE_SYNC_DELAY)));
     return job;
+  }
+
+  /** Starts deleting the content and thumbnails of excluded files. */
+  public ExcludedContentEvictor startEvictor(Scheduler scheduler) {
+    return new ExcludedContentEvictor(replica, listCaches(), scheduler);
+  }
+
+  private List<ContentCache> listCaches() {
+    return List.of(cache, getThumbnailCache(), thumbnails.getCache(ThumbnailSize.PREVIEW));
   }
 
   /** Returns the availability of {@code entry}; virtual folders are local. Never blocks. */

@@ -56,6 +56,37 @@ class DefaultIgnoresTest extends ScanTestBase {
   }
 
   @Test
+  void exportsOfBrowsersAndPasswordManagersAreLeftOut() throws IOException {
+    for (String name :
+        List.of(
+            "Chrome Passwords.csv",
+            "Chrome Passwords (1).csv",
+            "Microsoft Edge Passwords.csv",
+            "Passwords.csv",
+            "Chrome-Passwörter.csv",
+            "Chrome-Passwo\u0308rter 2.csv",
+            "Mots de passe Chrome.csv",
+            "Пароли Chrome.csv",
+            "Chrome パスワード.csv",
+            "logins.csv",
+            "logins(2).csv",
+            "bitwarden_export_20260101120000.json",
+            "lastpass_export.csv",
+            "1PasswordExport-20260101.1pux",
+            "dashlane-credentials-export.zip",
+            "Proton Pass_export_2026-01-01.zip",
+            "Family.kdbx",
+            "admin_accessKeys.csv",
+            "github-recovery-codes.txt")) {
+      writeFile(name, "secret");
+    }
+    String[] documents = {"budget.csv", "export.json", "Choosing a password.pdf", "loginstats.csv"};
+    attachFiles(documents);
+
+    assertThat(laptop.listEntries()).containsOnlyKeys(documents);
+  }
+
+  @Test
   void partOfTheApplicationStateCanBeIncluded() throws IOException {
     writeFile(".hometreeignore", "!/Library/\n!/Library/Mobile Documents/");
     attachFiles(".zshrc", "Library/Preferences/a.plist", "Library/Mobile Documents/letter");

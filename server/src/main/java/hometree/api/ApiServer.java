@@ -16,6 +16,7 @@ import hometree.api.endpoint.ConflictEndpoints;
 import hometree.api.endpoint.DeviceEndpoints;
 import hometree.api.endpoint.EditEndpoints;
 import hometree.api.endpoint.EventEndpoints;
+import hometree.api.endpoint.ExclusionEndpoints;
 import hometree.api.endpoint.FolderEndpoints;
 import hometree.api.endpoint.IdentityEndpoints;
 import hometree.api.endpoint.LocalDirectoryEndpoints;
@@ -93,6 +94,7 @@ public final class ApiServer implements AutoCloseable {
                 new PinEndpoints(node),
                 new CacheEndpoints(node),
                 new VolumeEndpoints(node),
+                new ExclusionEndpoints(node),
                 new LocalDirectoryEndpoints(),
                 new DeviceEndpoints(node),
                 new BundleEndpoints(node),

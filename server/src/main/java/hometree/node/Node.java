@@ -168,6 +168,7 @@ public final class Node implements AutoCloseable {
                 cacheDirectory,
                 Platform.detectPlatform().getProgramRunner()));
     registerForClose(content.startCacheSync(scheduler));
+    registerForClose(content.startEvictor(scheduler));
     pins =
         registerForClose(
             PinManager.start(

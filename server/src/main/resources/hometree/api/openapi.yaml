@@ -640,6 +640,33 @@ paths:
           description: The volumes
           content: { application/json: { schema: { type: object, properties: { volumes: { type: array, items: { $ref: "#/components/schemas/Volume" } } } } } }
         default: { $ref: "#/components/responses/Problem" }
+  /v1/volumes/exclude:
+    post:
+      summary: Stop sharing a directory of this device
+      x-owner-only: true
+      parameters: [{ name: path, in: query, required: true, description: A tree path, schema: { type: string } }]
+      responses:
+        "200": { description: The tree shows the result }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/volumes/include:
+    post:
+      summary: Share an excluded directory again
+      x-owner-only: true
+      parameters: [{ name: path, in: query, required: true, description: A tree path, schema: { type: string } }]
+      responses:
+        "200": { description: The tree shows the result }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/offline/excluded:
+    post:
+      summary: Find out which of a client's stored files are no longer shared, and must be deleted
+      requestBody:
+        required: true
+        content: { application/json: { schema: { type: object, required: [ids], properties: { ids: { type: array, maxItems: 10000, items: { type: string } } } } } }
+      responses:
+        "200":
+          description: The excluded ones among `ids`
+          content: { application/json: { schema: { type: object, properties: { ids: { type: array, items: { type: string } } } } } }
+        default: { $ref: "#/components/responses/Problem" }
   /v1/volumes/accept:
     post:
       summary: Accept the current content of a volume whose scan stopped to ask, such as an old copy of a disk

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import hometree.cli.client.ApiClient;
 import hometree.cli.client.ApiRequest;
+import hometree.cli.client.Entries;
 import hometree.cli.output.CommandException;
 import hometree.cli.output.Formats;
 import hometree.cli.output.Json;
@@ -221,6 +222,26 @@ final class VolumeCommand {
             ? "Detached this device's copy of volume \"%s\". Repeat the command to remove the volume from the tree."
             : "Removed volume \"%s\". \"hometree volume restore\" undoes this.";
     context.printResult(result, summary.formatted(qualifyName(volume)));
+  }
+
+  @Command(
+      name = "exclude",
+      description = "Stop sharing a directory of this device. The disk is not touched.")
+  void excludeDirectory(
+      @Parameters(paramLabel = "TREE_PATH", description = "A directory in the tree.") String path) {
+    context.printResult(
+        context.getClient().sendRequest(ApiRequest.post("/v1/volumes/exclude").withPath(path)),
+        "Stopped sharing %s. Other devices and phones delete their copies when they next sync."
+            .formatted(Entries.normalizePath(path)));
+  }
+
+  @Command(name = "include", description = "Share an excluded directory again.")
+  void includeDirectory(
+      @Parameters(paramLabel = "TREE_PATH", description = "The path that was excluded.")
+          String path) {
+    context.printResult(
+        context.getClient().sendRequest(ApiRequest.post("/v1/volumes/include").withPath(path)),
+        "Removed the exclusion of %s.".formatted(Entries.normalizePath(path)));
   }
 
   @Command(name = "restore", description = "Return a removed volume to the tree.")

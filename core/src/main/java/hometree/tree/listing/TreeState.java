@@ -5,6 +5,7 @@ import static hometree.index.RecordTable.NONE;
 import hometree.index.Household;
 import hometree.index.RecordTable;
 import hometree.index.ReplicaSnapshot;
+import hometree.model.DeviceId;
 import hometree.model.Fields;
 import hometree.model.HouseholdZone;
 import hometree.model.RecordType;
@@ -18,6 +19,8 @@ import hometree.tree.copies.CopyGroups;
 import hometree.tree.copies.CopyIndex;
 import hometree.tree.copies.GroupingContext;
 import hometree.tree.identity.AnnotationIndex;
+import hometree.tree.identity.Component;
+import hometree.tree.identity.Exclusions;
 import hometree.tree.name.DeviceNamespace;
 import hometree.tree.name.DisplayNames;
 import hometree.tree.order.Segments;
@@ -39,6 +42,7 @@ public final class TreeState {
   public final ReplicaSnapshot snapshot;
   public final RecordTable table;
   public final Household household;
+  private final @Nullable DeviceId viewer;
   private final RowColumns columns;
   final Segments segments;
   public final ListingCache cache;
@@ -67,10 +71,16 @@ public final class TreeState {
 
   /**
    * Derives the state of {@code snapshot}; {@code old} is null or an earlier state of its table.
+   * {@code viewer} is the device that shows it, if any.
    */
   @SuppressWarnings("ReferenceEquality") // A household instance is shared until it changes.
   public TreeState(
-      @Nullable TreeState old, ReplicaSnapshot snapshot, Segments segments, ListingCache cache) {
+      @Nullable TreeState old,
+      ReplicaSnapshot snapshot,
+      Segments segments,
+      ListingCache cache,
+      @Nullable DeviceId viewer) {
+    this.viewer = viewer;
     this.snapshot = snapshot;
     this.table = snapshot.getTable();
     this.household = snapshot.getHousehold();
@@ -189,7 +199,25 @@ public final class TreeState {
 
   /** Derives the state of a later snapshot of the same table. */
   public TreeState advanceTo(ReplicaSnapshot later) {
-    return new TreeState(this, later, segments, cache);
+    return new TreeState(this, later, segments, cache, viewer);
+  }
+
+  /** Returns whether another device has excluded the entry {@code row}, which may be NONE. */
+  public boolean isWithheld(int row) {
+    return row != RecordTable.NONE && Exclusions.isWithheld(snapshot, table.getRecord(row), viewer);
+  }
+
+  /** Returns whether no member of {@code component} is shown, and one is withheld. */
+  public boolean isWithheld(Component component) {
+    return component.streamMemberRows().noneMatch(row -> isShown(row) || isExcludedHere(row))
+        && component.streamMemberRows().anyMatch(this::isWithheld);
+  }
+
+  /** If two devices exclude their copies, each lists the shared annotations. */
+  private boolean isExcludedHere(int row) {
+    return row != RecordTable.NONE
+        && Exclusions.isExcluded(snapshot, table.getRecordId(table.getRecord(row)))
+        && !isWithheld(row);
   }
 
   public int getRowCount() {

@@ -100,7 +100,7 @@ public final class Conflicts {
         if (!Identities.isAlias(state, state.table.getParentRecord(row))) {
           entries.add(state.table.getParentRecord(row));
         }
-      } else if (Fields.isVisible(field)) {
+      } else if (Fields.isVisible(field) && !state.isWithheld(row)) {
         conflicted.add(row);
       }
     }
@@ -113,7 +113,8 @@ public final class Conflicts {
         entries,
         component ->
             component.readAnnotations().values().stream()
-                .filter(annotation -> !annotation.conflicts().isEmpty())
+                .filter(
+                    annotation -> !annotation.conflicts().isEmpty() && !state.isWithheld(component))
                 .forEach(annotation -> conflicted.add(snapshot.findRow(annotation.key()))));
     return conflicted;
   }

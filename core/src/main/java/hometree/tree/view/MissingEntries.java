@@ -145,7 +145,7 @@ public final class MissingEntries {
 
   /** Returns the leaves of {@code component} that no entry shows, greatest first in each field. */
   public List<Revision> listMissingLeaves(Component component) {
-    if (component.streamMemberRows().anyMatch(state::isShown)) {
+    if (component.streamMemberRows().anyMatch(state::isShown) || state.isWithheld(component)) {
       return List.of();
     }
     boolean isAlias =

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,6 +36,7 @@ public final class ContentCache {
   private final SequencedSet<CacheEntry> evictionOrder = new LinkedHashSet<>();
   private final SequencedSet<CacheEntry> unsyncedEntries = new LinkedHashSet<>();
   private Runnable syncListener = () -> {};
+  private volatile Predicate<Id> isFileExcluded = _ -> false;
   private volatile long capacityBytes;
   private long evictableBytes;
   private long reservedBytes;
@@ -86,6 +88,26 @@ public final class ContentCache {
       LOG.debug("cannot sync {} in the cache: {}", entry.key, e.toString());
     }
     return true;
+  }
+
+  /** Makes the release of a lease delete the entry if {@code isExcluded} accepts its file. */
+  public void setExclusionTest(Predicate<Id> isExcluded) {
+    isFileExcluded = isExcluded;
+  }
+
+  /** Deletes every version of each excluded file, pinned or not; a leased one at its release. */
+  public void removeExcludedEntries() {
+    for (CacheEntry entry : entriesByVersion.values()) {
+      if (isFileExcluded.test(entry.key.file())) {
+        removeUnlessLeased(entry);
+      }
+    }
+  }
+
+  private synchronized void removeUnlessLeased(CacheEntry entry) {
+    if (entry.leaseCount == 0 && entry.equals(entriesByVersion.get(entry.key.version()))) {
+      removeEntry(entry);
+    }
   }
 
   /** Returns the bytes that count toward the capacity. */
@@ -283,7 +305,8 @@ public final class ContentCache {
     } catch (IOException e) {
       LOG.warn("cannot close {} in the cache: {}", entry.key, e.toString());
     }
-    if (entry.state == State.PARTIAL && entry.storedBytes == 0 && !entry.complete) {
+    if ((entry.state == State.PARTIAL && entry.storedBytes == 0 && !entry.complete)
+        || isFileExcluded.test(entry.key.file())) {
       removeEntry(entry);
     }
     evictUntilFree(0, 0);

@@ -19,6 +19,7 @@ import hometree.scan.disk.VolumePath;
 import hometree.scan.ignore.IgnoreRules;
 import hometree.scan.record.Directory;
 import hometree.scan.record.Records;
+import hometree.tree.identity.Exclusions;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
@@ -58,14 +59,15 @@ final class MissingEntries {
 
   /** Deletes {@code id} and its descendants, these first. The batch must hold no move. */
   static void deleteSubtree(ScanContext context, Id id) {
-    deleteSubtreeExcept(context, id, _ -> false);
+    deleteSubtreeExcept(context, id, _ -> false, /* isExcluded= */ false);
   }
 
   /**
    * Keeps the directories that {@code isRetained} accepts, with their descendants and ancestors,
    * and returns whether there is one.
    */
-  private static boolean deleteSubtreeExcept(ScanContext context, Id id, Predicate<Id> isRetained) {
+  private static boolean deleteSubtreeExcept(
+      ScanContext context, Id id, Predicate<Id> isRetained, boolean isExcluded) {
     ReplicaSnapshot snapshot = context.getSnapshot();
     RecordTable table = snapshot.getTable();
     IntList rows = IntArrayList.of(Records.findRow(snapshot, id));
@@ -86,6 +88,7 @@ final class MissingEntries {
       } else if (snapshot.isLive(row) && !context.batch().isPending(Records.getId(table, row))) {
         context.recheckHardLinks(Records.getId(table, row));
         writeLastSeen(context, snapshot, row);
+        updateExclusionMark(context, snapshot, Records.getId(table, row), isExcluded);
         context
             .batch()
             .deleteRecord(Records.getId(table, row), Records.createDeletion(snapshot, row));
@@ -93,6 +96,17 @@ final class MissingEntries {
       }
     }
     return !retainedRecords.isEmpty();
+  }
+
+  /** Precedes the deletion of {@code id}, so that no replica sees an exclusion as a deletion. */
+  private static void updateExclusionMark(
+      ScanContext context, ReplicaSnapshot snapshot, Id id, boolean isExcluded) {
+    RecordKey key = new RecordKey(id, Fields.EXCLUDED);
+    int row = snapshot.findRow(key);
+    if (isExcluded != (row != RecordTable.NONE && snapshot.isLive(row))) {
+      Body mark = Exclusions.createMark(context.volume());
+      context.batch().putResolved(key, isExcluded ? mark : mark.asDeleted());
+    }
   }
 
   /** Dates the deletion of an annotated file, which a scanner may record long after it happened. */
@@ -222,18 +236,20 @@ final class MissingEntries {
   /** A mount point that was removed with its parent keeps its entries too. */
   private void deleteEntry(VolumePath directory, Revision winner) {
     FileName name = new FileName(winner.body().data());
+    boolean isDirectory = winner.body().type() == RecordType.DIRECTORY;
+    boolean isExcluded = name.isValid() && rules.isIgnored(directory, name, isDirectory);
     boolean keepsMounts =
         !acceptsDisk
-            && winner.body().type() == RecordType.DIRECTORY
+            && isDirectory
             && name.isValid()
             && context.tryReadStatus(directory.resolve(name)) == null
-            && !rules.isIgnored(directory, name, true);
+            && !isExcluded;
     Predicate<Id> isRetained =
         id ->
             keepsMounts
                 && wasMountPoint(id)
                 && !Records.listChildRows(context.getSnapshot(), id).isEmpty();
-    if (deleteSubtreeExcept(context, winner.key().subject(), isRetained)) {
+    if (deleteSubtreeExcept(context, winner.key().subject(), isRetained, isExcluded)) {
       context.reportUnmounted(directory.resolve(name));
     }
   }

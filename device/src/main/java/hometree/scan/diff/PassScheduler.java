@@ -6,6 +6,7 @@ import hometree.model.RecordType;
 import hometree.scan.baseline.Baseline;
 import hometree.scan.disk.FileStatus;
 import hometree.scan.disk.VolumePath;
+import hometree.scan.ignore.ExcludedDirectory;
 import hometree.scan.ignore.IgnoreRules;
 import hometree.scan.record.Directory;
 import hometree.scan.record.PathResolver;
@@ -62,6 +63,7 @@ public final class PassScheduler implements Pass.PendingChanges {
             context.fileSystem(),
             attachment.root(),
             () -> new AttachmentRecords(context.replica()).listRoots(attachment.volume()),
+            () -> ExcludedDirectory.listAll(context.replica().getSnapshot(), attachment.volume()),
             attachment.options(),
             stateDirectory,
             context.report(),

@@ -13,6 +13,7 @@ import hometree.scan.disk.FileName;
 import hometree.scan.disk.FileStatus;
 import hometree.scan.disk.VolumePath;
 import hometree.tree.identity.Anchor;
+import hometree.tree.identity.Exclusions;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -44,7 +45,9 @@ record Source(
     long deletionMillis,
     long localDeletionMillis) {
 
-  /** Returns the entry {@code record} as a source, or null if it is live or undescribed. */
+  /**
+   * Returns the entry {@code record} as a source, or null if it is live, excluded or undescribed.
+   */
   static @Nullable Source findSource(MatchContext context, int record) {
     ReplicaSnapshot snapshot = context.snapshot();
     RecordTable table = snapshot.getTable();
@@ -56,7 +59,7 @@ record Source(
     Id id = table.getRecordId(record);
     Anchor anchor = Anchor.findLatest(snapshot, id);
     VolumePath path = anchor == null ? null : parsePath(anchor.getPath());
-    if (anchor == null || path == null) {
+    if (anchor == null || path == null || Exclusions.isExcluded(snapshot, id)) {
       return null;
     }
     EntryHistory history = context.readCorrectedHistory(row);

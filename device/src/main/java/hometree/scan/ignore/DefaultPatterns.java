@@ -1,6 +1,8 @@
 package hometree.scan.ignore;
 
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * The patterns that leave out one class of entries. They apply to absolute paths, so also when a
@@ -101,6 +103,39 @@ public record DefaultPatterns(IgnoreReason reason, PatternList patterns) {
       **/AppData/*/Mozilla/
       """;
 
+  /**
+   * The names under which browsers, password managers and authenticators export their secrets,
+   * their vaults, and the recovery codes and cloud keys that web sites offer as downloads.
+   */
+  private static final String CREDENTIAL_EXPORTS =
+      combineNames(
+              "*password* *passwörter* *kennwörter* *mots?de?passe* *contraseñas* *senhas* *wachtwoorden*"
+                  + " *lösenord* *hasła* *пароли* *パスワード* *密码* *密碼* *비밀번호* logins logins[!a-z]*"
+                  + " credentials credentials[!a-z]* *_credentials *accesskeys* rootkey",
+              "csv")
+          + combineNames(
+              "*1password* bitwarden_* *lastpass* *dashlane* *keepass* *nordpass* *enpass* *roboform*"
+                  + " proton?pass* protonpass* keeper?export* aegis-export* aegis-backup* otp_accounts*",
+              "csv json xml zip")
+          + combineNames(
+              "*recovery?codes* *backup?codes* bitlocker?recovery?key* 1password?emergency?kit*",
+              "txt pdf")
+          + """
+          Safari Export*.zip
+          *.1pux
+          *.1pif
+          *.opvault
+          *.agilekeychain
+          *.kdbx
+          *.kdb
+          *.keyx
+          *.psafe3
+          *.enpassbackup
+          *.2fas
+          *.keychain
+          *.keychain-db
+          """;
+
   private static final String CLUTTER =
       """
       .Trash/
@@ -152,7 +187,16 @@ public record DefaultPatterns(IgnoreReason reason, PatternList patterns) {
           new DefaultPatterns(IgnoreReason.SNAPSHOT, PatternList.parse(SNAPSHOTS)),
           new DefaultPatterns(IgnoreReason.CLUTTER, PatternList.parse(CLUTTER)),
           new DefaultPatterns(
-              IgnoreReason.APPLICATION_STATE, PatternList.parse(APPLICATION_STATE)));
+              IgnoreReason.APPLICATION_STATE,
+              PatternList.parse(APPLICATION_STATE + CREDENTIAL_EXPORTS)));
+
+  /** Returns a line for each pair of {@code stems} and {@code extensions}, both space-separated. */
+  private static String combineNames(String stems, String extensions) {
+    return Stream.of(stems.split(" "))
+        .flatMap(stem ->
+            Stream.of(extensions.split(" ")).map(extension -> stem + "." + extension + "\n"))
+        .collect(Collectors.joining());
+  }
 
   /** Returns whether a dot entry is application state, and in no other class. */
   public static boolean isHiddenState(List<String> foldedNames, boolean isDirectory) {

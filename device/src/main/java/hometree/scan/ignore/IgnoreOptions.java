@@ -21,7 +21,7 @@ public record IgnoreOptions(boolean includesClutter, boolean includesCredentials
     return switch (reason) {
       case APPLICATION_STATE -> !includesCredentials;
       case CLUTTER, SNAPSHOT -> !includesClutter;
-      case IGNORE_FILE, FOREIGN_MOUNT, HOMETREE -> true;
+      case IGNORE_FILE, EXCLUDED, FOREIGN_MOUNT, HOMETREE -> true;
     };
   }
 }

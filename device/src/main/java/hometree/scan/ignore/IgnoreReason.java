@@ -6,6 +6,7 @@ public enum IgnoreReason {
   CLUTTER("caches, trash and temporary files"),
   SNAPSHOT("snapshots"),
   IGNORE_FILE("matched by a .hometreeignore"),
+  EXCLUDED("excluded by `hometree volume exclude`"),
   FOREIGN_MOUNT("network, cloud and virtual mounts"),
   HOMETREE("hometree's state directories and mounts");
 

@@ -42,6 +42,8 @@ public final class IgnoreRules {
   /** The folded names of the root's absolute path. */
   final List<String> rootNames = new ArrayList<>();
 
+  final Supplier<List<ExcludedDirectory>> listExcludedDirectories;
+
   private final Supplier<List<List<String>>> listKnownRoots;
   private final VolumeFileSystem fileSystem;
   private final ScanReport report;
@@ -59,12 +61,14 @@ public final class IgnoreRules {
       VolumeFileSystem fileSystem,
       Path root,
       Supplier<List<List<String>>> listKnownRoots,
+      Supplier<List<ExcludedDirectory>> listExcludedDirectories,
       IgnoreOptions options,
       @Nullable VolumePath stateDirectory,
       ScanReport report,
       IntSupplier ignoreFileVersion) {
     this.fileSystem = fileSystem;
     this.listKnownRoots = listKnownRoots;
+    this.listExcludedDirectories = listExcludedDirectories;
     this.options = options;
     this.stateDirectory = stateDirectory;
     this.report = report;
@@ -152,6 +156,7 @@ public final class IgnoreRules {
             fileSystem,
             root,
             listKnownRoots,
+            listExcludedDirectories,
             defaultOptions,
             stateDirectory,
             new ScanReport(),
@@ -177,6 +182,15 @@ public final class IgnoreRules {
                     directory.getNames().stream().map(name -> Names.foldText(name.toString())))
                 .toList())
         .toList();
+  }
+
+  /** Returns whether one of {@code directories} is at {@code path}. */
+  boolean isExcludedDirectory(List<ExcludedDirectory> directories, VolumePath path) {
+    if (directories.isEmpty()) {
+      return false;
+    }
+    FileStatus status = fileSystem.tryReadStatus(path);
+    return directories.stream().anyMatch(directory -> directory.matchesDirectory(path, status));
   }
 
   int getVersion() {

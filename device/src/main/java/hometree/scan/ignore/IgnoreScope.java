@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which entries of one directory are left out. In order of precedence: hometree's own
- * files, the ignore files from the nearest upward, then the defaults. Thread-safe.
+ * files, excluded directories, the ignore files from the nearest upward, then the defaults.
+ * Thread-safe.
  */
 public final class IgnoreScope {
   /** The value of {@code DirtyPaths#getIgnoreFileVersion} before any of its files was read. */
@@ -29,6 +30,7 @@ public final class IgnoreScope {
   /** The folded names of the directory's absolute path. */
   private final List<String> names;
 
+  private final List<ExcludedDirectory> excludedDirectories;
   private final boolean isStateDirectory;
   private final @Nullable IgnoreReason contentReason;
   private final @Nullable IgnoreFile file;
@@ -43,6 +45,8 @@ public final class IgnoreScope {
     this.traits = traits;
     version = parent == null ? rules.getVersion() : parent.version;
     names = parent == null ? rules.rootNames : parent.resolveNames(traits.path().getName());
+    excludedDirectories =
+        parent == null ? rules.listExcludedDirectories.get() : parent.excludedDirectories;
     isStateDirectory = traits.isStateDirectory();
     contentReason = classifyContent(rules, traits, names);
     List<String> directoryNames = names;
@@ -76,6 +80,9 @@ public final class IgnoreScope {
         || rules.isReserved(directory, name, isDirectory)
         || traits.holdsApiAddress(name)) {
       return HOMETREE;
+    }
+    if (isDirectory && rules.isExcludedDirectory(excludedDirectories, directory.resolve(name))) {
+      return IgnoreReason.EXCLUDED;
     }
     return switch (matchIgnoreFiles(name, isDirectory)) {
       case IGNORED -> IgnoreReason.IGNORE_FILE;

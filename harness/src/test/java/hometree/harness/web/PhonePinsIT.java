@@ -87,6 +87,17 @@ class PhonePinsIT extends PairedPhoneFixture {
   }
 
   @Test
+  void excludedFilesAreDeletedAlthoughTheirPinRemains() throws IOException {
+    pinEntry(TRIP);
+    assertThat(countFiles()).isOne();
+
+    writeFile(".hometreeignore", "trip/");
+    client.rescanVolumes();
+
+    browser.waitUntil("the deletion of the excluded file", () -> countFiles() == 0);
+  }
+
+  @Test
   void unpinFreesSpaceWhileAnotherPinHasNoTarget() throws IOException {
     pinEntry(TRIP);
     writeFile("hotel/booking.txt", "room 7");

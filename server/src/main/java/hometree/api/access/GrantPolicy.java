@@ -13,6 +13,10 @@ final class GrantPolicy {
   /** It only shortens the URL of a download. */
   private static final String SELECTION_ROUTE = "POST /v1/archive/selections";
 
+  /** The routes that change nothing, although their method is POST. */
+  private static final Set<String> QUERY_ROUTES =
+      Set.of(SELECTION_ROUTE, "POST /v1/offline/excluded");
+
   /** The routes that reach entries only through {@link hometree.http.Exchange#openTree}. */
   private static final Set<String> SCOPED_ROUTES =
       Set.of(
@@ -46,7 +50,7 @@ final class GrantPolicy {
     String name = route.method() + " " + route.path();
     if (grant.isReadOnly()
         && !READ_METHODS.contains(route.method())
-        && !name.equals(SELECTION_ROUTE)) {
+        && !QUERY_ROUTES.contains(name)) {
       throw new HometreeException(
           ErrorCode.FORBIDDEN, "this client is paired for reading only and cannot use " + name);
     }

@@ -191,7 +191,7 @@ public final class VolumeEndpoints implements Endpoints {
     exchange.sendJson(json -> writeDetails(json, volume));
   }
 
-  private static VolumeStatus requireScanned(VolumeStatus volume) {
+  static VolumeStatus requireScanned(VolumeStatus volume) {
     if (volume.message() != null) {
       throw new HometreeException(
           ErrorCode.OWNER_UNREACHABLE,

@@ -3,6 +3,7 @@ import { hasErrorCode } from "../core/api.js";
 import { formatError } from "../core/format.js";
 import { deleteValues, isStorageFull, readKeys, readValues, writeValue } from "./database.js";
 import { startDownload } from "./download.js";
+import { deleteExcludedFiles } from "./excluded-files.js";
 import { adoptCandidates, findCandidates, listFileKeys } from "./moved-files.js";
 import { PinPlanner, updatePinPaths } from "./pin-plan.js";
 import { createPin, updatePin } from "./pin-store.js";
@@ -16,11 +17,13 @@ const PROGRESS_INTERVAL_MILLIS = 1000;
  * @param {boolean} isOnline
  */
 export async function syncPins(isOnline) {
-  const { plans, candidates, retainedKeys } = await useLocalView((_, manifest) =>
+  const { plans, candidates, retainedKeys, unlistedKeys } = await useLocalView((_, manifest) =>
     planPins(manifest),
   );
   for (const { pin } of plans) await updatePin(pin);
   if (!isOnline) return;
+  // A failure must not hold up the downloads, and the next sync asks again.
+  await deleteExcludedFiles(unlistedKeys).catch(() => null);
   const allDownloads = plans.flatMap((plan) => plan.downloads);
   const downloadedKeys = new Set();
   // After a failure the candidates stay for the next try, unless the downloads need their space.
@@ -87,7 +90,13 @@ async function planPins(manifest) {
   );
   const text = JSON.stringify(prefixesByPath);
   if (isComplete && text !== storedText) await writeValue("state", text, "pin-prefixes");
-  return { plans, candidates, retainedKeys: obsoleteKeys.filter((key) => candidateKeys.has(key)) };
+  const unlistedKeys = manifest.isScoped ? [] : planner.listUnusedKeys();
+  return {
+    plans,
+    candidates,
+    unlistedKeys,
+    retainedKeys: obsoleteKeys.filter((key) => candidateKeys.has(key)),
+  };
 }
 
 /**

@@ -1,0 +1,92 @@
+package hometree.scan.ignore;
+
+import hometree.codec.ByteReader;
+import hometree.codec.ByteWriter;
+import hometree.index.ReplicaSnapshot;
+import hometree.model.Body;
+import hometree.model.ErrorCode;
+import hometree.model.Fields;
+import hometree.model.HometreeException;
+import hometree.model.Id;
+import hometree.model.RecordKey;
+import hometree.model.RecordState;
+import hometree.model.RecordType;
+import hometree.model.Revision;
+import hometree.replica.Transaction;
+import hometree.scan.disk.FileName;
+import hometree.scan.disk.FileStatus;
+import hometree.scan.disk.VolumePath;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A directory that {@code volume exclude} has withdrawn. The volume's property {@link
+ * Fields#EXCLUDED_DIRECTORIES} lists them, because hometree writes no ignore file into a volume.
+ *
+ * @param path its path in the volume when it was excluded
+ * @param identity the inode identity by which it is recognised after a move, or {@link
+ *     #NO_IDENTITY}
+ */
+public record ExcludedDirectory(VolumePath path, long identity) {
+  private static final long NO_IDENTITY = 0;
+
+  public static ExcludedDirectory of(VolumePath path, FileStatus status) {
+    return new ExcludedDirectory(
+        path, status.hasUniqueIdentity() ? status.identity() : NO_IDENTITY);
+  }
+
+  /** Returns the excluded directories of {@code volume}. Concurrent lists are united. */
+  public static List<ExcludedDirectory> listAll(ReplicaSnapshot snapshot, Id volume) {
+    return decodeLeaves(snapshot.findState(createKey(volume)));
+  }
+
+  /** Lets {@code update} modify the directories of {@code volume}, and returns the new revision. */
+  public static Id updateAll(
+      Transaction transaction, Id volume, Consumer<Set<ExcludedDirectory>> update) {
+    Set<ExcludedDirectory> directories =
+        new LinkedHashSet<>(decodeLeaves(transaction.findState(createKey(volume))));
+    update.accept(directories);
+    ByteWriter writer = new ByteWriter();
+    directories.forEach(directory ->
+        writer
+            .writeList(directory.path.getNames(), (target, name) -> target.writeBytes(name.bytes()))
+            .writeLong(directory.identity));
+    byte[] data = writer.toByteArray();
+    if (data.length > Body.MAX_DATA_BYTES) {
+      throw new HometreeException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "the excluded paths of one volume exceed the limit of %d bytes: use a %s"
+              .formatted(Body.MAX_DATA_BYTES, IgnoreFile.NAME));
+    }
+    return transaction.putResolved(createKey(volume), Body.of(RecordType.PROPERTY, Id.NONE, data));
+  }
+
+  /** Returns whether the directory at {@code otherPath} has this path or this inode. */
+  boolean matchesDirectory(VolumePath otherPath, @Nullable FileStatus status) {
+    return path.equals(otherPath)
+        || (status != null && status.hasUniqueIdentity() && status.identity() == identity);
+  }
+
+  private static List<ExcludedDirectory> decodeLeaves(@Nullable RecordState state) {
+    if (state == null) {
+      return List.of();
+    }
+    Set<ExcludedDirectory> directories = new LinkedHashSet<>();
+    for (Revision leaf : state.leaves()) {
+      for (ByteReader reader = new ByteReader(leaf.body().data()); reader.hasRemaining(); ) {
+        directories.add(
+            new ExcludedDirectory(
+                VolumePath.ofSuffix(reader.readList(source -> new FileName(source.readBytes())), 0),
+                reader.readLong()));
+      }
+    }
+    return List.copyOf(directories);
+  }
+
+  private static RecordKey createKey(Id volume) {
+    return new RecordKey(volume, Fields.EXCLUDED_DIRECTORIES);
+  }
+}

@@ -1,0 +1,144 @@
+package hometree.api.endpoint;
+
+import hometree.http.Endpoints;
+import hometree.http.Exchange;
+import hometree.http.Json;
+import hometree.http.Route;
+import hometree.index.ReplicaSnapshot;
+import hometree.model.ErrorCode;
+import hometree.model.HometreeException;
+import hometree.model.Id;
+import hometree.node.Node;
+import hometree.platform.Platform;
+import hometree.scan.VolumeStatus;
+import hometree.scan.disk.FileStatus;
+import hometree.scan.disk.VolumePath;
+import hometree.scan.ignore.ExcludedDirectory;
+import hometree.scan.ignore.IgnoreFile;
+import hometree.scan.record.Records;
+import hometree.tree.Entry;
+import hometree.tree.TreeView;
+import hometree.tree.column.Names;
+import hometree.tree.identity.Exclusions;
+import hometree.tree.name.TreePaths;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/** Stops and resumes sharing a directory, and tells phones which stored files to delete. */
+public final class ExclusionEndpoints implements Endpoints {
+  private static final int MAX_ID_COUNT = 10_000;
+
+  private final Node node;
+
+  public ExclusionEndpoints(Node node) {
+    this.node = node;
+  }
+
+  @Override
+  public List<Route> getRoutes() {
+    return List.of(
+        Route.of("POST", "/v1/volumes/exclude", this::excludeDirectory)
+            .withParameters("path")
+            .withRequiredRole(Route.Role.OWNER),
+        Route.of("POST", "/v1/volumes/include", this::includeDirectory)
+            .withParameters("path")
+            .withRequiredRole(Route.Role.OWNER),
+        Route.of("POST", "/v1/offline/excluded", this::sendExcludedIds));
+  }
+
+  private void excludeDirectory(Exchange exchange) throws IOException {
+    String treePath = exchange.getQuery().requireString("path");
+    TreeView view = node.getTree().getView();
+    Entry entry = view.resolve(treePath);
+    VolumeStatus volume = getAttachedVolume(entry, treePath);
+    VolumePath path = Records.findPath(view.getSnapshot(), volume.id(), entry.recordId());
+    if (path == null || path.isRoot() || !entry.isDirectory()) {
+      throw new HometreeException(
+          ErrorCode.INVALID_REQUEST,
+          entry.isDirectory()
+              ? "%s is a volume: use `hometree volume remove`".formatted(treePath)
+              : "%s is not a directory: name it in a %s".formatted(treePath, IgnoreFile.NAME));
+    }
+    ExcludedDirectory directory = ExcludedDirectory.of(path, readStatus(volume, path));
+    updateDirectories(volume, directories -> directories.add(directory));
+    exchange.sendSuccess();
+  }
+
+  private void includeDirectory(Exchange exchange) throws IOException {
+    String treePath = exchange.getQuery().requireString("path");
+    List<String> names = TreePaths.splitPath(treePath);
+    TreeView view = node.getTree().getView();
+    // The directory is not in the tree, so only the path of its volume resolves.
+    Entry root = view.resolve("/");
+    int depth = 0;
+    while (root.volume().isNone() && depth < names.size()) {
+      root = view.resolve("/" + String.join("/", names.subList(0, ++depth)));
+    }
+    VolumeStatus volume = getAttachedVolume(root, treePath);
+    String typedPath = String.join("/", names.subList(depth, names.size()));
+    String foldedPath = Names.foldText(typedPath);
+    List<ExcludedDirectory> excluded = ExcludedDirectory.listAll(view.getSnapshot(), volume.id());
+    List<ExcludedDirectory> matches =
+        excluded.stream()
+            .filter(directory -> Names.foldText(directory.path().toString()).equals(foldedPath))
+            .toList();
+    List<ExcludedDirectory> exactMatches =
+        matches.stream()
+            .filter(directory -> directory.path().toString().equals(typedPath))
+            .toList();
+    if (matches.isEmpty()) {
+      throw new HometreeException(
+          ErrorCode.NOT_FOUND,
+          "%s was not excluded by `hometree volume exclude`; the excluded paths of volume \"%s\" are %s"
+              .formatted(
+                  treePath,
+                  volume.name(),
+                  excluded.stream().map(ExcludedDirectory::path).toList()));
+    }
+    updateDirectories(
+        volume,
+        directories -> directories.removeAll(exactMatches.isEmpty() ? matches : exactMatches));
+    exchange.sendSuccess();
+  }
+
+  private void sendExcludedIds(Exchange exchange) throws IOException {
+    List<String> ids = exchange.readJson("ids").requireStrings("ids", MAX_ID_COUNT);
+    ReplicaSnapshot snapshot = node.getReplica().getSnapshot();
+    List<String> excludedIds =
+        ids.stream().filter(id -> Exclusions.isExcluded(snapshot, Id.parse(id))).toList();
+    exchange.sendJson(json -> Json.writeStrings(json, "ids", excludedIds));
+  }
+
+  private VolumeStatus getAttachedVolume(Entry entry, String treePath) {
+    return node.getVolumeManager().listVolumes().stream()
+        .filter(volume -> volume.id().equals(entry.volume()))
+        .findFirst()
+        .map(VolumeEndpoints::requireScanned)
+        .orElseThrow(() ->
+            new HometreeException(
+                ErrorCode.INVALID_REQUEST,
+                "%s is not on a volume of this device: run the command on the device that has the directory"
+                    .formatted(treePath)));
+  }
+
+  /** Returns once the tree shows the result. */
+  private void updateDirectories(VolumeStatus volume, Consumer<Set<ExcludedDirectory>> update) {
+    node.getReplica()
+        .write(transaction -> ExcludedDirectory.updateAll(transaction, volume.id(), update));
+    VolumeEndpoints.requireScanned(node.getVolumeManager().rescanVolume(volume.id().toString()));
+  }
+
+  private static FileStatus readStatus(VolumeStatus volume, VolumePath path) {
+    FileStatus status =
+        Platform.detectPlatform().openVolume(Path.of(volume.path())).tryReadStatus(path);
+    if (status == null) {
+      throw new HometreeException(
+          ErrorCode.NOT_FOUND,
+          "cannot find \"%s\" on the disk of volume \"%s\"".formatted(path, volume.name()));
+    }
+    return status;
+  }
+}
