@@ -20,6 +20,8 @@ These were compared by reading the code; only the last was built.
 The mark counts only while the entry is deleted, and an ordinary deletion removes it first, so sharing a file again writes no mark.
 Readers also walk up through deleted ancestors: an annotated file that was deleted before the exclusion has no mark, but its path is as private.
 
+Giving an excluded entry no edge at all was wrong: one that is shared again without its baseline gets a new ID, and its annotations stayed missing. It now matches at its own path only.
+
 A sweep of the caches is not enough, because a read or a thumbnail in progress stores bytes after it. The release of a lease repeats the test.
 
 The stored tree of a phone has no deleted entries, so the phone sends the IDs of the files that no pin lists, and the device names the excluded ones.

@@ -11,8 +11,10 @@ import hometree.model.RecordType;
 import hometree.model.Revision;
 import hometree.scan.disk.FileStatus;
 import hometree.scan.identity.Matches.Evidence;
+import hometree.scan.record.Records;
 import hometree.tree.identity.Anchor;
 import hometree.tree.identity.Component;
+import hometree.tree.identity.Exclusions;
 import hometree.tree.identity.PinnedDirectories;
 import java.util.List;
 import java.util.Objects;
@@ -28,6 +30,13 @@ final class MatchVetoes {
       Source source,
       Candidate candidate,
       Evidence evidence) {
+    // An excluded entry passes its annotations only to itself, when it is shared under a new ID.
+    if (Exclusions.isExcluded(context.snapshot(), source.id())
+        && !source
+            .path()
+            .equals(Records.findPath(context.snapshot(), source.volume(), candidate.getId()))) {
+      return true;
+    }
     boolean hasCoexisted = source.hasCoexistedWith(candidate);
     // A pinned directory without recorded files has no sample.
     boolean isMove =

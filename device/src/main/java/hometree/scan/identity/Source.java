@@ -13,7 +13,6 @@ import hometree.scan.disk.FileName;
 import hometree.scan.disk.FileStatus;
 import hometree.scan.disk.VolumePath;
 import hometree.tree.identity.Anchor;
-import hometree.tree.identity.Exclusions;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -45,9 +44,7 @@ record Source(
     long deletionMillis,
     long localDeletionMillis) {
 
-  /**
-   * Returns the entry {@code record} as a source, or null if it is live, excluded or undescribed.
-   */
+  /** Returns the entry {@code record} as a source, or null if it is live or undescribed. */
   static @Nullable Source findSource(MatchContext context, int record) {
     ReplicaSnapshot snapshot = context.snapshot();
     RecordTable table = snapshot.getTable();
@@ -59,7 +56,7 @@ record Source(
     Id id = table.getRecordId(record);
     Anchor anchor = Anchor.findLatest(snapshot, id);
     VolumePath path = anchor == null ? null : parsePath(anchor.getPath());
-    if (anchor == null || path == null || Exclusions.isExcluded(snapshot, id)) {
+    if (anchor == null || path == null) {
       return null;
     }
     EntryHistory history = context.readCorrectedHistory(row);
