@@ -29,10 +29,33 @@ The stored tree of a phone has no deleted entries, so the phone sends the IDs of
 ## `volume exclude`
 
 A `.hometreeignore` with `*` inside the directory would follow every rename and copy, but hometree writes only to `.hometree/`. The list is therefore a property of the volume,
-which peers return after a restore. A path alone would share the directory again when it is renamed, so the inode identity is stored too. Without birth times it is not:
-invented inode numbers would exclude unrelated directories after a remount.
+which peers return after a restore. A path alone would share the directory again when it is renamed, so the inode identity is stored too.
+
+That was not enough in two histories, both reproduced:
+
+- A lone device that was restored to a state before the command scanned the directory again. Naming the revision in the marker would only make the device wait, and
+  `volume accept` would then share the directory. `.hometree/excluded` holds the list itself, with the revision that it reflects. If the replica covers that revision, the property
+  decides, so `volume include` works on a disk that has become read-only. Otherwise the two are united.
+- Without birth times, a rename shared it again. The inode number alone fails both ways: FAT invents it at each mount, and ext3 reuses it at once. Stopping the volume
+  whenever an excluded path is vacant misses `mv Private Old; mkdir Private`. Each full pass now samples seven files of the directory. The sample stays on the disk and in the local store,
+  because the property would tell the members names that they never had. Other directories are compared only while the sampled one is not in its place, so a copy stays shared.
+
+What remains is a directory without birth times whose sampled files are all replaced, or most of them along with its inode number, and that is renamed, all between two full passes.
+It leaves the same disk as a deletion and an unrelated new directory.
+
+## Files deleted before the exclusion
+
+Their bytes stayed in the members' caches. A tombstone has neither parent nor history, so not even the owner can name them. Storing the path with each cache entry would miss
+a directory that was renamed since. An exclusion therefore withdraws the bytes of every earlier tombstone. That costs at most a second download of a file that was changing volume.
+
+## The simulator
+
+`AnnotationsSurvive` failed on seeds 2, 16, 34 and 1004. No annotation was lost: the check required every device to list what now only the host lists. At convergence it now
+requires each annotation in the union of the devices' lists, and lets an entry differ only if each device that lists it has hosted an ignored directory around it. During a round, a device may omit
+only what another device may have excluded in that round, or had withheld at the end of the last.
 
 ## Exported passwords
 
 The names are patterns in the class of application state. Reading the header of each CSV file would also find a renamed export, but opens files during the crawl and downloads placeholders.
+Encrypted vaults were in the first list, and would have vanished at the upgrade from households that sync them on purpose.
 The cost of the new patterns to a crawl has not been measured.

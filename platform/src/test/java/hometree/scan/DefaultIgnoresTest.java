@@ -75,12 +75,14 @@ class DefaultIgnoresTest extends ScanTestBase {
             "1PasswordExport-20260101.1pux",
             "dashlane-credentials-export.zip",
             "Proton Pass_export_2026-01-01.zip",
-            "Family.kdbx",
+            "Family.keyx",
             "admin_accessKeys.csv",
             "github-recovery-codes.txt")) {
       writeFile(name, "secret");
     }
-    String[] documents = {"budget.csv", "export.json", "Choosing a password.pdf", "loginstats.csv"};
+    String[] documents = {
+      "Family.kdbx", "budget.csv", "export.json", "Choosing a password.pdf", "loginstats.csv"
+    };
     attachFiles(documents);
 
     assertThat(laptop.listEntries()).containsOnlyKeys(documents);

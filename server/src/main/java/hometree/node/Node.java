@@ -1,6 +1,7 @@
 package hometree.node;
 
 import hometree.content.ContentService;
+import hometree.content.cache.ExcludedContentEvictor;
 import hometree.content.pin.PinManager;
 import hometree.index.FileImageStore;
 import hometree.index.OffHeapPageAllocator;
@@ -68,6 +69,7 @@ public final class Node implements AutoCloseable {
   private final VolumeManager volumes;
   private final ComparerJob comparer;
   private final ContentService content;
+  private final ExcludedContentEvictor evictor;
   private final PinManager pins;
 
   private Node(Path home, TransportOptions options, Deque<AutoCloseable> resources) {
@@ -168,7 +170,7 @@ public final class Node implements AutoCloseable {
                 cacheDirectory,
                 Platform.detectPlatform().getProgramRunner()));
     registerForClose(content.startCacheSync(scheduler));
-    registerForClose(content.startEvictor(scheduler));
+    evictor = registerForClose(content.startEvictor(scheduler));
     pins =
         registerForClose(
             PinManager.start(
@@ -231,6 +233,10 @@ public final class Node implements AutoCloseable {
 
   public VolumeManager getVolumeManager() {
     return volumes;
+  }
+
+  public ExcludedContentEvictor getEvictor() {
+    return evictor;
   }
 
   public ContentService getContentService() {

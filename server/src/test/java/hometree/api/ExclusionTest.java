@@ -74,6 +74,24 @@ class ExclusionTest {
   }
 
   @Test
+  void bytesOfAFileThatWasDeletedEarlierAreDeleted() throws IOException {
+    Path file = Files.writeString(disk.resolve("Private/plain.txt"), "secret");
+    rescanDisk();
+    String query = "?path=" + PRIVATE + "/plain.txt";
+    String id = sibling.getClient().get("/v1/stat" + query).requireJson().path("id").asText();
+    assertThat(sibling.getClient().get("/v1/content" + query).getText()).isEqualTo("secret");
+    Files.delete(file);
+    rescanDisk();
+    assertThat(countCacheFiles(sibling)).isOne();
+    assertThat(listWithdrawn(id)).doesNotContain(id);
+
+    sendCommand(owner, "exclude", PRIVATE).requireJson();
+
+    waitUntil("the cache is empty", () -> countCacheFiles(sibling) == 0);
+    assertThat(listWithdrawn(id)).contains(id);
+  }
+
+  @Test
   void onlyTheOwnerListsTheAnnotationsUntilItIsRetired() {
     sendCommand(owner, "exclude", PRIVATE).requireJson();
     waitForSync();
@@ -160,6 +178,14 @@ class ExclusionTest {
         .contains(".hometreeignore");
     assertThat(sendCommand(owner, "include", PRIVATE).assertProblem(404, "not_found"))
         .contains("was not excluded");
+  }
+
+  private String listWithdrawn(String id) {
+    return sibling
+        .getClient()
+        .sendJson("POST", "/v1/offline/excluded", "{'ids':['%s']}".formatted(id))
+        .requireJson()
+        .toString();
   }
 
   private void rescanDisk() {

@@ -6,7 +6,7 @@ import hometree.model.RecordType;
 import hometree.scan.baseline.Baseline;
 import hometree.scan.disk.FileStatus;
 import hometree.scan.disk.VolumePath;
-import hometree.scan.ignore.ExcludedDirectory;
+import hometree.scan.ignore.ExclusionList;
 import hometree.scan.ignore.IgnoreRules;
 import hometree.scan.record.Directory;
 import hometree.scan.record.PathResolver;
@@ -63,7 +63,7 @@ public final class PassScheduler implements Pass.PendingChanges {
             context.fileSystem(),
             attachment.root(),
             () -> new AttachmentRecords(context.replica()).listRoots(attachment.volume()),
-            () -> ExcludedDirectory.listAll(context.replica().getSnapshot(), attachment.volume()),
+            new ExclusionList(context.replica(), attachment.volume(), context.fileSystem()),
             attachment.options(),
             stateDirectory,
             context.report(),
@@ -238,6 +238,7 @@ public final class PassScheduler implements Pass.PendingChanges {
   }
 
   private void finishPass(Pass pass) {
+    rules.saveExclusions();
     if (pass.isFull) {
       context.batch().commit();
       context.guard().recordFullPass();

@@ -11,7 +11,6 @@ import hometree.model.RecordType;
 import hometree.model.Revision;
 import hometree.scan.disk.FileStatus;
 import hometree.scan.identity.Matches.Evidence;
-import hometree.scan.record.Records;
 import hometree.tree.identity.Anchor;
 import hometree.tree.identity.Component;
 import hometree.tree.identity.Exclusions;
@@ -32,9 +31,7 @@ final class MatchVetoes {
       Evidence evidence) {
     // An excluded entry passes its annotations only to itself, when it is shared under a new ID.
     if (Exclusions.isExcluded(context.snapshot(), source.id())
-        && !source
-            .path()
-            .equals(Records.findPath(context.snapshot(), source.volume(), candidate.getId()))) {
+        && !isAtPathOf(context, source, candidate)) {
       return true;
     }
     boolean hasCoexisted = source.hasCoexistedWith(candidate);
@@ -179,5 +176,12 @@ final class MatchVetoes {
     return (status != null && status.hasChangeTime())
         ? status.changedMillis() > latestDeletionMillis
         : creationMillis > latestDeletionMillis + EntryHistory.MOVE_WINDOW_MILLIS;
+  }
+
+  private static boolean isAtPathOf(MatchContext context, Source source, Candidate candidate) {
+    Anchor anchor = Anchor.describeEntry(context.snapshot(), candidate.getId());
+    return anchor != null
+        && anchor.getVolume().equals(source.volume())
+        && source.path().equals(Source.parsePath(anchor.getPath()));
   }
 }

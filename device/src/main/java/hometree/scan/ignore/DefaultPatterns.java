@@ -104,8 +104,9 @@ public record DefaultPatterns(IgnoreReason reason, PatternList patterns) {
       """;
 
   /**
-   * The names under which browsers, password managers and authenticators export their secrets,
-   * their vaults, and the recovery codes and cloud keys that web sites offer as downloads.
+   * The names under which browsers, password managers and authenticators export their secrets, and
+   * the recovery codes and cloud keys that web sites offer as downloads. Vaults such as {@code
+   * *.kdbx} stay shared: a master password encrypts them, and people sync them on purpose.
    */
   private static final String CREDENTIAL_EXPORTS =
       combineNames(
@@ -124,16 +125,8 @@ public record DefaultPatterns(IgnoreReason reason, PatternList patterns) {
           Safari Export*.zip
           *.1pux
           *.1pif
-          *.opvault
-          *.agilekeychain
-          *.kdbx
-          *.kdb
           *.keyx
-          *.psafe3
-          *.enpassbackup
           *.2fas
-          *.keychain
-          *.keychain-db
           """;
 
   private static final String CLUTTER =

@@ -13,7 +13,6 @@ import hometree.model.RecordState;
 import hometree.model.RecordType;
 import hometree.model.Revision;
 import hometree.replica.Transaction;
-import hometree.scan.disk.FileName;
 import hometree.scan.disk.FileStatus;
 import hometree.scan.disk.VolumePath;
 import java.util.LinkedHashSet;
@@ -24,18 +23,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A directory that {@code volume exclude} has withdrawn. The volume's property {@link
- * Fields#EXCLUDED_DIRECTORIES} lists them, because hometree writes no ignore file into a volume.
+ * Fields#EXCLUDED_DIRECTORIES} lists them, and {@link ExclusionList} finds them on the disk.
  *
  * @param path its path in the volume when it was excluded
- * @param identity the inode identity by which it is recognised after a move, or {@link
- *     #NO_IDENTITY}
+ * @param identity its {@link FileStatus#identity} at that time
  */
 public record ExcludedDirectory(VolumePath path, long identity) {
-  private static final long NO_IDENTITY = 0;
-
   public static ExcludedDirectory of(VolumePath path, FileStatus status) {
-    return new ExcludedDirectory(
-        path, status.hasUniqueIdentity() ? status.identity() : NO_IDENTITY);
+    return new ExcludedDirectory(path, status.identity());
   }
 
   /** Returns the excluded directories of {@code volume}. Concurrent lists are united. */
@@ -50,10 +45,7 @@ public record ExcludedDirectory(VolumePath path, long identity) {
         new LinkedHashSet<>(decodeLeaves(transaction.findState(createKey(volume))));
     update.accept(directories);
     ByteWriter writer = new ByteWriter();
-    directories.forEach(directory ->
-        writer
-            .writeList(directory.path.getNames(), (target, name) -> target.writeBytes(name.bytes()))
-            .writeLong(directory.identity));
+    directories.forEach(directory -> directory.encodeTo(writer));
     byte[] data = writer.toByteArray();
     if (data.length > Body.MAX_DATA_BYTES) {
       throw new HometreeException(
@@ -64,10 +56,18 @@ public record ExcludedDirectory(VolumePath path, long identity) {
     return transaction.putResolved(createKey(volume), Body.of(RecordType.PROPERTY, Id.NONE, data));
   }
 
-  /** Returns whether the directory at {@code otherPath} has this path or this inode. */
-  boolean matchesDirectory(VolumePath otherPath, @Nullable FileStatus status) {
-    return path.equals(otherPath)
-        || (status != null && status.hasUniqueIdentity() && status.identity() == identity);
+  /** Returns the winning revision of the list of {@code volume}, or {@link Id#NONE}. */
+  static Id findRevision(ReplicaSnapshot snapshot, Id volume) {
+    Revision winner = snapshot.findWinner(createKey(volume));
+    return winner == null ? Id.NONE : winner.id();
+  }
+
+  static ExcludedDirectory decode(ByteReader reader) {
+    return new ExcludedDirectory(DirectoryFingerprint.readPath(reader), reader.readLong());
+  }
+
+  void encodeTo(ByteWriter writer) {
+    DirectoryFingerprint.writePath(writer, path).writeLong(identity);
   }
 
   private static List<ExcludedDirectory> decodeLeaves(@Nullable RecordState state) {
@@ -77,10 +77,7 @@ public record ExcludedDirectory(VolumePath path, long identity) {
     Set<ExcludedDirectory> directories = new LinkedHashSet<>();
     for (Revision leaf : state.leaves()) {
       for (ByteReader reader = new ByteReader(leaf.body().data()); reader.hasRemaining(); ) {
-        directories.add(
-            new ExcludedDirectory(
-                VolumePath.ofSuffix(reader.readList(source -> new FileName(source.readBytes())), 0),
-                reader.readLong()));
+        directories.add(decode(reader));
       }
     }
     return List.copyOf(directories);

@@ -42,7 +42,7 @@ public final class IgnoreRules {
   /** The folded names of the root's absolute path. */
   final List<String> rootNames = new ArrayList<>();
 
-  final Supplier<List<ExcludedDirectory>> listExcludedDirectories;
+  final ExclusionList exclusions;
 
   private final Supplier<List<List<String>>> listKnownRoots;
   private final VolumeFileSystem fileSystem;
@@ -61,14 +61,14 @@ public final class IgnoreRules {
       VolumeFileSystem fileSystem,
       Path root,
       Supplier<List<List<String>>> listKnownRoots,
-      Supplier<List<ExcludedDirectory>> listExcludedDirectories,
+      ExclusionList exclusions,
       IgnoreOptions options,
       @Nullable VolumePath stateDirectory,
       ScanReport report,
       IntSupplier ignoreFileVersion) {
     this.fileSystem = fileSystem;
     this.listKnownRoots = listKnownRoots;
-    this.listExcludedDirectories = listExcludedDirectories;
+    this.exclusions = exclusions;
     this.options = options;
     this.stateDirectory = stateDirectory;
     this.report = report;
@@ -91,10 +91,16 @@ public final class IgnoreRules {
     parsedFiles.clear();
     isRootInHometreeMount = findMountKind(VolumePath.ROOT) == VolumeMount.Kind.HOMETREE;
     try {
+      exclusions.reconcileWithDisk();
       rootPatterns = loadScope(VolumePath.ROOT).listOwnPatterns();
     } catch (IOException e) {
       throw new ScanStoppedException(describeFailure(e), e);
     }
+  }
+
+  /** Stores on the disk where the pass has found the excluded directories. */
+  public void saveExclusions() {
+    exclusions.writeFile();
   }
 
   /** Returns the default patterns in effect, then those of the root's ignore file. */
@@ -156,7 +162,7 @@ public final class IgnoreRules {
             fileSystem,
             root,
             listKnownRoots,
-            listExcludedDirectories,
+            exclusions,
             defaultOptions,
             stateDirectory,
             new ScanReport(),
@@ -182,15 +188,6 @@ public final class IgnoreRules {
                     directory.getNames().stream().map(name -> Names.foldText(name.toString())))
                 .toList())
         .toList();
-  }
-
-  /** Returns whether one of {@code directories} is at {@code path}. */
-  boolean isExcludedDirectory(List<ExcludedDirectory> directories, VolumePath path) {
-    if (directories.isEmpty()) {
-      return false;
-    }
-    FileStatus status = fileSystem.tryReadStatus(path);
-    return directories.stream().anyMatch(directory -> directory.matchesDirectory(path, status));
   }
 
   int getVersion() {

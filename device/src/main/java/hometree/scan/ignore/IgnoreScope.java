@@ -30,7 +30,7 @@ public final class IgnoreScope {
   /** The folded names of the directory's absolute path. */
   private final List<String> names;
 
-  private final List<ExcludedDirectory> excludedDirectories;
+  private final ExclusionList.Matcher exclusions;
   private final boolean isStateDirectory;
   private final @Nullable IgnoreReason contentReason;
   private final @Nullable IgnoreFile file;
@@ -45,8 +45,7 @@ public final class IgnoreScope {
     this.traits = traits;
     version = parent == null ? rules.getVersion() : parent.version;
     names = parent == null ? rules.rootNames : parent.resolveNames(traits.path().getName());
-    excludedDirectories =
-        parent == null ? rules.listExcludedDirectories.get() : parent.excludedDirectories;
+    exclusions = parent == null ? rules.exclusions.createMatcher() : parent.exclusions;
     isStateDirectory = traits.isStateDirectory();
     contentReason = classifyContent(rules, traits, names);
     List<String> directoryNames = names;
@@ -81,7 +80,7 @@ public final class IgnoreScope {
         || traits.holdsApiAddress(name)) {
       return HOMETREE;
     }
-    if (isDirectory && rules.isExcludedDirectory(excludedDirectories, directory.resolve(name))) {
+    if (isDirectory && exclusions.isExcluded(directory.resolve(name))) {
       return IgnoreReason.EXCLUDED;
     }
     return switch (matchIgnoreFiles(name, isDirectory)) {

@@ -18,6 +18,10 @@ final class AnnotationLog {
     this.model = model;
   }
 
+  IgnoredDirectories getIgnoredDirectories() {
+    return model.ignoredDirectories;
+  }
+
   List<AnnotationWrite> getWrites() {
     return writes;
   }

@@ -52,6 +52,9 @@ final class AnnotationWrite {
   /** Whether a round has ended with it, after which no single loss of state can destroy it. */
   boolean isReplicated;
 
+  /** Whether only some devices listed it at the end of the last round. */
+  boolean wasWithheld;
+
   AnnotationWrite(int device, LogicalEntry target, String field, @Nullable String value) {
     this.device = device;
     this.target = target;

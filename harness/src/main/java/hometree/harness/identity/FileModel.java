@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 /** The logical entries, the metadata that each has ever had, and the evidence that each retains. */
 final class FileModel {
   final Families families = new Families();
+  final IgnoredDirectories ignoredDirectories = new IgnoredDirectories(this);
 
   /** The devices whose timestamps do not tell how much time lay between two changes. */
   private final BitSet jumpedClocks = new BitSet();
@@ -110,6 +111,7 @@ final class FileModel {
   /** Notes that {@code device} now has the disk of {@code root}, but not its host's baselines. */
   void moveRoot(LogicalEntry root, int device) {
     changeDescendants(root, EnumSet.of(Evidence.DIGEST, Evidence.METADATA, Evidence.PATH));
+    root.pastDevices.add(root.device);
     root.device = device;
   }
 
@@ -182,6 +184,7 @@ final class FileModel {
     listEntries(entry -> families.isAmbiguous(entry) || families.hasNewDetachment(entry))
         .forEach(entry -> entry.evidence.clear());
     families.finishRound();
+    ignoredDirectories.finishRound();
     jumpedClocks.and(setBackClocks);
     listExpectedEntries().forEach(this::resetEvidence);
     expireVacantPaths();

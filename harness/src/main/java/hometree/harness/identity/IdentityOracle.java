@@ -6,7 +6,9 @@ import hometree.harness.identity.DeviceState.ListedEntry;
 import hometree.harness.identity.DeviceState.Metadata;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the devices and checks what they show against every invariant. */
@@ -97,10 +99,7 @@ final class IdentityOracle {
   }
 
   private DeviceState checkConvergedStates(List<@Nullable DeviceState> states) {
-    DeviceState state = states.getFirst();
-    if (state == null || !states.stream().allMatch(state::equals)) {
-      throw new InvariantViolation("ReplicasConverge", "the devices show " + states);
-    }
+    DeviceState state = uniteStates(states);
     requireListingOfDisks(state);
     log.markReplicated(states.size());
     for (IdentityInvariant invariant : invariants) {
@@ -108,6 +107,48 @@ final class IdentityOracle {
       invariant.checkConvergedState(0, state);
     }
     return state;
+  }
+
+  /** Requires equal states, except for excluded entries that only their hosts list as missing. */
+  private DeviceState uniteStates(List<@Nullable DeviceState> answers) {
+    List<DeviceState> states = answers.stream().filter(Objects::nonNull).toList();
+    List<ListedEntry> missing =
+        states.stream().flatMap(state -> state.missingEntries().stream()).distinct().toList();
+    List<ListedEntry> withheld =
+        missing.stream()
+            .filter(
+                entry -> !states.stream().allMatch(state -> state.missingEntries().contains(entry)))
+            .toList();
+    long variantCount =
+        states.stream()
+            .map(state ->
+                new DeviceState(
+                    state.liveEntries(),
+                    state.missingEntries().stream()
+                        .filter(entry -> !withheld.contains(entry))
+                        .toList()))
+            .distinct()
+            .count();
+    if (states.size() < answers.size()
+        || variantCount > 1
+        || missing.stream().map(ListedEntry::id).distinct().count() < missing.size()
+        || !withheld.stream().allMatch(entry -> isListedOnlyByHosts(entry, states))) {
+      throw new InvariantViolation("ReplicasConverge", "the devices show " + answers);
+    }
+    for (AnnotationWrite write : log.getWrites()) {
+      write.wasWithheld = withheld.stream().anyMatch(entry -> log.isShownOn(write, entry));
+    }
+    return new DeviceState(states.getFirst().liveEntries(), missing);
+  }
+
+  private boolean isListedOnlyByHosts(ListedEntry entry, List<DeviceState> states) {
+    return IntStream.range(0, states.size())
+        .filter(device -> states.get(device).missingEntries().contains(entry))
+        .allMatch(device ->
+            log.getWrites().stream()
+                .anyMatch(write ->
+                    log.isShownOn(write, entry)
+                        && model.ignoredDirectories.mayHaveExcluded(device, write)));
   }
 
   private void requireListingOfDisks(DeviceState state) {

@@ -31,6 +31,12 @@ final class LogicalEntry {
   /** For a file, each content that it has had, in hexadecimal. */
   final Set<String> contents = new HashSet<>();
 
+  /** Each directory that it has been directly in. */
+  private final Set<LogicalEntry> pastParents = new HashSet<>();
+
+  /** For a root, the devices that had the disk before {@link #device}. */
+  final Set<Integer> pastDevices = new HashSet<>();
+
   @Nullable LogicalEntry parent;
   String name;
 
@@ -77,6 +83,7 @@ final class LogicalEntry {
 
   void setLocation(LogicalEntry newParent, String newName) {
     parent = newParent;
+    pastParents.add(newParent);
     name = newName;
     newParent.nameOwners.put(newName, this);
   }
@@ -99,6 +106,31 @@ final class LogicalEntry {
 
   boolean isWithin(LogicalEntry ancestor) {
     return equals(ancestor) || (parent != null && parent.isWithin(ancestor));
+  }
+
+  /** Returns this entry, and each directory that a scanner may have recorded above it. */
+  Set<LogicalEntry> collectPastAncestors() {
+    Set<LogicalEntry> ancestors = new HashSet<>();
+    addPastAncestors(ancestors);
+    return ancestors;
+  }
+
+  /** Returns the devices that may have recorded it. */
+  Set<Integer> collectHosts() {
+    Set<Integer> hosts = new HashSet<>();
+    for (LogicalEntry ancestor : collectPastAncestors()) {
+      if (ancestor.isRoot()) {
+        hosts.add(ancestor.device);
+        hosts.addAll(ancestor.pastDevices);
+      }
+    }
+    return hosts;
+  }
+
+  private void addPastAncestors(Set<LogicalEntry> ancestors) {
+    if (ancestors.add(this)) {
+      pastParents.forEach(pastParent -> pastParent.addPastAncestors(ancestors));
+    }
   }
 
   LogicalEntry getParent() {

@@ -98,6 +98,7 @@ final class VolumeActions {
           model.changeEntry(directory, EnumSet.of(METADATA));
           model.changeDescendants(directory, EnumSet.of(DIGEST, METADATA));
           directory.isExcluded = !directory.isExcluded;
+          model.ignoredDirectories.addDirectory(directory);
           String rules =
               "/.hometreeignore\n" + (directory.isExcluded ? "/" + directory.name + "\n" : "");
           // An editor that truncates the file would end the rule for a moment.

@@ -4,7 +4,6 @@ import hometree.http.Endpoints;
 import hometree.http.Exchange;
 import hometree.http.Json;
 import hometree.http.Route;
-import hometree.index.ReplicaSnapshot;
 import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
 import hometree.model.Id;
@@ -19,7 +18,6 @@ import hometree.scan.record.Records;
 import hometree.tree.Entry;
 import hometree.tree.TreeView;
 import hometree.tree.column.Names;
-import hometree.tree.identity.Exclusions;
 import hometree.tree.name.TreePaths;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -106,9 +104,10 @@ public final class ExclusionEndpoints implements Endpoints {
 
   private void sendExcludedIds(Exchange exchange) throws IOException {
     List<String> ids = exchange.readJson("ids").requireStrings("ids", MAX_ID_COUNT);
-    ReplicaSnapshot snapshot = node.getReplica().getSnapshot();
     List<String> excludedIds =
-        ids.stream().filter(id -> Exclusions.isExcluded(snapshot, Id.parse(id))).toList();
+        node.getEvictor().selectWithdrawn(ids.stream().map(Id::parse).toList()).stream()
+            .map(Id::toString)
+            .toList();
     exchange.sendJson(json -> Json.writeStrings(json, "ids", excludedIds));
   }
 

@@ -1,0 +1,143 @@
+package hometree.scan;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import hometree.model.Id;
+import hometree.scan.disk.FileStatus;
+import hometree.scan.disk.VolumePath;
+import hometree.scan.ignore.ExcludedDirectory;
+import hometree.store.KeyValueStore;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An excluded directory stays excluded when it moves, or when its device loses its state. */
+class ExcludedDirectoryTest extends ScanTestBase {
+  private Id volume = Id.NONE;
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void renameWithoutBirthTimesSharesNothing(boolean areInodesInvented) throws IOException {
+    removeBirthTimes(0);
+    volume = attachFiles("home/Private/a", "home/Private/deep/b", "other/c").id();
+    excludeDirectory("home/Private");
+
+    laptop.close();
+    removeBirthTimes(areInodesInvented ? 1 : 0);
+    moveEntry("home", "renamed");
+    moveEntry("renamed/Private", "renamed/Secret");
+    writeFile("home/Private/new", "later");
+    laptop.start();
+    laptop.rescan();
+    assertThat(listPaths()).containsExactlyInAnyOrder("home", "renamed", "other", "other/c");
+
+    moveEntry("renamed/Secret", "other/Secret");
+    moveEntry("home/Private", "other/Second");
+    laptop.rescan();
+    assertThat(listPaths()).containsExactlyInAnyOrder("home", "renamed", "other", "other/c");
+
+    updateDirectories(Set::clear);
+    assertThat(listPaths()).contains("other/Secret/deep/b", "other/Second/new");
+  }
+
+  @Test
+  void sampleFollowsTheFilesThatWereAddedLater() throws IOException {
+    removeBirthTimes(0);
+    Files.createDirectory(disk.resolve("Private"));
+    volume = attachFiles("shared").id();
+    excludeDirectory("Private");
+    writeFile("Private/a", "secret");
+    laptop.rescan();
+
+    laptop.close();
+    removeBirthTimes(1);
+    moveEntry("Private", "Renamed");
+    laptop.start();
+    laptop.rescan();
+    assertThat(listPaths()).containsExactly("shared");
+  }
+
+  @Test
+  void copyOfADirectoryThatStaysInPlaceIsShared() throws IOException {
+    removeBirthTimes(0);
+    volume = attachFiles("Private/a").id();
+    Files.copy(disk.resolve("Private/a"), Files.createDirectory(disk.resolve("Copy")).resolve("a"));
+    excludeDirectory("Private");
+
+    assertThat(listPaths()).containsExactlyInAnyOrder("Copy", "Copy/a");
+  }
+
+  @Test
+  void restoredDeviceWithoutAPeerKeepsTheExclusion() throws IOException {
+    volume = attachFiles("Private/a", "shared").id();
+    KeyValueStore backup = laptop.copyStore();
+    excludeDirectory("Private");
+    laptop.close();
+    writeFile("Private/later", "secret");
+
+    laptop.startFrom(backup);
+    laptop.rescan();
+    assertThat(listPaths()).containsExactly("shared");
+
+    updateDirectories(Set::clear);
+    assertThat(listPaths()).contains("Private/later");
+  }
+
+  @Test
+  void newHouseholdKeepsTheExclusion() throws IOException {
+    volume = attachFiles("Private/a", "shared").id();
+    excludeDirectory("Private");
+    laptop.close();
+
+    TestDevice reinstalled = createDevice("reinstalled");
+    reinstalled.addVolume(disk, "disk", false);
+    reinstalled.rescan();
+    assertThat(reinstalled.listEntries()).containsOnlyKeys("shared");
+  }
+
+  @Test
+  void damagedListStopsTheScan() throws IOException {
+    volume = attachFiles("Private/a").id();
+    excludeDirectory("Private");
+    Files.writeString(disk.resolve(".hometree/excluded"), "damaged");
+
+    assertThat(laptop.rescan().message()).contains(".hometree/excluded");
+    assertThat(listPaths()).isEmpty();
+  }
+
+  /** Makes the disk report no birth times, and other inode numbers for each {@code mountNumber}. */
+  private void removeBirthTimes(int mountNumber) {
+    laptop.faults.statusFilter =
+        status ->
+            new FileStatus(
+                status.type(),
+                status.size(),
+                status.modifiedMillis(),
+                status.identity() + mountNumber,
+                status.changeStamp(),
+                status.mountId(),
+                status.changedMillis(),
+                false,
+                status.placeholder());
+  }
+
+  private void excludeDirectory(String path) {
+    // The identity is unknown until the next pass, as on a host that mounts the disk later.
+    updateDirectories(
+        directories -> directories.add(new ExcludedDirectory(VolumePath.parse(path), 0)));
+  }
+
+  private void updateDirectories(Consumer<Set<ExcludedDirectory>> update) {
+    laptop.replica.write(transaction -> ExcludedDirectory.updateAll(transaction, volume, update));
+    laptop.rescan();
+  }
+
+  private List<String> listPaths() {
+    return List.copyOf(laptop.listEntries().keySet());
+  }
+}
