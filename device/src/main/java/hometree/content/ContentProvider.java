@@ -192,7 +192,7 @@ public final class ContentProvider {
           ErrorCode.OWNER_UNREACHABLE, "it has not yet caught up with revision " + knownRevision);
     }
     ListedFile listed = ListedFile.resolve(snapshot, file);
-    if (!localFiles.isAvailable(listed.volumeId())) {
+    if (!localFiles.isAvailableOrBlocked(listed.volumeId())) {
       throw new HometreeException(ErrorCode.OWNER_UNREACHABLE, listed.describeDetachedVolume());
     }
     return listed;

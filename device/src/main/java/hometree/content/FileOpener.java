@@ -13,8 +13,10 @@ import hometree.model.RecordState;
 import hometree.model.RecordType;
 import hometree.model.Revision;
 import hometree.replica.Replica;
+import hometree.runtime.DiskQueue;
 import hometree.scan.LocalFiles;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -85,13 +87,17 @@ final class FileOpener {
   }
 
   private OpenedFile openSource(ListedFile file, long firstPosition, ReadDeadline deadline) {
-    if (!localFiles.isAvailable(file.volumeId())) {
+    if (!localFiles.isAvailableOrBlocked(file.volumeId())) {
       return remoteFiles.openNewest(file, firstPosition, deadline);
     }
+    Supplier<OpenedFile> opening =
+        () -> provider.openNewest(file.getKey().file(), file.revision().id());
     try {
-      return provider.openNewest(file.getKey().file(), file.revision().id());
+      return cache.isComplete(file.getKey())
+          ? DiskQueue.callWithoutBlockedDisks(opening)
+          : opening.get();
     } catch (HometreeException e) {
-      // The drive may have been unplugged a moment ago.
+      // The drive may block, or have been unplugged a moment ago.
       OpenedFile cached =
           e.getCode() == ErrorCode.OWNER_UNREACHABLE ? remoteFiles.openCached(file) : null;
       if (cached == null) {

@@ -13,6 +13,7 @@ import hometree.model.HometreeException;
 import hometree.model.Id;
 import hometree.model.Volume;
 import hometree.replica.Replica;
+import hometree.runtime.DiskQueue;
 import hometree.scan.VolumeStatus.State;
 import hometree.scan.baseline.BaselineTable;
 import hometree.scan.disk.FileStatus;
@@ -39,6 +40,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
@@ -56,7 +58,7 @@ final class AttachedVolumes implements VolumeManager {
   private final Path stateDirectory;
   private final BooleanSupplier isRecovering;
   private final DriveBundles bundles;
-  private final Function<Path, VolumeFileSystem> fileSystems;
+  private final VolumeDisks disks;
   private final Map<Id, VolumeScanner> scanners = new ConcurrentHashMap<>();
   private final IdentityService identities;
   private final AttachmentRecords records;
@@ -77,16 +79,16 @@ final class AttachedVolumes implements VolumeManager {
     this.replica = replica;
     this.environment = environment;
     locatorThread = environment.createScheduler("drive-locator");
-    this.stateDirectory = resolveLinks(stateDirectory);
     this.isRecovering = isRecovering;
     this.bundles = bundles;
-    this.fileSystems = fileSystems;
     identities = new IdentityService(replica, environment, scanners, isRecovering);
+    disks = new VolumeDisks(environment, fileSystems, identities::requestFullRound);
+    this.stateDirectory = disks.resolveLinks(stateDirectory);
     records = new AttachmentRecords(replica);
     overlaps = new VolumeOverlaps(records);
     commitListener = _ -> scheduleReconciliation();
     for (Attachment attachment : Attachment.loadAll(replica.getStore())) {
-      startScanner(attachment, fileSystems.apply(attachment.root()));
+      startScanner(attachment, disks.openDisk(attachment.root()));
     }
     identities.start();
     replica.addListener(commitListener);
@@ -94,12 +96,12 @@ final class AttachedVolumes implements VolumeManager {
   }
 
   @Override
-  public synchronized VolumeStatus addVolume(
-      Path path, String name, boolean portable, IgnoreOptions options) {
+  public VolumeStatus addVolume(Path path, String name, boolean portable, IgnoreOptions options) {
     requireRecovered();
-    Path root = resolveLinks(path);
+    Path root = disks.resolveLinks(path);
     requireSeparate(root);
-    VolumeFileSystem fileSystem = fileSystems.apply(root);
+    VolumeDisks.Disk disk = disks.openDisk(root);
+    VolumeFileSystem fileSystem = disk.sharedView();
     try {
       FileStatus status = fileSystem.readStatus(VolumePath.ROOT);
       if (status == null || !status.isDirectory()) {
@@ -111,25 +113,28 @@ final class AttachedVolumes implements VolumeManager {
       requireUserFiles(root, fileSystem);
       // The volume's own record may be in one of its bundles.
       bundles.importBundles(root);
-      VolumeRegistrar registrar = new VolumeRegistrar(replica, fileSystem, status, name, portable);
-      Id known = registrar.findKnownVolume();
-      Attachment attachment;
-      if (known == null) {
-        Id replaced = AttachmentRecords.findOriginalVolume(fileSystem, status);
-        attachment = registrar.createVolume(root, options, this::isMounted);
-        // Another host may have removed the volume of this disk, under another path.
-        if (replaced != null && listRestorableVolumes().containsKey(replaced)) {
-          VolumeRetirement.recordReplacedMarker(replica, replaced);
+      // The import can take minutes, so only the registration excludes other commands.
+      synchronized (this) {
+        requireSeparate(root);
+        VolumeRegistrar registrar =
+            new VolumeRegistrar(replica, fileSystem, status, name, portable);
+        Id known = registrar.findKnownVolume();
+        Attachment attachment;
+        if (known == null) {
+          Id replaced = AttachmentRecords.findOriginalVolume(fileSystem, status);
+          attachment = registrar.createVolume(root, options, this::isMounted);
+          // Another host may have removed the volume of this disk, under another path.
+          if (replaced != null && listRestorableVolumes().containsKey(replaced)) {
+            VolumeRetirement.recordReplacedMarker(replica, replaced);
+          }
+        } else {
+          requireAbsentElsewhere(known, root);
+          attachment = registrar.adoptVolume(known, root, options);
         }
-      } else {
-        requireAbsentElsewhere(known, root);
-        attachment = registrar.adoptVolume(known, root, options);
+        forgetRemovedVolumes(root, fileSystem);
+        stopScanner(attachment.volume());
+        return startScanner(attachment, disk).getStatus();
       }
-      forgetRemovedVolumes(root, fileSystem);
-      stopScanner(attachment.volume());
-      VolumeScanner scanner = startScanner(attachment, fileSystem);
-
-      return scanner.getStatus();
     } catch (IOException e) {
       throw new HometreeException(
           INVALID_PATH,
@@ -142,7 +147,7 @@ final class AttachedVolumes implements VolumeManager {
   @Override
   public void recoverFromDrive(Path path) {
     if (isRecovering.getAsBoolean()) {
-      bundles.importBundles(resolveLinks(path));
+      bundles.importBundles(disks.resolveLinks(path));
     }
   }
 
@@ -175,6 +180,13 @@ final class AttachedVolumes implements VolumeManager {
             ("volume \"%s\" is not scanned or served, because this device was restored and has not"
                     + " recognised it at %s: run `hometree volume add` for it again")
                 .formatted(volume.name(), attachment.root()));
+      }
+    }
+    for (VolumeScanner scanner : listActiveScanners()) {
+      if (scanner.getDiskQueue().getMonitor().isBlocked()) {
+        warnings.add(
+            "volume \"%s\" is unavailable: %s"
+                .formatted(scanner.getStatus().name(), scanner.describeBlockedDisk()));
       }
     }
     return warnings;
@@ -217,8 +229,7 @@ final class AttachedVolumes implements VolumeManager {
             && (scanner == null
                 || record.host().equals(replica.getDeviceId())
                 || getHousehold().retiredDevices().contains(record.host())
-                || (record.portable()
-                    && !AttachmentRecords.hasMarker(scanner.getFileSystem(), id)));
+                || (record.portable() && lacksMarker(scanner)));
     if (retires) {
       VolumeRetirement.retireVolume(replica, id, true);
     }
@@ -251,9 +262,7 @@ final class AttachedVolumes implements VolumeManager {
       VolumeScanner scanner =
           VolumeRetirement.hasReplacedMarker(snapshot, id) ? scanners.get(id) : null;
       // Without a new marker at, above or below the root, the addition was that of a copy.
-      if (scanner != null
-          && AttachmentRecords.hasMarker(scanner.getFileSystem(), id)
-          && !overlapsActiveVolume(scanner.getFileSystem())) {
+      if (scanner != null && isMounted(id) && !overlapsActiveVolume(scanner.getFileSystem())) {
         volumes.computeIfAbsent(id, snapshot.getHousehold().volumes()::get);
       }
     }
@@ -306,10 +315,7 @@ final class AttachedVolumes implements VolumeManager {
 
   private void rescan(List<VolumeScanner> targets, boolean acceptsDisk) {
     requireRecovered();
-    targets.stream()
-        .map(scanner -> scanner.rescan(acceptsDisk))
-        .toList()
-        .forEach(environment::awaitResult);
+    runCommands(targets, scanner -> scanner.rescan(acceptsDisk));
     for (VolumeScanner scanner : targets) {
       if (scanner.getState() == State.FAILED) {
         List<VolumeScanner> current = listCurrentScanners(targets);
@@ -325,7 +331,26 @@ final class AttachedVolumes implements VolumeManager {
     }
     requireRecovered();
     identities.matchAfterRescan();
-    targets.stream().map(VolumeScanner::flushBundle).toList().forEach(environment::awaitResult);
+    runCommands(targets, VolumeScanner::flushBundle);
+  }
+
+  /** Starts {@code command} on all {@code targets}, and waits for those whose disks answer. */
+  private void runCommands(
+      List<VolumeScanner> targets, Function<VolumeScanner, CompletableFuture<Boolean>> command) {
+    List<CompletableFuture<Boolean>> results = targets.stream().map(command).toList();
+    for (int index = 0; index < targets.size(); index++) {
+      var _ = awaitCommand(targets.get(index), results.get(index));
+    }
+  }
+
+  /** Returns {@code result}, or false if the disk of {@code scanner} blocks it. */
+  private boolean awaitCommand(VolumeScanner scanner, CompletableFuture<Boolean> result) {
+    try {
+      scanner.getDiskQueue().awaitCompletion(result);
+      return environment.awaitResult(result);
+    } catch (DiskQueue.DiskTimeoutException e) {
+      return false;
+    }
   }
 
   /** Returns the scanners of the volumes of {@code previous}, after any restart in progress. */
@@ -336,7 +361,7 @@ final class AttachedVolumes implements VolumeManager {
         .toList();
   }
 
-  private VolumeScanner startScanner(Attachment attachment, VolumeFileSystem fileSystem) {
+  private VolumeScanner startScanner(Attachment attachment, VolumeDisks.Disk disk) {
     Path root = attachment.root();
     VolumePath excluded =
         stateDirectory.startsWith(root)
@@ -348,7 +373,7 @@ final class AttachedVolumes implements VolumeManager {
             environment,
             identities,
             attachment,
-            fileSystem,
+            disk,
             excluded,
             () -> isRecovering.getAsBoolean() || records.isOutdated(attachment),
             bundles,
@@ -366,7 +391,7 @@ final class AttachedVolumes implements VolumeManager {
   private VolumeScanner restartScanner(Attachment attachment) {
     // The volume stays listed meanwhile.
     requireNonNull(scanners.get(attachment.volume())).close();
-    return startScanner(attachment, fileSystems.apply(attachment.root()));
+    return startScanner(attachment, disks.openDisk(attachment.root()));
   }
 
   private void detachVolume(Attachment attachment) {
@@ -383,7 +408,7 @@ final class AttachedVolumes implements VolumeManager {
           });
     } finally {
       if (!isDetached) {
-        startScanner(attachment, fileSystems.apply(attachment.root()));
+        startScanner(attachment, disks.openDisk(attachment.root()));
       }
     }
   }
@@ -413,7 +438,11 @@ final class AttachedVolumes implements VolumeManager {
    * Repeats the changes of attachments that a restore has undone. Returns false if the replica is
    * recovering or a volume's disk was not found.
    */
-  private synchronized boolean reconcileAttachments() {
+  private boolean reconcileAttachments() {
+    return DiskQueue.callWithoutBlockedDisks(this::applyRecordedAttachments);
+  }
+
+  private synchronized boolean applyRecordedAttachments() {
     if (isRecovering.getAsBoolean()) {
       return false;
     }
@@ -452,7 +481,7 @@ final class AttachedVolumes implements VolumeManager {
     for (Path root : roots) {
       if (listActiveScanners().stream()
               .noneMatch(other -> !other.equals(scanner) && isNested(root, other))
-          && DriveLocator.holdsDrive(replica, old.volume(), fileSystems.apply(root))) {
+          && DriveLocator.holdsDrive(replica, old.volume(), disks.openSharedView(root))) {
         Attachment moved = new Attachment(old.volume(), root, old.options());
         restartScanner(replica.write(transaction -> records.writeAttachment(transaction, moved)));
         return true;
@@ -484,13 +513,13 @@ final class AttachedVolumes implements VolumeManager {
    * Requires the marker, so that no record makes this device share a directory that was not added.
    */
   private boolean tryReattach(Attachment attachment) {
-    VolumeFileSystem fileSystem = fileSystems.apply(attachment.root());
+    VolumeDisks.Disk disk = disks.openDisk(attachment.root());
     if (listActiveScanners().stream().anyMatch(other -> isNested(attachment.root(), other))
-        || !AttachmentRecords.hasMarker(fileSystem, attachment.volume())) {
+        || !AttachmentRecords.hasMarker(disk.sharedView(), attachment.volume())) {
       return false;
     }
     replica.getStore().write(List.of(attachment.encodeInsertion()), true);
-    startScanner(attachment, fileSystem);
+    startScanner(attachment, disk);
     return true;
   }
 
@@ -523,8 +552,7 @@ final class AttachedVolumes implements VolumeManager {
     for (VolumeScanner scanner : active) {
       if (scanner.isPortable()) {
         Attachment old = scanner.getAttachment();
-        DriveLocator.listNewRoots(replica, old.volume(), scanner.getFileSystem(), fileSystems)
-            .stream()
+        listNewRoots(scanner).stream()
             .filter(root ->
                 active.stream().noneMatch(other -> !other.equals(scanner) && isNested(root, other)))
             .findFirst()
@@ -537,6 +565,18 @@ final class AttachedVolumes implements VolumeManager {
             });
       }
     }
+  }
+
+  /** A drive that blocks has not left its path, so no copy of it is taken in its stead. */
+  private List<Path> listNewRoots(VolumeScanner scanner) {
+    List<Path> roots =
+        DiskQueue.callWithoutBlockedDisks(() ->
+            DriveLocator.listNewRoots(
+                replica,
+                scanner.getAttachment().volume(),
+                scanner.getFileSystem(),
+                disks::openSharedView));
+    return scanner.getDiskQueue().getMonitor().isBlocked() ? List.of() : roots;
   }
 
   private void stopScanner(Id volume) {
@@ -612,11 +652,21 @@ final class AttachedVolumes implements VolumeManager {
 
   private boolean isMounted(Id volume) {
     VolumeScanner scanner = scanners.get(volume);
-    return scanner != null && AttachmentRecords.hasMarker(scanner.getFileSystem(), volume);
+    return scanner != null
+        && DiskQueue.callWithoutBlockedDisks(
+            () -> AttachmentRecords.hasMarker(scanner.getFileSystem(), volume));
   }
 
+  /** A disk that blocks may have the marker. */
+  private boolean lacksMarker(VolumeScanner scanner) {
+    return !isMounted(scanner.getAttachment().volume())
+        && !scanner.getDiskQueue().getMonitor().isBlocked();
+  }
+
+  /** A disk that blocks counts as present, so that no other takes its path or its volume. */
   private boolean isPresent(VolumeScanner scanner) {
-    return environment.awaitResult(scanner.probe());
+    return DiskQueue.callWithoutBlockedDisks(() -> awaitCommand(scanner, scanner.probe()))
+        || scanner.getDiskQueue().getMonitor().isBlocked();
   }
 
   private void requireRecovered() {
@@ -629,14 +679,5 @@ final class AttachedVolumes implements VolumeManager {
 
   private Household getHousehold() {
     return replica.getSnapshot().getHousehold();
-  }
-
-  /** A path that does not exist stays as it is: a provider may serve it. */
-  private static Path resolveLinks(Path path) {
-    try {
-      return path.toRealPath();
-    } catch (IOException e) {
-      return path.toAbsolutePath().normalize();
-    }
   }
 }

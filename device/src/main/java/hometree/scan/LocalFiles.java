@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  *       are the same.
  *   <li>{@code NOT_FOUND}: the file is deleted, or not on a volume attached here.
  *   <li>{@code NOT_A_FILE}: the record is a directory or a symbolic link.
- *   <li>{@code OWNER_UNREACHABLE}: the volume or the file is unavailable or unreadable.
+ *   <li>{@code OWNER_UNREACHABLE}: the volume or the file is unavailable or unreadable, or the disk
+ *       has timed out.
  * </ul>
  */
 public interface LocalFiles {
@@ -77,8 +78,13 @@ public interface LocalFiles {
 
   StorageProbe createStorageProbe();
 
-  /** Returns whether {@code volume} is attached to this device and present. Does no I/O. */
+  /** Returns whether {@code volume} is attached here, present and not blocked. Does no I/O. */
   boolean isAvailable(Id volume);
+
+  /** Returns whether to try a read of {@code volume}; a part of a blocked disk may still answer. */
+  default boolean isAvailableOrBlocked(Id volume) {
+    return isAvailable(volume);
+  }
 
   /**
    * Returns a directory on the same file system as {@code file}: the nearest mount point above it

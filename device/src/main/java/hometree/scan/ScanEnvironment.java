@@ -1,5 +1,7 @@
 package hometree.scan;
 
+import hometree.runtime.DiskEnvironment;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -43,6 +45,13 @@ public interface ScanEnvironment {
 
   /** Runs the work that waits for the device's start to end, because a caller needs its result. */
   default void endStartUpDelay() {}
+
+  /**
+   * Returns the environment of the I/O that threads other than a scanner's do below {@code root}.
+   */
+  default DiskEnvironment createDiskEnvironment(Path root) {
+    return new DiskEnvironment();
+  }
 
   Scheduler createScheduler(String threadName);
 

@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +27,9 @@ final class ScannerLoop {
     void terminate();
   }
 
+  private static final long NOT_BUSY = Long.MIN_VALUE;
+  private static final Duration LONG_ITERATION = Duration.ofSeconds(2);
+
   private final ScanEnvironment environment;
   private final ScanEnvironment.Scheduler thread;
   private final Handler handler;
@@ -33,6 +37,7 @@ final class ScannerLoop {
   private final BlockingQueue<Runnable> tasks = new LinkedBlockingQueue<>();
   private final AtomicBoolean isIterationScheduled = new AtomicBoolean();
   private final Queue<Runnable> outcomes = new ArrayDeque<>();
+  private final AtomicLong busySinceNanos = new AtomicLong(NOT_BUSY);
   private volatile boolean isClosing;
   private @Nullable Long timerDueNanos;
 
@@ -50,6 +55,15 @@ final class ScannerLoop {
     isClosing = true;
     thread.execute(this::terminate);
     thread.close();
+  }
+
+  /** Returns true at most once for each {@link #LONG_ITERATION} of one iteration. Thread-safe. */
+  boolean pollLongIteration() {
+    long sinceNanos = busySinceNanos.get();
+    long nowNanos = environment.getMonotonicNanos();
+    return sinceNanos != NOT_BUSY
+        && nowNanos - sinceNanos >= LONG_ITERATION.toNanos()
+        && busySinceNanos.compareAndSet(sinceNanos, nowNanos);
   }
 
   void failCommands() {
@@ -91,6 +105,7 @@ final class ScannerLoop {
     if (isClosing) {
       return;
     }
+    busySinceNanos.set(environment.getMonotonicNanos());
     try {
       // A step can wait for several fsyncs, so one step per task would limit a crawl to one
       // directory per saved file.
@@ -108,6 +123,8 @@ final class ScannerLoop {
     } catch (RuntimeException | Error e) {
       terminate();
       throw e;
+    } finally {
+      busySinceNanos.set(NOT_BUSY);
     }
   }
 

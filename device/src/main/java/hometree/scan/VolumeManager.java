@@ -26,7 +26,7 @@ public interface VolumeManager extends AutoCloseable {
    * @param stateDirectory never scanned, even inside a volume
    * @param isRecovering while it is true, nothing is scanned or written
    * @param bundles called for each portable volume, before it is scanned and while it is attached
-   * @param diskOpener opens a volume that no {@link VolumeFileSystemProvider} accepts
+   * @param diskOpener opens a volume that no {@link VolumeFileSystemProvider} accepts, without I/O
    */
   static VolumeManager open(
       Replica replica,
@@ -64,7 +64,7 @@ public interface VolumeManager extends AutoCloseable {
   /** Returns the attached volumes in name order. Does no I/O. */
   List<VolumeStatus> listVolumes();
 
-  /** Returns one line for each volume that a restore has detached from this device. Does no I/O. */
+  /** Returns one line for each volume that blocks, or that a restore has detached. Does no I/O. */
   List<String> listWarnings();
 
   /** Returns whether any crawl or capture-date pass is due or running. Does no I/O. */

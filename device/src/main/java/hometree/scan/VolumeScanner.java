@@ -6,6 +6,7 @@ import hometree.model.Id;
 import hometree.model.Volume;
 import hometree.replica.BackgroundJobs;
 import hometree.replica.Replica;
+import hometree.runtime.DiskQueue;
 import hometree.scan.VolumeStatus.State;
 import hometree.scan.baseline.Baseline;
 import hometree.scan.baseline.BaselineTable;
@@ -65,6 +66,7 @@ final class VolumeScanner implements ScannedVolume, ScannerLoop.Handler, AutoClo
   }
 
   private final Attachment attachment;
+  private final VolumeDisks.Disk disk;
   private final ScanContext context;
 
   private final DirtyPaths dirtyPaths;
@@ -87,7 +89,7 @@ final class VolumeScanner implements ScannedVolume, ScannerLoop.Handler, AutoClo
       ScanEnvironment sharedEnvironment,
       IdentityService identities,
       Attachment attachment,
-      VolumeFileSystem fileSystem,
+      VolumeDisks.Disk disk,
       @Nullable VolumePath stateDirectory,
       BooleanSupplier isRecovering,
       DriveBundles bundles,
@@ -95,6 +97,8 @@ final class VolumeScanner implements ScannedVolume, ScannerLoop.Handler, AutoClo
     this.onUnavailable = onUnavailable;
     this.isRecovering = isRecovering;
     this.attachment = attachment;
+    this.disk = disk;
+    VolumeFileSystem fileSystem = disk.scannerView();
     ScanEnvironment environment = sharedEnvironment.createScannerEnvironment();
     loop = new ScannerLoop(environment, "scan-" + attachment.volume(), this);
     dirtyPaths = new DirtyPaths(environment, () -> loop.post(() -> {}));
@@ -137,7 +141,7 @@ final class VolumeScanner implements ScannedVolume, ScannerLoop.Handler, AutoClo
 
   /** Returns whether a scan is running, or starts as soon as the replica has recovered. */
   boolean isScanDue() {
-    Activity current = activity;
+    Activity current = getActivity();
     return current.state() == State.SCANNING
         || current.state() == State.READING_DATES
         || current.isAwaitingRecovery();
@@ -154,7 +158,12 @@ final class VolumeScanner implements ScannedVolume, ScannerLoop.Handler, AutoClo
 
   @Override
   public VolumeFileSystem getFileSystem() {
-    return context.fileSystem();
+    return disk.sharedView();
+  }
+
+  @Override
+  public DiskQueue getDiskQueue() {
+    return disk.queue();
   }
 
   @Override
@@ -180,7 +189,7 @@ final class VolumeScanner implements ScannedVolume, ScannerLoop.Handler, AutoClo
 
   @Override
   public State getState() {
-    return activity.state();
+    return getActivity().state();
   }
 
   @Override
@@ -194,12 +203,27 @@ final class VolumeScanner implements ScannedVolume, ScannerLoop.Handler, AutoClo
 
   @Override
   public @Nullable String getMessage() {
-    return activity.message();
+    return getActivity().message();
+  }
+
+  String describeBlockedDisk() {
+    return attachment.root() + " does not answer; check its drive or server";
+  }
+
+  /** The scanner's thread cannot report a blocked disk, because it waits for that disk. */
+  private Activity getActivity() {
+    // The monitor does not see the I/O of bundles, so a second call tells slow from blocked.
+    if (loop.pollLongIteration() && isPortable()) {
+      disk.queue().startProbe(() -> disk.scannerView().readStatus(VolumePath.ROOT) != null);
+    }
+    return disk.queue().getMonitor().isBlocked()
+        ? new Activity(State.UNAVAILABLE, describeBlockedDisk())
+        : activity;
   }
 
   @Override
   public VolumeStatus getStatus() {
-    Activity current = activity;
+    Activity current = getActivity();
     ScanReport report = context.report();
     Volume volume = context.getSnapshot().getHousehold().volumes().get(context.volume());
     return new VolumeStatus(

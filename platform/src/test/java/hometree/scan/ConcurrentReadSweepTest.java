@@ -32,7 +32,7 @@ class ConcurrentReadSweepTest extends ScanTestBase {
     Set<String> checkedPaths = ConcurrentHashMap.newKeySet();
     laptop.faults.beforeReadingStatus =
         path -> {
-          if (!Thread.currentThread().getName().equals(READER_THREAD_NAME)) {
+          if (!isReaderThread()) {
             checkedPaths.add(path.toString());
           }
         };

@@ -166,13 +166,13 @@ class InPlaceWriteTest extends ScanTestBase {
   void changeAndRecoveryAreReportedWhileTheScannerIsBlocked() throws IOException {
     attachFiles("a");
     Revision before = laptop.findEntry("a");
-    Thread testThread = Thread.currentThread();
+
     CompletableFuture<Boolean> release = new CompletableFuture<>();
 
     try (LocalFiles.Reader reader = laptop.open(before)) {
       laptop.faults.statusFilter =
           status -> {
-            if (!Thread.currentThread().equals(testThread)) {
+            if (!isReaderThread()) {
               release.join();
             }
             return status;

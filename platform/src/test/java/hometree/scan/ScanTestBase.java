@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
 import hometree.model.Id;
+import hometree.runtime.DiskQueue;
 import hometree.scan.disk.FileStatus;
 import hometree.scan.volume.AttachmentRecords;
 import hometree.scan.volume.ScanPosition;
@@ -124,6 +125,13 @@ public abstract class ScanTestBase {
         FileStatus.NO_CHANGE_TIME,
         /* hasUniqueIdentity= */ false,
         /* placeholder= */ false);
+  }
+
+  /** Returns whether the calling thread accesses a disk for a reader, rather than for a scanner. */
+  static boolean isReaderThread() {
+    return StackWalker.getInstance()
+        .walk(frames ->
+            frames.anyMatch(frame -> frame.getClassName().equals(DiskQueue.class.getName())));
   }
 
   static void deleteTree(Path root) throws IOException {

@@ -20,6 +20,7 @@ import hometree.model.RecordType;
 import hometree.model.Revision;
 import hometree.platform.Platform;
 import hometree.replica.Replica;
+import hometree.runtime.DiskEnvironment;
 import hometree.scan.disk.VolumeFileSystem;
 import hometree.scan.identity.InodeRecords;
 import hometree.scan.record.Records;
@@ -51,6 +52,10 @@ public final class TestDevice implements AutoCloseable {
   volatile Runnable beforeRecoveryCheck = () -> {};
 
   volatile Duration clockOffset = Duration.ZERO;
+
+  /** Ages the unanswered calls to a volume whose root is named "blocking". */
+  volatile Duration diskClockOffset = Duration.ZERO;
+
   Function<Path, VolumeFileSystem> fileSystems = Platform.detectPlatform()::openVolume;
   BiFunction<KeyValueStore, DeviceId, Replica> replicas = Replica::openStandalone;
   public Replica replica;
@@ -82,6 +87,17 @@ public final class TestDevice implements AutoCloseable {
               @Override
               public long getWallClockMillis() {
                 return super.getWallClockMillis() + clockOffset.toMillis();
+              }
+
+              @Override
+              public DiskEnvironment createDiskEnvironment(Path root) {
+                return new DiskEnvironment() {
+                  @Override
+                  public long getMonotonicNanos() {
+                    return super.getMonotonicNanos()
+                        + (root.endsWith("blocking") ? diskClockOffset.toNanos() : 0);
+                  }
+                };
               }
             },
             stateDirectory,

@@ -3,6 +3,7 @@ package hometree.node;
 import hometree.model.Id;
 import hometree.platform.Platform;
 import hometree.replica.Replica;
+import hometree.runtime.DiskQueue;
 import hometree.runtime.Job;
 import hometree.runtime.Scheduler;
 import hometree.runtime.WorkClass;
@@ -12,7 +13,7 @@ import hometree.tree.Tree;
 import java.time.Duration;
 import java.util.function.BooleanSupplier;
 
-/** Drives a {@link CopyComparer} as maintenance, at the lowest I/O priority. */
+/** Drives a {@link CopyComparer} as maintenance, at the lowest I/O priority, past blocked disks. */
 final class ComparerJob implements AutoCloseable {
   /** Lets commits coalesce, and is the poll interval while work is postponed. */
   private static final Duration STEP_DELAY = Duration.ofMillis(250);
@@ -34,11 +35,7 @@ final class ComparerJob implements AutoCloseable {
             localFiles,
             () -> isClosed || isPaused.getAsBoolean(),
             () -> scheduler.getMonotonicNanos() / 1_000_000);
-    job =
-        scheduler.createJob(
-            "comparing copies",
-            WorkClass.MAINTENANCE,
-            () -> Platform.detectPlatform().runWithIdleIoPriority(this::runStep));
+    job = scheduler.createJob("comparing copies", WorkClass.MAINTENANCE, this::runStep);
     replica.addListener(_ -> job.signalAfter(STEP_DELAY));
   }
 
@@ -64,7 +61,8 @@ final class ComparerJob implements AutoCloseable {
   }
 
   private void runStep() {
-    if (comparer.runStep()) {
+    if (DiskQueue.callWithoutBlockedDisks(
+        Platform.detectPlatform()::runWithIdleIoPriority, comparer::runStep)) {
       job.signal();
     } else if (!comparer.isIdle()) {
       job.signalAfter(STEP_DELAY);

@@ -3,6 +3,7 @@ package hometree.scan.read;
 import hometree.model.Id;
 import hometree.model.Revision;
 import hometree.replica.Replica;
+import hometree.runtime.DiskQueue;
 import hometree.scan.VolumeStatus;
 import hometree.scan.baseline.Baseline;
 import hometree.scan.disk.FileStatus;
@@ -80,7 +81,8 @@ public final class ScannedDisks implements AttachedDisks {
     ScannedVolume scanner = location == null ? null : scanners.get(location.volume());
     return location == null || scanner == null
         ? null
-        : scanner.getFileSystem().tryReadStatus(location.path());
+        : DiskQueue.<@Nullable FileStatus>callWithoutBlockedDisks(
+            () -> scanner.getFileSystem().tryReadStatus(location.path()));
   }
 
   @Override

@@ -1,6 +1,7 @@
 package hometree.scan.read;
 
 import hometree.model.Id;
+import hometree.runtime.DiskQueue;
 import hometree.scan.LocalFiles.UnverifiedFile;
 import hometree.scan.VolumeStatus;
 import hometree.scan.baseline.BaselineTable;
@@ -16,7 +17,11 @@ import org.jspecify.annotations.Nullable;
 public interface ScannedVolume {
   Attachment getAttachment();
 
+  /** Returns a file system whose calls time out if the disk blocks. */
   VolumeFileSystem getFileSystem();
+
+  /** Returns the queue of {@link #getFileSystem}. One task for several calls saves hand-offs. */
+  DiskQueue getDiskQueue();
 
   BaselineTable getBaselines();
 

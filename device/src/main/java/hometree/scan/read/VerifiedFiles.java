@@ -7,6 +7,7 @@ import hometree.model.Id;
 import hometree.model.RecordType;
 import hometree.model.Revision;
 import hometree.replica.Replica;
+import hometree.runtime.DiskQueue;
 import hometree.scan.LocalFiles;
 import hometree.scan.ScanEnvironment;
 import hometree.scan.ScanProgress;
@@ -60,6 +61,14 @@ public final class VerifiedFiles implements LocalFiles {
 
   @Override
   public boolean isAvailable(Id volume) {
+    ScannedVolume scanner = scanners.get(volume);
+    return scanner != null
+        && scanner.isAvailable()
+        && !scanner.getDiskQueue().getMonitor().isBlocked();
+  }
+
+  @Override
+  public boolean isAvailableOrBlocked(Id volume) {
     ScannedVolume scanner = scanners.get(volume);
     return scanner != null && scanner.isAvailable();
   }
@@ -167,7 +176,10 @@ public final class VerifiedFiles implements LocalFiles {
       if (!winner.contentVersion().equals(contentVersion)) {
         throw createChangeFailure(location.path());
       }
-      Reader reader = tryOpen(scanner, winner, location.path(), unverified);
+      @SuppressWarnings("NullAway") // It ignores the nullness of type arguments.
+      DiskQueue.Task<@Nullable Reader> opening =
+          () -> tryOpen(scanner, winner, location.path(), unverified);
+      Reader reader = runOnDisk(scanner, location.path(), opening);
       if (reader != null) {
         return reader;
       }
@@ -178,6 +190,15 @@ public final class VerifiedFiles implements LocalFiles {
         throw createUnavailableFailure(location.path(), "its directory is not mounted or readable");
       }
       refreshFile(scanner, winner, location.path());
+    }
+  }
+
+  private static <T extends @Nullable Object> T runOnDisk(
+      ScannedVolume scanner, VolumePath path, DiskQueue.Task<T> task) {
+    try {
+      return scanner.getDiskQueue().runTask(task);
+    } catch (IOException e) {
+      throw createUnavailableFailure(path, ScanStoppedException.describeFailure(e));
     }
   }
 
@@ -308,11 +329,17 @@ public final class VerifiedFiles implements LocalFiles {
 
   /** Returns null once {@code command} has succeeded, or else the cause of its failure. */
   private @Nullable String awaitCommand(ScannedVolume scanner, CompletableFuture<Boolean> command) {
+    long deadlineNanos = environment.getMonotonicNanos() + DiskQueue.CLIENT_TIMEOUT.toNanos();
     try {
       // The scanner would give the same answer, but its commits wait behind the recovery.
-      do {
+      scanner.requireRecovered();
+      while (!environment.awaitCompletion(command, RECOVERY_POLL_INTERVAL)) {
         scanner.requireRecovered();
-      } while (!environment.awaitCompletion(command, RECOVERY_POLL_INTERVAL));
+        if (scanner.getDiskQueue().getMonitor().isBlocked()
+            || environment.getMonotonicNanos() - deadlineNanos > 0) {
+          return "its scanner is waiting for a disk";
+        }
+      }
     } catch (ScanStoppedException e) {
       return String.valueOf(e.getMessage());
     }
@@ -357,12 +384,14 @@ public final class VerifiedFiles implements LocalFiles {
     @Override
     public int read(ByteBuffer target, long position) {
       int length = Math.clamp(status.size() - position, 0, target.remaining());
-      if (!tryRead(target.slice(target.position(), length), position)) {
+      // A read that has timed out must not write to target, which the caller may have reused.
+      ByteBuffer chunk = ByteBuffer.allocate(length);
+      if (!runOnDisk(scanner, path, () -> tryRead(chunk, position))) {
         // The scanner may be busy for seconds, and the result does not depend on it.
         var _ = scanner.refreshFile(id);
         throw createChangeFailure(path);
       }
-      target.position(target.position() + length);
+      target.put(chunk.flip());
       return length;
     }
 

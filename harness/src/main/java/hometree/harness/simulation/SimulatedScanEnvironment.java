@@ -3,7 +3,9 @@ package hometree.harness.simulation;
 import static hometree.harness.simulation.EventQueue.MILLISECOND;
 
 import hometree.replica.Futures;
+import hometree.runtime.DiskEnvironment;
 import hometree.scan.ScanEnvironment;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -22,6 +24,29 @@ record SimulatedScanEnvironment(World world, SimulatedProcess process) implement
   @Override
   public long getMonotonicNanos() {
     return world.getMonotonicNanos();
+  }
+
+  /** A simulated disk answers at once, so its tasks run on the calling thread. */
+  @Override
+  public DiskEnvironment createDiskEnvironment(Path root) {
+    return new DiskEnvironment() {
+      @Override
+      public long getMonotonicNanos() {
+        return world.events.getNowMicros() * 1000;
+      }
+
+      @Override
+      public void execute(Runnable task) {
+        task.run();
+      }
+
+      @Override
+      public void awaitCompletion(CompletableFuture<?> future, Duration timeout) {
+        if (!future.isDone()) {
+          process.waitUntil(future::isDone);
+        }
+      }
+    };
   }
 
   @Override

@@ -8,10 +8,14 @@ import hometree.scan.disk.VolumePath;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
@@ -115,6 +119,10 @@ final class InodeWatches {
   /** Least recently opened first. */
   private final SequencedMap<Integer, Watch> watchesByDescriptor = new LinkedHashMap<>();
 
+  /** For each running {@link #addWatch}, the watch descriptors that have ended meanwhile. */
+  private final Set<Set<Integer>> removalsDuringAdditions =
+      Collections.newSetFromMap(new IdentityHashMap<>());
+
   private InodeWatches() {
     try {
       // Without a reader, the writes to other watched files would overflow the kernel's queue.
@@ -135,14 +143,13 @@ final class InodeWatches {
   /** Watches the file that is open as {@code descriptor}, unless the kernel has no watch left. */
   void watchFile(int descriptor, InodeKey key, boolean reportsAllWrites, Sampler sampler)
       throws IOException {
-    Watch watch;
+    Watch watch = addWatch(descriptor, key, reportsAllWrites);
+    if (watch == null) {
+      return;
+    }
     long writeCount;
     long closeCount;
     synchronized (this) {
-      watch = addWatch(descriptor, key, reportsAllWrites);
-      if (watch == null) {
-        return;
-      }
       writeCount = watch.writeCount;
       closeCount = watch.closeCount;
     }
@@ -198,21 +205,39 @@ final class InodeWatches {
   }
 
   private @Nullable Watch addWatch(int descriptor, InodeKey key, boolean reportsAllWrites) {
-    readEvents();
+    while (true) {
+      Set<Integer> removedDescriptors = new HashSet<>();
+      synchronized (this) {
+        removalsDuringAdditions.add(removedDescriptors);
+      }
+      // Outside the lock, because the kernel may ask the file's server for the permissions.
+      long watchDescriptor = addKernelWatch(descriptor);
+      synchronized (this) {
+        readEvents();
+        removalsDuringAdditions.remove(removedDescriptors);
+        if (watchDescriptor < 0) {
+          return null;
+        }
+        if (!removedDescriptors.contains((int) watchDescriptor)) {
+          return registerWatch((int) watchDescriptor, key, reportsAllWrites);
+        }
+      }
+    }
+  }
+
+  private long addKernelWatch(int descriptor) {
     byte[] path = ("/proc/self/fd/" + descriptor).getBytes(US_ASCII);
-    long watchDescriptor;
     try (NativeBuffer buffer = NativeBuffer.allocate(path.length + 1)) {
       buffer.bytes().put(path);
-      watchDescriptor =
-          Syscall.INOTIFY_ADD_WATCH.invoke(
-              inotify, buffer.address(), IN_MODIFY | IN_CLOSE_WRITE | IN_MOVE_SELF, 0, 0);
+      return Syscall.INOTIFY_ADD_WATCH.invoke(
+          inotify, buffer.address(), IN_MODIFY | IN_CLOSE_WRITE | IN_MOVE_SELF, 0, 0);
     }
-    if (watchDescriptor < 0) {
-      return null;
-    }
+  }
+
+  private Watch registerWatch(int watchDescriptor, InodeKey key, boolean reportsAllWrites) {
     Watch watch =
-        watchesByDescriptor.getOrDefault((int) watchDescriptor, new Watch(key, reportsAllWrites));
-    watchesByDescriptor.putLast((int) watchDescriptor, watch);
+        watchesByDescriptor.getOrDefault(watchDescriptor, new Watch(key, reportsAllWrites));
+    watchesByDescriptor.putLast(watchDescriptor, watch);
     watchesByInode.put(watch.key, watch);
     if (watchesByDescriptor.size() > MAX_WATCH_COUNT) {
       int eldest = watchesByDescriptor.sequencedKeySet().getFirst();

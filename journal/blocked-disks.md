@@ -1,0 +1,31 @@
+# A disk that blocks
+
+**Problem.** With the FUSE daemon of one volume stopped, the device did not start, a ready pin was unreadable, 160 reads used up all 128 content streams, and hashing stopped on every volume. A system call cannot be cancelled, so no shared thread may make one on a volume.
+
+| Option | Result |
+|---|---|
+| A hand-off and a timeout for every call, the scanner's too | Not built. `tryReadStatus` would turn a timeout into an absent file, and a marker write could complete after its scanner had moved on |
+| Refuse all reads once a call is 10 s old | Not built. One lease (45 s), one slow fsync or one nested mount would fail reads that can succeed |
+| One comparer for each volume | Not built. Each would search the whole index |
+| The scanner's calls are only timed; all other threads hand off to a `DiskQueue` | Chosen |
+
+Shared work still waits once for each outage, for at most 10 s: a shorter threshold would take every spin-up for a failure. An open and each read of a run are one hand-off each.
+
+| On a loaded machine, alternating | Without the queues | With them |
+|---|---|---|
+| User time of `ScanBenchmark DIR 200000 linux 0`, s | 19.3, 16.3, 14.1, 12.7 | 18.2, 16.0, 15.3, 14.3 |
+| Its first scan, s | 7.7, 3.9, 3.5, 1.6 | 8.4, 2.3, 2.6, 3.0 |
+| Local read of 300 MiB, MiB/s | 298, 308, 376 | 255, 335, 411 |
+| Local read of 2 KB, median in ms | 3.1, 1.8, 2.4 | 6.2, 3.0, 2.8 |
+| Remote read of 300 MiB, MiB/s | 133, 139, 80 | 108, 105, 187 |
+
+The scans are compared with the scanner's wrapper removed, and the reads with 0.3.0. The load average was 70 to 100 on 32 cores, which lengthens each hand-off.
+
+**What went wrong.**
+
+- `Path.toUri` reads the status of its path, so a constructor that seemed free of I/O blocked the start.
+- `inotify_add_watch` ran under a lock that all volumes share, and can ask a FUSE server for permissions. This was found by reading.
+- The search for a moved drive first failed every `volume rescan` while a portable drive blocked.
+- Two tests told readers from the scanner by their thread, and the simulator hung on the queue's real threads until it got its own `DiskEnvironment`.
+
+**Tests.** `DiskQueueTest` and `BlockedDiskTest`. The simulator and the checker do not inject this fault.
