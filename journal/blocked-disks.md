@@ -29,3 +29,7 @@ The scans are compared with the scanner's wrapper removed, and the reads with 0.
 - Two tests told readers from the scanner by their thread, and the simulator hung on the queue's real threads until it got its own `DiskEnvironment`.
 
 **Tests.** `DiskQueueTest` and `BlockedDiskTest`. The simulator and the checker do not inject this fault.
+
+**The state directory.** Under `fsfreeze`, every response waited to create its transfer file, and a remote read its cache file. `CacheDisk` skips those writes after 3 s. The test is `cases/content/frozen_state_disk_blocks_reads.py`. A read that only the cache can serve still waits without a timeout.
+
+**The mount.** `open` and `read` now wait on another thread, and reply `EINTR` once their caller has a fatal signal. Replying to every `FUSE_INTERRUPT` was rejected, because handled signals send it too. The test is `cases/content/mount_reader_cannot_be_killed.py`.

@@ -2,6 +2,7 @@ package hometree.content;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import hometree.content.cache.CacheDisk;
 import hometree.model.HometreeException;
 import hometree.model.Id;
 import hometree.model.Revision;
@@ -149,6 +150,7 @@ public final class AbortedTransfers {
     }
   }
 
+  private final CacheDisk disk = new CacheDisk();
   private final Path directory;
   private final LongSupplier wallClockMillis;
 
@@ -247,16 +249,15 @@ public final class AbortedTransfers {
     transfer.updateMillis = wallClockMillis.getAsLong();
     transfer.fileName = transfer.formatFileName();
     transfers.addLast(transfer);
-    try {
-      Path path = directory.resolve(transfer.fileName);
-      if (oldFileName.isEmpty()) {
-        Files.createFile(path);
-      } else {
-        Files.move(directory.resolve(oldFileName), path);
-      }
-    } catch (IOException e) {
-      // A full state directory fails no read.
-      LOG.debug("cannot store the download {}: {}", transfer.fileName, e.toString());
+    Path path = directory.resolve(transfer.fileName);
+    // A full or blocked state directory fails no read.
+    if (disk.tryCall(
+            () ->
+                oldFileName.isEmpty()
+                    ? Files.createFile(path)
+                    : Files.move(directory.resolve(oldFileName), path))
+        == null) {
+      transfer.fileName = oldFileName;
     }
     if (transfers.size() > MAX_TRANSFER_COUNT) {
       removeTransfers(selectEvictedTransfer()::equals);
@@ -280,7 +281,10 @@ public final class AbortedTransfers {
     for (Transfer transfer : removed) {
       transfers.remove(transfer);
       // A file that remains is loaded again at the next start, which at worst refuses a range.
-      directory.resolve(transfer.fileName).toFile().delete();
+      Path path = directory.resolve(transfer.fileName);
+      if (!transfer.fileName.isEmpty()) {
+        var _ = disk.tryCall(() -> Files.deleteIfExists(path));
+      }
     }
   }
 }

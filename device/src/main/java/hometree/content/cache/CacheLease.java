@@ -16,7 +16,12 @@ public final class CacheLease implements AutoCloseable {
   private final ContentCache cache;
   private final CacheEntry entry;
   private final ChunkFile file;
-  private boolean writeFailed;
+  private volatile boolean writeFailed;
+
+  /** A write that has timed out holds the file's lock, so this lease no longer uses the file. */
+  private boolean hasTimedOut;
+
+  private boolean isPinning;
   private boolean closed;
 
   CacheLease(ContentCache cache, CacheEntry entry, ChunkFile file) {
@@ -30,7 +35,7 @@ public final class CacheLease implements AutoCloseable {
   }
 
   public boolean isComplete() {
-    return file.isComplete();
+    return !hasTimedOut && file.isComplete();
   }
 
   /** Returns whether a write was skipped for lack of space or failed. Later writes are skipped. */
@@ -40,11 +45,14 @@ public final class CacheLease implements AutoCloseable {
 
   /** Returns the position of the first cached chunk from {@code position}, or the file's size. */
   public long findCached(long position) {
-    return file.findPresent(position);
+    return hasTimedOut ? entry.key.size() : file.findPresent(position);
   }
 
   /** Returns verified chunks from the aligned {@code position} toward {@code end}, or null. */
   public @Nullable ChunkRun read(long position, long end) {
+    if (hasTimedOut) {
+      return null;
+    }
     try {
       ChunkRun run = file.read(position, end);
       if (run == null && entry.complete) {
@@ -59,6 +67,25 @@ public final class CacheLease implements AutoCloseable {
   }
 
   public void write(ChunkRun run) {
+    runWrite(() -> writeRun(run));
+  }
+
+  /** Only a pin waits for a disk that blocks. */
+  private void runWrite(Runnable write) {
+    if (isPinning) {
+      write.run();
+    } else if (!hasTimedOut
+        && cache.disk.tryCall(() -> {
+          write.run();
+          return true;
+        })
+            == null) {
+      hasTimedOut = true;
+      writeFailed = true;
+    }
+  }
+
+  private void writeRun(ChunkRun run) {
     if (writeFailed || !cache.reserveBytes(entry, run.data().length)) {
       writeFailed = true;
       return;
@@ -90,6 +117,10 @@ public final class CacheLease implements AutoCloseable {
   }
 
   public void setPermissions(int permissions) {
+    runWrite(() -> writePermissions(permissions));
+  }
+
+  private void writePermissions(int permissions) {
     try {
       file.setPermissions(permissions);
     } catch (IOException e) {
@@ -105,6 +136,7 @@ public final class CacheLease implements AutoCloseable {
   /** Exempts the entry from eviction and from the capacity, also after a restart. */
   public void startPin() throws IOException {
     cache.startPin(entry);
+    isPinning = true;
   }
 
   /** Returns the position from which an interrupted pin continues to verify and fetch chunks. */
@@ -126,7 +158,7 @@ public final class CacheLease implements AutoCloseable {
   public void close() {
     if (!closed) {
       closed = true;
-      cache.releaseEntry(entry, file);
+      cache.disk.closeResource(() -> cache.releaseEntry(entry, file));
     }
   }
 }

@@ -31,6 +31,7 @@ public final class ContentCache {
 
   private static final Logger LOG = LoggerFactory.getLogger(ContentCache.class);
 
+  final CacheDisk disk = new CacheDisk();
   private final CacheDirectory directory;
   private final Map<Id, CacheEntry> entriesByVersion = new ConcurrentHashMap<>();
   private final SequencedSet<CacheEntry> evictionOrder = new LinkedHashSet<>();
@@ -38,7 +39,7 @@ public final class ContentCache {
   private Runnable syncListener = () -> {};
   private volatile Predicate<Id> isFileExcluded = _ -> false;
   private volatile long capacityBytes;
-  private long evictableBytes;
+  private volatile long evictableBytes;
   private long reservedBytes;
 
   /** Loads the entries in {@code directoryPath}. If that fails, the cache starts empty. */
@@ -111,7 +112,7 @@ public final class ContentCache {
   }
 
   /** Returns the bytes that count toward the capacity. */
-  public synchronized long getUsedBytes() {
+  public long getUsedBytes() {
     return evictableBytes;
   }
 
@@ -188,7 +189,12 @@ public final class ContentCache {
   }
 
   /** Opens the entry of {@code key}, creating it if needed. Returns null if the disk refuses. */
-  public synchronized @Nullable CacheLease acquireLease(ContentKey key) {
+  @SuppressWarnings("NullAway") // It ignores the nullness of type arguments.
+  public @Nullable CacheLease acquireLease(ContentKey key) {
+    return disk.tryCall(() -> openLease(key));
+  }
+
+  private synchronized @Nullable CacheLease openLease(ContentKey key) {
     CacheEntry entry = entriesByVersion.get(key.version());
     if (entry != null && !entry.key.equals(key)) {
       if (entry.leaseCount > 0) {
@@ -220,7 +226,7 @@ public final class ContentCache {
 
   /** Opens the entry of {@code key} if all of its bytes are cached, or else returns null. */
   public synchronized @Nullable CacheLease acquireCompleteLease(ContentKey key) {
-    CacheLease lease = isComplete(key) ? acquireLease(key) : null;
+    CacheLease lease = isComplete(key) ? openLease(key) : null;
     if (lease != null && !lease.isComplete()) {
       lease.close(); // The file was truncated or deleted behind this cache.
       return null;
@@ -382,14 +388,14 @@ public final class ContentCache {
     }
   }
 
-  private void addToEvictionOrder(CacheEntry entry) {
+  private synchronized void addToEvictionOrder(CacheEntry entry) {
     if (entry.state.isEvictable()) {
       evictionOrder.addLast(entry);
       evictableBytes += entry.getEvictableBytes();
     }
   }
 
-  private void removeFromEvictionOrder(CacheEntry entry) {
+  private synchronized void removeFromEvictionOrder(CacheEntry entry) {
     if (evictionOrder.remove(entry)) {
       evictableBytes -= entry.getEvictableBytes();
     }

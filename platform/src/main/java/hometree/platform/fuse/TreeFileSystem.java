@@ -21,6 +21,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -47,6 +48,7 @@ final class TreeFileSystem {
   private static final int BLOCK_BYTES = 4096;
 
   private static final int ENOENT = 2;
+  private static final int EINTR = 4;
   private static final int EIO = 5;
   private static final int ENOTSUP = 95;
 
@@ -90,6 +92,7 @@ final class TreeFileSystem {
 
   private final MountSource source;
   private final Libfuse library;
+  private final KillableWaits waits;
   private final PathLookups lookups;
   private final DirectoryPaths directoryPaths;
   private final NodeTable nodes = new NodeTable(ResourceBudget.PROCESS.getHeapBytes());
@@ -110,6 +113,7 @@ final class TreeFileSystem {
   TreeFileSystem(MountSource source, Libfuse library) {
     this.source = source;
     this.library = library;
+    this.waits = new KillableWaits(library);
     this.directoryPaths = new DirectoryPaths(source, nodes);
     this.lookups = new PathLookups(source::findEntry, Thread::startVirtualThread, System::nanoTime);
   }
@@ -149,6 +153,8 @@ final class TreeFileSystem {
       if (node != null) {
         try (Arena arena = Arena.ofConfined()) {
           error = handler.handleRequest(new Request(address, node, third, fourth, fifth, arena));
+        } catch (CancellationException e) {
+          error = EINTR;
         } catch (RuntimeException e) {
           // An exception that reaches libfuse would end the process.
           logger.warn("{}: {}", node.getPath(), e.getMessage());
@@ -362,7 +368,12 @@ final class TreeFileSystem {
         // An ancestor may have been renamed. The repeated lookup follows it, or gives ENOENT.
         return ESTALE;
       }
-      file = openWithRetry(opener, entry);
+      file =
+          waits.awaitResult(
+              request.address(),
+              opener.threadId(),
+              () -> openWithRetry(opener, entry),
+              OpenFile::close);
       Entry opened = openedAttributes.recordOpen(entry, file.getSize(), file.getModified());
       if (!nodes.tryAttachFile(node, opened, file)) {
         if (opener.isAnonymous()) {
@@ -430,7 +441,14 @@ final class TreeFileSystem {
     OpenFile file = requireNonNull(files.get(readHandle(request.fifth())));
     long position = request.fourth();
     byte[] bytes = new byte[Math.clamp(file.getSize() - position, 0, (int) request.third())];
-    file.readFully(position, bytes, bytes.length);
+    waits.awaitResult(
+        request.address(),
+        readThreadId(request),
+        () -> {
+          file.readFully(position, bytes, bytes.length);
+          return bytes;
+        },
+        _ -> {});
     long address = request.arena().allocateFrom(JAVA_BYTE, bytes).address();
     library.callFunction("fuse_reply_buf", request.address(), address, bytes.length);
     return 0;
