@@ -7,6 +7,7 @@ import { startOfflineSupport } from "./offline/background.js";
 import { PAGE_FACTORIES } from "./pages/index.js";
 import { createBanner } from "./shell/banner.js";
 import { createHeader } from "./shell/header.js";
+import { findInstalledPairingPath } from "./shell/pairing.js";
 import { installShortcuts } from "./shell/shortcuts.js";
 import { createSidebar } from "./shell/sidebar.js";
 import { createElement } from "./ui/dom.js";
@@ -35,12 +36,18 @@ function showRoute() {
   browsePage.showRoute(parameters);
 }
 
-if (IS_PAIRED) startOfflineSupport();
-document.body.append(
-  createSidebar(),
-  createElement("div", { class: "workspace" }, createHeader(), createBanner(), main),
-);
-addEventListener("hashchange", showRoute);
-installShortcuts();
-showRoute();
-startLiveUpdates();
+function startPage() {
+  if (IS_PAIRED) startOfflineSupport();
+  document.body.append(
+    createSidebar(),
+    createElement("div", { class: "workspace" }, createHeader(), createBanner(), main),
+  );
+  addEventListener("hashchange", showRoute);
+  installShortcuts();
+  showRoute();
+  startLiveUpdates();
+}
+
+const pairingPath = findInstalledPairingPath();
+if (pairingPath) location.replace(pairingPath);
+else startPage();

@@ -9,7 +9,6 @@ import hometree.codec.ByteWriter;
 import hometree.model.Id;
 import hometree.store.KeySpace;
 import hometree.store.KeyValueStore;
-import hometree.testing.KnownIssues;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -429,8 +428,11 @@ class OfflineApiTest extends PairedClientFixture {
       device.addVolume(Files.move(disk, disk.resolveSibling("renamed")), "renamed");
     }
     if (condition.equals("queued by 0.2.0")) {
-      KnownIssues.expectFailure(
-          "no entry has the ID", () -> sendDelivery(client, 1, id, edit).requireJson());
+      // Neither the edit nor the tombstone describes the file, so a person attaches the note.
+      sendDelivery(client, 1, id, edit).requireJson();
+      JsonNode missing = owner.get("/v1/missing").requireJson().at("/entries/0");
+      assertThat(missing.path("id").asText()).isEqualTo(id);
+      assertThat(missing.path("values").findValuesAsText("value")).contains("open");
       return;
     }
     sendDelivery(client, 1, id, edit).requireJson();

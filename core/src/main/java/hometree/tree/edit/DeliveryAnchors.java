@@ -24,19 +24,20 @@ import org.jspecify.annotations.Nullable;
 final class DeliveryAnchors {
   private DeliveryAnchors() {}
 
-  /** Returns null if the tree shows the subject of {@code delivery}, or nothing describes it. */
-  static @Nullable Anchor findAnchor(TreeState state, Delivery delivery) {
-    Id subject = delivery.subject();
-    Delivery.SeenEntry seen = delivery.seenEntry();
-    if (seen == null || subject.isNone() || Identities.findDiskEntry(state, subject) != NONE) {
-      return null;
+  /** Returns whether {@code subject} is a disk entry that the tree no longer shows. */
+  static boolean hasLeftTree(TreeState state, Id subject) {
+    if (subject.isNone() || Identities.findDiskEntry(state, subject) != NONE) {
+      return false;
     }
     int row = state.snapshot.findRow(RecordKey.ofEntity(subject));
-    if (row == NONE || !state.table.getType(row).isDiskEntry()) {
-      return null;
-    }
-    Anchor known = Anchor.findLatest(state.snapshot, subject);
-    return known != null ? known : convertEntry(state, seen);
+    return row != NONE && state.table.getType(row).isDiskEntry();
+  }
+
+  /** Returns null if nothing describes the subject, which is then missing without a name. */
+  static @Nullable Anchor findAnchor(TreeState state, Delivery delivery) {
+    Delivery.SeenEntry seen = delivery.seenEntry();
+    Anchor known = Anchor.findLatest(state.snapshot, delivery.subject());
+    return known != null || seen == null ? known : convertEntry(state, seen);
   }
 
   /** The tombstone of a file without annotations has no name, so only the client knows it. */

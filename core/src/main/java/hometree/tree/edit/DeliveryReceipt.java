@@ -60,7 +60,9 @@ final class DeliveryReceipt {
   private final ReplicaSnapshot snapshot;
   private final Delivery delivery;
 
-  /** Null unless the subject has left the tree. */
+  private final boolean hasSubjectLeftTree;
+
+  /** Null unless the subject has left the tree and something describes it. */
   private final @Nullable Anchor anchor;
 
   private volatile boolean isWritten;
@@ -69,7 +71,8 @@ final class DeliveryReceipt {
     this.store = store;
     this.snapshot = state.snapshot;
     this.delivery = delivery;
-    this.anchor = DeliveryAnchors.findAnchor(state, delivery);
+    this.hasSubjectLeftTree = DeliveryAnchors.hasLeftTree(state, delivery.subject());
+    this.anchor = hasSubjectLeftTree ? DeliveryAnchors.findAnchor(state, delivery) : null;
   }
 
   static @Nullable Id findCreatedFolder(TreeState state, DeliveryId id) {
@@ -100,7 +103,7 @@ final class DeliveryReceipt {
 
   /** Returns whether the edit applies to {@code id} although the tree no longer shows it. */
   boolean isMissingSubject(Id id) {
-    return anchor != null && id.equals(delivery.subject());
+    return hasSubjectLeftTree && id.equals(delivery.subject());
   }
 
   /** Runs {@code edit} so that it supersedes only its base. */

@@ -1,6 +1,7 @@
 // Exchanges the one-time code in the URL's fragment for a cookie, then opens the web page.
 async function signIn() {
   const code = location.hash.slice(1);
+  for (const section of document.querySelectorAll("section")) section.hidden = true;
   history.replaceState(null, "", location.pathname);
   try {
     const response = await fetch("/v1/login", {
@@ -10,6 +11,7 @@ async function signIn() {
     const result = await response.json();
     if (!response.ok) throw new Error(result.detail);
     flushCookieStore();
+    if (location.protocol === "https:") storePairingPath(result.path);
     if (location.protocol === "http:" || (await installPage(result.path))) {
       location.replace(result.path);
       return;
@@ -17,6 +19,7 @@ async function signIn() {
     document.getElementById("message").textContent = "This phone is paired.";
     document.getElementById("continue").href = result.path;
     document.getElementById("certificate").hidden = false;
+    document.getElementById("paired").hidden = false;
   } catch (error) {
     document.getElementById("message").textContent = `Cannot sign in: ${error.message}`;
   }
@@ -36,5 +39,27 @@ async function installPage(path) {
   return registerServiceWorker().then(Boolean, () => false);
 }
 
-addEventListener("hashchange", signIn);
-signIn();
+/** An installed page starts at "/", and continues to `path`. */
+function storePairingPath(path) {
+  try {
+    localStorage.setItem("pairing-path", path);
+  } catch {
+    // With full or denied storage, the page still works at `path`.
+  }
+}
+
+/** Only a tab on iOS has `standalone` false. The code stays unused for the installed page. */
+function startSignIn() {
+  if (location.protocol === "http:" || navigator.standalone !== false) return signIn();
+  document.getElementById("message").textContent = "Install the page before you pair this phone.";
+  document.getElementById("certificate").hidden = false;
+  document.getElementById("install").hidden = false;
+}
+
+document.getElementById("copy-link").addEventListener("click", async ({ target }) => {
+  await navigator.clipboard.writeText(location.href);
+  target.textContent = "Copied";
+});
+document.getElementById("pair-tab").addEventListener("click", signIn);
+addEventListener("hashchange", startSignIn);
+startSignIn();

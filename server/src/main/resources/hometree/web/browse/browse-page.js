@@ -68,6 +68,7 @@ export function createBrowsePage(signal) {
   let shown = /** @type {Listing | null} */ (null);
   let requested = /** @type {Listing | null} */ (null);
   let preview = /** @type {ReturnType<typeof openPreview> | null} */ (null);
+  let previewedEntry = /** @type {Entry | null} */ (null);
 
   /**
    * @param {Source} source
@@ -161,10 +162,26 @@ export function createBrowsePage(signal) {
         },
         handleClose: () => setOverlay(null),
       });
-      preview.showEntry(shown.selection.focusedEntry, selection.focusedIndex, window.totalCount);
-    } else if (preview && shown?.selection.isFocusUnlisted)
-      preview.showUnlisted(shown.selection.focusedIndex, shown.window.totalCount);
+      previewedEntry = shown.selection.focusedEntry;
+      preview.showEntry(previewedEntry, selection.focusedIndex, window.totalCount);
+    } else if (preview && shown?.selection.isFocusUnlisted) previewSuccessor(shown);
     else if (!preview && shown?.initialPosition === null) setOverlay(null);
+  }
+
+  /**
+   * The previewed file has left the listing, and may return: some programs save by deleting first.
+   * @param {Listing} listing
+   */
+  function previewSuccessor({ selection, window }) {
+    const getLocation = (/** @type {Entry} */ entry) =>
+      entry.path ?? `${entry.device}/${entry.name}`;
+    const index = window.entries.findIndex(
+      (entry) =>
+        previewedEntry &&
+        (entry.id === previewedEntry.id || getLocation(entry) === getLocation(previewedEntry)),
+    );
+    if (index >= 0) selection.selectIndex(window.offset + index);
+    else preview?.showUnlisted(selection.focusedIndex, window.totalCount);
   }
 
   function closePreview() {

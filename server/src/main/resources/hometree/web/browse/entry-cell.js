@@ -2,6 +2,7 @@ import { formatBytes, formatDate, formatLocalTime } from "../core/format.js";
 import { DEVICES_PATH, getParentPath, isWithin, joinPath } from "../core/paths.js";
 import { createAvailabilityMark } from "../ui/availability.js";
 import { createBox, createElement, createUserText } from "../ui/dom.js";
+import { getPendingLabel } from "../ui/edit-confirmation.js";
 import { createIcon } from "../ui/icons.js";
 import { createThumbnail } from "../ui/thumbnails.js";
 import { createFolderCover } from "./folder-cover.js";
@@ -70,7 +71,7 @@ function createMarks({ rating = "0", tags = [], copy_count: copyCount = 1, pendi
     );
   return createBox(
     "entry-marks",
-    pending && createMark("refresh", "Pending", "Has an edit that is not delivered yet"),
+    pending && createMark("refresh", getPendingLabel(), "Has an edit that is not delivered yet"),
     rating !== "0" && createMark("star", rating, `Rated ${rating} of 5`),
     copyCount > 1 && createMark("copy", String(copyCount), `${copyCount} copies`),
     tags.length > 0 && createMark("tag", tags.join(", "), `Tagged ${tags.join(", ")}`),

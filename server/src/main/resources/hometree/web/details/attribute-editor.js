@@ -35,6 +35,7 @@ export function createAttributeEditor(initialDetails, includesCopies) {
     "data-requires": "edit",
     enterkeyhint: "done",
     onchange: addTag,
+    onkeydown: cancelTag,
   });
   const note = createTextAttribute(
     "note",
@@ -91,6 +92,13 @@ export function createAttributeEditor(initialDetails, includesCopies) {
       throw new Error(
         "Not saved: it was just changed elsewhere. Check the new value and try again.",
       );
+  }
+
+  /** @param {KeyboardEvent} event */
+  function cancelTag(event) {
+    if (event.key !== "Escape" || event.isComposing || !tagInput.value) return;
+    tagInput.value = "";
+    event.stopPropagation();
   }
 
   function addTag() {

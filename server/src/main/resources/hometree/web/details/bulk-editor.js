@@ -3,7 +3,7 @@ import { formatCount } from "../core/format.js";
 import { createField, createSelect } from "../ui/controls.js";
 import { openDialog } from "../ui/dialog.js";
 import { createElement } from "../ui/dom.js";
-import { showToast } from "../ui/toast.js";
+import { confirmEdit } from "../ui/edit-confirmation.js";
 import { buildEdit, getTags, loadCopyEdits } from "./entry-edits.js";
 
 /** @type {[string, string][]} */
@@ -55,7 +55,7 @@ export function openBulkEditor(entries) {
         "Not saved: one of them was just changed elsewhere. Cancel, check them and try again.",
       );
     }
-    showToast(`Changed ${subject}`);
+    confirmEdit(`Changed ${subject}`);
   }
 
   openDialog({

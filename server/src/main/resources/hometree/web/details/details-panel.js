@@ -32,8 +32,11 @@ export function createDetailsPanel(closeSheet, pageSignal) {
   const closeButton = createIconButton("close", "Close details", closeSheet, {
     id: "details-close",
   });
-  const onkeydown = (/** @type {KeyboardEvent} */ event) =>
-    event.key === "Escape" ? closeSheet() : undefined;
+  const onkeydown = (/** @type {KeyboardEvent} */ event) => {
+    if (event.key !== "Escape" || event.isComposing) return;
+    findFocusedInput()?.blur();
+    closeSheet();
+  };
   const element = createElement(
     "aside",
     { class: "details", "aria-label": "Details", onkeydown },

@@ -8,6 +8,7 @@ import { downloadFile } from "../preview/content.js";
 import { describeAvailability } from "../ui/availability.js";
 import { createButton } from "../ui/controls.js";
 import { createBox, createElement } from "../ui/dom.js";
+import { getPendingLabel } from "../ui/edit-confirmation.js";
 import { createIcon } from "../ui/icons.js";
 import { showToast } from "../ui/toast.js";
 import { hasAttributes } from "./fields.js";
@@ -34,7 +35,7 @@ export function createEntryActions(details, pins, parentPath) {
         "a",
         { class: "availability offline", href: buildLink("pins") },
         createIcon("refresh"),
-        "Pending: edited on this phone, not delivered yet",
+        `${getPendingLabel()}: edited on this phone, not delivered yet`,
       ),
     details.conflicts.length > 0 &&
       createElement(

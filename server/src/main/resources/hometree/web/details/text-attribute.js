@@ -4,7 +4,7 @@ import { isOutcomeUnknown } from "../core/api.js";
 import { createButton, createErrorText, createHint } from "../ui/controls.js";
 import { openDialog } from "../ui/dialog.js";
 import { createBox, createElement } from "../ui/dom.js";
-import { showToast } from "../ui/toast.js";
+import { confirmEdit } from "../ui/edit-confirmation.js";
 import { describeField } from "./fields.js";
 
 /**
@@ -100,7 +100,7 @@ export function createTextAttribute(field, element, applyEdit) {
     // Any other text may be a later edit, which a continued draft must not supersede unseen.
     if ((details.attributes[field] ?? "") === text)
       baseRevision = details.attribute_revisions[field] ?? null;
-    showToast(`${label} saved`);
+    confirmEdit(`${label} saved`);
   }
 
   /**
@@ -109,12 +109,11 @@ export function createTextAttribute(field, element, applyEdit) {
    */
   function openConflictDialog(text, details) {
     const draft = createElement("textarea", { rows: 5, "aria-label": "Your version" }, text);
-    let isReplaced = false;
     const replaceText = async () => {
       element.value = draft.value;
       await saveText(element.value, () => details.attribute_revisions[field] ?? null);
-      isReplaced = true;
     };
+    rememberDraft();
     const dialog = openDialog({
       title: `${label} changed while you were typing`,
       content: createBox(
@@ -127,9 +126,16 @@ export function createTextAttribute(field, element, applyEdit) {
         createBox("version", createHint("Yours"), draft),
       ),
       cancelLabel: "Discard mine",
+      cancelAction: discardDraft,
       submit: { label: "Save mine", action: replaceText },
     });
-    dialog.addEventListener("close", () => isReplaced || discardDraft());
+    dialog.addEventListener("input", () => replaceDraft(draft.value));
+  }
+
+  /** @param {string} text */
+  function replaceDraft(text) {
+    element.value = text;
+    rememberDraft();
   }
 
   /** A failure opens a dialog, because the panel may already show another file. */
@@ -150,10 +156,7 @@ export function createTextAttribute(field, element, applyEdit) {
         content: [createErrorText(error), draft],
         submit: { label: "Try again", action: retry },
       });
-      dialog.addEventListener("input", () => {
-        element.value = draft.value;
-        rememberDraft();
-      });
+      dialog.addEventListener("input", () => replaceDraft(draft.value));
     }
   }
 

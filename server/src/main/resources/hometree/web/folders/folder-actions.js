@@ -4,6 +4,7 @@ import { getBaseName, getParentPath, isWithin, joinPath } from "../core/paths.js
 import { buildPathLink, getListedPath } from "../core/router.js";
 import { createButton, createHint } from "../ui/controls.js";
 import { confirmAction, openDialog } from "../ui/dialog.js";
+import { confirmEdit } from "../ui/edit-confirmation.js";
 import { showToast } from "../ui/toast.js";
 import { createFolderChooser } from "./folder-chooser.js";
 
@@ -55,7 +56,7 @@ export function openLinkDialog(entries) {
     const { id, path: folder } = await ensureFolder();
     const ids = entries.map((entry) => entry.id);
     await sendJson("POST", "folders/link", {}, { folder, folder_id: id, ids });
-    showToast(`Added ${subject} to ${getBaseName(folder)}`);
+    confirmEdit(`Added ${subject} to ${getBaseName(folder)}`);
   }
   openDialog({
     title: `Add ${subject} to a folder`,

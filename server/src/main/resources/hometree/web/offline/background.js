@@ -5,10 +5,12 @@ import { coalesceCalls, sleep } from "../core/tasks.js";
 import { readValues } from "./database.js";
 import { deliverEdits, isPending, listDeliveredSequences, readEdits } from "./outbox.js";
 import { restoreOutbox } from "./outbox-store.js";
+import { addPhoneAvailability } from "./phone-availability.js";
 import { syncPins } from "./phone-pins.js";
 import { pinState } from "./pin-store.js";
 import { registerServiceWorker, updateServiceWorker } from "./registration.js";
 import { deleteDataIfRevoked } from "./revocation.js";
+import { refreshStorageState, requestPersistence } from "./storage-manager.js";
 import { routeRequest } from "./transport.js";
 import { loadManifest, syncTree } from "./tree-sync.js";
 
@@ -32,9 +34,9 @@ let lastDerivationMillis = 0;
 let lastPinSync = { key: "", millis: 0 };
 
 export function startOfflineSupport() {
-  setTransport(routeRequest);
+  setTransport(addPhoneAvailability(routeRequest));
   registerServiceWorker().then(
-    () => navigator.storage.persist(),
+    requestPersistence,
     () => null, // The "Offline" page says that no service worker is active.
   );
   // After a failure, the installed release stays until the next connection.
@@ -76,6 +78,7 @@ function scheduleTask(name, task) {
 
 async function refreshState() {
   if (liveState.errorCode === "unauthorized") await deleteDataIfRevoked();
+  await refreshStorageState();
   const edits = await readEdits();
   phoneState.pendingCount = edits.filter(isPending).length;
   phoneState.refusedCount = edits.filter((edit) => edit.error).length;

@@ -14,11 +14,29 @@ function openDatabase() {
         ),
       );
     request.onsuccess = () => {
-      request.result.onclose = () => (connection = null);
+      // An open connection would block a later release's change of the schema.
+      request.result.onversionchange = () => request.result.close();
       resolve(request.result);
     };
     request.onerror = () => reject(request.error);
   }));
+}
+
+/**
+ * Reconnects once, because a browser may close the connection of a hidden page without an event.
+ * @param {keyof Stores} name
+ * @param {IDBTransactionMode} mode
+ */
+async function beginTransaction(name, mode) {
+  // A relaxed transaction does not sync large values, yet a later strict one makes its keys durable.
+  const options = /** @type {const} */ ({ durability: "strict" });
+  const firstConnection = openDatabase();
+  try {
+    return (await firstConnection).transaction(name, mode, options);
+  } catch {
+    if (connection === firstConnection) connection = null;
+    return (await openDatabase()).transaction(name, mode, options);
+  }
 }
 
 /** Includes the object stores that only an earlier version of the page has created. */
@@ -35,8 +53,7 @@ export async function listStoreNames() {
  * @returns {Promise<Result>}
  */
 export async function runTransaction(name, mode, action) {
-  // A relaxed transaction does not sync large values, yet a later strict one makes its keys durable.
-  const transaction = (await openDatabase()).transaction(name, mode, { durability: "strict" });
+  const transaction = await beginTransaction(name, mode);
   const result = action(transaction.objectStore(name));
   return new Promise((resolve, reject) => {
     transaction.oncomplete = () => resolve(result);

@@ -1,28 +1,35 @@
 // What a paired phone has stored, whether the browser may delete it, and the edits that are not delivered.
-import { formatAge, formatBytes } from "../core/format.js";
+import { formatAge, formatBytes, formatCount } from "../core/format.js";
 import { liveState, notifyChange } from "../core/live.js";
 import { describeField } from "../details/fields.js";
 import { phoneState } from "../offline/background.js";
 import { syncProgress } from "../offline/chunk-downloader.js";
 import { deleteEdits, readEdits } from "../offline/outbox.js";
+import { exportEdits, importEdits } from "../offline/outbox-file.js";
+import { estimateStorage, refreshStorageState, storageState } from "../offline/storage-manager.js";
 import { loadManifest } from "../offline/tree-sync.js";
 import {
   createBadge,
   createButton,
   createErrorText,
+  createField,
   createHint,
   createProgressBar,
 } from "../ui/controls.js";
+import { openDialog } from "../ui/dialog.js";
 import { createBox, createElement, createKeyedBox, createUserText } from "../ui/dom.js";
+import { getPendingLabel } from "../ui/edit-confirmation.js";
+import { saveFile } from "../ui/save-file.js";
+import { showToast } from "../ui/toast.js";
 import { createSectionHeader } from "./report-page.js";
 
 export async function loadPhoneSections() {
-  const [manifest, edits, registration, isPersistent, { usage = 0 }] = await Promise.all([
+  const [manifest, edits, registration, { usedBytes }] = await Promise.all([
     loadManifest(),
     readEdits(),
     navigator.serviceWorker?.getRegistration(),
-    navigator.storage.persisted(),
-    navigator.storage.estimate(),
+    estimateStorage(),
+    refreshStorageState(),
   ]);
   const { storedCount, totalCount } = syncProgress;
   const undelivered = edits.filter((edit) => edit.deliveredMillis === undefined);
@@ -43,7 +50,8 @@ export async function loadPhoneSections() {
       !liveState.errorCode && [...phoneState.errors.values()].map(createErrorText),
       registration?.active
         ? createHint(
-            `This page opens without a network. It uses ${formatBytes(usage)}, and syncs only while it is open.`,
+            "This page opens without a network, and syncs only while it is open.",
+            usedBytes !== undefined && ` It uses ${formatBytes(usedBytes)}.`,
           )
         : createHint(
             "This page cannot start without a network until the phone trusts the ",
@@ -51,16 +59,45 @@ export async function loadPhoneSections() {
             ".",
           ),
       createHint(
-        isPersistent
+        storageState.isPersistent
           ? "The browser has promised to keep this data until you clear it."
           : "The browser may delete this data, with any pending edits, when space is low or the page is unused for a long time. Adding the page to the home screen makes that less likely.",
       ),
     ),
-    undelivered.length > 0 && [
-      createSectionHeader("Edits that are not delivered"),
-      createBox("card rows", undelivered.map(createEditRow)),
-    ],
+    createSectionHeader(
+      "Edits that are not delivered",
+      undelivered.length > 0 && createButton("Export", saveEditsFile, { icon: "download" }),
+      createButton("Import", openImportDialog, { requires: "edit" }),
+    ),
+    createBox(
+      "card rows",
+      undelivered.length > 0 ? undelivered.map(createEditRow) : createHint("None."),
+    ),
   ];
+}
+
+async function saveEditsFile() {
+  const blob = new Blob([await exportEdits()], { type: "application/json" });
+  saveFile(URL.createObjectURL(blob), "hometree-edits.json");
+}
+
+function openImportDialog() {
+  const input = createElement("input", { id: "edits-file", type: "file", required: true });
+  async function importFile() {
+    const [file] = input.files ?? [];
+    if (!file) return;
+    showToast(`Imported ${formatCount(await importEdits(file), "new edit")}`);
+    notifyChange();
+  }
+  openDialog({
+    title: "Import edits",
+    content: createField(
+      "Exported file",
+      input,
+      "An edit that was already delivered does not count again.",
+    ),
+    submit: { label: "Import", action: importFile },
+  });
 }
 
 /** @param {QueuedEdit} edit */
@@ -76,7 +113,7 @@ function createEditRow({ sequence, name, request, error }) {
     ),
     error
       ? createButton("Discard", () => deleteEdits([sequence]).then(notifyChange))
-      : createBadge("warning", "Pending"),
+      : createBadge("warning", getPendingLabel()),
   );
 }
 

@@ -16,6 +16,8 @@ import { openLimitsDialog } from "./disk-limits.js";
 import { loadPhoneSections } from "./phone-storage.js";
 import { createReportPage, createSectionHeader } from "./report-page.js";
 
+const HOLDER = IS_PAIRED ? "phone" : "device";
+
 /**
  * @param {URLSearchParams} _parameters
  * @param {AbortSignal} signal
@@ -26,7 +28,7 @@ export function createPinsPage(_parameters, signal) {
     const pinSections = [
       createReadiness(report),
       report.pins.length > 0 && [
-        createSectionHeader(IS_PAIRED ? "Pinned on this phone" : "Pinned on this device"),
+        createSectionHeader(`Pinned on this ${HOLDER}`),
         createBox("card rows", report.pins.map(createPinRow)),
       ],
     ];
@@ -58,8 +60,9 @@ export function createPinsPage(_parameters, signal) {
       ),
     ];
   }
-  const description =
-    "You can always browse and search everything. Pinned files also open with no network.";
+  const description = IS_PAIRED
+    ? "With no network, you can browse the saved list of files, search their names and open pinned files."
+    : "You can always browse and search everything. Pinned files also open with no network.";
   return createReportPage({
     title: "Offline",
     description,
@@ -111,10 +114,10 @@ function describeReadiness({
       "good",
       "check",
       "Ready for your trip",
-      "Pinned files are on this device, except where only thumbnails are pinned.",
+      `Pinned files are on this ${HOLDER}, except where only thumbnails are pinned.`,
     ];
   if (ready)
-    return ["good", "check", "Ready for your trip", "Every pinned file is on this device."];
+    return ["good", "check", "Ready for your trip", `Every pinned file is on this ${HOLDER}.`];
   if (queuedCount > 0)
     return [
       "neutral",

@@ -1,5 +1,6 @@
 import { buildUrl, getJson } from "../core/api.js";
 import { formatBytes, formatCount } from "../core/format.js";
+import { describeUnavailableOwner } from "../ui/availability.js";
 import { createErrorText } from "../ui/controls.js";
 import { openDialog } from "../ui/dialog.js";
 import { createElement } from "../ui/dom.js";
@@ -25,7 +26,7 @@ export async function downloadArchive(target) {
       createElement("p", {}, `${formatCount(fileCount, "file")}, ${formatBytes(byteCount)}`),
       unavailable.map(({ device, file_count: count }) =>
         createErrorText(
-          `${formatCount(count, "file needs", "files need")} ${device}, which is not connected.`,
+          `${formatCount(count, "file needs", "files need")} ${describeUnavailableOwner(device)}.`,
         ),
       ),
     ],

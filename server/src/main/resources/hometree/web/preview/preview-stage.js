@@ -4,6 +4,7 @@ import { getFileType } from "../core/file-types.js";
 import { formatError } from "../core/format.js";
 import { notifyChange, subscribe } from "../core/live.js";
 import { coalesceCalls } from "../core/tasks.js";
+import { describeUnavailableOwner } from "../ui/availability.js";
 import { createButton, createEmptyState, createHint } from "../ui/controls.js";
 import { createBox, createElement } from "../ui/dom.js";
 import { createThumbnail } from "../ui/thumbnails.js";
@@ -135,7 +136,7 @@ async function checkReadable(entry, signal) {
 async function diagnoseError(entry, { target }) {
   const { availability } = await getJson("stat", { id: entry.id });
   if (availability === "offline")
-    throw new ApiError("owner_unreachable", "it opens by itself once that is connected");
+    throw new ApiError("owner_unreachable", `it needs ${describeUnavailableOwner(entry.device)}`);
   if (target instanceof HTMLMediaElement && target.error?.code === MediaError.MEDIA_ERR_NETWORK)
     throw new Error("The transfer was interrupted.");
   throw new ApiError("unsupported_media", "");

@@ -5,10 +5,12 @@ import { liveState, notifyChange, subscribe } from "../core/live.js";
 import { buildLink } from "../core/router.js";
 import { coalesceCalls } from "../core/tasks.js";
 import { phoneState } from "../offline/background.js";
+import { storageState } from "../offline/storage-manager.js";
 import { createButton, createProgressBar } from "../ui/controls.js";
 import { confirmAction } from "../ui/dialog.js";
 import { createBox, createElement, updateChildren } from "../ui/dom.js";
 import { createIcon } from "../ui/icons.js";
+import { openPairingLinkDialog } from "./pairing.js";
 
 export function createBanner() {
   const element = createElement("div", { id: "banner", role: "status" });
@@ -45,14 +47,17 @@ function createContent(isBehind) {
   if (errorCode === "unauthorized") {
     return createNotice(
       "You are signed out",
-      "Run “hometree open” on the computer, or pair this phone again.",
+      IS_PAIRED
+        ? ["Get a pairing link under “Devices” on the computer.", describePendingEdits()]
+        : "Run “hometree open” on the computer.",
+      IS_PAIRED && createButton("Pair this phone", openPairingLinkDialog),
     );
   }
-  const { manifest, pendingCount, refusedCount } = phoneState;
+  const { manifest, refusedCount } = phoneState;
   if (errorCode === "unreachable" && manifest) {
     return createNotice("Offline", [
       `Last synced with ${manifest.deviceName} ${formatAge(new Date(manifest.syncMillis).toISOString())}.`,
-      pendingCount > 0 && ` ${formatCount(pendingCount, "edit is", "edits are")} pending.`,
+      describePendingEdits(),
     ]);
   }
   if (errorCode) {
@@ -91,6 +96,17 @@ function createContent(isBehind) {
     );
   }
   return null;
+}
+
+function describePendingEdits() {
+  const { pendingCount } = phoneState;
+  if (pendingCount === 0) return null;
+  const text = ` ${formatCount(pendingCount, "edit is", "edits are")} pending`;
+  if (storageState.isPersistent) return `${text}.`;
+  return [
+    `${text} and at risk: this browser may delete its data. `,
+    createElement("a", { href: buildLink("pins") }, "Export a copy"),
+  ];
 }
 
 /**

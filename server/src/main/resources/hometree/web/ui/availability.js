@@ -1,3 +1,6 @@
+// Says whether a file opens now, and if not, why.
+import { IS_PAIRED } from "../core/api.js";
+import { liveState } from "../core/live.js";
 import { createElement } from "./dom.js";
 import { createIcon } from "./icons.js";
 
@@ -17,7 +20,7 @@ export function describeAvailability({ availability, device }) {
       return /** @type {const} */ ({
         icon: "check",
         label: "Saved here",
-        detail: `Opens now: this device has a copy from ${device}`,
+        detail: `Opens now: this ${IS_PAIRED ? "phone" : "device"} has a copy from ${device}`,
       });
     case "online":
       return /** @type {const} */ ({
@@ -29,9 +32,30 @@ export function describeAvailability({ availability, device }) {
       return /** @type {const} */ ({
         icon: "cloudOff",
         label: `Needs ${device}`,
-        detail: `Needs ${device}, which is not connected`,
+        detail: `Needs ${describeUnavailableOwner(device)}`,
       });
   }
+}
+
+/**
+ * Returns the object of "needs": the owner, and why its files cannot be read.
+ * @param {string | null} owner the name of a device or of a portable drive
+ */
+export function describeUnavailableOwner(owner) {
+  const { status, errorCode } = liveState;
+  if (IS_PAIRED && errorCode) return `${owner}, but this phone is not connected`;
+  if (owner === status?.device_name) return `a disk of ${owner} that is missing or not answering`;
+  if (!status || status.scoped) return `${owner}, which is not available`;
+  const peers = status.peers.filter(({ name }) => name === owner);
+  if (peers.length > 0 && peers.every((peer) => peer.retired)) return `${owner}, which was retired`;
+  if (status.retired) return `${owner}, but ${status.device_name} was retired`;
+  if (status.paused) return `${owner}, but sync is paused on ${status.device_name}`;
+  if (peers.some((peer) => peer.connected))
+    return `${owner}, which is connected but not serving it: its disk may be missing`;
+  // A name with a collision suffix may be a device's.
+  if (peers.length === 0 && !owner?.includes("~"))
+    return `the drive ${owner}, which is not plugged into a connected device`;
+  return `${owner}, which is not connected`;
 }
 
 /**

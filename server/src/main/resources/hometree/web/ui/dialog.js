@@ -18,9 +18,10 @@ export function showModal(dialog) {
  * @param {Child} options.content
  * @param {{label: string, action: () => unknown, variant?: "danger"}} [options.submit]
  * @param {string} [options.cancelLabel]
+ * @param {() => void} [options.cancelAction] only for the button, not for Escape or "Close"
  * @param {string} [options.className]
  */
-export function openDialog({ title, content, submit, cancelLabel, className = "" }) {
+export function openDialog({ title, content, submit, cancelLabel, cancelAction, className = "" }) {
   const failure = createElement("div", { role: "alert" });
   const closeDialog = () => dialog.close();
   const submitButton =
@@ -59,7 +60,10 @@ export function openDialog({ title, content, submit, cancelLabel, className = ""
       createElement(
         "footer",
         {},
-        createButton(cancelLabel ?? (submit ? "Cancel" : "Done"), closeDialog),
+        createButton(cancelLabel ?? (submit ? "Cancel" : "Done"), () => {
+          cancelAction?.();
+          closeDialog();
+        }),
         submitButton,
       ),
     ),

@@ -1,11 +1,11 @@
 import { createElement } from "./dom.js";
 
-const DISPLAY_MILLIS = { success: 3000, error: 10_000 };
+const DISPLAY_MILLIS = { success: 3000, warning: 5000, error: 10_000 };
 
 /**
  * Shows `text` briefly, in place of the previous message.
  * @param {string} text
- * @param {"success" | "error"} [tone]
+ * @param {"success" | "warning" | "error"} [tone]
  * @param {Child} [button] keeps the message for as long as an error
  */
 export function showToast(text, tone = "success", button) {

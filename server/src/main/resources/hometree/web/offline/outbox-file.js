@@ -1,0 +1,51 @@
+// Exports the undelivered edits as a JSON file, and imports them in any origin or browser. They keep
+// their delivery IDs, so the device applies each once however many phones send it.
+import { readEdits } from "./outbox.js";
+import { writeOutbox } from "./outbox-store.js";
+import { computeSha256 } from "./sha256.js";
+
+const FORMAT = "hometree edits 1";
+const MAX_FILE_BYTES = 200_000_000;
+
+/** Resolves to the text of the file. */
+export async function exportEdits() {
+  const edits = (await readEdits())
+    .filter((edit) => edit.deliveredMillis === undefined)
+    .map((edit) => ({ ...edit, sequence: undefined }));
+  return JSON.stringify({ format: FORMAT, sha256: await computeChecksum(edits), edits });
+}
+
+/**
+ * Appends the edits of `file` that the outbox lacks, and resolves to their number.
+ * @param {File} file
+ */
+export async function importEdits(file) {
+  const edits = await parseEditsFile(file);
+  return navigator.locks.request("outbox-import", async () => {
+    const queuedIds = new Set((await readEdits()).map((edit) => edit.deliveryId));
+    const newEdits = edits.filter((edit) => !queuedIds.has(edit.deliveryId));
+    await writeOutbox((store) => newEdits.forEach((edit) => store.add(edit)));
+    return newEdits.length;
+  });
+}
+
+/**
+ * @param {File} file
+ * @returns {Promise<Omit<QueuedEdit, "sequence">[]>}
+ */
+export async function parseEditsFile(file) {
+  const createError = (/** @type {string} */ cause) =>
+    new Error(`Nothing was imported: “${file.name}” ${cause}.`);
+  if (file.size > MAX_FILE_BYTES) throw createError(`exceeds ${MAX_FILE_BYTES / 1e6} MB`);
+  const json = await new Response(file).json().catch(() => null);
+  if (json?.format !== FORMAT || !Array.isArray(json.edits))
+    throw createError(`is not a complete export in the format “${FORMAT}”`);
+  if (json.sha256 !== (await computeChecksum(json.edits)))
+    throw createError("was changed or damaged after its export");
+  return json.edits;
+}
+
+/** @param {object[]} edits */
+function computeChecksum(edits) {
+  return computeSha256(new Blob([JSON.stringify(edits)]));
+}
