@@ -12,12 +12,17 @@ interface Stores {
     pathIds?: string[];
     syncMillis?: number;
   };
-  /** Null records that a picture has no thumbnail. */
-  files: { blob: Blob; headers: [string, string][] } | null;
+  /** Null records that a picture has no thumbnail. file-pieces.js describes the compound keys. */
+  files: StoredFile | null;
 }
 
+/** A thumbnail has its bytes inline, and so has a file that version 0.3.0 or an earlier one stored. */
+type StoredFile = { headers: [string, string][] } & (
+  { blob: Blob } | { contentKey: string; size: number }
+);
+
 type PinTarget = Pick<Pin, "path" | "thumbnails" | "entryId">;
-type PinDownload = { entry: StoredEntry; operations: string[] };
+type PinDownload = { entry: StoredEntry; operations: string[]; missingBytes: number };
 type FileVersion = Pick<StoredEntry, "id" | "revision" | "contentVersion">;
 
 /** The device's manifest, and in camel case the circumstances of its sync. */

@@ -1,11 +1,9 @@
 """A pinned file stays on the phone.
 
 Trigger: a pinned file moves to another volume, its owner stops, and the phone has no room for a second copy.
-Cause: the bytes cannot be stored under the new ID, so the old copy is deleted. --control doubles the quota.
+Cause: the bytes could not be stored under the new ID, so the old copy was deleted. --control doubles the quota.
 Found by: the review of the fixes for phones.
 """
-
-# Expected failure: the phone has deleted the pinned file
 
 import contextlib
 import os

@@ -1,11 +1,9 @@
-"""A pinned file opens offline.
+"""A pinned file opens offline, or is refused with its owner's name while the pin is not ready.
 
 Trigger: a file of a pinned rule folder moves to another volume, and its owner stops before the phone syncs.
 Cause: no recorded digest proves the phone's bytes to be those of the new ID. --control omits the move.
 Found by: the independent test of phones and the page.
 """
-
-# Expected failure: the pinned file does not open
 
 import shutil
 import time
@@ -36,6 +34,16 @@ def find_violation():
             require_condition(lambda: phone.read_store("pins")[0]["syncMillis"] >= start_time * 1000, "the pin's plan")
             phone.run_script("await navigator.locks.request('pins', () => null)")
             phone.disconnect_network()
+            if not IS_CONTROL:
+                if "Ready" in (text := phone.get_text("#readiness")):
+                    return f"the pin lacks its file, but the page shows {text!r}"
+                if "This file needs laptop" not in (text := phone.read_text_preview("/Trip/ticket.txt")):
+                    return f"the preview shows {text!r}, expected a refusal that names laptop"
+                laptop.start_process()
+                phone.open_view("pins")
+                phone.connect_network()
+                phone.wait_for_text("#readiness", "Ready for your trip")
+                phone.disconnect_network()
             if (text := phone.read_text_preview("/Trip/ticket.txt")) != "ticket.txt":
                 return f"the pinned file does not open: {text}"
 

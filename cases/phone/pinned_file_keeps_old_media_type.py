@@ -1,10 +1,9 @@
 """PHO5: offline, the page opens a pinned file.
 
 Trigger: the pinned a.txt is renamed to b.html, and the phone syncs and goes offline. --control renames a.html.
-Cause: a renamed file keeps its stored response, with the media type of its old name.
+Cause: a renamed file kept its stored response, with the media type of its old name.
 Found by: the review of the web page's fixes.
 """
-# Expected failure: expected the rendered text
 
 import time
 

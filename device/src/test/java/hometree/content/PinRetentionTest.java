@@ -132,6 +132,26 @@ class PinRetentionTest extends CopyTestBase {
   }
 
   @Test
+  void regroupingKeepsThePinOfAMonth() throws IOException {
+    Id file = publishFile("a.pdf", BYTES);
+    publishFile("b.txt", new byte[1]);
+    laptop.tree.getEditor().putFolder("/Trip", "ext:pdf,txt", List.of("year", "month", "ext"));
+    pinPath(laptop, "/Trip/1970/01/pdf");
+    laptop.setConnected(false);
+
+    for (String groupBy : List.of("month", "kind,day", "")) {
+      laptop.tree.getEditor().putFolder("/Trip", "ext:pdf,txt", List.of(groupBy));
+      waitForRelease(laptop);
+
+      assertThat(laptop.pins.createReport().ready()).isTrue();
+      assertThat(laptop.pins.createReport().totalBytes()).isEqualTo(BYTES.length);
+      assertThat(laptop.readFile(file)).isEqualTo(BYTES);
+    }
+    laptop.pins.removePin("/Trip/1970/01/pdf");
+    assertThat(laptop.pins.getPinCount()).isZero();
+  }
+
+  @Test
   void subfolderDoesNotCaptureThePinOfAGroup() throws IOException {
     Id file = publishFile("a.pdf", BYTES);
     laptop.tree.getEditor().putFolder("/Trip", "ext:pdf", List.of("year"));

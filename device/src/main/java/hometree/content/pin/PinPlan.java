@@ -84,8 +84,8 @@ final class PinPlan {
       Entry entry = pin.findEntry(view);
       pins.add(
           entry == null
-              ? new PlannedPin(pin.path(), pin.thumbnailsOnly(), false, 0, List.of())
-              : planPin(entry, pin.getCurrentPath(entry), pin.thumbnailsOnly()));
+              ? planMissingPin(pin)
+              : planPin(entry, pin.getCurrentPath(entry), pin.thumbnailsOnly(), _ -> true));
     }
   }
 
@@ -111,7 +111,22 @@ final class PinPlan {
     return filesById.get(new Item(store, file));
   }
 
-  private PlannedPin planPin(Entry root, String rootPath, boolean thumbnailsOnly) {
+  /** A pinned group keeps its files when its folder is regrouped. */
+  private PlannedPin planMissingPin(Pin pin) {
+    GroupFilter filter = GroupFilter.parseGroupId(view, pin.entryId());
+    if (filter == null) {
+      return new PlannedPin(pin.path(), pin.thumbnailsOnly(), false, 0, List.of());
+    }
+    Entry folder = filter.folder();
+    PlannedPin group =
+        planPin(folder, pin.getCurrentPath(folder), pin.thumbnailsOnly(), filter::acceptsEntry);
+    boolean exists = group.localFileCount() > 0 || !group.files().isEmpty();
+    return new PlannedPin(
+        pin.path(), pin.thumbnailsOnly(), exists, group.localFileCount(), group.files());
+  }
+
+  private PlannedPin planPin(
+      Entry root, String rootPath, boolean thumbnailsOnly, Predicate<Entry> filter) {
     PinStore store =
         thumbnailsOnly ? new PinStore.Thumbnails(content) : new PinStore.Originals(content);
     Predicate<Entry> isCovered =
@@ -132,6 +147,9 @@ final class PinPlan {
       for (Iterator<Entry> entries = view.iterate(directory, 0);
           entries.hasNext() && !truncated; ) {
         Entry entry = entries.next();
+        if (!filter.test(entry)) {
+          continue;
+        }
         if (entry.isDirectory()) {
           directories.addLast(prefix + entry.name());
         } else if (isCovered.test(entry) && !addFile(store, entry, prefix + entry.name(), files)) {

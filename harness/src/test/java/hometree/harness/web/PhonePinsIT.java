@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
@@ -95,6 +97,57 @@ class PhonePinsIT extends PairedPhoneFixture {
     client.rescanVolumes();
 
     browser.waitUntil("the deletion of the excluded file", () -> countFiles() == 0);
+    String script = "return (await database.readValues('files')).length";
+    assertThat(runScript(script)).as("records and pieces").isEqualTo(0L);
+  }
+
+  @Test
+  void pinOfAMonthFollowsARegrouping() throws IOException {
+    FileTime june = FileTime.fromMillis(1_560_000_000_000L);
+    Files.setLastModifiedTime(disk.resolve("trip/ticket.txt"), june);
+    writeFile("recent.txt", "another month");
+    client.rescanVolumes();
+    client.putFolder("/Papers", "ext:txt", "year", "month");
+    pinEntry("/Papers/2019/06");
+
+    client.putFolder("/Papers", "ext:txt", "kind");
+    writeFile("trip/hotel.txt", "room 7");
+    Files.setLastModifiedTime(disk.resolve("trip/hotel.txt"), june);
+    client.rescanVolumes();
+
+    browser.waitForText(".pin", "2 files", "Ready");
+    assertThat(countFiles()).isEqualTo(2);
+    reloadOffline();
+    assertPreview("/Papers/document/hotel.txt", "room 7");
+  }
+
+  @Test
+  void renamedFileGetsTheTypeAndPolicyThatTheDeviceSends() throws IOException {
+    pinEntry(TRIP);
+    String id = client.getFileId(TICKET);
+    Path file = disk.resolve("trip/ticket.txt");
+    for (String name : List.of("ticket.pdf", "ticket.svg", "ticket.mp4")) {
+      file = Files.move(file, file.resolveSibling(name));
+      client.rescanVolumes();
+      String revision = client.statId(id).path("revision").asText();
+      browser.waitUntil(
+          "the record of " + name,
+          () ->
+              runScript(
+                      "return [...await database.readKeys('files')].includes(arguments[0])",
+                      "content " + id + " " + revision)
+                  .equals(true));
+
+      String script =
+          """
+          const { headers } = await fetch(arguments[0], { cache: "no-store" });
+          return `${headers.get("Content-Type")} ${headers.get("Content-Security-Policy")}`
+          """;
+      // The service worker answers only a URL that names the revision.
+      String url = "v1/content?id=" + id;
+      assertThat(runScript(script, url + "&revision=" + revision))
+          .isEqualTo(runScript(script, url));
+    }
   }
 
   @Test

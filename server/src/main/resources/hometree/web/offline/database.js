@@ -71,9 +71,14 @@ export async function readValues(name, key) {
   return (await runTransaction(name, "readonly", (store) => store.getAll(key))).result;
 }
 
-/** @param {"chunks" | "files"} name */
+/**
+ * Omits compound keys, which name the pieces of files.
+ * @param {"chunks" | "files"} name
+ */
 export async function readKeys(name) {
-  const request = await runTransaction(name, "readonly", (store) => store.getAllKeys());
+  const request = await runTransaction(name, "readonly", (store) =>
+    store.getAllKeys(IDBKeyRange.upperBound([], true)),
+  );
   return new Set(request.result.map(String));
 }
 

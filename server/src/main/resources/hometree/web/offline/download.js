@@ -24,6 +24,7 @@ export async function startDownload(operation, options = {}) {
       monitor.abort();
     }, IDLE_TIMEOUT_MILLIS));
   monitor.signal.addEventListener("abort", clearTimer);
+  options.signal?.addEventListener("abort", () => monitor.abort(), { signal: monitor.signal });
   subscribe("status", () => liveState.errorCode === "unreachable" && startTimer(), monitor.signal);
   document.addEventListener("visibilitychange", () => document.hidden || startTimer(), {
     signal: monitor.signal,

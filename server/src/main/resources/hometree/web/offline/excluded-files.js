@@ -1,6 +1,7 @@
 // Deletes the phone's copies of files that their owner has stopped sharing.
 import { sendToDevice } from "../core/api.js";
-import { deleteValues } from "./database.js";
+import { deleteValues, readValues } from "./database.js";
+import { deletePieces } from "./file-pieces.js";
 
 const MAX_IDS_PER_REQUEST = 10_000;
 
@@ -18,9 +19,11 @@ export async function deleteExcludedFiles(keys) {
       isSilent: true,
     });
     const excludedIds = new Set((await response.json()).ids);
-    await deleteValues(
-      "files",
-      batch.filter((key) => excludedIds.has(getId(key))),
+    const excludedKeys = batch.filter((key) => excludedIds.has(getId(key)));
+    const files = (await Promise.all(excludedKeys.map((key) => readValues("files", key)))).flat();
+    await deletePieces(
+      files.flatMap((file) => (file && "contentKey" in file ? file.contentKey : [])),
     );
+    await deleteValues("files", excludedKeys);
   }
 }

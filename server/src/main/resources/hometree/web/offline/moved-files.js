@@ -1,8 +1,10 @@
 // Reuses stored bytes for a file that has a new ID: it changed volume, or a rule lists its copy.
 import { hasErrorCode, isOutcomeUnknown, sendToDevice } from "../core/api.js";
 import { deleteValues, readValues } from "./database.js";
+import { loadDiskName } from "./pin-plan.js";
 import { computeSha256 } from "./sha256.js";
-import { getFileKey, replaceFile } from "./stored-files.js";
+import { getFileKey, getStoredSize, openStoredBlob, relabelFile } from "./stored-files.js";
+import { useLocalView } from "./tree-reads.js";
 
 const DIGEST_TIMEOUT_MILLIS = 60_000;
 
@@ -18,7 +20,8 @@ export async function findCandidates(downloads, unusedKeys) {
   for (const key of sizes.size > 0 ? unusedKeys : []) {
     const [operation, id = "", revision = ""] = key.split(" ");
     const [file] = operation === "content" ? await readValues("files", key) : [];
-    if (file && sizes.has(file.blob.size)) candidates.push({ id, revision, size: file.blob.size });
+    if (file && sizes.has(getStoredSize(file)))
+      candidates.push({ id, revision, size: getStoredSize(file) });
   }
   return Map.groupBy(candidates, ({ size }) => size);
 }
@@ -43,11 +46,10 @@ export async function adoptCandidates(downloads, candidatesBySize, newKeys) {
     const digest = candidatesBySize.has(entry.size) && (await fetchDigest(entry));
     const source = digest && candidatesByDigest.get(digest);
     if (!source) continue;
+    const diskName = await useLocalView((view) => loadDiskName(view, entry));
     for (const operation of ["content", "thumbnail"]) {
-      const [file] = await readValues("files", getFileKey(operation, source));
-      if (file === undefined) continue;
-      await replaceFile(getFileKey(operation, entry), file && relabelFile(file, entry));
-      newKeys.add(getFileKey(operation, entry));
+      if (await relabelFile(operation, getFileKey(operation, source), entry, diskName))
+        newKeys.add(getFileKey(operation, entry));
     }
     const sourceKey = getFileKey("content", source);
     if (!newKeys.has(sourceKey)) await deleteValues("files", [sourceKey]);
@@ -66,7 +68,8 @@ function listMissingFiles(downloads) {
 /** @param {FileVersion} candidate */
 async function computeDigest(candidate) {
   const [file] = await readValues("files", getFileKey("content", candidate));
-  return file ? computeSha256(file.blob) : "";
+  const blob = file && (await openStoredBlob(file));
+  return blob ? computeSha256(blob) : "";
 }
 
 /**
@@ -87,15 +90,4 @@ async function fetchDigest({ id, contentVersion }) {
     if (isOutcomeUnknown(error) || hasErrorCode(error, "replica_behind")) throw error;
     return null;
   }
-}
-
-/**
- * @param {NonNullable<Stores["files"]>} file
- * @param {StoredEntry} entry
- */
-function relabelFile(file, { revision, contentVersion }) {
-  const headers = new Headers(file.headers);
-  headers.set("ETag", `"${contentVersion}"`);
-  headers.set("Hometree-Revision", String(revision));
-  return { blob: file.blob, headers: [...headers] };
 }

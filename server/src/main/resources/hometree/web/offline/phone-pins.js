@@ -1,13 +1,16 @@
 // The pins of the phone itself: it stores the files or thumbnails below each pinned path.
+/** @import { LocalView } from "./local-view.js" */
 import { hasErrorCode } from "../core/api.js";
 import { formatError } from "../core/format.js";
 import { deleteValues, isStorageFull, readKeys, readValues, writeValue } from "./database.js";
-import { startDownload } from "./download.js";
 import { deleteExcludedFiles } from "./excluded-files.js";
+import { deleteUnusedPieces, readStoredLengths } from "./file-pieces.js";
 import { adoptCandidates, findCandidates, listFileKeys } from "./moved-files.js";
+import { downloadContent, downloadThumbnail } from "./pin-download.js";
 import { PinPlanner, updatePinPaths } from "./pin-plan.js";
 import { createPin, updatePin } from "./pin-store.js";
-import { getFileKey, getKeyPrefix, replaceFile } from "./stored-files.js";
+import { estimateStorage } from "./storage-manager.js";
+import { getFileKey, getKeyPrefix } from "./stored-files.js";
 import { useLocalView } from "./tree-reads.js";
 
 const PROGRESS_INTERVAL_MILLIS = 1000;
@@ -17,9 +20,10 @@ const PROGRESS_INTERVAL_MILLIS = 1000;
  * @param {boolean} isOnline
  */
 export async function syncPins(isOnline) {
-  const { plans, candidates, retainedKeys, unlistedKeys } = await useLocalView((_, manifest) =>
-    planPins(manifest),
-  );
+  const { plans, candidates, retainedKeys, unlistedKeys, contentKeys } =
+    await useLocalView(planPins);
+  const freePieces = () => contentKeys && deleteUnusedPieces(contentKeys);
+  await freePieces();
   for (const { pin } of plans) await updatePin(pin);
   if (!isOnline) return;
   // A failure must not hold up the downloads, and the next sync asks again.
@@ -29,7 +33,10 @@ export async function syncPins(isOnline) {
   // After a failure the candidates stay for the next try, unless the downloads need their space.
   const adoption = adoptCandidates(allDownloads, candidates, downloadedKeys);
   const areCandidatesObsolete = await adoption.then(() => true, isStorageFull);
-  if (areCandidatesObsolete) await deleteValues("files", retainedKeys);
+  if (areCandidatesObsolete && retainedKeys.length > 0) {
+    await deleteValues("files", retainedKeys);
+    await freePieces();
+  }
   for (const { pin, downloads } of plans) {
     if (downloads.length === 0) continue;
     try {
@@ -38,6 +45,7 @@ export async function syncPins(isOnline) {
       pin.problem = formatError(error);
       pin.queuedCount = 0;
     }
+    await freePieces();
     await updatePin(pin);
   }
 }
@@ -46,13 +54,19 @@ export async function syncPins(isOnline) {
  * Deletes the files that no pin needs, but only if the needs of every pin are known. A pin whose
  * path no longer exists needs the files of its last plan, or without one those that no other needs.
  * The candidates for the bytes of a missing file stay until they have been compared.
+ * @param {LocalView} view
  * @param {Manifest} manifest
  */
-async function planPins(manifest) {
+async function planPins(view, manifest) {
   await updatePinPaths(manifest);
   /** @type {Record<string, string[]>} */
   const prefixesByPath = {};
-  const planner = new PinPlanner(manifest, await readKeys("files"));
+  const planner = new PinPlanner(
+    view,
+    manifest,
+    await readKeys("files"),
+    await readStoredLengths(),
+  );
   const plans = [];
   const unresolvedPins = [];
   let isComplete = true;
@@ -96,6 +110,7 @@ async function planPins(manifest) {
     candidates,
     unlistedKeys,
     retainedKeys: obsoleteKeys.filter((key) => candidateKeys.has(key)),
+    contentKeys: isComplete && !hasNewPin ? planner.contentKeys : null,
   };
 }
 
@@ -110,21 +125,25 @@ async function downloadFiles(pin, downloads, downloadedKeys) {
       ({ entry, operations }) =>
         operations.includes("content") && !downloadedKeys.has(getFileKey("content", entry)),
     )
-    .reduce((sum, { entry }) => sum + entry.size, 0);
-  const { quota = 0, usage = 0 } = await navigator.storage.estimate();
-  if (requiredBytes > quota - usage) throw new Error("It does not fit in this browser's storage.");
+    .reduce((sum, { missingBytes }) => sum + missingBytes, 0);
+  if (requiredBytes > (await estimateStorage()).freeBytes)
+    throw new Error("It does not fit in this browser's storage.");
   let reportMillis = -Infinity;
-  for (const { entry, operations } of downloads) {
-    if (performance.now() - reportMillis > PROGRESS_INTERVAL_MILLIS) {
-      if (!(await updatePin(pin))) return;
-      reportMillis = performance.now();
-    }
+  const reportProgress = async (/** @type {number} */ byteCount) => {
+    pin.missing_bytes -= byteCount;
+    if (performance.now() - reportMillis < PROGRESS_INTERVAL_MILLIS) return;
+    if (!(await updatePin(pin))) throw new DOMException("The pin was removed.", "AbortError");
+    reportMillis = performance.now();
+  };
+  for (const { entry, operations, missingBytes } of downloads) {
+    await reportProgress(downloadedKeys.has(getFileKey("content", entry)) ? missingBytes : 0);
     try {
       for (const operation of operations) {
         const key = getFileKey(operation, entry);
-        if (!downloadedKeys.has(key)) await replaceFile(key, await downloadFile(operation, entry));
+        if (downloadedKeys.has(key)) continue;
+        if (operation === "content") await downloadContent(entry, reportProgress);
+        else await downloadThumbnail(entry);
         downloadedKeys.add(key);
-        if (operation === "content") pin.missing_bytes -= entry.size;
       }
     } catch (error) {
       if (hasErrorCode(error, "unreachable") || error instanceof DOMException) throw error;
@@ -133,24 +152,6 @@ async function downloadFiles(pin, downloads, downloadedKeys) {
     pin.queuedCount--;
   }
   pin.ready = pin.missing.length === 0;
-}
-
-/**
- * Resolves to null for a picture of which the device cannot make a thumbnail.
- * @param {string} operation
- * @param {Entry} entry
- */
-async function downloadFile(operation, { id, revision }) {
-  const query = operation === "content" ? { id, revision: revision ?? undefined } : { id };
-  try {
-    const response = await startDownload(operation, { query, cache: "no-store" });
-    return { blob: await response.blob(), headers: [...response.headers] };
-  } catch (error) {
-    const isLasting =
-      hasErrorCode(error, "unsupported_media") || hasErrorCode(error, "limit_exceeded");
-    if (operation === "thumbnail" && isLasting) return null;
-    throw error;
-  }
 }
 
 /**

@@ -1,28 +1,46 @@
 // Finds the files of a pin in one snapshot, and those among them that the phone lacks.
+/** @import { LocalView } from "./local-view.js" */
 /** @import { StoredListing } from "./stored-listing.js" */
 import { hasErrorCode, ignoreErrorCode } from "../core/api.js";
 import { mayHaveThumbnail } from "../core/file-types.js";
-import { DEVICES_PATH, getParentPath, isWithin, joinPath } from "../core/paths.js";
-import { deleteValues, readValues } from "./database.js";
+import { DEVICES_PATH, getBaseName, getParentPath, isWithin, joinPath } from "../core/paths.js";
+import { isStorageFull, readValues } from "./database.js";
+import { getContentKey } from "./file-pieces.js";
+import { createGroupFilter } from "./group-filter.js";
 import { updatePin } from "./pin-store.js";
-import { findFileKeys, getFileKey, getKeyPrefix, isFileTruncated } from "./stored-files.js";
+import {
+  deleteIfTruncated,
+  findFileKeys,
+  getFileKey,
+  getKeyPrefix,
+  relabelFile,
+} from "./stored-files.js";
 import { findListedEntry, openChildListing, openListing, resolvePath } from "./stored-listing.js";
 
 /** Eight hash digits and the sequence number 1, before the extension or the end of a name. */
 const GROUP_SUFFIX_PATTERN = /~[0-9a-z]{8}1(?=[./]|$)/g;
+const removeSuffixes = (/** @type {string} */ text) => text.replace(GROUP_SUFFIX_PATTERN, "");
 
 export class PinPlanner {
+  /** Those of all planned files. */
+  contentKeys = /** @type {Set<string>} */ (new Set());
+  #view;
   #manifest;
+  #storedLengths;
   #storedKeys;
   #storedPrefixes;
   #usedKeys = /** @type {Set<string>} */ (new Set());
   #missingPrefixes = /** @type {Set<string>} */ (new Set());
 
   /**
+   * @param {LocalView} view
    * @param {Manifest} manifest
    * @param {Set<string>} storedKeys
+   * @param {Map<string, number>} storedLengths by content key
    */
-  constructor(manifest, storedKeys) {
+  constructor(view, manifest, storedKeys, storedLengths) {
+    this.#view = view;
+    this.#storedLengths = storedLengths;
     this.#manifest = manifest;
     this.#storedKeys = storedKeys;
     this.#storedPrefixes = new Set([...storedKeys].map(getKeyPrefix));
@@ -35,7 +53,7 @@ export class PinPlanner {
   async planDownloads(pin) {
     const downloads = [];
     const keyPrefixes = [];
-    for await (const entry of iteratePinnedFiles(this.#manifest, pin)) {
+    for await (const entry of iteratePinnedFiles(this.#view, this.#manifest, pin)) {
       const needed = [
         ...(pin.thumbnails ? [] : ["content"]),
         ...(mayHaveThumbnail(entry) ? ["thumbnail"] : []),
@@ -46,19 +64,23 @@ export class PinPlanner {
         keyPrefixes.push(keyPrefix);
         const key = await this.#findKey(operation, entry);
         // Version 0.2.0 did not sync files, so a power loss may have truncated one.
-        if (key && (pin.syncMillis || !(await isFileTruncated(key)))) this.#usedKeys.add(key);
+        if (key && (pin.syncMillis || !(await deleteIfTruncated(key))))
+          await this.#useFile(operation, key, entry);
         else {
-          // Later plans do not repeat the check, and the download may fail or wait for a network.
-          if (key) await deleteValues("files", [key]);
           this.#storedKeys.delete(key ?? "");
           this.#missingPrefixes.add(keyPrefix);
           operations.push(operation);
         }
       }
       if (needed.length > 0) pin.file_count++;
-      if (needed.includes("content")) pin.total_bytes += entry.size;
-      if (operations.includes("content")) pin.missing_bytes += entry.size;
-      if (operations.length > 0) downloads.push({ entry, operations });
+      if (needed.includes("content")) {
+        pin.total_bytes += entry.size;
+        this.contentKeys.add(getContentKey(entry));
+      }
+      const storedLength = this.#storedLengths.get(getContentKey(entry)) ?? 0;
+      const missingBytes = operations.includes("content") ? entry.size - storedLength : 0;
+      pin.missing_bytes += missingBytes;
+      if (operations.length > 0) downloads.push({ entry, operations, missingBytes });
     }
     pin.queuedCount = downloads.length;
     pin.ready = downloads.length === 0;
@@ -71,6 +93,23 @@ export class PinPlanner {
     return [...this.#storedKeys].filter(
       (key) => !this.#usedKeys.has(key) && !this.#missingPrefixes.has(getKeyPrefix(key)),
     );
+  }
+
+  /**
+   * Keeps the record `key`, and after a rename gives it the name and revision of `entry`.
+   * @param {string} operation
+   * @param {string} key
+   * @param {StoredEntry} entry
+   */
+  async #useFile(operation, key, entry) {
+    this.#usedKeys.add(key);
+    if (key === getFileKey(operation, entry)) return;
+    try {
+      await relabelFile(operation, key, entry, await loadDiskName(this.#view, entry));
+    } catch (error) {
+      // The record is still found by its content version.
+      if (!isStorageFull(error)) throw error;
+    }
   }
 
   /**
@@ -101,25 +140,75 @@ export async function updatePinPaths(manifest) {
 }
 
 /**
+ * In a virtual folder, `entry.name` may be a display name or have a suffix.
+ * @param {LocalView} view
+ * @param {StoredEntry} entry
+ */
+export async function loadDiskName(view, { parentPath, name }) {
+  const details = await view
+    .loadDetails({ path: joinPath(parentPath, name) })
+    .catch(ignoreErrorCode("not_found"));
+  return details ? getBaseName(details.path) : name;
+}
+
+/**
+ * @param {LocalView} view
  * @param {Manifest} manifest
  * @param {Stores["pins"]} pin
  */
-async function* iteratePinnedFiles(manifest, pin) {
-  const path = await resolveListedPath(manifest, pin);
+async function* iteratePinnedFiles(view, manifest, pin) {
+  let path;
+  try {
+    path = await resolveListedPath(manifest, pin);
+  } catch (error) {
+    const files = hasErrorCode(error, "not_found")
+      ? await listRegroupedFiles(view, manifest, pin)
+      : [];
+    if (files.length === 0) throw error;
+    yield* files;
+    return;
+  }
   const top = await resolvePath(manifest, path);
   if (top.type === "file") yield top;
   else yield* iterateFiles(manifest, await openListing(manifest, path));
 }
 
 /**
+ * Resolves to the files that the group of `pin` would have. A group's ID is its folder's ID and its
+ * path in that folder.
+ * @param {LocalView} view
+ * @param {Manifest} manifest
+ * @param {Stores["pins"]} pin
+ */
+async function listRegroupedFiles(view, manifest, pin) {
+  const [folderId, ...groupNames] = removeSuffixes(pin.pathIds?.at(-1) ?? pin.entryId ?? "").split(
+    "/",
+  );
+  if (groupNames.length === 0) return [];
+  const folderPath = groupNames.reduce(getParentPath, pin.path);
+  const { path } = await resolveRenamedPath(manifest, folderPath, pin.pathIds);
+  const isMatch = createGroupFilter(groupNames, (entry) => loadDiskName(view, entry));
+  const files = [];
+  for await (const entry of iterateFiles(
+    manifest,
+    await openListing(manifest, path),
+    `${folderId}/`,
+  )) {
+    if (await isMatch(entry)) files.push(entry);
+  }
+  return files;
+}
+
+/**
  * @param {Manifest} manifest
  * @param {StoredListing} listing
+ * @param {string} [idPrefix] that of the directories to enter
  * @returns {AsyncGenerator<StoredEntry>}
  */
-async function* iterateFiles(manifest, listing) {
+async function* iterateFiles(manifest, listing, idPrefix = "") {
   for await (const entry of listing.iterateEntries()) {
-    if (entry.type === "directory")
-      yield* iterateFiles(manifest, await openChildListing(manifest, listing, entry));
+    if (entry.type === "directory" && entry.id.startsWith(idPrefix))
+      yield* iterateFiles(manifest, await openChildListing(manifest, listing, entry), idPrefix);
     else if (entry.type === "file") yield entry;
   }
 }
@@ -169,27 +258,37 @@ async function findScopedEntry(manifest, { entryId, path, listedPath = path }) {
 async function findPinnedEntry(listing, id) {
   const match = await listing.findById(id);
   if (match || !id.includes("/")) return match;
-  const removeSuffixes = (/** @type {string} */ text) => text.replace(GROUP_SUFFIX_PATTERN, "");
   const groupId = removeSuffixes(id);
   return listing.findEntry((chunk, index) => removeSuffixes(chunk.getEntryId(index)) === groupId);
 }
 
 /**
- * Replaces each name in `pin.path` whose entry was renamed, and stores the pin under that path.
+ * Replaces each name in `oldPath` whose entry was renamed.
  * @param {Manifest} manifest
- * @param {Stores["pins"]} pin
+ * @param {string} oldPath
+ * @param {string[]} [oldPathIds] the ID of each name
  */
-async function followRenames(manifest, pin) {
+async function resolveRenamedPath(manifest, oldPath, oldPathIds) {
   let path = "/";
   const pathIds = [];
-  for (const [index, name] of pin.path.split("/").filter(Boolean).entries()) {
-    const id = pin.pathIds?.[index];
+  for (const [index, name] of oldPath.split("/").filter(Boolean).entries()) {
+    const id = oldPathIds?.[index];
     const match = id ? await findPinnedEntry(await openListing(manifest, path), id) : null;
     /** @type {StoredEntry} */
     const entry = match?.entry ?? (await resolvePath(manifest, joinPath(path, name)));
     path = joinPath(path, entry.name);
     pathIds.push(entry.id);
   }
+  return { path, pathIds };
+}
+
+/**
+ * Stores `pin` under the current path of its entry.
+ * @param {Manifest} manifest
+ * @param {Stores["pins"]} pin
+ */
+async function followRenames(manifest, pin) {
+  const { path, pathIds } = await resolveRenamedPath(manifest, pin.path, pin.pathIds);
   // After a swap of two pinned names, each pin keeps its path.
   const isPathTaken = path !== pin.path && (await readValues("pins", path)).length > 0;
   pin.pathIds = isPathTaken ? [] : pathIds;

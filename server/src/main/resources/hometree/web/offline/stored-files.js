@@ -1,5 +1,7 @@
 // Reads the content and thumbnails that are pinned on the phone.
-import { readValues, runTransaction } from "./database.js";
+import { deleteValues, readValues, runTransaction } from "./database.js";
+import { relabelHeaders } from "./file-headers.js";
+import { deletePieces, openPieces } from "./file-pieces.js";
 
 /**
  * Returns the key under which a download of `entry` is stored.
@@ -36,6 +38,38 @@ export function replaceFile(key, file) {
 }
 
 /**
+ * Makes the bytes of the record `sourceKey` those of `entry`.
+ * @param {string} operation
+ * @param {string} sourceKey
+ * @param {FileVersion} entry
+ * @param {string} diskName
+ */
+export async function relabelFile(operation, sourceKey, entry, diskName) {
+  const [file] = await readValues("files", sourceKey);
+  if (file === undefined) return false;
+  const name = operation === "content" ? diskName : undefined;
+  await replaceFile(
+    getFileKey(operation, entry),
+    file && { ...file, headers: relabelHeaders(file.headers, entry, name) },
+  );
+  return true;
+}
+
+/** @param {StoredFile} file */
+export function getStoredSize(file) {
+  return "blob" in file ? file.blob.size : file.size;
+}
+
+/**
+ * Resolves to null if pieces of `file` are missing.
+ * @param {StoredFile} file
+ */
+export async function openStoredBlob(file) {
+  const blob = "blob" in file ? file.blob : await openPieces(file.contentKey);
+  return blob.size === getStoredSize(file) ? blob : null;
+}
+
+/**
  * Resolves, for each entry, to the key of a stored file with its content version, or to undefined.
  * A rename changes the revision but not that version, with which every entity tag begins.
  * @param {string} operation
@@ -68,17 +102,20 @@ export async function checkStoredContent(entries) {
 }
 
 /**
- * Resolves to whether the file `key` has fewer bytes than its record says.
+ * Deletes the file `key` if it has fewer bytes than its record says, and resolves to whether it did.
  * @param {string} key
  */
-export async function isFileTruncated(key) {
+export async function deleteIfTruncated(key) {
   const [file] = await readValues("files", key);
-  if (!file || file.blob.size === 0) return false;
+  if (!file || getStoredSize(file) === 0) return false;
   // In Chromium, Blob.arrayBuffer never settles for a slice beyond the end of the file.
-  return new Response(file.blob.slice(-1)).arrayBuffer().then(
-    (bytes) => bytes.byteLength === 0,
-    () => true,
-  );
+  const lastByte = await new Response((await openStoredBlob(file))?.slice(-1))
+    .arrayBuffer()
+    .catch(() => null);
+  if (lastByte?.byteLength) return false;
+  if ("contentKey" in file) await deletePieces([file.contentKey]);
+  await deleteValues("files", [key]);
+  return true;
 }
 
 /**
@@ -90,12 +127,13 @@ export async function isFileTruncated(key) {
 export async function findStoredFile(operation, entry, range) {
   const [key] = await findFileKeys(operation, [entry]);
   const [file] = key ? await readValues("files", key) : [];
-  if (!file) return null;
+  const blob = file && (await openStoredBlob(file));
+  if (!blob) return null;
   const headers = new Headers(file.headers);
   const [, first, last] = /^bytes=(\d+)-(\d*)$/.exec(range ?? "") ?? [];
-  const body = file.blob.slice(Number(first), last ? Number(last) + 1 : undefined);
-  if (!first || body.size === 0) return new Response(file.blob, { headers });
+  const body = blob.slice(Number(first), last ? Number(last) + 1 : undefined);
+  if (!first || body.size === 0) return new Response(blob, { headers });
   headers.set("Content-Length", String(body.size));
-  headers.set("Content-Range", `bytes ${first}-${Number(first) + body.size - 1}/${file.blob.size}`);
+  headers.set("Content-Range", `bytes ${first}-${Number(first) + body.size - 1}/${blob.size}`);
   return new Response(body, { status: 206, headers });
 }

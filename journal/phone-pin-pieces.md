@@ -1,0 +1,26 @@
+# Phone pins in pieces
+
+**Problem.** A pinned file was one blob, stored after its last byte, under its ID and revision and with the response's headers. A video that took longer than one visit never arrived.
+A move needed room for a second copy, because Chromium copies a blob that is stored again. A rename kept the old media type.
+
+**Design.** A small record per file refers to pieces with the key `[content version, end offset]`. The last key is the offset at which to resume, with `If-Range`. The record is written last.
+A rename or an adopted move rewrites only the record. A reader joins the pieces into one blob, which reads nothing, and slices it.
+
+| Option | Why not |
+|---|---|
+| A new object store | It needs a new database version, which an open tab of the released page blocks. Pieces use compound keys in the store of the records instead |
+| The origin's private file system | It is reached through `navigator.storage`, which WebKitGTK lacks |
+| Pieces of a fixed size | At 200 KB/s, 8 MiB take 42 s, so a short visit would store nothing. A piece ends after 8 MiB or 2 s |
+| Converting released blobs at the upgrade | It rewrites every pinned byte, and needs room. A record with inline bytes stays valid, as for thumbnails. Such a file still needs room for a copy when it is renamed or moved; without it, it keeps its old type, or is downloaded again |
+| Asking the device for a renamed file's headers | `HEAD` needs the owner. The page has a table of the types that it leaves to the browser, and a test compares types and policies with the device's |
+
+## No fix exists for a move without a digest
+
+In one history, `inbox/a` moves to `archive/a`. In another it is deleted, and a different file with the same name, size and mtime appears there. If the owner stops before it has hashed the new file,
+every other device has the same records in both. Opening the stored bytes would be wrong in the second, so the phone refuses in both and names the owner.
+
+## A pinned group after a regrouping
+
+A group's ID contains its path, such as `2019/06`, so regrouping ended the pin. Mapping it to a new group fails when no group has the same files, as after `year,month` becomes `kind`.
+Keeping only the stored files would leave the pin incomplete for good. The names in the ID are now read as a filter over the folder's files, which needs no new stored state and so covers existing pins.
+Such a pin costs a pass over its whole folder per plan. A device or extension that is named like a year is read as one, and then matches nothing, as before.
