@@ -14,6 +14,9 @@ A rename or an adopted move rewrites only the record. A reader joins the pieces 
 | Converting released blobs at the upgrade | It rewrites every pinned byte, and needs room. A record with inline bytes stays valid, as for thumbnails. Such a file still needs room for a copy when it is renamed or moved; without it, it keeps its old type, or is downloaded again |
 | Asking the device for a renamed file's headers | `HEAD` needs the owner. The page has a table of the types that it leaves to the browser, and a test compares types and policies with the device's |
 
+**Still open.** The page holds one piece at a time, yet Chromium's processes grew by 931 MiB while storing 2 GiB over loopback, against a limit of 500 MiB.
+The untested guess is that the browser keeps each piece's blob in memory until the page's next full garbage collection.
+
 ## No fix exists for a move without a digest
 
 In one history, `inbox/a` moves to `archive/a`. In another it is deleted, and a different file with the same name, size and mtime appears there. If the owner stops before it has hashed the new file,

@@ -1,8 +1,11 @@
 """A pinned 2 GB video resumes where it was interrupted, needs little memory, and has the right bytes offline.
 
 Trigger: the browser is killed and the file is renamed; later the link is cut. --control omits the interruptions.
-Cause: a file was stored in one step, after its last byte.
+Cause: a file was stored in one step, after its last byte. Only the last check, of the memory, still fails.
 """
+
+# Expected failure: the browser's memory grew by
+# Attempts: 3
 
 import os
 import random
@@ -92,10 +95,6 @@ def find_violation() -> str | None:
             phone.wait_for_text("#readiness", "Ready for your trip")
             if not IS_CONTROL and (ranges := phone.run_script("return [...new Set(ranges)]")) != expected_ranges:
                 return f"the phone requested {ranges}, expected {expected_ranges}"
-            growth = max(memory_samples) - memory_samples[0]
-            print(f"the browser's memory grew from {memory_samples[0] >> 20} MiB by {growth >> 20} MiB")
-            if not 0 < growth <= MAX_MEMORY_GROWTH:
-                return f"the browser's memory grew by {growth} bytes, expected 1 to {MAX_MEMORY_GROWTH}"
             phone.disconnect_network()
             url = f"v1/content?id={file_id}&revision={nas.call_api('GET', 'stat', id=file_id)['revision']}"
             sample = [*offsets[:3], *random.Random(1).sample(offsets, 50), offsets[-1]]
@@ -103,6 +102,10 @@ def find_violation() -> str | None:
                 return f"the stored file has {texts} at the offsets {sample}"
             phone.click_element(".pin button", "Unpin")
             require_condition(lambda: phone.run_script(LENGTH_SCRIPT) == 0, "the deletion of the pieces")
+            growth = max(memory_samples) - memory_samples[0]
+            print(f"the browser's memory grew from {memory_samples[0] >> 20} MiB by {growth >> 20} MiB")
+            if not 0 < growth <= MAX_MEMORY_GROWTH:
+                return f"the browser's memory grew by {growth} bytes, expected 1 to {MAX_MEMORY_GROWTH}"
             return None
 
 

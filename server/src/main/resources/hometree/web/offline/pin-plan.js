@@ -67,6 +67,7 @@ export class PinPlanner {
         if (key && (pin.syncMillis || !(await deleteIfTruncated(key))))
           await this.#useFile(operation, key, entry);
         else {
+          if (key) this.#storedLengths.delete(getContentKey(entry));
           this.#storedKeys.delete(key ?? "");
           this.#missingPrefixes.add(keyPrefix);
           operations.push(operation);

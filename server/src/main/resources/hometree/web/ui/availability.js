@@ -1,8 +1,20 @@
 // Says whether a file opens now, and if not, why.
-import { IS_PAIRED } from "../core/api.js";
-import { liveState } from "../core/live.js";
+import { IS_PAIRED, getJson } from "../core/api.js";
+import { liveState, notifyChange, subscribe } from "../core/live.js";
 import { createElement } from "./dom.js";
 import { createIcon } from "./icons.js";
+
+/** The status omits retired devices. */
+let retiredNames = /** @type {string[]} */ ([]);
+
+subscribe("connection", async () => {
+  if (liveState.errorCode || liveState.status?.scoped) return;
+  const response = await getJson("devices").catch(() => null); // The next connection tries again.
+  const names = response?.devices.filter(({ retired }) => retired).map(({ name }) => name);
+  if (!names || names.join() === retiredNames.join()) return;
+  retiredNames = names;
+  notifyChange();
+});
 
 /**
  * Says whether `entry` opens now, and otherwise which device or drive it needs.
@@ -47,7 +59,8 @@ export function describeUnavailableOwner(owner) {
   if (owner === status?.device_name) return `a disk of ${owner} that is missing or not answering`;
   if (!status || status.scoped) return `${owner}, which is not available`;
   const peers = status.peers.filter(({ name }) => name === owner);
-  if (peers.length > 0 && peers.every((peer) => peer.retired)) return `${owner}, which was retired`;
+  if (peers.length === 0 && retiredNames.includes(owner ?? ""))
+    return `${owner}, which was retired`;
   if (status.retired) return `${owner}, but ${status.device_name} was retired`;
   if (status.paused) return `${owner}, but sync is paused on ${status.device_name}`;
   if (peers.some((peer) => peer.connected))
