@@ -21,6 +21,7 @@ import hometree.model.HometreeException;
 import hometree.model.Id;
 import hometree.model.Revision;
 import hometree.replica.Replica;
+import hometree.runtime.DiskQueue;
 import hometree.runtime.Job;
 import hometree.runtime.Scheduler;
 import hometree.runtime.WorkClass;
@@ -263,12 +264,14 @@ public final class ContentService implements AutoCloseable {
     LocalFiles.StorageProbe probe = localFiles.createStorageProbe();
     return file -> {
       Path mount = localFiles.findMountDirectory(file);
-      if (mount == null || !resultsByMount.computeIfAbsent(mount, cache::isOnSameDisk)) {
+      if (mount == null
+          || !resultsByMount.computeIfAbsent(
+              mount, _ -> localFiles.testOnDisk(file, () -> cache.isOnSameDisk(mount)))) {
         return false;
       }
       if (!presentMounts.contains(mount)) {
         try {
-          var _ = probe.readStorage(file);
+          var _ = DiskQueue.callWithoutBlockedDisks(() -> probe.readStorage(file));
         } catch (HometreeException e) {
           return false; // The directory may be the empty mount point of an absent disk.
         }

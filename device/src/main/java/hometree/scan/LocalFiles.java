@@ -5,6 +5,7 @@ import hometree.scan.baseline.Baseline;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -91,6 +92,11 @@ public interface LocalFiles {
    * in its volume, or the volume's root. Returns null if it is on no attached volume. Does no I/O.
    */
   @Nullable Path findMountDirectory(Id file);
+
+  /** Runs {@code test}, which reads the disk of {@code file}. Returns false if that blocks. */
+  default boolean testOnDisk(Id file, BooleanSupplier test) {
+    return test.getAsBoolean();
+  }
 
   /** Returns the full scans that are running. Does no I/O. */
   List<ScanProgress> listRunningScans();

@@ -244,6 +244,14 @@ public final class ContentCache {
     }
   }
 
+  /** Exempts the entry of {@code key} from eviction if all of its bytes are cached. */
+  public synchronized void startPinIfComplete(ContentKey key) {
+    CacheEntry entry = entriesByVersion.get(key.version());
+    if (entry != null && isComplete(key) && entry.state.isEvictable()) {
+      changeStateOrLog(entry, State.PINNING);
+    }
+  }
+
   synchronized void startPin(CacheEntry entry) throws IOException {
     if (entry.state.isEvictable()) {
       changeState(entry, State.PINNING);

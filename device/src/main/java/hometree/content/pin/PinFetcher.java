@@ -14,6 +14,8 @@ import hometree.model.Revision;
 import hometree.replica.Futures;
 import hometree.tree.copies.Fingerprint;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -32,7 +34,7 @@ import org.slf4j.LoggerFactory;
 
 /** Makes the cache match a plan, and remembers the files that have failed. */
 final class PinFetcher {
-  /** Hides the round trip and the fsync of each small file. */
+  /** For each source volume. Hides the round trip and the fsync of each small file. */
   private static final int THREAD_COUNT = 4;
 
   private static final Logger LOG = LoggerFactory.getLogger(PinFetcher.class);
@@ -63,10 +65,10 @@ final class PinFetcher {
   /** The versions whose owner has been asked again; it may have got a decoder meanwhile. */
   private final Set<Item> confirmedAbsences = ConcurrentHashMap.newKeySet();
 
-  /** The revisions of renamed files that their owners have confirmed. Confined to the job. */
-  private final Set<Id> confirmedRenames = new HashSet<>();
+  /** By source volume, the revisions of renamed files that their owners have confirmed. */
+  private final Map<Id, Set<Id>> confirmedRenames = new ConcurrentHashMap<>();
 
-  private boolean hasUnconfirmedRenames;
+  private final Set<Id> sourcesWithUnconfirmedRenames = ConcurrentHashMap.newKeySet();
 
   PinFetcher(ContentService content, Executor executor) {
     this.executor = executor;
@@ -86,7 +88,7 @@ final class PinFetcher {
 
   /** Returns whether a device or drive that returns calls for another pass. */
   boolean isWaitingForSources() {
-    return !errors.isEmpty() || hasUnconfirmedRenames;
+    return !errors.isEmpty() || !sourcesWithUnconfirmedRenames.isEmpty();
   }
 
   void clearErrors() {
@@ -94,30 +96,43 @@ final class PinFetcher {
   }
 
   /**
-   * Fetches the missing files that fit the budget, and releases the entries that are not needed.
+   * Returns, by source volume, the task that fetches its missing files that fit the budget.
    *
-   * @param isCancelled whether to stop, even in the middle of a file
+   * @param isCancelled whether the tasks must stop, even in the middle of a file
    */
-  void applyPlan(PinPlan plan, BooleanSupplier isCancelled) {
-    releaseUnneeded(plan);
+  Map<Id, Runnable> createTasks(PinPlan plan, BooleanSupplier isCancelled) {
     List<PlannedFile> missing = selectMissing(plan);
-    if (missing.isEmpty()) {
-      return;
-    }
     // On a full disk a download evicts cached files, whose owners may be unreachable.
-    Map<Boolean, List<PlannedFile>> filesByIsCached =
-        missing.stream().collect(Collectors.partitioningBy(file -> file.getMissingBytes() == 0));
-    fetchFiles(plan, filesByIsCached.getOrDefault(true, List.of()), isCancelled);
-    fetchFiles(plan, filesByIsCached.getOrDefault(false, List.of()), isCancelled);
-    releaseUnneeded(plan);
+    for (PlannedFile file : missing) {
+      PinStore store = file.item().store();
+      store.getCache().startPinIfComplete(store.getStoredKey(file.key()));
+    }
+    Map<Id, List<PlannedFile>> missingBySource = groupBySource(missing);
+    Map<Id, Runnable> tasks = new HashMap<>();
+    groupBySource(plan.getFiles())
+        .forEach((source, files) ->
+            tasks.put(
+                source,
+                () -> {
+                  fetchFiles(plan, missingBySource.getOrDefault(source, List.of()), isCancelled);
+                  confirmRenamedFiles(plan.getView().getSnapshot(), source, files, isCancelled);
+                }));
+    confirmedRenames.keySet().retainAll(tasks.keySet());
+    sourcesWithUnconfirmedRenames.retainAll(tasks.keySet());
+    return tasks;
+  }
+
+  private static Map<Id, List<PlannedFile>> groupBySource(Collection<PlannedFile> files) {
+    return files.stream().collect(Collectors.groupingBy(PlannedFile::source));
   }
 
   /** A rename can hide an edit. The owner finds that by itself only if the file has a digest. */
-  void confirmRenamedFiles(PinPlan plan, BooleanSupplier isCancelled) {
-    ReplicaSnapshot snapshot = plan.getView().getSnapshot();
+  private void confirmRenamedFiles(
+      ReplicaSnapshot snapshot, Id source, List<PlannedFile> files, BooleanSupplier isCancelled) {
+    Set<Id> confirmed = confirmedRenames.computeIfAbsent(source, _ -> new HashSet<>());
     Set<Id> currentRenames = new HashSet<>();
-    hasUnconfirmedRenames = false;
-    for (PlannedFile file : plan.getFiles()) {
+    sourcesWithUnconfirmedRenames.remove(source);
+    for (PlannedFile file : files) {
       Id id = file.key().file();
       Revision revision = snapshot.findWinner(RecordKey.ofEntity(id));
       if (isCancelled.getAsBoolean()) {
@@ -130,14 +145,14 @@ final class PinFetcher {
         continue;
       }
       currentRenames.add(revision.id());
-      if (!confirmedRenames.contains(revision.id())) {
+      if (!confirmed.contains(revision.id())) {
         try {
           ContentKey current = content.confirmRenamedFile(id);
           if (current == null) {
-            hasUnconfirmedRenames = true;
+            sourcesWithUnconfirmedRenames.add(source);
             continue;
           }
-          confirmedRenames.add(revision.id());
+          confirmed.add(revision.id());
           // A replaced version is unreadable offline, so only one is outstanding at a time. Another
           // size waits for the next plan, which checks the budget.
           if (!current.equals(file.key()) && current.size() == file.key().size()) {
@@ -148,7 +163,7 @@ final class PinFetcher {
         }
       }
     }
-    confirmedRenames.retainAll(currentRenames);
+    confirmed.retainAll(currentRenames);
   }
 
   private void fetchFiles(PinPlan plan, List<PlannedFile> files, BooleanSupplier isCancelled) {
@@ -162,7 +177,8 @@ final class PinFetcher {
                 .toArray(CompletableFuture<?>[]::new)));
   }
 
-  private void releaseUnneeded(PinPlan plan) {
+  /** Releases the entries that {@code plan} does not need. */
+  void releaseUnneeded(PinPlan plan) {
     for (PinStore store : PinStore.listAll(content)) {
       ContentCache cache = store.getCache();
       PinRetention retention = new PinRetention(plan, store);

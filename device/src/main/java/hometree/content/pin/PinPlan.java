@@ -27,9 +27,11 @@ final class PinPlan {
   /** Each pinned file has an entry on the heap. */
   static final int MAX_FILE_COUNT = ContentCache.MAX_ENTRY_COUNT;
 
-  /** A file that needs a copy; {@code device} is the name of its device or drive. */
+  /**
+   * A file that needs a copy from the volume {@code source}, on the device or drive {@code device}.
+   */
   record PlannedFile(
-      Item item, ContentKey key, String path, String device, boolean isOwnerReachable) {
+      Item item, ContentKey key, String path, Id source, String device, boolean isOwnerReachable) {
     boolean isPinned() {
       return item.store().getCache().isPinned(item.store().getStoredKey(key));
     }
@@ -185,7 +187,12 @@ final class PinPlan {
             item,
             _ ->
                 new PlannedFile(
-                    item, key, path, entry.device(), availability != Availability.OFFLINE)));
+                    item,
+                    key,
+                    path,
+                    entry.volume(),
+                    entry.device(),
+                    availability != Availability.OFFLINE)));
     return true;
   }
 }

@@ -33,6 +33,7 @@ final class PinWorker implements AutoCloseable {
   private static final int PLANNING_PAUSE_FACTOR = 20;
 
   private final Job job;
+  private final SourceTasks tasks;
 
   private final Supplier<TreeView> views;
   private final ContentService content;
@@ -51,6 +52,9 @@ final class PinWorker implements AutoCloseable {
   /** Weak, because without pins no later pass replaces it, and it would retain a replaced index. */
   private WeakReference<@Nullable ReplicaSnapshot> plannedSnapshot = new WeakReference<>(null);
 
+  /** The newest plan, while any task runs. */
+  private @Nullable PinPlan activePlan;
+
   private Duration retryDelay = MIN_RETRY_DELAY;
 
   /** The missing bytes of each file that had failed at the end of the last pass. */
@@ -68,6 +72,7 @@ final class PinWorker implements AutoCloseable {
       BooleanSupplier isRecovering,
       Runnable targetUpdater) {
     job = scheduler.createJob("updating the pinned content", WorkClass.BLOCKING, this::runJob);
+    tasks = new SourceTasks(scheduler.getExecutor(WorkClass.BLOCKING), this::signalAfterPause);
     this.views = views;
     this.content = content;
     this.fetcher = fetcher;
@@ -95,10 +100,13 @@ final class PinWorker implements AutoCloseable {
   /** Reports that the tree or the settings may have changed. */
   void signalChange() {
     if (!pins.isEmpty()) {
-      job.signalAfter(
-          Duration.ofNanos(
-              Math.max(POLL_INTERVAL.toNanos(), PLANNING_PAUSE_FACTOR * planningNanos)));
+      signalAfterPause();
     }
+  }
+
+  private void signalAfterPause() {
+    job.signalAfter(
+        Duration.ofNanos(Math.max(POLL_INTERVAL.toNanos(), PLANNING_PAUSE_FACTOR * planningNanos)));
   }
 
   /** Plans again soon, even if the tree is unchanged, without cancelling a download. */
@@ -118,6 +126,7 @@ final class PinWorker implements AutoCloseable {
   public void close() {
     closed = true;
     job.close();
+    tasks.awaitTasks();
   }
 
   private void runJob() {
@@ -127,7 +136,16 @@ final class PinWorker implements AutoCloseable {
     }
     targetUpdater.run();
     boolean pinsChanged = hasNewPins.getAndSet(false);
-    runPassIfDue(pins, pinsChanged);
+    boolean hasTaskEnded = tasks.removeEndedTasks(() -> passRequested.set(true));
+    if (hasTaskEnded && activePlan != null && updateFailedItems(activePlan)) {
+      scheduleRetry(true, System.nanoTime());
+    }
+    if (!runPassIfDue(pins, pinsChanged) && hasTaskEnded && activePlan != null) {
+      fetcher.releaseUnneeded(activePlan);
+    }
+    if (tasks.isIdle()) {
+      activePlan = null;
+    }
     if (fetcher.isWaitingForSources()) {
       signalChange(); // No event reports that a source has returned.
     } else if (!pins.isEmpty()) {
@@ -135,8 +153,9 @@ final class PinWorker implements AutoCloseable {
     }
   }
 
-  @SuppressWarnings("ReferenceEquality") // Each state of the replica is one snapshot instance.
-  private void runPassIfDue(List<Pin> current, boolean pinsChanged) {
+  /** Returns whether a pass was due. */
+  @SuppressWarnings("ReferenceEquality") // Each state is one snapshot, and one list of pins.
+  private boolean runPassIfDue(List<Pin> current, boolean pinsChanged) {
     long startNanos = System.nanoTime();
 
     ContentSettings settings = content.getSettings();
@@ -149,7 +168,7 @@ final class PinWorker implements AutoCloseable {
     if (!passRequested.getAndSet(false)
         && !retryDue
         && plannedSnapshot.refersTo(view.getSnapshot())) {
-      return;
+      return false;
     }
     if (retryDue) {
       fetcher.clearErrors();
@@ -162,26 +181,26 @@ final class PinWorker implements AutoCloseable {
     if (isRecovering.getAsBoolean()) { // Recovery began while this pass was planning.
       passRequested.set(true);
       job.signal();
-      return;
+      return true;
     }
     long replanNanos = startNanos + REPLAN_INTERVAL.toNanos();
     BooleanSupplier isCancelled =
         () ->
             closed
-                || hasNewPins.get()
+                || pins != current
                 || (System.nanoTime() - replanNanos > 0
                     && views.get().getSnapshot() != view.getSnapshot());
-    fetcher.applyPlan(plan, isCancelled);
-    fetcher.confirmRenamedFiles(plan, isCancelled);
-    if (updateFailedItems(plan)) {
-      scheduleRetry(true, System.nanoTime());
-    }
+    activePlan = plan;
+    fetcher.releaseUnneeded(plan);
+    fetcher.createTasks(plan, isCancelled).forEach(tasks::startUnlessBusy);
+    return true;
   }
 
   /** Returns whether a file has failed for the first time, or after some progress. */
   private boolean updateFailedItems(PinPlan plan) {
     Map<Item, Long> previous = missingBytesByFailedItem;
-    missingBytesByFailedItem = new HashMap<>();
+    // A running task may not yet have repeated its failures.
+    missingBytesByFailedItem = new HashMap<>(tasks.isIdle() ? Map.of() : previous);
     for (PlannedFile file : plan.getFiles()) {
       if (fetcher.getErrors().containsKey(file.getVersionItem())) {
         missingBytesByFailedItem.put(file.getVersionItem(), file.getMissingBytes());

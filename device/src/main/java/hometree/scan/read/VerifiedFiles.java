@@ -30,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -91,6 +92,20 @@ public final class VerifiedFiles implements LocalFiles {
       id = winner.body().parent();
     }
     return scanner.getAttachment().root();
+  }
+
+  @Override
+  public boolean testOnDisk(Id file, BooleanSupplier test) {
+    Records.Location location = Records.findLocation(replica.getSnapshot(), file);
+    ScannedVolume scanner = location == null ? null : scanners.get(location.volume());
+    return scanner != null
+        && DiskQueue.callWithoutBlockedDisks(() -> {
+          try {
+            return scanner.getDiskQueue().runCall(test::getAsBoolean);
+          } catch (IOException e) {
+            return false;
+          }
+        });
   }
 
   @Override
