@@ -30,6 +30,8 @@ The scans are compared with the scanner's wrapper removed, and the reads with 0.
 
 **Tests.** `DiskQueueTest` and `BlockedDiskTest`. The simulator and the checker do not inject this fault.
 
-**The state directory.** Under `fsfreeze`, every response waited to create its transfer file, and a remote read its cache file. `CacheDisk` skips those writes after 3 s. The test is `cases/content/frozen_state_disk_blocks_reads.py`. A read that only the cache can serve still waits without a timeout.
+**The state directory.** Under `fsfreeze`, every response waited to create its transfer file, and a remote read its cache file. `CacheDisk` skips those writes after 3 s. The test is `cases/content/frozen_state_disk_blocks_reads.py`. A read that only the cache can serve waited too, because a cache file is opened for writing, under a lock that a blocked `utimensat` held. After the timeout it now opens the file read-only, without that lock; the checksums of the chunks make an eviction meanwhile harmless. Moving all I/O out of the lock was rejected: renames and deletions must stay atomic with the entry's state. The test is `cases/content/frozen_state_disk_blocks_pinned_read.py`.
+
+**Pins.** Four threads served all sources, and a pass waited for all four. Each source volume now has a task that can outlive its pass; a later plan skips a busy source, and is repeated when its task ends. Replacing the queues of running tasks was rejected, because the confirmation of renamed files must stay sequential for each source. Cached files were pinned before any download, which could evict them; that order no longer exists across sources, so they are now exempted from eviction when the plan is made. The test is `BlockedPinSourceTest`.
 
 **The mount.** `open` and `read` now wait on another thread, and reply `EINTR` once their caller has a fatal signal. Replying to every `FUSE_INTERRUPT` was rejected, because handled signals send it too. The test is `cases/content/mount_reader_cannot_be_killed.py`.

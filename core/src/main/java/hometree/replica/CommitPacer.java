@@ -28,6 +28,7 @@ public final class CommitPacer {
   private int nextWriteIndex;
   private int runningWriteCount;
   private long lastWriteEndNanos;
+  private volatile @Nullable Long commitStartNanos;
   private volatile long scanEndNanos = Long.MIN_VALUE;
 
   CommitPacer(LongSupplier monotonicNanos) {
@@ -92,11 +93,22 @@ public final class CommitPacer {
   /** Like {@link #runWrite}, for the write of a commit, whose duration sets the pause. */
   void runCommit(Runnable write) {
     long startNanos = monotonicNanos.getAsLong();
-    runWrite(() -> {
-      write.run();
-      return true;
-    });
+    commitStartNanos = startNanos;
+    try {
+      runWrite(() -> {
+        write.run();
+        return true;
+      });
+    } finally {
+      commitStartNanos = null;
+    }
     recordWrite(startNanos);
+  }
+
+  /** Returns the age of the running commit's write, or zero. */
+  public Duration getCommitDelay() {
+    Long startNanos = commitStartNanos;
+    return Duration.ofNanos(startNanos == null ? 0 : monotonicNanos.getAsLong() - startNanos);
   }
 
   private synchronized void addRunningWrites(int count) {

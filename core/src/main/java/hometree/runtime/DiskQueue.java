@@ -25,6 +25,9 @@ import org.slf4j.LoggerFactory;
  * </ul>
  */
 public final class DiskQueue {
+  /** Most disks spin up within this time. */
+  public static final Duration BLOCKED_THRESHOLD = Duration.ofSeconds(10);
+
   /** Less than the 60 s for which another device waits, so that it receives the cause. */
   public static final Duration CLIENT_TIMEOUT = Duration.ofSeconds(55);
 

@@ -150,7 +150,7 @@ public final class AbortedTransfers {
     }
   }
 
-  private final CacheDisk disk = new CacheDisk();
+  final CacheDisk disk = new CacheDisk();
   private final Path directory;
   private final LongSupplier wallClockMillis;
 

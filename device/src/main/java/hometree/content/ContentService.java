@@ -37,6 +37,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BinaryOperator;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -146,6 +147,13 @@ public final class ContentService implements AutoCloseable {
 
   private List<ContentCache> listCaches() {
     return List.of(cache, getThumbnailCache(), thumbnails.getCache(ThumbnailSize.PREVIEW));
+  }
+
+  /** Returns the age of the oldest call of a read that the state directory has not answered. */
+  public Duration getDiskDelay() {
+    return listCaches().stream()
+        .map(ContentCache::getDiskDelay)
+        .reduce(abortedTransfers.disk.getLongestDelay(), BinaryOperator.maxBy(Duration::compareTo));
   }
 
   /** Returns the availability of {@code entry}; virtual folders are local. Never blocks. */

@@ -7,7 +7,6 @@ import hometree.scan.disk.MonitoredFileSystem;
 import hometree.scan.disk.VolumeFileSystem;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
@@ -19,9 +18,6 @@ import java.util.function.Function;
 final class VolumeDisks {
   /** One root, in the two views of {@link MonitoredFileSystem}. */
   record Disk(DiskQueue queue, VolumeFileSystem scannerView, VolumeFileSystem sharedView) {}
-
-  /** Most disks spin up within this time. */
-  static final Duration BLOCKED_THRESHOLD = Duration.ofSeconds(10);
 
   private final ScanEnvironment environment;
   private final Function<Path, VolumeFileSystem> opener;
@@ -67,6 +63,7 @@ final class VolumeDisks {
     return queuesByRoot.computeIfAbsent(
         root,
         _ ->
-            new DiskQueue(environment.createDiskEnvironment(root), BLOCKED_THRESHOLD, onUnblocked));
+            new DiskQueue(
+                environment.createDiskEnvironment(root), DiskQueue.BLOCKED_THRESHOLD, onUnblocked));
   }
 }

@@ -124,7 +124,7 @@ class BlockedDiskTest extends ScanTestBase {
         () -> {
           if (answer.getNumberOfDependents() > 0) {
             Duration offset = laptop.diskClockOffset;
-            laptop.diskClockOffset = offset.plus(VolumeDisks.BLOCKED_THRESHOLD);
+            laptop.diskClockOffset = offset.plus(DiskQueue.BLOCKED_THRESHOLD);
           }
           return laptop.volumes.listVolumes().getFirst().state() == State.UNAVAILABLE;
         });

@@ -52,7 +52,11 @@ final class CacheDirectory {
     if (!Files.isDirectory(directory)) {
       Files.createDirectories(directory); // Users and cleaning tools delete cache directories.
     }
-    return new ChunkFile(getPath(entry), entry.key, entry.state.impliesComplete());
+    return ChunkFile.openForWriting(getPath(entry), entry.key, entry.state.impliesComplete());
+  }
+
+  ChunkFile openReadOnly(CacheEntry entry) throws IOException {
+    return ChunkFile.openReadOnly(getPath(entry), entry.key);
   }
 
   void renameFile(CacheEntry entry, CacheEntry.State newState) throws IOException {

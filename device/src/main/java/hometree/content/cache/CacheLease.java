@@ -1,6 +1,7 @@
 package hometree.content.cache;
 
 import java.io.IOException;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -18,16 +19,35 @@ public final class CacheLease implements AutoCloseable {
   private final ChunkFile file;
   private volatile boolean writeFailed;
 
-  /** A write that has timed out holds the file's lock, so this lease no longer uses the file. */
+  /** Whether {@link #file} is the shared one, which counts among the entry's leases. */
+  private final boolean isCounted;
+
+  /** A call that has timed out holds the shared file's lock, so this lease no longer uses it. */
   private boolean hasTimedOut;
+
+  /** Replaces the shared file of a complete entry after a timeout. */
+  private @Nullable ChunkFile readOnlyFile;
 
   private boolean isPinning;
   private boolean closed;
 
   CacheLease(ContentCache cache, CacheEntry entry, ChunkFile file) {
+    this(cache, entry, file, true);
+  }
+
+  private CacheLease(ContentCache cache, CacheEntry entry, ChunkFile file, boolean isCounted) {
     this.cache = cache;
     this.entry = entry;
     this.file = file;
+    this.isCounted = isCounted;
+  }
+
+  /** Returns a lease that only reads, and owns {@code file}. */
+  static CacheLease createReadOnly(ContentCache cache, CacheEntry entry, ChunkFile file) {
+    CacheLease lease = new CacheLease(cache, entry, file, false);
+    lease.hasTimedOut = true;
+    lease.readOnlyFile = file;
+    return lease;
   }
 
   public ContentKey getKey() {
@@ -35,7 +55,7 @@ public final class CacheLease implements AutoCloseable {
   }
 
   public boolean isComplete() {
-    return !hasTimedOut && file.isComplete();
+    return file.isComplete();
   }
 
   /** Returns whether a write was skipped for lack of space or failed. Later writes are skipped. */
@@ -49,10 +69,21 @@ public final class CacheLease implements AutoCloseable {
   }
 
   /** Returns verified chunks from the aligned {@code position} toward {@code end}, or null. */
+  @SuppressWarnings("NullAway") // It ignores the nullness of type arguments.
   public @Nullable ChunkRun read(long position, long end) {
-    if (hasTimedOut) {
+    if (file.findPresent(position) != position) {
       return null;
     }
+    AtomicReference<@Nullable ChunkRun> run = new AtomicReference<>();
+    if (tryOnSharedFile(() -> run.set(readSharedFile(position, end)))) {
+      return run.get();
+    }
+    ChunkFile fallback = readOnlyFile != null ? readOnlyFile : cache.tryOpenReadOnly(entry);
+    readOnlyFile = fallback;
+    return fallback == null ? null : cache.disk.tryRead(() -> fallback.read(position, end));
+  }
+
+  private @Nullable ChunkRun readSharedFile(long position, long end) {
     try {
       ChunkRun run = file.read(position, end);
       if (run == null && entry.complete) {
@@ -67,22 +98,27 @@ public final class CacheLease implements AutoCloseable {
   }
 
   public void write(ChunkRun run) {
-    runWrite(() -> writeRun(run));
+    tryOnSharedFile(() -> writeRun(run));
   }
 
-  /** Only a pin waits for a disk that blocks. */
-  private void runWrite(Runnable write) {
+  /** Returns whether {@code call} has ended. Only a pin waits for a disk that blocks. */
+  private boolean tryOnSharedFile(Runnable call) {
     if (isPinning) {
-      write.run();
-    } else if (!hasTimedOut
-        && cache.disk.tryCall(() -> {
-          write.run();
-          return true;
-        })
-            == null) {
-      hasTimedOut = true;
+      call.run();
+      return true;
+    }
+    if (!hasTimedOut) {
+      hasTimedOut =
+          cache.disk.tryCall(() -> {
+            call.run();
+            return true;
+          })
+              == null;
+    }
+    if (hasTimedOut) {
       writeFailed = true;
     }
+    return !hasTimedOut;
   }
 
   private void writeRun(ChunkRun run) {
@@ -117,7 +153,7 @@ public final class CacheLease implements AutoCloseable {
   }
 
   public void setPermissions(int permissions) {
-    runWrite(() -> writePermissions(permissions));
+    tryOnSharedFile(() -> writePermissions(permissions));
   }
 
   private void writePermissions(int permissions) {
@@ -154,11 +190,21 @@ public final class CacheLease implements AutoCloseable {
     cache.commitPin(entry);
   }
 
+  /** Replaces {@link #close} for a caller that holds the cache's lock. */
+  void releaseEntry() {
+    cache.releaseEntry(entry, file);
+  }
+
   @Override
   public void close() {
     if (!closed) {
       closed = true;
-      cache.disk.closeResource(() -> cache.releaseEntry(entry, file));
+      if (readOnlyFile != null) {
+        cache.disk.closeResource(readOnlyFile);
+      }
+      if (isCounted) {
+        cache.disk.closeResource(this::releaseEntry);
+      }
     }
   }
 }

@@ -30,22 +30,34 @@ final class ChunkFile implements Closeable {
 
   private final ContentKey key;
   private final int chunkCount;
+
+  /** Guards itself and {@link #presentCount}, so that a query never waits for I/O. */
   private final BitSet presentChunks = new BitSet();
+
   private int presentCount;
-  private int permissions;
+  private volatile int permissions;
 
   // Not a FileChannel, which an interrupt of one reader would close for all of them.
   private volatile RandomAccessFile file;
 
   /** Opens or creates the file. With {@code complete}, every chunk is assumed to be present. */
-  ChunkFile(Path path, ContentKey key, boolean complete) throws IOException {
-    this.key = key;
-    this.chunkCount = ChunkRun.countChunks(key.size());
+  static ChunkFile openForWriting(Path path, ContentKey key, boolean complete) throws IOException {
     if (Files.notExists(path)) {
       // NTFS allocates the whole length of a file that was not created as sparse.
       Files.newByteChannel(path, CREATE_NEW, WRITE, SPARSE).close();
     }
-    this.file = new RandomAccessFile(path.toFile(), "rw");
+    return new ChunkFile(new RandomAccessFile(path.toFile(), "rw"), key, complete);
+  }
+
+  /** Opens a complete file. Any damage fails with an {@link IOException}, and is not repaired. */
+  static ChunkFile openReadOnly(Path path, ContentKey key) throws IOException {
+    return new ChunkFile(new RandomAccessFile(path.toFile(), "r"), key, true);
+  }
+
+  private ChunkFile(RandomAccessFile file, ContentKey key, boolean complete) throws IOException {
+    this.key = key;
+    this.chunkCount = ChunkRun.countChunks(key.size());
+    this.file = file;
     try {
       if (complete && file.length() >= getDataOffset(key.size())) {
         presentChunks.set(0, chunkCount);
@@ -70,25 +82,33 @@ final class ChunkFile implements Closeable {
     return (long) ChunkRun.countChunks(key.size()) * Integer.BYTES + key.size();
   }
 
-  synchronized boolean isComplete() {
-    return presentCount == chunkCount;
+  boolean isComplete() {
+    synchronized (presentChunks) {
+      return presentCount == chunkCount;
+    }
   }
 
-  synchronized long getStoredBytes() {
-    long bytes = (long) presentCount * CHUNK_BYTES;
-    boolean hasLastChunk = chunkCount > 0 && presentChunks.get(chunkCount - 1);
-    return hasLastChunk ? bytes - ((long) chunkCount * CHUNK_BYTES - key.size()) : bytes;
+  long getStoredBytes() {
+    synchronized (presentChunks) {
+      long bytes = (long) presentCount * CHUNK_BYTES;
+      boolean hasLastChunk = chunkCount > 0 && presentChunks.get(chunkCount - 1);
+      return hasLastChunk ? bytes - ((long) chunkCount * CHUNK_BYTES - key.size()) : bytes;
+    }
   }
 
   /** Returns the position of the first present chunk from {@code position}, or the size. */
-  synchronized long findPresent(long position) {
-    int index = presentChunks.nextSetBit(ChunkRun.countChunks(position));
-    return index < 0 ? key.size() : (long) index * CHUNK_BYTES;
+  long findPresent(long position) {
+    synchronized (presentChunks) {
+      int index = presentChunks.nextSetBit(ChunkRun.countChunks(position));
+      return index < 0 ? key.size() : (long) index * CHUNK_BYTES;
+    }
   }
 
   /** Returns the aligned position of the first absent chunk, which may be past the size. */
-  synchronized long findFirstAbsent() {
-    return (long) presentChunks.nextClearBit(0) * CHUNK_BYTES;
+  long findFirstAbsent() {
+    synchronized (presentChunks) {
+      return (long) presentChunks.nextClearBit(0) * CHUNK_BYTES;
+    }
   }
 
   /**
@@ -118,8 +138,7 @@ final class ChunkFile implements Closeable {
     } catch (EOFException e) {
       // A crash truncated the file, which is handled like a checksum mismatch.
     }
-    presentChunks.clear(first, first + count);
-    presentCount -= count;
+    setPresent(first, first + count, false);
     writeChecksums(first, new int[count]);
     return null;
   }
@@ -137,12 +156,17 @@ final class ChunkFile implements Closeable {
     file.seek(getDataOffset(run.position()));
     file.write(run.data());
     writeChecksums(first, run.checksums());
-    int end = first + run.checksums().length;
-    presentCount += end - first - presentChunks.get(first, end).cardinality();
-    presentChunks.set(first, end);
+    setPresent(first, first + run.checksums().length, true);
   }
 
-  synchronized int getPermissions() {
+  private synchronized void setPresent(int first, int end, boolean isPresent) {
+    synchronized (presentChunks) {
+      presentCount += (isPresent ? end - first : 0) - presentChunks.get(first, end).cardinality();
+      presentChunks.set(first, end, isPresent);
+    }
+  }
+
+  int getPermissions() {
     return permissions == 0 ? VolumeFileSystem.PRIVATE_PERMISSIONS : permissions;
   }
 

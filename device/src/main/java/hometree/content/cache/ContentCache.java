@@ -5,6 +5,7 @@ import hometree.model.Id;
 import hometree.runtime.ResourceBudget;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
@@ -225,10 +226,31 @@ public final class ContentCache {
   }
 
   /** Opens the entry of {@code key} if all of its bytes are cached, or else returns null. */
-  public synchronized @Nullable CacheLease acquireCompleteLease(ContentKey key) {
+  @SuppressWarnings("NullAway") // It ignores the nullness of type arguments.
+  public @Nullable CacheLease acquireCompleteLease(ContentKey key) {
+    CacheEntry entry = entriesByVersion.get(key.version());
+    if (entry == null || !isComplete(key)) {
+      return null;
+    }
+    CacheLease lease = disk.tryCall(() -> openCompleteLease(key));
+    ChunkFile file = lease == null ? tryOpenReadOnly(entry) : null;
+    return file == null ? lease : CacheLease.createReadOnly(this, entry, file);
+  }
+
+  /** Opens a complete {@code entry} without a write or a lock, or else returns null. */
+  @Nullable ChunkFile tryOpenReadOnly(CacheEntry entry) {
+    return entry.complete ? disk.tryRead(() -> directory.openReadOnly(entry)) : null;
+  }
+
+  /** Returns the age of the oldest call that the cache's disk has not answered, or zero. */
+  public Duration getDiskDelay() {
+    return disk.getLongestDelay();
+  }
+
+  private synchronized @Nullable CacheLease openCompleteLease(ContentKey key) {
     CacheLease lease = isComplete(key) ? openLease(key) : null;
     if (lease != null && !lease.isComplete()) {
-      lease.close(); // The file was truncated or deleted behind this cache.
+      lease.releaseEntry(); // The file was truncated or deleted behind this cache.
       return null;
     }
     return lease;
@@ -333,7 +355,7 @@ public final class ContentCache {
   }
 
   private void verifyEntry(CacheEntry entry) throws IOException {
-    try (CacheLease lease = acquireCompleteLease(entry.key)) {
+    try (CacheLease lease = openCompleteLease(entry.key)) {
       if (lease == null) {
         throw new IOException("the cache file is incomplete or cannot be opened");
       }
