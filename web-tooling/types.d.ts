@@ -88,7 +88,8 @@ interface EntryPage extends Page<Entry> {
   offset: number;
   clutter_count?: number;
   rule_warnings?: string[];
-  name_search?: { isTruncated: boolean };
+  /** Whether a phone has searched only its stored names. */
+  name_search?: boolean;
   reference_date?: string;
 }
 

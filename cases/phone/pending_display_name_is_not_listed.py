@@ -1,10 +1,9 @@
 """A phone's folders and searches show its stored tree with its own edits on top.
 
 Trigger: offline, set the display name of a file in a rule folder. --control delivers the edit.
-Cause: only a device names and orders the entries of a listing.
+Cause: only a device named and ordered the entries of a listing.
 Found by: the independent test of clients and connectors.
 """
-# Expected failure: expected the display name
 
 from household import start_household, wait_until
 from phone_support import IS_CONTROL, TAB_KEY, require_condition, run_phone_case, start_phone, write_files

@@ -1,10 +1,9 @@
 """PHO5: offline, a folder lists the files that its rule matched at the last sync.
 
 Trigger: offline, remove the link of a file that the folder's rule also matches. --control delivers the edit.
-Cause: the stored listing does not say whether the rule matches a linked entry.
+Cause: the stored listing did not say whether the rule matches a linked entry.
 Found by: the independent test of clients and connectors.
 """
-# Expected failure: which its rule matches
 
 from household import start_household
 from phone_support import IS_CONTROL, require_condition, run_phone_case, start_phone, write_files

@@ -1,6 +1,6 @@
 """Reads work on a full disk, so a connected phone can search by rule. Mounts a tmpfs in a private mount namespace.
 
-Cause: the page shows only states that it has stored, the device cannot export a new one without writing its chunks,
+Cause: the page shows only states that it has stored, the device could not send a new one without writing to its disk,
 and the stored tree can answer only searches of names. --control does not fill the disk.
 Found by: the author of the fallback to the stored names.
 """

@@ -1,8 +1,7 @@
 """Reads work on a full disk, so a connected phone must be able to search. Mounts a tmpfs in a private mount namespace.
 
-Cause: tree-reads.js, readOnline awaits syncTree before it returns a search result that is newer than the stored
-tree. The export fails in ChunkStore.putChunk with storage_failure, and transport.js, routeRequest does not fall
-back to the stored tree. --control does not fill the disk.
+Cause: a search result that is newer than the stored tree waits for a sync, for which the device used to write to its
+disk. --control does not fill the disk.
 
 Found by: the independent test of phones and access, on bf24f69.
 """

@@ -27,7 +27,7 @@ def find_violation():
             )
             phone.proxy.bytes_per_second = 20_000
             phone.connect_network()
-            for operation in "offline/chunks", "v1/content":
+            for operation in "offline/delta", "v1/content":
                 require_condition(lambda: operation in phone.run_script("return answeredUrls"), operation)
             if not IS_CONTROL:
                 phone.proxy.stall_connections()

@@ -31,6 +31,7 @@ public record EntryDetails(
     List<RevisionInfo> conflicts,
     List<RevisionInfo> history,
     List<EntryDetails> annotatedCopies) {
+  public static final int MAX_ANNOTATED_COPIES = 100;
 
   /** Returns the sorted paths of {@link #linkFolderIds}. */
   public List<String> links() {

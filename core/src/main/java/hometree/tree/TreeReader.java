@@ -2,8 +2,8 @@ package hometree.tree;
 
 import hometree.index.ReplicaSnapshot;
 import hometree.model.Id;
-import hometree.tree.export.TreeWalker;
 import hometree.tree.identity.ContentBinding;
+import hometree.tree.records.RecordSource;
 import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -58,7 +58,8 @@ public interface TreeReader {
   /** Returns the entries of the directory at {@code path} by name, from {@code offset}, lazily. */
   Iterator<Entry> iterate(String path, int offset);
 
-  TreeWalker createWalker();
+  /** Returns the rows from which a phone of this reader's client computes its listings. */
+  RecordSource getRecordSource();
 
   /** Throws unless this reader's client may annotate or link the entry {@code id}. */
   void authorizeEdit(Id id);

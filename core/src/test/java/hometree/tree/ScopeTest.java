@@ -13,6 +13,7 @@ import hometree.model.RecordType;
 import hometree.tree.column.Digests;
 import hometree.tree.copies.Fingerprint;
 import hometree.tree.identity.Side;
+import hometree.tree.records.RecordView;
 import hometree.tree.report.DiskUsage;
 import java.util.List;
 import java.util.Map;
@@ -273,14 +274,19 @@ class ScopeTest extends TreeFixture {
     assertThat(view.resolveId(cat.toString()).path()).isEqualTo("/Album/pet.jpg");
     assertThat(searchPaths(view, "ext:jpg"))
         .containsExactly("/Album/Holiday/day/beach.jpg", "/Album/pet.jpg");
-    List<Id> containers =
-        List.of(volume, resolveId("/Divorce"), resolveId("/Holiday/day"), Id.NONE);
-    assertThat(view.createWalker().findContainerPaths(containers)).isEmpty();
+    assertThat(listStoredIds(view)).contains(cat).doesNotContain(volume, resolveId("/Divorce"));
 
     TreeReader widerView = openScopedView("/Album", MEDIA + "/Divorce");
     assertThat(widerView.stat("/Album/pet.jpg").path()).isEqualTo(MEDIA + "/Divorce/cat.jpg");
-    assertThat(widerView.createWalker().findContainerPaths(containers))
-        .containsValue(MEDIA + "/Divorce");
+    assertThat(listStoredIds(widerView)).contains(volume, resolveId("/Divorce"));
+  }
+
+  /** Returns the IDs of the entries that a phone stores of {@code view}. */
+  private static Stream<Id> listStoredIds(TreeReader view) {
+    RecordView records = new RecordView(view.getRecordSource(), null);
+    return Stream.concat(
+        records.getVisibleRows().stream().mapToObj(records::getId),
+        records.getOutline().getNodes().stream().map(node -> node.entry().recordId()));
   }
 
   @Test

@@ -31,7 +31,7 @@ import hometree.api.endpoint.VolumeEndpoints;
 import hometree.api.lan.LanAccess;
 import hometree.api.lan.LanEndpoints;
 import hometree.api.offline.DeliveryEndpoints;
-import hometree.api.offline.ExportEndpoints;
+import hometree.api.offline.DeltaEndpoints;
 import hometree.api.offline.ServiceWorkerEndpoints;
 import hometree.http.Endpoints;
 import hometree.http.HttpListener;
@@ -103,7 +103,7 @@ public final class ApiServer implements AutoCloseable {
                 new MetricsEndpoints(node, metrics),
                 new LoginEndpoints(loginCodes, owner, url),
                 new LanEndpoints(node.getTree(), lan, loginCodes),
-                new ExportEndpoints(node),
+                new DeltaEndpoints(node),
                 new DeliveryEndpoints(node),
                 new ServiceWorkerEndpoints(),
                 new WebDavEndpoints(node),

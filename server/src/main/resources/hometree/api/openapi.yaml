@@ -912,26 +912,19 @@ paths:
       responses:
         "200": { description: The listener's state, content: { application/json: { schema: { $ref: "#/components/schemas/Lan" } } } }
         default: { $ref: "#/components/responses/Problem" }
-  /v1/offline/manifest:
-    get:
-      summary: The chunks of the client's tree, for the web page. Their format may change with each release
+  /v1/offline/delta:
+    post:
+      summary: What the web page lacks of the client's tree, from one snapshot. It changes nothing. The format may change with each release
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                vectors: { type: array, items: { type: string }, description: Version vectors of earlier responses }
+                parts: { type: array, items: { type: string }, description: "For each stored part: its key, its digest and optionally an index into vectors, separated by spaces" }
       responses:
-        "200": { description: The manifest of one snapshot, content: { application/json: { schema: { type: object } } } }
-        default: { $ref: "#/components/responses/Problem" }
-  /v1/offline/progress:
-    get:
-      summary: The chunks that the device has stored so far for the client's next manifest
-      x-always-answers: true
-      responses:
-        "200": { description: Empty unless a manifest is being derived, content: { application/json: { schema: { type: object, properties: { hashes: { type: array, items: { type: string } } } } } } }
-        default: { $ref: "#/components/responses/Problem" }
-  /v1/offline/chunks:
-    get:
-      summary: Chunks of the client's last two manifests and of the next one
-      x-always-answers: true
-      parameters: [{ name: hashes, in: query, required: true, description: Separated by commas, schema: { type: string } }]
-      responses:
-        "200": { description: "For each, its length in 4 big-endian bytes and its JSON in gzip", content: { application/octet-stream: {} } }
+        "200": { description: "A header and the parts that differ, always in gzip", content: { application/octet-stream: {} } }
         default: { $ref: "#/components/responses/Problem" }
   /v1/offline/edits:
     post:

@@ -1,5 +1,6 @@
 // Serves the page's own files, and pinned content for elements such as <video>, without a network.
 import { findStoredFile } from "./offline/stored-files.js";
+import { upgradeStoredTree } from "./offline/tree-upgrade.js";
 
 /** The device fills this in. */
 const RELEASE = { version: "", files: [""] };
@@ -25,6 +26,7 @@ worker.addEventListener("fetch", (event) => {
 
 async function installRelease() {
   await (await caches.open(cacheName)).addAll(RELEASE.files);
+  await upgradeStoredTree();
   await worker.skipWaiting();
 }
 

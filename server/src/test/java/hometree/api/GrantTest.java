@@ -103,8 +103,6 @@ class GrantTest extends PairedClientFixture {
             "/v1/digest",
             "/v1/events",
             "/v1/list",
-            "/v1/offline/manifest",
-            "/v1/offline/progress",
             "/v1/search",
             "/v1/stat",
             "/v1/status");

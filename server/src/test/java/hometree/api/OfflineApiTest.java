@@ -1,6 +1,5 @@
 package hometree.api;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -9,38 +8,21 @@ import hometree.codec.ByteWriter;
 import hometree.model.Id;
 import hometree.store.KeySpace;
 import hometree.store.KeyValueStore;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The chunks that a phone stores, and the delivery of its queued edits. */
+/** The delivery of a phone's queued edits. */
 class OfflineApiTest extends PairedClientFixture {
   private static final String NOTE_EDIT = "'action':'annotate','set':{'note':'open'}";
 
   private UUID queueId = UUID.randomUUID();
-
-  @Test
-  void chunksHoldOnlyTheClientsFolders() throws IOException {
-    TestClient tablet = pairTablet(CHILD_FOLDERS);
-    setNote(owner, SECRET_FILE, "secret-note").requireJson();
-    setNote(owner, STORY_FILE, "bedtime").requireJson();
-    assertThat(readChunks(owner)).contains("secret-return.jpg", "secret-gifts", "secret-note");
-    assertThat(readChunks(tablet))
-        .contains("story.txt", "cat.jpg", "song.mp3", "bedtime")
-        .doesNotContain("secret", "music");
-  }
 
   @Test
   void failedReadOfALimitedClientOmitsTheDiskPath() throws IOException {
@@ -59,49 +41,6 @@ class OfflineApiTest extends PairedClientFixture {
           .contains("cannot read /Shared/Songs/song.mp3")
           .doesNotContain("music");
     }
-  }
-
-  @Test
-  void limitedClientCannotFetchChunksOfOtherClientsOrOfItsFormerFolders() {
-    List<String> foreignHashes = listHashes(owner);
-    foreignHashes.addAll(listHashes(pairTablet("'folders':['/Devices']")));
-    TestClient tablet = pairTablet(CHILD_FOLDERS);
-    List<String> ownHashes = listHashes(tablet);
-    foreignHashes.removeAll(ownHashes);
-    assertThat(foreignHashes).hasSizeGreaterThan(3);
-    for (String hash : foreignHashes) {
-      for (String hashes :
-          List.of(hash, ownHashes.getFirst() + "," + hash, hash + ".fingerprints")) {
-        tablet.get("/v1/offline/chunks?hashes=" + hashes).assertProblem(404, "not_found");
-      }
-    }
-  }
-
-  @Test
-  void largeAnnotationsEndAChunkAndAreStoredOnceForAllFolders() throws IOException {
-    assertThat(owner.get("/v1/offline/manifest").requireJson().path("details_chunks")).hasSize(1);
-    String tags =
-        IntStream.range(0, 900)
-            .mapToObj(index -> "'" + "x".repeat(250) + index + "'")
-            .collect(Collectors.joining(","));
-    for (String path : List.of(STORY_FILE, SECRET_FILE)) {
-      owner
-          .sendJson(
-              "POST",
-              "/v1/edits",
-              "{'edits':[{'id':'%s','add_tags':[%s]}]}".formatted(getId(path), tags))
-          .requireJson();
-    }
-
-    assertThat(owner.get("/v1/offline/manifest").requireJson().path("details_chunks"))
-        .hasSizeGreaterThan(1);
-    String chunks = readChunks(owner);
-    assertThat(chunks).contains("x899", "story.txt", "secret-return.jpg");
-
-    for (int index = 0; index < 5; index++) {
-      owner.sendJson("PUT", "/v1/folders?path=/All" + index, "{'rule':'size:>=0'}").requireJson();
-    }
-    assertThat(readChunks(owner).length() - chunks.length()).isBetween(1, tags.length());
   }
 
   @Test
@@ -527,29 +466,5 @@ class OfflineApiTest extends PairedClientFixture {
           transaction.putLocal(new KeyValueStore.Mutation(key, value));
           return true;
         });
-  }
-
-  private static List<String> listHashes(TestClient client) {
-    JsonNode manifest = client.get("/v1/offline/manifest").requireJson();
-    List<String> hashes = new ArrayList<>();
-    manifest
-        .findValues("hashes")
-        .forEach(parts -> parts.forEach(hash -> hashes.add(hash.asText())));
-    manifest.path("path_chunks").forEach(hash -> hashes.add(hash.asText()));
-    manifest.path("details_chunks").forEach(hash -> hashes.add(hash.asText()));
-    return hashes;
-  }
-
-  private static String readChunks(TestClient client) throws IOException {
-    StringBuilder text = new StringBuilder();
-    for (String hash : listHashes(client)) {
-      byte[] compressed = client.get("/v1/offline/chunks?hashes=" + hash).response().body();
-      try (InputStream input =
-          new GZIPInputStream(
-              new ByteArrayInputStream(compressed, Integer.BYTES, compressed.length))) {
-        text.append(new String(input.readAllBytes(), UTF_8));
-      }
-    }
-    return text.toString();
   }
 }

@@ -18,8 +18,6 @@ import java.util.TreeMap;
 
 /** Adds what the copies of a file contribute to its details. */
 final class CopyDetails {
-  private static final int MAX_ANNOTATED_COPIES = 100;
-
   private CopyDetails() {}
 
   /** Returns {@link Inspector#createDetails}, completed if {@code location} is a regular file. */
@@ -36,7 +34,7 @@ final class CopyDetails {
     int[] rows =
         Arrays.stream(groups.getMembers(file.row()))
             .filter(row -> row != file.row() && groups.isAnnotated(row))
-            .limit(MAX_ANNOTATED_COPIES)
+            .limit(EntryDetails.MAX_ANNOTATED_COPIES)
             .toArray();
     List<Entry> entries = new RowAccess(state).createEntries(rows);
     List<EntryDetails> copies = new ArrayList<>();

@@ -126,6 +126,16 @@ final class Scope {
     return rows.contains(row) || ancestorRecords.contains(state.table.getRecord(row));
   }
 
+  /** Returns the rows that {@link #showsRow} accepts. */
+  RoaringBitmap computeShownRows() {
+    RoaringBitmap shownRows = rows.clone();
+    ancestorRecords.stream()
+        .map(state.snapshot::findRow)
+        .filter(state::isShown)
+        .forEach(shownRows::add);
+    return shownRows;
+  }
+
   /** As {@link #showsLocation}, for the record of a volume or directory, or for lost entries. */
   boolean showsContainer(int container) {
     if (state.layout.isContainer(container)

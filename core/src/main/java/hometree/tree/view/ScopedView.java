@@ -11,7 +11,6 @@ import hometree.tree.RevisionInfo;
 import hometree.tree.RuleSummary;
 import hometree.tree.TreeView;
 import hometree.tree.column.Names;
-import hometree.tree.export.TreeWalker;
 import hometree.tree.identity.Component;
 import hometree.tree.identity.ContentBinding;
 import hometree.tree.listing.CanonicalPaths;
@@ -24,6 +23,7 @@ import hometree.tree.listing.Location;
 import hometree.tree.listing.TreeState;
 import hometree.tree.name.TreePaths;
 import hometree.tree.page.CursorStore;
+import hometree.tree.records.RecordSource;
 import hometree.tree.rule.Rule;
 import hometree.tree.rule.RuleDiagnostics;
 import it.unimi.dsi.fastutil.HashCommon;
@@ -118,9 +118,13 @@ final class ScopedView extends AbstractView {
   }
 
   @Override
-  public TreeWalker createWalker() {
-    return new TreeWalker(
-        state, this, this::findContents, scope.rows::contains, resolver::isPathVisible, true);
+  public RecordSource getRecordSource() {
+    return new RecordSource(
+        state,
+        this,
+        this::findContents,
+        rule -> Objects.requireNonNull(getMatches(rule).listing()).rows,
+        scope.computeShownRows());
   }
 
   @Override

@@ -17,7 +17,6 @@ import hometree.tree.TreeView;
 import hometree.tree.clutter.Clutter;
 import hometree.tree.column.RowColumns;
 import hometree.tree.copies.CopyGroups;
-import hometree.tree.export.TreeWalker;
 import hometree.tree.listing.CanonicalPaths;
 import hometree.tree.listing.ContainerResolver;
 import hometree.tree.listing.Contents;
@@ -30,6 +29,7 @@ import hometree.tree.name.TreePaths;
 import hometree.tree.page.CursorStore;
 import hometree.tree.page.CursorStores;
 import hometree.tree.page.PageSource;
+import hometree.tree.records.RecordSource;
 import hometree.tree.rule.Dependency;
 import hometree.tree.rule.DirectoryResolver;
 import hometree.tree.rule.Rule;
@@ -92,9 +92,13 @@ public final class SnapshotView extends AbstractView implements TreeView {
   }
 
   @Override
-  public TreeWalker createWalker() {
-    return new TreeWalker(
-        state, this, new Navigator(state, false)::findContents, state::isShown, _ -> true, false);
+  public RecordSource getRecordSource() {
+    return new RecordSource(
+        state,
+        this,
+        new Navigator(state, false)::findContents,
+        rule -> new ListingLoader(state, false).loadMatchesWithCopies(Rule.parseSearch(rule)),
+        null);
   }
 
   @Override

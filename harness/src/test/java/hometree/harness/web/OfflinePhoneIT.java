@@ -28,7 +28,7 @@ import org.openqa.selenium.Keys;
 @SuppressWarnings("NullAway.Init") // startHousehold sets the fields.
 @RequiresPrograms({"chromium", "chromedriver", "certutil"})
 class OfflinePhoneIT {
-  /** More than one chunk can hold. */
+  /** More than one block can hold. */
   private static final int FILE_COUNT = 8500;
 
   private static final String VOLUME = "/Devices/nas/home";
@@ -39,7 +39,8 @@ class OfflinePhoneIT {
       return (async () => {
         const loadModule = (name) => import(new URL(`offline/${name}.js`, location));
         const manifest = await (await loadModule("tree-sync")).loadManifest();
-        const view = new (await loadModule("local-view")).LocalView(manifest, []);
+        const view = await (await loadModule("local-view")).openLocalView(manifest);
+        if (!Object.values(manifest.parts).some((part) => part.segments?.length > 1)) return "no delta";
         const getJson = async (name, query) => (await fetch(`v1/${name}?${new URLSearchParams(query)}`)).json();
         const formatEntry = (e) => e && JSON.stringify(
           [e.id, e.name, e.type, e.size, e.modified, e.taken, e.revision, e.device, e.tags ?? []]);
@@ -136,7 +137,7 @@ class OfflinePhoneIT {
   }
 
   @Test
-  void patchedTreeEqualsTheDevicesTreeAndThePageIsInstallable() throws IOException {
+  void updatedTreeEqualsTheDevicesTreeAndThePageIsInstallable() throws IOException {
     for (int index = 0; index < 8000; index += 400) {
       Files.delete(disk.resolve("a/Scan " + index + ".dat"));
       Files.move(
@@ -150,8 +151,6 @@ class OfflinePhoneIT {
     nas.getClient().applyEdit(Edit.setField(oversizedId, "note", "x".repeat(10_000)));
     rescanDisk();
     phone.pairAndSync(browser);
-    assertThat(laptop.getClient().sendGet("/v1/offline/manifest").parseJson().findValues("hashes"))
-        .anyMatch(hashes -> hashes.size() > 1);
     assertThat(browser.evaluateScript(COMPARE_TREES))
         .isInstanceOfSatisfying(
             Long.class, entryCount -> assertThat(entryCount).isGreaterThan(2 * FILE_COUNT));
@@ -237,7 +236,7 @@ class OfflinePhoneIT {
     nas.getClient().putFolder("/Inbox", "under:" + VOLUME + "/inbox");
     waitUntilReplicated();
     phone.pairAndSync(browser);
-    browser.blockUrls("*/v1/offline/chunk*");
+    browser.blockUrls("*/v1/offline/delta");
     Files.delete(disk.resolve("inbox/old.txt"));
     Files.writeString(disk.resolve("inbox/new.txt"), "new");
     rescanDisk();
@@ -247,7 +246,7 @@ class OfflinePhoneIT {
 
     browser.blockUrls();
     browser.waitForExactTexts(".entry-name", "new.txt");
-    browser.blockUrls("*/v1/offline/chunk*");
+    browser.blockUrls("*/v1/offline/delta");
     selectEntry("new.txt");
     browser.typeKeys("#note", "seen online", Keys.TAB);
     browser.waitForText(".toast", "Note saved");

@@ -103,7 +103,7 @@ class PhoneEditsIT extends PairedPhoneFixture {
 
   @Test
   void deliveredEditStaysVisibleAfterTheClockStepsBack() {
-    browser.blockUrls("*/v1/offline/manifest");
+    browser.blockUrls("*/v1/offline/delta");
     runScript(
         """
         await navigator.locks.request("sync", () => null);

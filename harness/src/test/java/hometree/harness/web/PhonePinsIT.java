@@ -48,7 +48,7 @@ class PhonePinsIT extends PairedPhoneFixture {
   @Test
   void renamedFileStaysAndNewFileEndsReadiness() throws IOException {
     pinEntry(TRIP);
-    browser.blockUrls("*/v1/offline/manifest");
+    browser.blockUrls("*/v1/offline/delta");
     Files.move(disk.resolve("trip/ticket.txt"), disk.resolve("trip/train.txt"));
     writeFile("trip/hotel.txt", "room 7");
     client.rescanVolumes();
@@ -196,7 +196,7 @@ class PhonePinsIT extends PairedPhoneFixture {
     writeFile("trip2/booking.txt", "room 7");
     client.rescanVolumes();
     pinEntry(VOLUME + "/trip2");
-    browser.blockUrls("*/v1/offline/manifest");
+    browser.blockUrls("*/v1/offline/delta");
     Files.move(disk.resolve("trip2"), disk.resolve("trip3"));
     Files.move(disk.resolve("trip"), disk.resolve("trip2"));
     client.rescanVolumes();

@@ -8,6 +8,8 @@ import java.nio.file.Files;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The stored tree shows linked directories and copies as the device does. */
 class PhoneTreeIT extends PairedPhoneFixture {
@@ -92,17 +94,43 @@ class PhoneTreeIT extends PairedPhoneFixture {
   }
 
   @Test
-  void searchesStoredNamesWhileTheDeviceCannotExport() throws IOException {
+  void searchesStoredNamesWhileEachSyncFails() throws IOException {
     runScript(
         """
         const send = fetch;
         const problem = { code: "storage_failure", detail: "the disk is full" };
         window.fetch = async (url, options) =>
-          url === "v1/offline/manifest" ? Response.json(problem, { status: 507 }) : send(url, options)
+          url === "v1/offline/delta" ? Response.json(problem, { status: 507 }) : send(url, options)
         """);
     writeFile("new.txt", "new");
     client.rescanVolumes();
     browser.openPage("files?rule=ticket");
+    browser.waitForExactTexts(".entry-name", "ticket.txt");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "await database.deleteValues('chunks', [key])",
+        "new Uint8Array(value)[value.byteLength - 9] ^= 1; await database.writeValue('chunks', value, key)",
+        "await database.runTransaction('chunks', 'readwrite', (store) => store.clear())"
+      })
+  void damagedTreeIsRefusedAndFetchedAgain(String damageScript) {
+    reloadOffline();
+    runScript(
+        """
+        const key = [...(await database.readKeys("chunks"))].find((each) => each.endsWith(" page0"));
+        const [value] = await database.readValues("chunks", key);
+        """
+            + damageScript);
+    reloadOffline();
+    browser.openPath(VOLUME + "/trip");
+    browser.waitForText("main", "is damaged");
+
+    long startMillis = System.currentTimeMillis();
+    browser.blockUrls();
+    browser.waitUntil("the tree is stored", () -> phone.isSynced(browser, startMillis));
+    reloadOffline();
     browser.waitForExactTexts(".entry-name", "ticket.txt");
   }
 

@@ -15,7 +15,7 @@ final class GrantPolicy {
 
   /** The routes that change nothing, although their method is POST. */
   private static final Set<String> QUERY_ROUTES =
-      Set.of(SELECTION_ROUTE, "POST /v1/offline/excluded");
+      Set.of(SELECTION_ROUTE, "POST /v1/offline/delta", "POST /v1/offline/excluded");
 
   /** The routes that reach entries only through {@link hometree.http.Exchange#openTree}. */
   private static final Set<String> SCOPED_ROUTES =
@@ -31,9 +31,7 @@ final class GrantPolicy {
           SELECTION_ROUTE,
           "GET /v1/status",
           "GET /v1/events",
-          "GET /v1/offline/manifest",
-          "GET /v1/offline/progress",
-          "GET /v1/offline/chunks",
+          "POST /v1/offline/delta",
           "POST /v1/offline/edits",
           "POST /v1/edits",
           "POST /v1/folders/link",

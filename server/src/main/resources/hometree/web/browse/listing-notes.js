@@ -27,11 +27,7 @@ export function createListingNotes(signal) {
       createRuleWarnings(shownPage),
       shownPage.reference_date && createReferenceDateNote(shownPage.reference_date),
       shownPage.clutter_count ? createClutterNote(shownSource, shownPage.clutter_count) : null,
-      shownPage.name_search &&
-        createHint(
-          "Offline, only names are searched.",
-          shownPage.name_search.isTruncated && " There are more matches: add a word.",
-        ),
+      shownPage.name_search && createHint("Offline, only names are searched."),
       missing && shownSource.path && createMissingNote(shownSource.path, missing),
     );
   }

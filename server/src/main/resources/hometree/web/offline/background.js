@@ -12,6 +12,7 @@ import { registerServiceWorker, updateServiceWorker } from "./registration.js";
 import { deleteDataIfRevoked } from "./revocation.js";
 import { refreshStorageState, requestPersistence } from "./storage-manager.js";
 import { routeRequest } from "./transport.js";
+import { isStoreVerified } from "./tree-store.js";
 import { loadManifest, syncTree } from "./tree-sync.js";
 
 const RETRY_DELAY_MILLIS = 3000;
@@ -95,6 +96,7 @@ async function updateTree() {
   // A repeated delivery changes no token, but only a sync removes its edit from the queue.
   const isCurrent =
     (await loadManifest())?.sessionToken === getSessionToken() &&
+    (await isStoreVerified()) &&
     (await listDeliveredSequences()).length === 0;
   if (isCurrent && pinState.isTreeCurrent && syncedChangeCount === startCount) return;
   const startResumeCount = resumeCount;

@@ -116,7 +116,7 @@ async function convertLinks(view, action, { folder, folder_id: chosenId, ids }) 
   };
   return Promise.all(
     ids.map(async (id) => {
-      const details = { ...(await view.loadDetails({ id })), pending: false };
+      const details = await view.loadDetails({ id });
       const request = {
         action,
         id,
@@ -124,14 +124,7 @@ async function convertLinks(view, action, { folder, folder_id: chosenId, ids }) 
         ...describeEntry(details),
         ...splitBase(details.attribute_revisions),
       };
-      const entry = {
-        ...details,
-        path: undefined,
-        parentPath: getParentPath(details.path),
-        containerId: null,
-        details,
-      };
-      return { name: details.name, request, entry };
+      return { name: details.name, request };
     }),
   );
 }

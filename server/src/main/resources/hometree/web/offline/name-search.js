@@ -1,89 +1,75 @@
 // Searches the stored names for words. Rules are evaluated only by devices.
-import { ApiError } from "../core/api.js";
-import { getParentPath } from "../core/paths.js";
-import { scanChunks } from "./chunk-scan.js";
-import { findTableValue, readChunk } from "./chunks.js";
+/** @import { EditedTree } from "./edited-tree.js" */
+import { createByteFinder } from "./byte-reader.js";
+import { viewSection } from "./stored-value.js";
 
-const MAX_MATCHES = 5000;
 const RULE_SYNTAX = /[:*?]|(^|\s)([-!#]\S|(OR|AND|NOT)\s)/;
 
-let recentSearch = { key: "", entries: /** @type {StoredEntry[]} */ ([]), isTruncated: false };
-
 /**
- * Resolves to the entries whose name has every word or quoted phrase of `text`, ordered by folder.
- * @param {Manifest} manifest
+ * Returns whether `text` has more than words and quoted phrases.
  * @param {string} text
- * @param {AbortSignal} [signal]
  */
-export async function searchNames(manifest, text, signal) {
-  if (RULE_SYNTAX.test(text.replace(/"[^"]*"/g, "x"))) {
-    throw new ApiError(
-      "unreachable",
-      `this rule needs device "${manifest.deviceName}", which is unreachable: offline, search for words in names`,
-    );
-  }
-  const key = `${manifest.syncMillis} ${text}`;
-  if (recentSearch.key === key) return recentSearch;
-  const foldingTable = await readChunk(manifest.folding_chunk);
-  const folded = [...text.normalize()]
-    .map((character) => foldingTable[character] ?? character)
-    .join("");
-  const words = [...folded.matchAll(/"([^"]*)"|[^\s"]+/g)].map(([word, phrase]) => phrase ?? word);
-  let matchCount = 0;
-  const hiddenPaths = /** @type {Set<string>} */ (new Set());
-  const isVisible = (/** @type {StoredEntry} */ entry) => !hasAncestorIn(hiddenPaths, entry);
-  const matches = /** @type {StoredEntry[][]} */ ([]);
-  const tasks = manifest.entry_chunks
-    .filter(({ canonical }) => canonical || manifest.isScoped)
-    .map(({ hashes }) => ({ hashes, words, includesFolders: manifest.isScoped }));
-  await scanChunks(tasks, (/** @type {SearchResult} */ result, index) => {
-    signal?.throwIfAborted();
-    result.hiddenPaths.forEach((path) => hiddenPaths.add(path));
-    matches[index] = result.entries.filter(isVisible);
-    matchCount += matches[index].length;
-    return matchCount <= MAX_MATCHES;
-  });
-  // The chunk of a hidden directory can be scanned after that of its content.
-  const entries = await omitCopiesOfHiddenFiles(manifest, [
-    ...new Map(
-      matches
-        .flat()
-        .filter(isVisible)
-        .map((entry) => [entry.id, entry]),
-    ).values(),
-  ]);
-  recentSearch = {
-    key,
-    entries: entries.slice(0, MAX_MATCHES),
-    isTruncated: matchCount > MAX_MATCHES,
+export function hasRuleSyntax(text) {
+  return RULE_SYNTAX.test(text.replace(/"[^"]*"/g, "x"));
+}
+
+/**
+ * Resolves to the rows that have each word or quoted phrase of `text` in their name or display name.
+ * The device has decided which rows a search omits as hidden or as clutter.
+ * @param {EditedTree} edited
+ * @param {string} text
+ */
+export async function findNameMatches(edited, text) {
+  const { tree } = edited;
+  const getSearchForm = (/** @type {string} */ name) => {
+    const { searchForm, searchLength } = tree.nameKeys.loadText(name);
+    return searchForm.slice(0, searchLength);
   };
-  return recentSearch;
+  const finders = [...text.replace(/[“”„]/g, '"').matchAll(/"([^"]*)"|[^\s"]+/g)]
+    .map(([word, phrase]) => getSearchForm(phrase ?? word))
+    .filter((word) => word.length > 0)
+    .map(createByteFinder);
+  const rows = await tree.listMembers("searchable");
+  const displayNames = Array.from(await edited.loadDisplayNames(rows), ([row, { name }]) => ({
+    row,
+    form: getSearchForm(name),
+  }));
+  const isMatch = new Uint8Array(tree.ranges.at(-1)?.endRow ?? 0).fill(1);
+  await tree.mapBlocks(async (block, { firstRow, endRow }) => {
+    const columns = await Promise.all(
+      block.segments.map((each) => tree.cache.readValue(each, "search")),
+    );
+    const renamed = displayNames.filter(({ row }) => row >= firstRow && row < endRow);
+    const matches = isMatch.subarray(firstRow, endRow);
+    for (const findWord of finders) {
+      const previous = matches.slice();
+      const keepRank = (/** @type {number} */ rank) =>
+        rank >= 0 && (matches[rank] = previous[rank] ?? 0);
+      matches.fill(0);
+      columns.forEach((column, segmentIndex) =>
+        forEachMatch(column, findWord, (index) => keepRank(block.findRank(segmentIndex, index))),
+      );
+      renamed.forEach(({ row, form }) => findWord(form) >= 0 && keepRank(row - firstRow));
+    }
+  }, rows);
+  let count = 0;
+  for (let index = 0; index < rows.length; index++) {
+    const row = rows[index] ?? 0;
+    if (isMatch[row]) rows[count++] = row;
+  }
+  return rows.slice(0, count);
 }
 
 /**
- * @param {Manifest} manifest
- * @param {StoredEntry[]} entries each has `details` if it or one of its copies is annotated
+ * @param {ArrayBuffer} column a segment's value `search`
+ * @param {ReturnType<typeof createByteFinder>} findWord
+ * @param {(index: number) => unknown} visitRow
  */
-async function omitCopiesOfHiddenFiles(manifest, entries) {
-  const annotatedIds = entries.filter((entry) => entry.details).map((entry) => entry.id);
-  const omittedIds = new Set();
-  // Adjacent IDs share a cached chunk.
-  for (const id of annotatedIds.sort()) {
-    /** @type {Details | undefined} */
-    const details = await findTableValue(manifest.details_chunks ?? {}, id);
-    if (details?.annotated_copies.some((copy) => copy.attributes.hidden === "true"))
-      omittedIds.add(id);
+function forEachMatch(column, findWord, visitRow) {
+  const text = viewSection(column, 0, Uint8Array);
+  const lengths = viewSection(column, 1, Uint16Array);
+  for (let index = 0, end = 0, offset; (offset = findWord(text, end)) >= 0;) {
+    while (end <= offset) end += lengths[index++] ?? text.length;
+    visitRow(index - 1);
   }
-  return entries.filter(({ id }) => !omittedIds.has(id));
-}
-
-/**
- * @param {Set<string>} paths
- * @param {StoredEntry} entry
- */
-function hasAncestorIn(paths, { parentPath }) {
-  for (let path = parentPath; path !== "/"; path = getParentPath(path)) {
-    if (paths.has(path)) return true;
-  }
-  return false;
 }

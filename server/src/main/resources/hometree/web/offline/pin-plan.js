@@ -15,7 +15,7 @@ import {
   getKeyPrefix,
   relabelFile,
 } from "./stored-files.js";
-import { findListedEntry, openChildListing, openListing, resolvePath } from "./stored-listing.js";
+import { findListedEntry, openListing, resolvePath } from "./stored-listing.js";
 
 /** Eight hash digits and the sequence number 1, before the extension or the end of a name. */
 const GROUP_SUFFIX_PATTERN = /~[0-9a-z]{8}1(?=[./]|$)/g;
@@ -209,7 +209,7 @@ async function listRegroupedFiles(view, manifest, pin) {
 async function* iterateFiles(manifest, listing, idPrefix = "") {
   for await (const entry of listing.iterateEntries()) {
     if (entry.type === "directory" && entry.id.startsWith(idPrefix))
-      yield* iterateFiles(manifest, await openChildListing(manifest, listing, entry), idPrefix);
+      yield* iterateFiles(manifest, listing.openChild(entry), idPrefix);
     else if (entry.type === "file") yield entry;
   }
 }
@@ -260,7 +260,7 @@ async function findPinnedEntry(listing, id) {
   const match = await listing.findById(id);
   if (match || !id.includes("/")) return match;
   const groupId = removeSuffixes(id);
-  return listing.findEntry((chunk, index) => removeSuffixes(chunk.getEntryId(index)) === groupId);
+  return listing.findEntry((entry) => removeSuffixes(entry.id) === groupId);
 }
 
 /**

@@ -2,11 +2,6 @@
 const rules = { createScriptURL: (name) => new URL(name, import.meta.url).href };
 const policy = window.trustedTypes?.createPolicy("workers", rules) ?? rules;
 
-/** @param {"../service-worker.js" | "scan-worker.js"} name */
-export function getScriptUrl(name) {
-  return policy.createScriptURL(name);
-}
-
 /**
  * Installs the device's release for the next start. Chromium postpones its own check while the
  * event stream is open, and omits it if the page is reloaded or the browser is killed.
@@ -17,5 +12,7 @@ export async function updateServiceWorker() {
 
 /** Rejects unless the browser trusts the device's certificate. */
 export async function registerServiceWorker() {
-  return navigator.serviceWorker.register(getScriptUrl("../service-worker.js"), { type: "module" });
+  return navigator.serviceWorker.register(policy.createScriptURL("../service-worker.js"), {
+    type: "module",
+  });
 }

@@ -3,16 +3,13 @@
 /** @import { LocalView } from "./local-view.js" */
 import { ApiError, SESSION_HEADER, hasErrorCode, sendToDevice } from "../core/api.js";
 import { liveState } from "../core/live.js";
-import { getParentPath, normalizePath } from "../core/paths.js";
 import { startDownload } from "./download.js";
-import { rememberCopies, rememberEntries } from "./listed-entries.js";
 import { openLocalView } from "./local-view.js";
 import { applyQueuedEdits, isPending, readEdits, selectLaterEdits } from "./outbox.js";
 import { findStoredFile } from "./stored-files.js";
 import { FIRST_SYNC_LOCK, SNAPSHOT_LOCK, loadManifest, syncTree } from "./tree-sync.js";
 
 const TREE_OPERATIONS = ["list", "search", "stat"];
-const MAX_QUICKLY_SORTED_ENTRIES = 50_000;
 
 /**
  * Resolves to null if a snapshot has been stored in the meantime.
@@ -25,7 +22,6 @@ export async function readBeforeFirstSync(operation, options) {
     if (await loadManifest().catch(() => null)) return null;
     const edits = (await readEdits().catch(() => [])).filter(isPending);
     const json = await (await startDownload(operation, options)).json();
-    rememberResponse(null, json, options);
     return Response.json(operation === "stat" ? applyQueuedEdits(json, edits) : json);
   });
 }
@@ -49,15 +45,6 @@ export async function readOnline(manifest, operation, options) {
   }
   const json = await response.json();
   const isCovered = response.headers.get(SESSION_HEADER) === manifest.sessionToken;
-  if (!isCovered && edits.length === 0 && isSlowToSort(json, options)) {
-    const hasSynced = await syncTree().then(
-      () => true,
-      () => false,
-    );
-    if (!hasSynced) return readLocally(operation, options);
-    rememberResponse(null, json, options);
-    return Response.json(json);
-  }
   if (operation !== "search" && (!isCovered || edits.length > 0)) {
     const stored = await readLocally(operation, options).catch(() => null);
     if (stored) return Response.json(copyAvailability(json, await stored.json()));
@@ -69,7 +56,6 @@ export async function readOnline(manifest, operation, options) {
     if (await loadManifest())
       return readLocally(operation, options).catch(() => Promise.reject(error));
   }
-  rememberResponse(isCovered ? manifest : null, json, options);
   return Response.json(operation === "stat" ? applyQueuedEdits(json, edits) : json);
 }
 
@@ -77,13 +63,13 @@ export async function readOnline(manifest, operation, options) {
  * @param {string} operation
  * @param {RequestOptions} options
  */
-export function readLocally(operation, { query = {}, headers, signal }) {
+export function readLocally(operation, { query = {}, headers }) {
   return useLocalView(async (view, manifest) => {
     if (operation === "list") return Response.json(await view.listPage(query));
-    if (operation === "search") return Response.json(await view.searchPage(query, signal));
+    if (operation === "search") return Response.json(await view.searchPage(query));
     if (!["stat", "content", "thumbnail"].includes(operation)) throw createOfflineError(manifest);
     if (operation === "stat") return Response.json(await view.loadDetails(query));
-    // The details of each thumbnail on a page would read several chunks.
+    // The details of each thumbnail on a page would read many values.
     const details = await (operation === "content"
       ? view.loadDetails(query)
       : view.resolveEntry(query));
@@ -97,7 +83,7 @@ export function readLocally(operation, { query = {}, headers, signal }) {
 }
 
 /**
- * Runs `action` on the newest snapshot, whose chunks stay stored until it has finished.
+ * Runs `action` on the newest snapshot, whose values stay stored until it has finished.
  * @template Result
  * @param {(view: LocalView, manifest: Manifest) => Promise<Result>} action
  * @returns {Promise<Result>}
@@ -108,15 +94,6 @@ export async function useLocalView(action) {
     if (!manifest) throw new ApiError("unreachable", "this phone's copy of the tree was deleted");
     return action(await openLocalView(manifest), manifest);
   });
-}
-
-/**
- * Returns whether a sync is faster than sorting the stored listing.
- * @param {EntryPage} json
- * @param {RequestOptions} options
- */
-function isSlowToSort(json, { query: { path, sort = "name" } = {} }) {
-  return path !== undefined && sort !== "name" && json.total_count > MAX_QUICKLY_SORTED_ENTRIES;
 }
 
 /** @param {Manifest} manifest */
@@ -144,25 +121,4 @@ function copyAvailability(source, target) {
       availabilityById.get(entry.id) ?? (peer?.connected === false ? entry.availability : "online");
   }
   return target;
-}
-
-/**
- * @param {Manifest | null} manifest
- * @param {EntryPage | Details} json
- * @param {RequestOptions} options
- */
-function rememberResponse(manifest, json, { query = {} }) {
-  if (!("entries" in json)) {
-    const parentPath = getParentPath(json.path);
-    rememberEntries([{ ...json, parentPath, containerId: null, details: json }], manifest);
-    rememberCopies(json);
-  } else if (query.annotations && query.limit !== 1) {
-    // The other requests, such as those for the cover of a folder, show no list of files.
-    const path = normalizePath(String(query.path ?? "/"));
-    const entries = json.entries.map((entry) => ({
-      ...entry,
-      parentPath: entry.path ? getParentPath(entry.path) : path,
-    }));
-    rememberEntries(entries, manifest);
-  }
 }

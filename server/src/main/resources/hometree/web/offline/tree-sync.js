@@ -1,14 +1,21 @@
-// Copies the device's tree. Chunks are stored as they arrive, so an interrupted sync resumes, and
-// the manifest is replaced last, so the stored tree is always one complete snapshot.
-import { SESSION_HEADER, hasErrorCode } from "../core/api.js";
+// Keeps the stored tree current. The manifest is replaced last and in one transaction, so the tree that
+// readers see is always one complete snapshot.
+import { SESSION_HEADER, getSessionToken, hasErrorCode } from "../core/api.js";
 import { notifyChange } from "../core/live.js";
-import { sleep } from "../core/tasks.js";
-import { ChunkDownloader } from "./chunk-downloader.js";
-import { deleteValues, isStorageFull, readKeys, readValues, runTransaction } from "./database.js";
+import { deleteValues, isStorageFull, readValues, runTransaction } from "./database.js";
 import { startDownload } from "./download.js";
 import { deleteEdits, listDeliveredSequences } from "./outbox.js";
-
-const PROGRESS_INTERVAL_MILLIS = 400;
+import { listStoredParts } from "./tree-delta.js";
+import { SYNC_LOCK, downloadSnapshot } from "./tree-download.js";
+import {
+  MANIFEST_KEY,
+  deleteUnusedParts,
+  isStoreVerified,
+  readInventory,
+  readManifest,
+  verifyInventory,
+} from "./tree-store.js";
+import { LISTINGS_MANIFEST_KEY } from "./tree-upgrade.js";
 
 /** Shared by the reads that no stored snapshot covers, and exclusive while the first one is stored. */
 export const FIRST_SYNC_LOCK = "first-sync";
@@ -19,13 +26,14 @@ export const SNAPSHOT_LOCK = "snapshot";
 /** @type {{syncMillis: unknown, manifest: Promise<Manifest | null>} | null} */
 let cached = null;
 
+/** False after a start or a failure, either of which can follow a sync that left unused values. */
+let hasSynced = false;
+
 /** Resolves to null until a sync has completed. Another tab may have replaced the manifest. */
 export async function loadManifest() {
   const [syncMillis] = await readValues("state", "sync-millis");
   if (!cached || cached.syncMillis !== syncMillis) {
-    const manifest = readValues("state", "manifest").then(([text]) =>
-      text ? JSON.parse(String(text)) : null,
-    );
+    const manifest = readManifest();
     cached = { syncMillis, manifest };
     manifest.catch(() => (cached = null));
   }
@@ -33,7 +41,7 @@ export async function loadManifest() {
 }
 
 export function deleteManifest() {
-  return deleteValues("state", ["manifest", "sync-millis"]);
+  return deleteValues("state", [MANIFEST_KEY, LISTINGS_MANIFEST_KEY, "sync-millis"]);
 }
 
 /**
@@ -43,7 +51,7 @@ export function deleteManifest() {
 export async function syncTree() {
   const requestMillis = Date.now();
   const initialMillis = (await loadManifest())?.syncMillis;
-  return navigator.locks.request("sync", async () => {
+  return navigator.locks.request(SYNC_LOCK, async () => {
     const previous = await loadManifest();
     if (previous && previous.syncMillis !== initialMillis && previous.syncMillis > requestMillis)
       return 0;
@@ -56,10 +64,10 @@ export async function syncTree() {
           return null;
         });
         if (millis !== null) return millis;
-        await deleteManifest();
       }
+      await deleteManifest();
       // The page shows newer states during the long first download, so a short second one follows.
-      await downloadSnapshot(null);
+      await stageSnapshot(null);
       return await navigator.locks.request(FIRST_SYNC_LOCK, () => replaceSnapshot(null));
     } catch (error) {
       if (!isStorageFull(error)) throw error;
@@ -75,83 +83,40 @@ export async function syncTree() {
 
 /** @param {Manifest | null} previous */
 async function replaceSnapshot(previous) {
-  const { manifest, obsoleteHashes } = await downloadSnapshot(previous);
+  const { manifest, oldPartIds } = await stageSnapshot(previous);
   await runTransaction("state", "readwrite", (store) => {
-    store.put(JSON.stringify(manifest), "manifest");
+    store.put(JSON.stringify(manifest), MANIFEST_KEY);
     store.put(manifest.syncMillis, "sync-millis");
   });
   notifyChange();
   await navigator.locks.request(SNAPSHOT_LOCK, async () => {
-    await deleteEdits(manifest.includedSequences ?? []);
-    await deleteValues("chunks", obsoleteHashes);
+    await deleteEdits(manifest.includedSequences);
+    await deleteUnusedParts(oldPartIds, manifest);
   });
+  hasSynced = true;
   return manifest.derivationMillis;
 }
 
 /**
  * Rejects with `replica_behind` if the device lacks a change that `previous` or the session has.
  * @param {Manifest | null} previous
- * @returns {Promise<Manifest>}
  */
-async function fetchManifest(previous) {
-  const syncMillis = Date.now();
+async function stageSnapshot(previous) {
+  const inventory = await readInventory();
+  const inventories = previous ? [inventory, previous] : [inventory];
+  if (!hasSynced || !(await isStoreVerified())) {
+    await deleteValues("state", [LISTINGS_MANIFEST_KEY]);
+    await navigator.locks.request(SNAPSHOT_LOCK, () => verifyInventory(inventory, inventories));
+  }
+  hasSynced = false;
+  const oldPartIds = inventories.flatMap(listStoredParts).map(({ id }) => id);
   const includedSequences = await listDeliveredSequences();
-  const [root, statusResponse] = await Promise.all([
-    startDownload("stat", { query: { path: "/" } }),
-    startDownload("status"),
-  ]);
-  /** @type {[Status, unknown]} */
-  const [status] = await Promise.all([statusResponse.json(), root.json()]);
-  const response = await startDownload("offline/manifest", {
-    headers: previous?.coveringToken ? { [SESSION_HEADER]: previous.coveringToken } : {},
-  });
-  return {
-    ...(await response.json()),
-    sessionToken: root.headers.get(SESSION_HEADER),
-    coveringToken: response.headers.get(SESSION_HEADER),
-    syncMillis,
-    includedSequences,
-    derivationMillis: Date.now() - syncMillis,
-    deviceName: status.device_name,
-    isReadOnly: status.read_only,
-    isScoped: status.scoped,
-  };
-}
-
-/** @param {Manifest | null} previous */
-async function downloadSnapshot(previous) {
-  const downloader = new ChunkDownloader();
-  try {
-    const request = fetchManifest(previous);
-    await prefetchChunks(request, downloader);
-    const manifest = await request;
-    const hashes = new Set([
-      ...manifest.entry_chunks.flatMap(({ hashes }) => hashes),
-      ...Object.values(manifest.path_chunks),
-      ...Object.values(manifest.details_chunks ?? {}),
-      manifest.folding_chunk,
-    ]);
-    const storedHashes = await readKeys("chunks");
-    downloader.requestChunks(hashes, storedHashes);
-    await downloader.waitUntilStored();
-    // A prefetched chunk can belong to an export that another client has started.
-    const knownHashes = new Set([...storedHashes, ...downloader.listRequestedHashes()]);
-    return { manifest, obsoleteHashes: [...knownHashes].filter((hash) => !hashes.has(hash)) };
-  } finally {
-    downloader.clearQueue();
-  }
-}
-
-/**
- * Requests chunks while the device derives the others, until `request` has settled.
- * @param {Promise<Manifest>} request
- * @param {ChunkDownloader} downloader
- */
-async function prefetchChunks(request, downloader) {
-  const settled = Promise.allSettled([request]);
-  let storedHashes;
-  while (!(await Promise.race([settled, sleep(PROGRESS_INTERVAL_MILLIS)]))) {
-    const { hashes } = await (await startDownload("offline/progress")).json();
-    downloader.requestChunks(new Set(hashes), (storedHashes ??= await readKeys("chunks")));
-  }
+  const token = previous?.coveringToken;
+  // A request carries one token, and the session's is the one that covers the delivered edits.
+  if (token && token !== getSessionToken())
+    await (await startDownload("stat", { query: { path: "/" } })).json();
+  const manifest = await downloadSnapshot(inventory, includedSequences, (body) =>
+    startDownload("offline/delta", { body, headers: token ? { [SESSION_HEADER]: token } : {} }),
+  );
+  return { manifest, oldPartIds };
 }

@@ -3,10 +3,10 @@ import { formatAge, formatBytes, formatCount } from "../core/format.js";
 import { liveState, notifyChange } from "../core/live.js";
 import { describeField } from "../details/fields.js";
 import { phoneState } from "../offline/background.js";
-import { syncProgress } from "../offline/chunk-downloader.js";
 import { deleteEdits, readEdits } from "../offline/outbox.js";
 import { exportEdits, importEdits } from "../offline/outbox-file.js";
 import { estimateStorage, refreshStorageState, storageState } from "../offline/storage-manager.js";
+import { syncProgress } from "../offline/tree-download.js";
 import { loadManifest } from "../offline/tree-sync.js";
 import {
   createBadge,

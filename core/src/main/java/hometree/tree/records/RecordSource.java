@@ -1,0 +1,24 @@
+package hometree.tree.records;
+
+import hometree.tree.TreeReader;
+import hometree.tree.listing.Contents;
+import hometree.tree.listing.Location;
+import hometree.tree.listing.TreeState;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
+
+/**
+ * What one client may see of one state. No bitmap may be modified.
+ *
+ * @param findContents the children of a location, as {@code reader} lists them
+ * @param findMatches the rows of a search, as {@code reader} lists them
+ * @param scopeRows a limited client's disk entries with the directories that lead to them; null for
+ *     the whole tree
+ */
+public record RecordSource(
+    TreeState state,
+    TreeReader reader,
+    Function<Location, @Nullable Contents> findContents,
+    Function<String, RoaringBitmap> findMatches,
+    @Nullable RoaringBitmap scopeRows) {}

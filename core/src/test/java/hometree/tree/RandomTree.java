@@ -1,0 +1,115 @@
+package hometree.tree;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import hometree.index.ReplicaSnapshot;
+import hometree.model.Body;
+import hometree.model.Fields;
+import hometree.model.Id;
+import hometree.model.RecordKey;
+import hometree.model.RecordType;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/** A {@link RandomHousehold} and its views, for the tests of other modules. */
+public final class RandomTree {
+  private static final List<String> NAME_FORMATS =
+      List.of(
+          "IMG_%04d.JPG",
+          "img_%d.mov",
+          "IMG_%04d.MOV",
+          "Screenshot of the year 2019 at %d.png",
+          "\u00c9cole d'\u00e9t\u00e9 %d.pdf",
+          "ecole dete 00%d.pdf",
+          "Stra\u00dfe %d00000000000.txt",
+          "\ud83d\ude00 %d",
+          "\uff21\u03a3 %d.txt",
+          "\ufeff%d");
+
+  private final Random random;
+  private final RandomHousehold household;
+  private final List<Id> bulkFiles = new ArrayList<>();
+  private final TreeIndex index;
+
+  public RandomTree(Random random, int fileCount) {
+    this.random = random;
+    household = new RandomHousehold(random, fileCount);
+    index = createIndex(household.log::createSnapshot);
+  }
+
+  public void applyRandomChanges(int count) {
+    IntStream.range(0, count).forEach(_ -> household.applyRandomChange());
+  }
+
+  /** Adds files of one device, with names that test each part of the natural order. */
+  public void addFiles(int count) {
+    List<Id> directories = listDirectories();
+    for (int number = 0; number < count; number++) {
+      Id parent = directories.get(number / 100 % directories.size());
+      bulkFiles.add(household.log.create(0, createFile(parent)));
+    }
+  }
+
+  /** Replaces, deletes or annotates files of {@link #addFiles}. */
+  public void changeFiles(int count) {
+    List<Id> directories = listDirectories();
+    for (int number = 0; number < count; number++) {
+      Id id = bulkFiles.get(random.nextInt(bulkFiles.size()));
+      Body file = createFile(directories.get(random.nextInt(directories.size())));
+      switch (random.nextInt(5)) {
+        case 0 -> household.log.put(1, RecordKey.ofEntity(id), file.asDeleted());
+        case 1 ->
+            household.log.put(
+                2,
+                new RecordKey(id, Fields.NOTE),
+                Body.ofText("a\n".repeat(1 + random.nextInt(900))));
+        default -> household.log.put(random.nextInt(3), RecordKey.ofEntity(id), file);
+      }
+    }
+  }
+
+  /** {@code folderIds} is empty for the whole tree. */
+  public TreeReader openView(List<String> folderIds) {
+    return openView(index, folderIds);
+  }
+
+  /** Returns the view of a device that has received the same changes in another order. */
+  public TreeReader openPeerView(List<String> folderIds) {
+    ReplicaSnapshot snapshot = household.log.replayShuffled(random);
+    return openView(createIndex(() -> snapshot), folderIds);
+  }
+
+  private static TreeReader openView(TreeIndex source, List<String> folderIds) {
+    return folderIds.isEmpty() ? source.getView() : source.getScopedView(folderIds);
+  }
+
+  private static TreeIndex createIndex(Supplier<ReplicaSnapshot> getSnapshot) {
+    return new TreeIndex(getSnapshot, Runnable::run, InstantSource.fixed(Instant.EPOCH), 1L << 30);
+  }
+
+  private List<Id> listDirectories() {
+    return household.log.winners.values().stream()
+        .filter(winner -> winner.body().type() == RecordType.DIRECTORY)
+        .map(winner -> winner.key().subject())
+        .toList();
+  }
+
+  private Body createFile(Id parent) {
+    String name =
+        NAME_FORMATS.get(random.nextInt(NAME_FORMATS.size())).formatted(random.nextInt(1500));
+    return new Body(
+        RecordType.FILE,
+        false,
+        parent,
+        name.getBytes(UTF_8),
+        random.nextInt(20),
+        random.nextLong(-5, 5) * 20_000_000_000L + random.nextInt(300),
+        Body.NO_DATE,
+        Id.NONE);
+  }
+}

@@ -1,0 +1,96 @@
+package hometree.api.offline;
+
+import hometree.http.Endpoints;
+import hometree.http.Exchange;
+import hometree.http.Grant;
+import hometree.http.Route;
+import hometree.index.ReplicaSnapshot;
+import hometree.node.Node;
+import hometree.node.SessionGate;
+import hometree.store.DirectoryTrees;
+import hometree.tree.TreeReader;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
+import java.util.zip.GZIPOutputStream;
+import org.eclipse.jetty.http.HttpStatus;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Brings a phone's stored tree up to date. The request says what the phone holds, so the device
+ * keeps nothing for each phone and writes nothing to its disk.
+ */
+public final class DeltaEndpoints implements Endpoints {
+  private static final int BUFFER_BYTES = 16 << 10;
+
+  /** The latest index of the clients that are limited to the same folders. */
+  private static final class IndexCache {
+    private final AtomicReference<@Nullable PartIndex> latest = new AtomicReference<>();
+
+    /** Calls {@code openView} once any other derivation has finished. */
+    synchronized PartIndex loadIndex(Supplier<TreeReader> openView) {
+      TreeReader view = openView.get();
+      PartIndex index = latest.get();
+      if (index == null || !index.view.getState().snapshot.equals(view.getSnapshot())) {
+        index = new PartIndex(view.getRecordSource(), index);
+        latest.set(index);
+      }
+      return index;
+    }
+
+    /** Releases a table that the one of {@code snapshot} has replaced. Returns at once. */
+    void releaseReplacedTable(ReplicaSnapshot snapshot) {
+      latest.updateAndGet(index ->
+          index != null && index.view.getState().table.equals(snapshot.getTable()) ? index : null);
+    }
+  }
+
+  private final Node node;
+  private final Map<List<String>, IndexCache> cachesByFolderIds = new ConcurrentHashMap<>();
+
+  public DeltaEndpoints(Node node) {
+    this.node = node;
+    node.getReplica()
+        .addListener(snapshot ->
+            cachesByFolderIds.values().forEach(cache -> cache.releaseReplacedTable(snapshot)));
+    try {
+      DirectoryTrees.deleteRecursively(node.getStateDirectory().getPath().resolve("phone-chunks"));
+    } catch (IOException _) {
+      // Only earlier releases have this cache. The next start deletes what remains.
+    }
+  }
+
+  @Override
+  public List<Route> getRoutes() {
+    return List.of(Route.of("POST", "/v1/offline/delta", this::sendDelta));
+  }
+
+  private void sendDelta(Exchange exchange) throws IOException {
+    DeltaRequest request = DeltaRequest.parseJson(exchange.readJson("vectors", "parts"));
+    Grant grant = exchange.getGrant();
+    // Issued before the snapshot is taken, unlike the token in the response's header.
+    String sessionToken = node.getSessionGate().issueToken(exchange.findHeader(SessionGate.HEADER));
+    PartIndex index =
+        cachesByFolderIds
+            .computeIfAbsent(grant.folderIds(), _ -> new IndexCache())
+            .loadIndex(() -> exchange.openTree(node.getTree()));
+    DeltaWriter writer = new DeltaWriter(index, request);
+    String deviceName = node.getStatus().name();
+    exchange.getResponseHeaders().put("Content-Encoding", "gzip");
+    OutputStream body = exchange.openBody(HttpStatus.OK_200, "application/octet-stream");
+    try (OutputStream output = new GZIPOutputStream(body, BUFFER_BYTES, true)) {
+      writer.writeDelta(
+          output,
+          json -> {
+            json.writeStringField("session_token", sessionToken);
+            json.writeStringField("device_name", deviceName);
+            json.writeBooleanField("read_only", grant.isReadOnly());
+            json.writeBooleanField("scoped", grant.isScoped());
+          });
+    }
+  }
+}

@@ -1,0 +1,155 @@
+// The structure of a stored snapshot with queued edits on top: its folders, their members and the
+// display names. Every listing, search and path is computed from this, so all of them show an edit.
+/** @import { StoredTree } from "./stored-tree.js" */
+import { foldCase, joinPath, splitPath } from "../core/paths.js";
+import { isValidName } from "./name-suffix.js";
+import { changeMembers, hasRow } from "./sorted-arrays.js";
+
+export const ROOT_ID = "root";
+
+export class EditedTree {
+  /** @type {Map<string, OutlineNode>} */
+  nodesById = new Map();
+  /** @type {Map<string | null, OutlineNode[]>} */
+  #childrenById = new Map();
+  /** @type {Map<number, DisplayName | null>} by row; null removes a display name */
+  #displayNames = new Map();
+  /** @type {Map<string, Map<number, boolean>>} by folder and row, whether it is listed */
+  #memberships = new Map();
+
+  /** @param {StoredTree} tree */
+  constructor(tree) {
+    this.tree = tree;
+    tree.nodes.forEach((node) => this.#addNode(node));
+  }
+
+  /**
+   * Must be called in the order of the queue, and before any read. An edit whose entry or folder
+   * the snapshot lacks changes nothing.
+   * @param {Pick<QueuedEdit, "request" | "deliveryId">} edit
+   */
+  async applyEdit({ request, deliveryId }) {
+    if (request.action === "create_folder") {
+      const folder = this.#findFolder(request, true);
+      if (folder?.id.startsWith("/")) folder.deliveryId ??= deliveryId;
+      return;
+    }
+    const displayName = request.set?.display_name;
+    if (request.action === "annotate" && displayName === undefined) return;
+    const { id = "" } = request;
+    const row = await this.tree.findRow(id);
+    if (row < 0) return;
+    if (request.action === "annotate") {
+      const name = String(displayName ?? "").trim();
+      if (!name || isValidName(name))
+        this.#displayNames.set(row, name ? { name, orderId: id } : null);
+      return;
+    }
+    const folder = request.folder_id
+      ? this.nodesById.get(request.folder_id)
+      : this.#findFolder(request, false);
+    if (!folder) return;
+    const { values, rank } = await this.tree.locateRow(row);
+    const memberships = this.#memberships.get(folder.id) ?? new Map();
+    this.#memberships.set(folder.id, memberships);
+    if (request.action === "link" && !values.hasMember("hidden", rank)) memberships.set(row, true);
+    else if (request.action === "unlink") {
+      const linkIds = Object.values((await this.tree.readAnnotations(id))?.link_folder_ids ?? {});
+      const isOnlyLinked = linkIds.length > 0 && !values.hasMember(`matched ${folder.id}`, rank);
+      if (isOnlyLinked) memberships.set(row, false);
+      else memberships.delete(row);
+    }
+  }
+
+  /** @param {string} id of a node */
+  listSubfolders(id) {
+    return this.#childrenById.get(id) ?? [];
+  }
+
+  /**
+   * @param {string} id of a node
+   * @param {string} name
+   */
+  findSubfolder(id, name) {
+    const folded = foldCase(name);
+    return this.listSubfolders(id).find((child) => foldCase(child.name) === folded);
+  }
+
+  /**
+   * @param {OutlineNode} node
+   * @returns {string}
+   */
+  getPath(node) {
+    const parent = this.nodesById.get(node.parent_id ?? "");
+    return parent ? joinPath(this.getPath(parent), node.name) : "/";
+  }
+
+  /**
+   * Resolves to the disk entries of a folder or group. Only a device assigns groups, so a new link
+   * of a grouped folder is listed beside them.
+   * @param {OutlineNode} node
+   */
+  async listMembers({ id }) {
+    const groupedFolderId = id.slice(0, Math.max(0, id.indexOf("/")));
+    const changes = [...(this.#memberships.get(groupedFolderId || id) ?? [])];
+    const applicable = changes.filter(([, isListed]) => !(isListed && groupedFolderId));
+    return changeMembers(await this.tree.listMembers(id), new Map(applicable));
+  }
+
+  /**
+   * Resolves to the display names of those of `rows` that have one.
+   * @param {Uint32Array} rows
+   */
+  async loadDisplayNames(rows) {
+    /** @type {Map<number, DisplayName>} */
+    const names = new Map();
+    await this.tree.mapBlocks(({ values }, { firstRow }) => {
+      values.forEachText("display name", (rank, text) => {
+        const [orderId = ""] = text.split(" ", 1);
+        if (hasRow(rows, firstRow + rank))
+          names.set(firstRow + rank, { orderId, name: text.slice(orderId.length + 1) });
+      });
+    }, rows);
+    for (const [row, name] of this.#displayNames) {
+      if (name && hasRow(rows, row)) names.set(row, name);
+      else names.delete(row);
+    }
+    return names;
+  }
+
+  /** @param {OutlineNode} node */
+  #addNode(node) {
+    const siblings = this.#childrenById.get(node.parent_id) ?? [];
+    siblings.push(node);
+    this.#childrenById.set(node.parent_id, siblings);
+    this.nodesById.set(node.id, node);
+    return node;
+  }
+
+  /**
+   * A folder that the device has not created yet has its path as its ID.
+   * @param {QueuedEdit["request"]} request
+   * @param {boolean} createsMissing
+   */
+  #findFolder({ folder = "/", seen_ancestor: ancestor }, createsMissing) {
+    const start =
+      ancestor && this.nodesById.has(ancestor.id) ? ancestor : { id: ROOT_ID, path: "" };
+    let node = this.nodesById.get(start.id);
+    for (const name of splitPath(folder.slice(start.path.length))) {
+      if (node?.members !== "set") return undefined;
+      const parent = node;
+      node = this.findSubfolder(parent.id, name);
+      if (node || !createsMissing) continue;
+      const id = joinPath(this.getPath(parent), name);
+      node = this.#addNode({
+        id,
+        name,
+        parent_id: parent.id,
+        members: "set",
+        revision: "",
+        device: null,
+      });
+    }
+    return node;
+  }
+}

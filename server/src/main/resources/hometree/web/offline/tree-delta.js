@@ -1,0 +1,240 @@
+// The phone's side of the sync protocol; see the device's `DeltaWriter`. The inventory lists the stored
+// parts, and is written with them, so an interrupted sync resumes. It is the device's tree only when a
+// whole response has been applied.
+/** @import { ValueCache } from "./value-cache.js" */
+import { BlockValues } from "./block-values.js";
+import { ByteReader, decodeText } from "./byte-reader.js";
+import { NameKeys } from "./name-keys.js";
+import { decodeSegment } from "./row-segment.js";
+import { packSections } from "./stored-value.js";
+import { getValueKey } from "./value-cache.js";
+
+const FORMAT = 1;
+const LENGTH_BYTES = 4;
+const MAX_UNSTORED_BYTES = 8 << 20;
+const MAX_UNSTORED_MILLIS = 500;
+/** A shorter last segment is fetched again with the next change, which merges the two. */
+const MIN_RETAINED_ROWS = 256;
+const MAX_SEGMENTS = 4;
+/** The last response needs nothing that is stored, unless a second change of the pairing precedes it. */
+const MAX_REQUEST_COUNT = 3;
+
+/** @param {Inventory} inventory */
+export function listStoredParts(inventory) {
+  return Object.values(inventory.parts).flatMap((part) => [part, ...(part.segments ?? [])]);
+}
+
+/**
+ * Stores what `inventory` lacks of one snapshot, updates it, and resolves to that snapshot's header.
+ * @param {ValueCache} cache
+ * @param {Inventory} inventory
+ * @param {(body: string) => Promise<ReadableStream<Uint8Array>>} sendRequest
+ * @param {{storedCount: number, totalCount: number}} progress
+ */
+export async function fetchDelta(cache, inventory, sendRequest, progress) {
+  for (let requestCount = 0; requestCount < MAX_REQUEST_COUNT; requestCount++) {
+    const delta = new StagedDelta(cache, inventory, requestCount === 0);
+    const header = await delta.applyResponse(await sendRequest(delta.formatRequest()), progress);
+    if (header) return header;
+  }
+  throw new Error("The device's list of files does not match its checksums.");
+}
+
+class StagedDelta {
+  #cache;
+  #inventory;
+  /** @type {Map<string, StoredSegment[]>} by key, the segments that the response adds to */
+  #baseSegments = new Map();
+  /** @type {Map<string, ArrayBuffer>} */
+  #unstoredValues = new Map();
+  #unstoredBytes = 0;
+  #lastWrite = { millis: performance.now(), completion: Promise.resolve() };
+  #nameKeys = /** @type {NameKeys | null} */ (null);
+  #vectorId = createPartId();
+  #isComplete = true;
+
+  /**
+   * @param {ValueCache} cache
+   * @param {Inventory} inventory
+   * @param {boolean} retainsRows false requests all rows of each block that differs
+   */
+  constructor(cache, inventory, retainsRows) {
+    this.#cache = cache;
+    this.#inventory = inventory;
+    for (const [key, part] of Object.entries(retainsRows ? inventory.parts : {}))
+      this.#baseSegments.set(key, selectBaseSegments(part));
+  }
+
+  formatRequest() {
+    const { parts, vectors } = this.#inventory;
+    const indexesById = new Map(Object.keys(vectors).map((id, index) => [id, index]));
+    return JSON.stringify({
+      vectors: Object.values(vectors),
+      parts: Object.entries(parts).map(([key, { digest }]) => {
+        const segment = this.#baseSegments.get(key)?.at(-1);
+        return `${key} ${digest}${segment ? ` ${indexesById.get(segment.vectorId)}` : ""}`;
+      }),
+    });
+  }
+
+  /**
+   * Resolves to null if a further request must replace some blocks.
+   * @param {ReadableStream<Uint8Array>} body
+   * @param {{storedCount: number, totalCount: number}} progress
+   */
+  async applyResponse(body, progress) {
+    let header = /** @type {DeltaHeader | null} */ (null);
+    let frameCount = 0;
+    try {
+      for await (const reader of iterateFrames(body)) {
+        const [key, digest] = [reader.readString(), reader.readString()];
+        const bytes = reader.bytes.subarray(reader.offset);
+        if (!header) header = this.#applyHeader(JSON.parse(decodeText(bytes)));
+        else if (key.startsWith("block:")) await this.#applyBlock(key, digest, reader, header);
+        else this.#applyPart(key, digest, bytes);
+        Object.assign(progress, { storedCount: frameCount++, totalCount: header.frame_count });
+        const isDue = performance.now() - this.#lastWrite.millis > MAX_UNSTORED_MILLIS;
+        if (isDue || this.#unstoredBytes > MAX_UNSTORED_BYTES) await this.#startWrite();
+      }
+      if (header?.frame_count !== frameCount - 1)
+        throw new Error("The device's list of files has ended early.");
+      // An entry that has left a limited phone's folders must not stay in a segment.
+      if (header.scoped) this.#discardParts((part) => part.hasRemovedRows);
+    } finally {
+      if (header) await this.#startWrite();
+      await this.#lastWrite.completion;
+    }
+    return this.#isComplete ? header : null;
+  }
+
+  /** @param {DeltaHeader} header */
+  #applyHeader(header) {
+    if (header.format !== FORMAT)
+      throw new Error("The device has another version of this page. Close it and open it again.");
+    header.removed_keys.forEach((key) => delete this.#inventory.parts[key]);
+    this.#lastWrite.millis = performance.now();
+    return header;
+  }
+
+  /**
+   * @param {string} key
+   * @param {string} digest
+   * @param {Uint8Array} bytes
+   */
+  #applyPart(key, digest, bytes) {
+    if (key === "folding") {
+      this.#nameKeys = new NameKeys(JSON.parse(decodeText(bytes)));
+      // The keys of the stored names depend on the table.
+      this.#discardParts((part) => part.segments);
+    }
+    this.#inventory.parts[key] = { ...this.#stagePart([["bytes", packSections([bytes])]]), digest };
+  }
+
+  /**
+   * @param {string} key
+   * @param {string} digest
+   * @param {ByteReader} reader
+   * @param {DeltaHeader} header
+   */
+  async #applyBlock(key, digest, reader, header) {
+    const { parts, vectors } = this.#inventory;
+    if (!parts.folding) throw new Error("The device has sent names before their folding table.");
+    this.#nameKeys ??= new NameKeys(await this.#cache.readJson(parts.folding));
+    const segments = [...(this.#baseSegments.get(key) ?? [])];
+    const storedIds = Promise.all(segments.map((segment) => this.#cache.readValue(segment, "ids")));
+    const bytes = reader.readBytes();
+    const { rowCount, values } = decodeSegment(reader, this.#nameKeys);
+    const idColumns = await storedIds;
+    if (rowCount > 0) idColumns.push(/** @type {ArrayBuffer} */ (values.get("ids")));
+    const block = new BlockValues(bytes);
+    const match = block.matchSegments(idColumns);
+    if (!match) {
+      // A row has become visible, or has changed, without a new revision.
+      delete parts[key];
+      this.#isComplete = false;
+      return;
+    }
+    if (rowCount > 0) {
+      vectors[this.#vectorId] = header.vector;
+      segments.push({ ...this.#stagePart([...values]), rowCount, vectorId: this.#vectorId });
+    }
+    parts[key] = {
+      ...this.#stagePart([["bytes", packSections([bytes, match.slots])]]),
+      digest,
+      segments,
+      liveCount: block.liveCount,
+      hasRemovedRows: match.hasRemovedRows || undefined,
+    };
+  }
+
+  /** @param {(part: InventoryPart) => unknown} isDiscarded */
+  #discardParts(isDiscarded) {
+    for (const [key, part] of Object.entries(this.#inventory.parts)) {
+      if (!isDiscarded(part)) continue;
+      delete this.#inventory.parts[key];
+      this.#baseSegments.delete(key);
+      this.#isComplete = false;
+    }
+  }
+
+  /** @param {[string, ArrayBuffer][]} namedValues */
+  #stagePart(namedValues) {
+    const part = { id: createPartId(), valueCount: namedValues.length };
+    for (const [name, value] of namedValues) {
+      this.#unstoredValues.set(getValueKey(part, name), value);
+      this.#unstoredBytes += value.byteLength;
+    }
+    return part;
+  }
+
+  /** Waits for the previous write, so that decoding overlaps with only one. */
+  async #startWrite() {
+    await this.#lastWrite.completion;
+    const { parts, vectors } = this.#inventory;
+    const segments = Object.values(parts).flatMap((part) => part.segments ?? []);
+    const usedIds = new Set(segments.map(({ vectorId }) => vectorId));
+    Object.keys(vectors).forEach((id) => usedIds.has(id) || delete vectors[id]);
+    const completion = this.#cache.store.writeValues(this.#unstoredValues, this.#inventory);
+    completion.catch(() => null); // The next wait reports it.
+    this.#lastWrite = { millis: performance.now(), completion };
+    this.#unstoredValues = new Map();
+    this.#unstoredBytes = 0;
+  }
+}
+
+/**
+ * Returns the first segments of a block. The device merges the others, by sending their rows again.
+ * @param {InventoryPart} part
+ */
+function selectBaseSegments({ segments = [], liveCount = 0 }) {
+  if (segments.reduce((sum, { rowCount }) => sum + rowCount, 0) > 2 * liveCount) return [];
+  const retained = segments.filter(
+    ({ rowCount }, index) => index === 0 || rowCount >= MIN_RETAINED_ROWS,
+  );
+  return retained.length < MAX_SEGMENTS ? retained : retained.slice(0, 1);
+}
+
+function createPartId() {
+  return btoa(String.fromCharCode(...crypto.getRandomValues(new Uint8Array(9))));
+}
+
+/** @param {ReadableStream<Uint8Array>} body */
+async function* iterateFrames(body) {
+  const reader = body.getReader();
+  let [target, filledLength, isLength] = [new Uint8Array(LENGTH_BYTES), 0, true];
+  try {
+    for (let piece; (piece = (await reader.read()).value);) {
+      while (piece.length > 0) {
+        const count = Math.min(piece.length, target.length - filledLength);
+        target.set(piece.subarray(0, count), filledLength);
+        piece = piece.subarray(count);
+        if ((filledLength += count) < target.length) break;
+        if (!isLength) yield new ByteReader(target);
+        const length = isLength ? new DataView(target.buffer).getUint32(0) : LENGTH_BYTES;
+        [target, filledLength, isLength] = [new Uint8Array(length), 0, !isLength];
+      }
+    }
+  } finally {
+    reader.cancel().catch(() => null); // A failed stream has already reported its error.
+  }
+}

@@ -1,0 +1,140 @@
+// Keeps the tree in IndexedDB. The object store "chunks" has the values of all parts and the inventory
+// of the running sync; the manifest in "state" is the inventory of the last complete one.
+import { readKeys, readValues, runTransaction } from "./database.js";
+import { listStoredParts } from "./tree-delta.js";
+import { ValueCache } from "./value-cache.js";
+
+export const MANIFEST_KEY = "tree";
+const INVENTORY_KEY = "inventory";
+/** Present from a check of the inventory until a read finds damage. */
+const VERIFIED_KEY = "verified";
+
+/** @type {{keys: string[], requests: Promise<IDBRequest[]>} | null} */
+let pendingReads = null;
+
+/** @type {TreeStore} */
+const store = {
+  // The reads of one task share a transaction.
+  async readValue(key) {
+    pendingReads ??= startReads();
+    const index = pendingReads.keys.push(key) - 1;
+    const request = (await pendingReads.requests)[index];
+    return request?.error ? undefined : request?.result;
+  },
+  async writeValues(values, inventory) {
+    const text = JSON.stringify(inventory);
+    await runTransaction("chunks", "readwrite", (chunks) => {
+      values.forEach((value, key) => chunks.put(value, key));
+      chunks.put(text, INVENTORY_KEY);
+    });
+  },
+  async reportDamage(key) {
+    await runTransaction("chunks", "readwrite", (chunks) => [
+      chunks.delete(key),
+      chunks.delete(VERIFIED_KEY),
+    ]);
+  },
+};
+
+export const valueCache = new ValueCache(store);
+
+function startReads() {
+  const keys = /** @type {string[]} */ ([]);
+  const requests = new Promise((resolve) => {
+    const { port1, port2 } = new MessageChannel();
+    port1.onmessage = () => resolve(port1.close());
+    port2.postMessage(null);
+  }).then(() => {
+    pendingReads = null;
+    return runTransaction("chunks", "readonly", (chunks) =>
+      keys.map((key) => {
+        const request = chunks.get(key);
+        // A large value has a file of its own, whose loss must not fail the other reads.
+        request.onerror = (event) => event.preventDefault();
+        return request;
+      }),
+    );
+  });
+  return { keys, requests };
+}
+
+/** Resolves to false after a read has found damage, or the browser has emptied the store. */
+export async function isStoreVerified() {
+  return (await readValues("chunks", VERIFIED_KEY)).length > 0;
+}
+
+/** @returns {Promise<Inventory>} */
+export async function readInventory() {
+  const [text] = await readValues("chunks", INVENTORY_KEY).catch(ignoreLostValue);
+  return parseStoredJson(text) ?? { vectors: {}, parts: {} };
+}
+
+/** @returns {Promise<Manifest | null>} */
+export async function readManifest(key = MANIFEST_KEY) {
+  const [text] = await readValues("state", key).catch(ignoreLostValue);
+  return parseStoredJson(text);
+}
+
+/**
+ * Removes the parts that lack a value from `inventory`.
+ * @param {Inventory} inventory
+ * @param {Inventory[]} [retained] if given, all values that none of them has are deleted
+ */
+export async function verifyInventory(inventory, retained) {
+  // The deletions come first, because a full store refuses any other write.
+  if (retained) await deleteUnusedParts([...(await countValues()).keys()], ...retained);
+  // Damage that a read finds from now on removes the key again.
+  await runTransaction("chunks", "readwrite", (chunks) => chunks.put("", VERIFIED_KEY));
+  const countsById = await countValues();
+  for (const [key, part] of Object.entries(inventory.parts)) {
+    if (
+      [part, ...(part.segments ?? [])].some(
+        ({ id, valueCount }) => countsById.get(id) !== valueCount,
+      )
+    )
+      delete inventory.parts[key];
+  }
+}
+
+async function countValues() {
+  /** @type {Map<string, number>} */
+  const countsById = new Map();
+  for (const key of await readKeys("chunks")) {
+    const [id = ""] = key.split(" ", 1);
+    if (id !== INVENTORY_KEY && id !== VERIFIED_KEY)
+      countsById.set(id, (countsById.get(id) ?? 0) + 1);
+  }
+  return countsById;
+}
+
+/**
+ * Deletes the values of those of the parts `ids` that none of `inventories` has.
+ * @param {string[]} ids
+ * @param {Inventory[]} inventories
+ */
+export async function deleteUnusedParts(ids, ...inventories) {
+  const usedIds = new Set(inventories.flatMap(listStoredParts).map(({ id }) => id));
+  const unusedIds = new Set(ids.filter((id) => !usedIds.has(id)));
+  if (unusedIds.size === 0) return;
+  await runTransaction("chunks", "readwrite", (chunks) =>
+    unusedIds.forEach((id) => chunks.delete(IDBKeyRange.bound(id, `${id}!`))),
+  );
+}
+
+/** @param {unknown} error */
+function ignoreLostValue(error) {
+  if (error instanceof DOMException && error.name === "NotReadableError") return [];
+  throw error;
+}
+
+/**
+ * Returns null for a missing or damaged text.
+ * @param {unknown} text
+ */
+function parseStoredJson(text) {
+  try {
+    return JSON.parse(String(text));
+  } catch {
+    return null;
+  }
+}

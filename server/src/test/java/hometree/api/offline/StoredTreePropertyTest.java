@@ -1,0 +1,314 @@
+package hometree.api.offline;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import hometree.api.endpoint.EntryWriter;
+import hometree.http.Json;
+import hometree.http.Timestamps;
+import hometree.tree.Entry;
+import hometree.tree.EntryDetails;
+import hometree.tree.EntryType;
+import hometree.tree.Page;
+import hometree.tree.PageRequest;
+import hometree.tree.RandomTree;
+import hometree.tree.SortKey;
+import hometree.tree.TreeReader;
+import hometree.tree.name.TreePaths;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Syncs the page's code with random histories, and compares its listings, paths, details and
+ * searches with the device's. Responses are cut short, and come from changing devices and folders.
+ * Set {@code -Dphone.seeds} for more histories.
+ */
+class StoredTreePropertyTest {
+  private static final int STEP_COUNT = 14;
+  private static final int BULK_FILE_COUNT = 12_000;
+
+  /** The page orders times that are further from 1970 as equal. */
+  private static final long MAX_EXACT_MILLIS = 1000L << 42;
+
+  private final Random random = new Random();
+  private final Map<List<String>, PartIndex> indexesByFolderIds = new HashMap<>();
+  private final List<String> directoryIds = new ArrayList<>();
+
+  static IntStream getSeeds() {
+    return IntStream.range(0, Integer.getInteger("phone.seeds", 12));
+  }
+
+  @ParameterizedTest
+  @MethodSource("getSeeds")
+  void pageAnswersAsTheDevice(int seed) throws IOException {
+    random.setSeed(seed * 7919L);
+    RandomTree tree = new RandomTree(random, seed % 2 == 0 ? 150 : 25);
+    boolean isLarge = seed % 6 == 0;
+    tree.addFiles(isLarge ? BULK_FILE_COUNT : 30);
+    List<String> folderIds = List.of();
+    try (PageProcess page = new PageProcess()) {
+      for (int step = 0; step < STEP_COUNT; step++) {
+        if (step > 0 && seed % 4 < 2 && random.nextInt(3) == 0) {
+          folderIds = Stream.generate(() -> pick(directoryIds)).limit(random.nextInt(4)).toList();
+        }
+        TreeReader view;
+        PartIndex index;
+        do {
+          tree.applyRandomChanges(random.nextInt(random.nextBoolean() ? 3 : 40));
+          tree.changeFiles(isLarge && random.nextBoolean() ? random.nextInt(1500) : 0);
+          view = random.nextInt(8) == 0 ? tree.openPeerView(folderIds) : tree.openView(folderIds);
+          index = new PartIndex(view.getRecordSource(), indexesByFolderIds.get(folderIds));
+          indexesByFolderIds.put(folderIds, index);
+          assertThat(listDigests(index))
+              .as("the updated index in step %d", step)
+              .isEqualTo(listDigests(new PartIndex(view.getRecordSource(), null)));
+        } while (!syncPage(page, index, !folderIds.isEmpty()));
+        compareListings(page, view, folderIds.size());
+        compareSearch(
+            page,
+            view,
+            pick(List.of("b", "CAFE", "img 2019", "ete", "alpha")),
+            folderIds.isEmpty());
+        for (JsonNode id :
+            folderIds.isEmpty()
+                ? List.<JsonNode>of()
+                : page.runCommand("listStoredIds", Map.of())) {
+          assertThat(view.resolveId(id.asText()).id()).isEqualTo(id.asText());
+        }
+      }
+    }
+  }
+
+  @Test
+  void anyDeviceSendsOnlyWhatHasChanged() throws IOException {
+    random.setSeed(1);
+    RandomTree tree = new RandomTree(random, 10);
+    tree.addFiles(40_000);
+    List<Integer> lengths = new ArrayList<>();
+    try (PageProcess page = new PageProcess()) {
+      for (int changeCount : new int[] {0, 0, 5}) {
+        tree.changeFiles(changeCount);
+        PartIndex index = new PartIndex(tree.openPeerView(List.of()).getRecordSource(), null);
+        page.syncTree(request -> {
+          byte[] response = encodeDelta(index, request, false);
+          lengths.add(response.length);
+          return response;
+        });
+      }
+    }
+    assertThat(lengths).hasSize(3);
+    assertThat(lengths.get(1)).isLessThan(300);
+    assertThat(lengths.get(2)).isBetween(300, lengths.getFirst() / 4);
+  }
+
+  private boolean syncPage(PageProcess page, PartIndex index, boolean isScoped) throws IOException {
+    return page.syncTree(request -> {
+      byte[] response = encodeDelta(index, request, isScoped);
+      return random.nextInt(4) == 0
+          ? Arrays.copyOf(response, random.nextInt(response.length))
+          : response;
+    });
+  }
+
+  private static byte[] encodeDelta(PartIndex index, String request, boolean isScoped) {
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    try {
+      new DeltaWriter(
+              index,
+              DeltaRequest.parseJson(Json.parseObject(request.getBytes(UTF_8), "the request")))
+          .writeDelta(output, json -> json.writeBooleanField("scoped", isScoped));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return output.toByteArray();
+  }
+
+  private static List<String> listDigests(PartIndex index) {
+    List<String> digests = new ArrayList<>();
+    index.blocks.forEach((key, block) -> {
+      digests.add(key + " values " + block.values().getDigest());
+      block
+          .annotations()
+          .forEach(each -> digests.add(key + " annotations " + each.part().getDigest()));
+    });
+    return digests;
+  }
+
+  private void compareListings(PageProcess page, TreeReader view, int folderCount)
+      throws IOException {
+    Deque<String> paths = new ArrayDeque<>(List.of("/"));
+    while (!paths.isEmpty()) {
+      String path = paths.remove();
+      List<Entry> entries = new ArrayList<>();
+      view.iterate(path, 0).forEachRemaining(entries::add);
+      for (Entry entry : entries.stream().filter(Entry::isDirectory).toList()) {
+        paths.add(TreePaths.joinPath(path, entry.name()));
+        directoryIds.add(entry.id());
+      }
+      PageRequest request = createRequest(entries);
+      Page<Entry> expected = view.list(path, request);
+      assertPage(page, "path", path, request, expected, true);
+      for (Entry entry : expected.entries().subList(0, Math.min(12, expected.entries().size()))) {
+        String childPath = TreePaths.joinPath(path, entry.name());
+        assertThat(page.runCommand("stat", Map.of("path", childPath)).path("id").asText())
+            .as(childPath)
+            .isEqualTo(entry.id());
+        if (!entry.recordId().isNone()) {
+          // With several folders, the order of the grant chooses among an entry's paths.
+          compareDetails(page, view.statById(entry.id()), folderCount < 2);
+        }
+      }
+    }
+  }
+
+  /** A limited phone does not know whether a result clashes with a name outside its folders. */
+  private void compareSearch(PageProcess page, TreeReader view, String words, boolean comparesNames)
+      throws IOException {
+    String rule = words.replaceAll("\\S+", "name:*$0*") + " show:copies";
+    PageRequest request =
+        createRequest(view.search(rule, PageRequest.ofFirst(SortKey.NAME, false, 300)).entries());
+    assertPage(page, "rule", words, request, view.search(rule, request), comparesNames);
+  }
+
+  private PageRequest createRequest(List<Entry> entries) {
+    List<Entry> anchors = entries.stream().filter(StoredTreePropertyTest::hasExactTime).toList();
+    return new PageRequest(
+        random.nextBoolean() ? SortKey.NAME : pick(List.of(SortKey.values())),
+        random.nextBoolean(),
+        random.nextBoolean(),
+        random.nextBoolean() ? 0 : random.nextInt(entries.size() + 2),
+        anchors.isEmpty() || random.nextInt(4) > 0
+            ? List.of()
+            : List.of(new PageRequest.Anchor(pick(anchors).id(), random.nextInt(entries.size()))),
+        1 + random.nextInt(random.nextBoolean() ? 20 : 300),
+        null);
+  }
+
+  private static void assertPage(
+      PageProcess page,
+      String parameter,
+      String value,
+      PageRequest request,
+      Page<Entry> expected,
+      boolean comparesNames)
+      throws IOException {
+    Map<String, Object> query =
+        Map.of(
+            parameter,
+            value,
+            "sort",
+            request.sort().name().toLowerCase(Locale.ROOT),
+            "order",
+            request.descending() ? "desc" : "asc",
+            "directories_first",
+            request.directoriesFirst(),
+            "offset",
+            request.offset(),
+            "limit",
+            request.limit(),
+            "anchors",
+            request.anchors().stream()
+                .map(each -> each.index() + ":" + each.id())
+                .collect(Collectors.joining(",")));
+    JsonNode actual = page.runCommand("list", query);
+    assertThat(
+            List.of(
+                actual.path("totalCount").asInt(-1),
+                actual.path("offset").asInt(),
+                actual.path("entries").size()))
+        .as("%s", query)
+        .containsExactly(expected.totalCount(), expected.offset(), expected.entries().size());
+    for (int index = 0; index < expected.entries().size(); index++) {
+      Entry entry = expected.entries().get(index);
+      JsonNode json = actual.path("entries").get(index);
+      if (!comparesNames) {
+        ((ObjectNode) json).put("name", entry.name());
+      }
+      if (hasExactTime(entry)) {
+        assertThat(
+                Stream.of(
+                        "id",
+                        "name",
+                        "type",
+                        "kind",
+                        "modified",
+                        "taken",
+                        "revision",
+                        "device",
+                        "copy_count")
+                    .map(name -> json.path(name).asText("")))
+            .as("index %d of %s", index, query)
+            .containsExactlyElementsOf(describeEntry(entry));
+        assertThat(json.path("size").asDouble()).isEqualTo((double) entry.size());
+        assertThat(
+                entry.isDirectory()
+                    || json.path("contentVersion")
+                        .asText()
+                        .equals(entry.contentVersion().toString()))
+            .isTrue();
+      }
+    }
+  }
+
+  private static boolean hasExactTime(Entry entry) {
+    return entry.modifiedMillis() > -MAX_EXACT_MILLIS && entry.modifiedMillis() < MAX_EXACT_MILLIS;
+  }
+
+  private static List<String> describeEntry(Entry entry) {
+    return List.of(
+        entry.id(),
+        entry.name(),
+        entry.type().getWireName(),
+        entry.type() == EntryType.FILE ? entry.kind().getWireName() : "",
+        Timestamps.formatInstant(entry.modifiedMillis()),
+        entry.isDirectory() ? "" : Timestamps.formatLocalDateTime(entry.takenSeconds()),
+        entry.revision().isNone() ? "" : entry.revision().toString(),
+        entry.device(),
+        entry.copyCount() == 0 ? "" : Integer.toString(entry.copyCount()));
+  }
+
+  private static void compareDetails(PageProcess page, EntryDetails expected, boolean comparesPaths)
+      throws IOException {
+    JsonNode actual = page.runCommand("stat", Map.of("id", expected.entry().id()));
+    JsonNode annotations =
+        PageProcess.MAPPER.readTree(
+            Json.encodeObject(json -> EntryWriter.writeAnnotations(json, expected)));
+    if (comparesPaths) {
+      assertThat(actual.path("path").asText()).isEqualTo(expected.path());
+    } else {
+      Stream.of(annotations, actual.path("details"))
+          .flatMap(json -> json.findParents("path").stream())
+          .forEach(copy -> ((ObjectNode) copy).remove("path"));
+    }
+    if (actual.path("details").isNull()) {
+      // The page stores no history of an entry that has nothing else.
+      assertThat(expected.revisions()).isEmpty();
+      assertThat(expected.conflicts()).isEmpty();
+      assertThat(expected.annotatedCopies()).isEmpty();
+    } else {
+      assertThat(actual.path("details")).as(expected.path()).isEqualTo(annotations);
+    }
+  }
+
+  private <T> T pick(List<T> items) {
+    return items.get(random.nextInt(items.size()));
+  }
+}

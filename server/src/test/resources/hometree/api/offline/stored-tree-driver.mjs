@@ -1,0 +1,90 @@
+// Runs the page's stored tree in Node.js for `PageProcess`, with a store in memory. Each line of the
+// standard input is a command in JSON, and each line of the output a result or a request to the device.
+import { createInterface } from "node:readline";
+
+const loadModule = (name) => import(new URL(`${name}.js`, process.argv[2]));
+const { fetchDelta, listStoredParts } = await loadModule("tree-delta");
+const { ValueCache, DamagedTreeError } = await loadModule("value-cache");
+const { StoredTree } = await loadModule("stored-tree");
+const { TreeView } = await loadModule("tree-view");
+const { readListingPage } = await loadModule("listing-page");
+const { forEachRowId } = await loadModule("row-segment");
+
+const lines = createInterface({ input: process.stdin })[Symbol.asyncIterator]();
+const values = new Map();
+let inventoryText = JSON.stringify({ vectors: {}, parts: {} });
+let [tree, view] = [null, null];
+const cache = new ValueCache({
+  readValue: async (key) => values.get(key),
+  async writeValues(newValues, inventory) {
+    newValues.forEach((value, key) => values.set(key, value));
+    inventoryText = JSON.stringify(inventory);
+  },
+  reportDamage: () => Promise.reject(new DamagedTreeError()),
+});
+
+async function sendRequest(request) {
+  console.log(JSON.stringify({ request }));
+  const bytes = Buffer.from((await lines.next()).value, "base64");
+  return new ReadableStream({
+    start(controller) {
+      for (let start = 0, length = 1; start < bytes.length; start += length, length += 1 + length)
+        controller.enqueue(bytes.subarray(start, start + length));
+      controller.close();
+    },
+  });
+}
+
+async function describeEntry(location) {
+  return { ...(await view.createEntry(location)), path: location.path };
+}
+
+const commands = {
+  async sync() {
+    const inventory = JSON.parse(inventoryText);
+    try {
+      await fetchDelta(cache, inventory, sendRequest, {});
+    } catch (error) {
+      if (error.message.includes("ended early")) return false;
+      throw error;
+    }
+    const usedIds = new Set(listStoredParts(inventory).map(({ id }) => id));
+    for (const key of values.keys()) usedIds.has(key.split(" ")[0]) || values.delete(key);
+    tree = await StoredTree.open(cache, inventory, tree);
+    view = await TreeView.open(tree, []);
+    return true;
+  },
+  async queue({ requests }) {
+    view = await TreeView.open(
+      tree,
+      requests.map((request, index) => ({ request, deliveryId: `queue/${index}` })),
+    );
+    return true;
+  },
+  async list(query) {
+    const parent = query.rule ? null : await view.findPath(query.path);
+    if (!parent && !query.rule) return null;
+    const contents = await (parent ? view.loadContents(parent) : view.loadMatches(query.rule));
+    const { locations, ...page } = await readListingPage(view, parent, contents, query);
+    return { ...page, entries: await Promise.all(locations.map(describeEntry)) };
+  },
+  async stat({ id, path }) {
+    const location = await (id ? view.findId(id) : view.findPath(path));
+    if (!location) return null;
+    return { ...(await describeEntry(location)), details: await view.loadAnnotations(location, true) };
+  },
+  /** Includes the rows that are replaced or removed. */
+  listStoredIds() {
+    const ids = [];
+    for (const [key, value] of values) {
+      if (key.endsWith(" ids"))
+        forEachRowId(value, (_, stream, sequence) => ids.push(`${stream}-${sequence}`));
+    }
+    return ids;
+  },
+};
+
+for (let line; (line = (await lines.next()).value); ) {
+  const { command, parameters } = JSON.parse(line);
+  console.log(JSON.stringify({ result: await commands[command](parameters) }));
+}

@@ -1,0 +1,118 @@
+// The types of a paired phone's stored tree.
+
+/** Immutable values whose keys start with `id`. */
+type StoredPart = { id: string; valueCount: number };
+
+/** The rows that a block had gained up to the version vector `vectorId`. */
+type StoredSegment = StoredPart & { rowCount: number; vectorId: string };
+
+/** Only a block has the optional members. */
+interface InventoryPart extends StoredPart {
+  digest: string;
+  /** Oldest first. */
+  segments?: StoredSegment[];
+  liveCount?: number;
+  /** Whether a segment has an ID that is not live. */
+  hasRemovedRows?: boolean;
+}
+
+interface Inventory {
+  vectors: Record<string, string>;
+  /** By the device's keys. */
+  parts: Record<string, InventoryPart>;
+}
+
+/** The inventory of one whole snapshot, and the circumstances of its sync. */
+interface Manifest extends Inventory {
+  /** The snapshot is at least as new as this token, and as the device was at `syncMillis`. */
+  sessionToken: string;
+  /** The snapshot is no newer than this token. */
+  coveringToken: string | null;
+  syncMillis: number;
+  /** The queued edits that were delivered before the sync. */
+  includedSequences: number[];
+  derivationMillis: number;
+  deviceName: string;
+  isReadOnly: boolean;
+  isScoped: boolean;
+}
+
+interface DeltaHeader {
+  format: number;
+  vector: string;
+  frame_count: number;
+  removed_keys: string[];
+  session_token: string;
+  device_name: string;
+  read_only: boolean;
+  scoped: boolean;
+}
+
+interface TreeStore {
+  readValue(key: string): Promise<unknown>;
+  /** Stores both atomically. Must copy `inventory` before it returns. */
+  writeValues(values: Map<string, ArrayBuffer>, inventory: Inventory): Promise<void>;
+  /** Makes the next sync fetch the part of `key` again. */
+  reportDamage(key: string): Promise<void>;
+}
+
+/** The winning revision of a disk entry. */
+interface StoredRow {
+  id: string;
+  parentId: string;
+  revision: string;
+  contentVersion: string;
+  name: string;
+  /** The kind of a file, or the type of another entry. */
+  kind: string;
+  size: number;
+  /** In milliseconds. */
+  modified: number;
+  /** In seconds of local time. */
+  taken: number;
+}
+
+type ListedRow = StoredRow & { row: number };
+type StoredAnnotations = Partial<Details> & { copy_ids: string[] };
+/** `orderId` orders equal names. */
+type DisplayName = { name: string; orderId: string };
+
+/** See the device's `FolderOutline`. */
+interface OutlineNode {
+  id: string;
+  name: string;
+  parent_id: string | null;
+  members: "none" | "children" | "set";
+  revision: string | null;
+  device: string | null;
+  details?: Partial<Details>;
+  /** Of the queued edit that creates this folder. */
+  deliveryId?: string;
+}
+
+/** An entry as it was reached. It has `node`, `listed` or both. */
+interface TreeLocation {
+  name: string;
+  path: string;
+  node?: OutlineNode;
+  listed?: ListedRow;
+  /** Whether it stands for its copies, as in a virtual folder or a search. */
+  isInFolder?: boolean;
+  /** Whether its listing, and those below it, leave out hidden entries. */
+  omitsHidden?: boolean;
+}
+
+interface ListingContents {
+  /** By name. */
+  subfolders: OutlineNode[];
+  /** Ascending. */
+  rows: Uint32Array;
+  displayNames: Map<number, DisplayName>;
+  isDirectory: boolean;
+}
+
+interface StoredEntry extends Entry {
+  parentPath: string;
+  /** Absent unless it is a disk entry. */
+  contentVersion?: string | null;
+}
