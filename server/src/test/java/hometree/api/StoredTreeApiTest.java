@@ -3,6 +3,7 @@ package hometree.api;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hometree.testing.RequiresPrograms;
 import hometree.api.offline.PageProcess;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -23,6 +24,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
 /** What the page stores of a device's tree, and how it shows queued edits on top of that. */
+@RequiresPrograms("node")
 class StoredTreeApiTest extends PairedClientFixture {
   private static final String SONG_FILE = VOLUME + "/music/song.mp3";
 

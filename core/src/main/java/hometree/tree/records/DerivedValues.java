@@ -1,7 +1,9 @@
 package hometree.tree.records;
 
 import hometree.index.RecordTable;
+import hometree.model.Fields;
 import hometree.model.Id;
+import hometree.tree.identity.Component;
 import hometree.tree.column.Kind;
 import hometree.tree.column.Names;
 import hometree.tree.copies.CopyGroups;
@@ -67,6 +69,20 @@ public final class DerivedValues {
   public String formatDisplayName(int row) {
     int nameRow = state.displayNames.getNameRow(state.snapshot, row);
     return nameRow == row ? "" : view.getId(nameRow) + " " + readListedName(row);
+  }
+
+  /**
+   * Returns the display name that a search matches although the entry is not listed under it,
+   * because another member of its component is.
+   */
+  public String formatInheritedName(int row) {
+    int record = state.table.getRecord(row);
+    if (!state.annotations.getCandidates(Fields.DISPLAY_NAME).contains(record)
+        || state.displayNames.getRenamedRows().contains(row)) {
+      return "";
+    }
+    int nameRow = Component.ofRecord(state.snapshot, record).findValueRow(Fields.DISPLAY_NAME);
+    return nameRow == RecordTable.NONE ? "" : Names.decodeName(state.table.readData(nameRow));
   }
 
   /**

@@ -12,6 +12,8 @@ import hometree.tree.EntryDetails;
 import hometree.tree.copies.CopyGroups;
 import hometree.tree.identity.AnnotationIndex;
 import hometree.tree.identity.Component;
+import hometree.tree.column.Names;
+import hometree.tree.listing.CanonicalPaths;
 import hometree.tree.listing.Location;
 import hometree.tree.listing.TreeState;
 import hometree.tree.order.Bitmaps;
@@ -78,6 +80,9 @@ public final class RecordView {
     rowSets.put("searchable", source.findMatches().apply(SEARCHABLE_RULE));
     rowSets.put(
         "directories", Bitmaps.intersectWords(visibleRows, state.getColumns()::getDirectoryWord));
+    if (scopeRows != null) {
+      rowSets.put("suffixed", selectSuffixedRows(scopeRows));
+    }
     difference =
         previous == null || changedRows == null ? null : compareWith(previous, changedRows);
   }
@@ -157,6 +162,15 @@ public final class RecordView {
     return shownRows.get();
   }
 
+  /** A limited client cannot derive these, because it may lack the other entry of a clash. */
+  private RoaringBitmap selectSuffixedRows(RoaringBitmap rows) {
+    CanonicalPaths paths = new CanonicalPaths(state, rows.toArray());
+    return RoaringBitmap.bitmapOf(
+        rows.stream()
+            .filter(row -> !paths.getName(row).equals(Names.decodeName(state.table.readData(row))))
+            .toArray());
+  }
+
   private RoaringBitmap findAnnotatedRows() {
     RoaringBitmap rows = findRows(state, state.annotations.computeAllCandidates());
     rows.and(visibleRows); // A copy outside the scope must not show as an annotation.
@@ -194,7 +208,8 @@ public final class RecordView {
     annotationRows.or(RoaringBitmap.xor(old.annotatedRows, annotatedRows));
 
     RoaringBitmap renamedRows = state.displayNames.getRenamedRows();
-    derivedRows.or(RoaringBitmap.and(annotationRows, renamedRows));
+    RoaringBitmap namedRows = findRows(state, state.annotations.getCandidates(Fields.DISPLAY_NAME));
+    derivedRows.or(RoaringBitmap.and(annotationRows, namedRows));
     derivedRows.or(RoaringBitmap.xor(old.state.displayNames.getRenamedRows(), renamedRows));
     Set<String> names = new HashSet<>(rowSets.keySet());
     names.addAll(old.rowSets.keySet());

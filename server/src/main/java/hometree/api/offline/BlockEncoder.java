@@ -37,6 +37,7 @@ final class BlockEncoder {
     writeTexts(output, "copy count", rows, values::formatCopyCount);
     writeTexts(output, "copy directories", rows, values::formatCopyDirectories);
     writeTexts(output, "display name", rows, values::formatDisplayName);
+    writeTexts(output, "inherited name", rows, values::formatInheritedName);
     RoaringBitmap blockRows = RoaringBitmap.bitmapOfUnordered(rows.clone());
     Int2IntOpenHashMap indexesByRow = new Int2IntOpenHashMap(rows.length);
     for (int index = 0; index < rows.length; index++) {

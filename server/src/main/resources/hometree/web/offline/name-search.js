@@ -40,6 +40,9 @@ export async function findNameMatches(edited, text) {
       block.segments.map((each) => tree.cache.readValue(each, "search")),
     );
     const renamed = displayNames.filter(({ row }) => row >= firstRow && row < endRow);
+    block.values.forEachText("inherited name", (rank, name) =>
+      renamed.push({ row: firstRow + rank, form: getSearchForm(name) }),
+    );
     const matches = isMatch.subarray(firstRow, endRow);
     for (const findWord of finders) {
       const previous = matches.slice();

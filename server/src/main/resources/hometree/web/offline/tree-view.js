@@ -5,6 +5,7 @@ import { getParentPath, joinPath, splitPath } from "../core/paths.js";
 import { EditedTree, ROOT_ID } from "./edited-tree.js";
 import { ListingNames } from "./listing-names.js";
 import { findNameMatches } from "./name-search.js";
+import { appendSuffix } from "./name-suffix.js";
 import { partitionRows } from "./sorted-arrays.js";
 import { memoizeResult } from "./stored-tree.js";
 
@@ -241,7 +242,9 @@ export class TreeView {
     const getName = async (/** @type {Promise<ListingContents>} */ contents) =>
       (await new ListingNames(tree, await contents).getUniqueNames([listed]))[0] ?? "";
     const [diskName, parent] = await Promise.all([
-      getName(this.#loadDirectory(parentId)),
+      values.hasMember("suffixed", rank)
+        ? appendSuffix(listed.name, listed.id)
+        : getName(this.#loadDirectory(parentId)),
       parentRow >= 0
         ? this.#loadPath(parentRow)
         : { path: parentNode ? edited.getPath(parentNode) : "/", isCanonical: Boolean(parentNode) },

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import hometree.testing.RequiresPrograms;
 import hometree.api.endpoint.EntryWriter;
 import hometree.http.Json;
 import hometree.http.Timestamps;
@@ -41,6 +42,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  * searches with the device's. Responses are cut short, and come from changing devices and folders.
  * Set {@code -Dphone.seeds} for more histories.
  */
+@RequiresPrograms("node")
 class StoredTreePropertyTest {
   private static final int STEP_COUNT = 14;
   private static final int BULK_FILE_COUNT = 12_000;
@@ -53,7 +55,7 @@ class StoredTreePropertyTest {
   private final List<String> directoryIds = new ArrayList<>();
 
   static IntStream getSeeds() {
-    return IntStream.range(0, Integer.getInteger("phone.seeds", 12));
+    return IntStream.range(0, Integer.getInteger("phone.seeds", 60));
   }
 
   @ParameterizedTest
@@ -82,11 +84,7 @@ class StoredTreePropertyTest {
               .isEqualTo(listDigests(new PartIndex(view.getRecordSource(), null)));
         } while (!syncPage(page, index, !folderIds.isEmpty()));
         compareListings(page, view, folderIds.size());
-        compareSearch(
-            page,
-            view,
-            pick(List.of("b", "CAFE", "img 2019", "ete", "alpha")),
-            folderIds.isEmpty());
+        compareSearch(page, view, pick(List.of("b", "CAFE", "img 2019", "ete", "alpha")));
         for (JsonNode id :
             folderIds.isEmpty()
                 ? List.<JsonNode>of()
@@ -165,7 +163,7 @@ class StoredTreePropertyTest {
       }
       PageRequest request = createRequest(entries);
       Page<Entry> expected = view.list(path, request);
-      assertPage(page, "path", path, request, expected, true);
+      assertPage(page, "path", path, request, expected);
       for (Entry entry : expected.entries().subList(0, Math.min(12, expected.entries().size()))) {
         String childPath = TreePaths.joinPath(path, entry.name());
         assertThat(page.runCommand("stat", Map.of("path", childPath)).path("id").asText())
@@ -179,13 +177,12 @@ class StoredTreePropertyTest {
     }
   }
 
-  /** A limited phone does not know whether a result clashes with a name outside its folders. */
-  private void compareSearch(PageProcess page, TreeReader view, String words, boolean comparesNames)
+  private void compareSearch(PageProcess page, TreeReader view, String words)
       throws IOException {
     String rule = words.replaceAll("\\S+", "name:*$0*") + " show:copies";
     PageRequest request =
         createRequest(view.search(rule, PageRequest.ofFirst(SortKey.NAME, false, 300)).entries());
-    assertPage(page, "rule", words, request, view.search(rule, request), comparesNames);
+    assertPage(page, "rule", words, request, view.search(rule, request));
   }
 
   private PageRequest createRequest(List<Entry> entries) {
@@ -207,8 +204,7 @@ class StoredTreePropertyTest {
       String parameter,
       String value,
       PageRequest request,
-      Page<Entry> expected,
-      boolean comparesNames)
+      Page<Entry> expected)
       throws IOException {
     Map<String, Object> query =
         Map.of(
@@ -239,9 +235,6 @@ class StoredTreePropertyTest {
     for (int index = 0; index < expected.entries().size(); index++) {
       Entry entry = expected.entries().get(index);
       JsonNode json = actual.path("entries").get(index);
-      if (!comparesNames) {
-        ((ObjectNode) json).put("name", entry.name());
-      }
       if (hasExactTime(entry)) {
         assertThat(
                 Stream.of(
