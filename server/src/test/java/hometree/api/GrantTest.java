@@ -103,6 +103,7 @@ class GrantTest extends PairedClientFixture {
             "/v1/digest",
             "/v1/events",
             "/v1/list",
+            "/v1/offline/delta",
             "/v1/search",
             "/v1/stat",
             "/v1/status");
@@ -177,7 +178,7 @@ class GrantTest extends PairedClientFixture {
                 .filter(route -> !Set.of("GET", "OPTIONS", "PROPFIND").contains(route.method()))
                 .filter(route -> tablet.send(route.method(), route.path(), "").getStatus() != 403)
                 .map(Route::path))
-        .containsExactly("/v1/archive/selections", "/v1/offline/excluded");
+        .containsExactlyInAnyOrder("/v1/archive/selections", "/v1/offline/delta", "/v1/offline/excluded");
     assertThat(tablet.get("/dav" + SECRET_FILE).getStatus()).isEqualTo(200);
   }
 

@@ -3,8 +3,8 @@ package hometree.api;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import hometree.testing.RequiresPrograms;
 import hometree.api.offline.PageProcess;
+import hometree.testing.RequiresPrograms;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;

@@ -21,7 +21,7 @@ const PROGRESS_INTERVAL_MILLIS = 1000;
  */
 export async function syncPins(isOnline) {
   const { plans, candidates, retainedKeys, unlistedKeys, contentKeys } =
-    await useLocalView(planPins);
+    await useLocalView(planPins).catch(reportFailedPlan);
   const freePieces = () => contentKeys && deleteUnusedPieces(contentKeys);
   await freePieces();
   for (const { pin } of plans) await updatePin(pin);
@@ -48,6 +48,17 @@ export async function syncPins(isOnline) {
     await freePieces();
     await updatePin(pin);
   }
+}
+
+/**
+ * Shows `error` on every pin, and rejects with it. A damaged tree fails before any pin is planned.
+ * @param {unknown} error
+ * @returns {Promise<never>}
+ */
+async function reportFailedPlan(error) {
+  for (const pin of await readValues("pins"))
+    await updatePin({ ...pin, ready: false, problem: formatError(error) });
+  throw error;
 }
 
 /**

@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import hometree.testing.RequiresPrograms;
 import hometree.api.endpoint.EntryWriter;
 import hometree.http.Json;
 import hometree.http.Timestamps;
+import hometree.testing.RequiresPrograms;
 import hometree.tree.Entry;
 import hometree.tree.EntryDetails;
 import hometree.tree.EntryType;
@@ -177,8 +177,7 @@ class StoredTreePropertyTest {
     }
   }
 
-  private void compareSearch(PageProcess page, TreeReader view, String words)
-      throws IOException {
+  private void compareSearch(PageProcess page, TreeReader view, String words) throws IOException {
     String rule = words.replaceAll("\\S+", "name:*$0*") + " show:copies";
     PageRequest request =
         createRequest(view.search(rule, PageRequest.ofFirst(SortKey.NAME, false, 300)).entries());
@@ -200,11 +199,7 @@ class StoredTreePropertyTest {
   }
 
   private static void assertPage(
-      PageProcess page,
-      String parameter,
-      String value,
-      PageRequest request,
-      Page<Entry> expected)
+      PageProcess page, String parameter, String value, PageRequest request, Page<Entry> expected)
       throws IOException {
     Map<String, Object> query =
         Map.of(
