@@ -1,5 +1,6 @@
 package hometree.harness;
 
+import hometree.harness.bench.phones.BenchPhonesCommand;
 import hometree.harness.bench.BenchCommand;
 import hometree.harness.bench.distributed.BenchDeviceCommand;
 import hometree.harness.checker.CheckCommand;
@@ -21,6 +22,7 @@ import picocli.CommandLine.ScopeType;
       DemoCommand.class,
       BenchCommand.class,
       BenchDeviceCommand.class,
+      BenchPhonesCommand.class,
       SimulateCommand.class,
       CheckCommand.class
     })

@@ -65,7 +65,7 @@ public abstract class Browser implements AutoCloseable {
     waitForText(".sidebar footer", device.getName());
   }
 
-  void openSignInLink(String url) {
+  public void openSignInLink(String url) {
     driver.get(url);
     // In Firefox, a script that the sign-in page's redirect interrupts returns null.
     waitForExpression("document.querySelector('.sidebar') !== null");

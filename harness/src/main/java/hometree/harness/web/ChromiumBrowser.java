@@ -1,10 +1,19 @@
 package hometree.harness.web;
 
+import hometree.harness.Directories;
+import hometree.harness.process.ChildProcesses;
+import java.io.File;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.ArrayList;
 import com.sun.security.auth.module.UnixSystem;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.logging.Level;
+import org.openqa.selenium.remote.http.ClientConfig;
 import org.openqa.selenium.chrome.ChromeDriver;
 import org.openqa.selenium.chrome.ChromeDriverService;
 import org.openqa.selenium.chrome.ChromeOptions;
@@ -14,13 +23,16 @@ import org.openqa.selenium.logging.LoggingPreferences;
 
 /** Headless Chromium. */
 public final class ChromiumBrowser extends Browser {
+  /** A script of a benchmark can wait for a whole sync. */
+  private static final Duration CONFINED_TIMEOUT = Duration.ofMinutes(30);
+
   public ChromiumBrowser(Path downloadDirectory) {
-    this(downloadDirectory, List.of(), Map.of());
+    this(findProgram("chromium"), downloadDirectory, List.of(), Map.of());
   }
 
   private ChromiumBrowser(
-      Path downloadDirectory, List<String> arguments, Map<String, String> environment) {
-    super(startDriver(downloadDirectory, arguments, environment));
+      File binary, Path downloadDirectory, List<String> arguments, Map<String, String> environment) {
+    super(startDriver(binary, downloadDirectory, arguments, environment));
   }
 
   /**
@@ -28,13 +40,60 @@ public final class ChromiumBrowser extends Browser {
    * which resolves {@code hostName} to loopback.
    */
   static ChromiumBrowser startInHome(Path homeDirectory, String hostName) {
+    return startInHome(findProgram("chromium"), homeDirectory, hostName + " 127.0.0.1", List.of());
+  }
+
+  /**
+   * As {@link #startInHome(Path, String)}, with a phone's screen. {@code launcher} starts Chromium
+   * in another network namespace, in which {@code hostName} resolves to {@code address}.
+   */
+  public static ChromiumBrowser startConfined(
+      Path homeDirectory, String hostName, String address, Path launcher) {
+    ChromiumBrowser browser =
+        startInHome(
+            launcher.toFile(),
+            homeDirectory,
+            hostName + " " + address,
+            List.of("--remote-debugging-pipe"));
+    browser.getDriver().manage().timeouts().scriptTimeout(CONFINED_TIMEOUT);
+    browser.setViewport(400, 800);
+    return browser;
+  }
+
+  /** Makes the browsers that start in {@code homeDirectory} trust {@code certificate}. */
+  public static void trustAuthority(Path homeDirectory, byte[] certificate) {
+    Path database = Directories.createRecursively(homeDirectory.resolve(".pki/nssdb"));
+    try {
+      Path file = Files.write(homeDirectory.resolve("authority.crt"), certificate);
+      ChildProcesses.runCommand(
+              new ProcessBuilder(
+                  "certutil", "-A", "-d", "sql:" + database, "-n", "hometree", "-t", "C,,", "-i", "" + file))
+          .requireSuccess();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static ChromiumBrowser startInHome(
+      File binary, Path homeDirectory, String hostMapping, List<String> arguments) {
+    List<String> allArguments = new ArrayList<>(arguments);
+    allArguments.add("--user-data-dir=" + homeDirectory.resolve("profile"));
+    allArguments.add("--host-resolver-rules=MAP " + hostMapping + ", MAP * ~NOTFOUND");
+    allArguments.add("--no-proxy-server");
     return new ChromiumBrowser(
+        binary,
         homeDirectory.resolve("Downloads"),
-        List.of(
-            "--user-data-dir=" + homeDirectory.resolve("profile"),
-            "--host-resolver-rules=MAP " + hostName + " 127.0.0.1, MAP * ~NOTFOUND",
-            "--no-proxy-server"),
+        allArguments,
         Map.of("HOME", homeDirectory.toString()));
+  }
+
+  /** Runs {@code source} in each later page, before the page's own scripts. */
+  public void addPageScript(String source) {
+    sendDevToolsCommand("Page.addScriptToEvaluateOnNewDocument", Map.of("source", source));
+  }
+
+  public void navigateTo(String url) {
+    getDriver().get(url);
   }
 
   Map<String, Object> sendDevToolsCommand(String name, Map<String, Object> parameters) {
@@ -69,8 +128,8 @@ public final class ChromiumBrowser extends Browser {
   }
 
   private static ChromeDriver startDriver(
-      Path downloadDirectory, List<String> arguments, Map<String, String> environment) {
-    ChromeOptions options = new ChromeOptions().setBinary(findProgram("chromium"));
+      File binary, Path downloadDirectory, List<String> arguments, Map<String, String> environment) {
+    ChromeOptions options = new ChromeOptions().setBinary(binary);
     options.addArguments(
         "--headless",
         "--disable-gpu",
@@ -96,6 +155,6 @@ public final class ChromiumBrowser extends Browser {
             .usingDriverExecutable(findProgram("chromedriver"))
             .withEnvironment(environment)
             .build();
-    return new ChromeDriver(service, options);
+    return new ChromeDriver(service, options, ClientConfig.defaultConfig().readTimeout(CONFINED_TIMEOUT));
   }
 }

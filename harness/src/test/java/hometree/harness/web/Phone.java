@@ -21,26 +21,9 @@ record Phone(DeviceProcess device, Path homeDirectory) {
     return new Phone(device, homeDirectory);
   }
 
-  void installAuthority() throws IOException, InterruptedException {
-    Path database = Files.createDirectories(homeDirectory.resolve(".pki/nssdb"));
-    Path certificate =
-        Files.write(
-            homeDirectory.resolve("authority.crt"),
-            device.getClient().sendGet("/v1/lan/authority.crt").requireSuccess().getBody());
-    Process process =
-        new ProcessBuilder(
-                "certutil",
-                "-A",
-                "-d",
-                "sql:" + database,
-                "-n",
-                "hometree",
-                "-t",
-                "C,,",
-                "-i",
-                certificate.toString())
-            .start();
-    assertThat(process.waitFor()).as("the exit status of certutil").isZero();
+  void installAuthority() {
+    ChromiumBrowser.trustAuthority(
+        homeDirectory, device.getClient().sendGet("/v1/lan/authority.crt").requireSuccess().getBody());
   }
 
   ChromiumBrowser startBrowser() {

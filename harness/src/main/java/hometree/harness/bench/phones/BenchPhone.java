@@ -1,0 +1,193 @@
+package hometree.harness.bench.phones;
+
+import hometree.harness.Concurrency;
+import hometree.harness.Directories;
+import hometree.harness.Json;
+import hometree.harness.client.ApiClient;
+import hometree.harness.process.ProcessUsage;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import hometree.harness.process.ChildProcesses;
+import hometree.harness.web.ChromiumBrowser;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** One browser profile with its link and its CPU quota. The profile outlives the browser. */
+final class BenchPhone implements AutoCloseable {
+  private static final Pattern PROCESS_TYPE = Pattern.compile("--(?:utility-sub-)?type=(\\w+)");
+
+  /** Chromium's own start is not the page's work, and goes on after its first tab responds. */
+  private static final Duration START_DURATION = Duration.ofSeconds(3);
+
+  final String name;
+  final PhoneNetwork.Link link;
+  private final Path directory;
+  private final Path launcher;
+  private final CpuQuota quota = new CpuQuota();
+  private final int cpuPercent;
+  private @Nullable ChromiumBrowser browser;
+
+  BenchPhone(String name, Path parentDirectory, PhoneNetwork.Link link, int cpuPercent)
+      throws IOException {
+    this.name = name;
+    this.link = link;
+    this.cpuPercent = cpuPercent;
+    directory = parentDirectory.resolve(name);
+    launcher = parentDirectory.resolve(name + ".sh");
+    Files.writeString(
+        launcher,
+        "#!/bin/sh -e\n%s\nexec %s chromium \"$@\"\n"
+            .formatted(quota.formatEntryCommand(), String.join(" ", link.getCommandPrefix())));
+    Files.setPosixFilePermissions(launcher, PosixFilePermissions.fromString("rwx------"));
+  }
+
+  boolean isPaired() {
+    return Files.exists(directory.resolve("url"));
+  }
+
+  /** Starts a browser with a new profile that trusts {@code authority}. */
+  void resetProfile(byte[] authority) {
+    close();
+    Directories.deleteRecursively(directory);
+    ChromiumBrowser.trustAuthority(directory, authority);
+    startBrowser();
+  }
+
+  /** Opens the sign-in link {@code url}, and returns the milliseconds until a listing shows. */
+  long signIn(String url) {
+    long startMillis = System.currentTimeMillis();
+    getBrowser().openSignInLink(url);
+    long millis = evaluateNumber("probe.waitForText('.entry-name', '')") - startMillis;
+    try {
+      Files.writeString(
+          directory.resolve("url"), evaluateText("location.origin + location.pathname"));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return millis;
+  }
+
+  /** Starts the browser again, and returns the milliseconds from navigation until it lists. */
+  long launchPage(String path) {
+    close();
+    startBrowser();
+    try {
+      getBrowser()
+          .navigateTo(
+              Files.readString(directory.resolve("url"))
+                  + "#/files?path="
+                  + ApiClient.encodeParameter(path));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return evaluateNumber("probe.firstPageMillis");
+  }
+
+  /** Starts one of the waits of {@code probe.js}, whose time {@link #finishWait} returns. */
+  void startWait(String function, String... arguments) {
+    getBrowser()
+        .evaluateScript(
+            "probe.wait = probe." + function + "(...arguments); return true", (Object[]) arguments);
+  }
+
+  long finishWait() {
+    return evaluateNumber("probe.wait");
+  }
+
+  /** Returns the page that the stored tree answers, with the member {@code millis}. */
+  JsonNode readStoredPage(String operation, Map<String, String> query) {
+    Object text = getBrowser().evaluateScript("return probe.timeRead(...arguments)", operation, query);
+    return Json.decode(text.toString().getBytes(UTF_8), JsonNode.class);
+  }
+
+  long readStoredBytes() {
+    return evaluateNumber("navigator.storage.estimate().then(({ usage }) => usage)");
+  }
+
+  /** Returns the CPU time so far, by the type of process. */
+  Map<String, Long> readCpuMillis() {
+    Map<String, Long> millisByType = new TreeMap<>();
+    for (ProcessHandle process : quota.listProcesses()) {
+      long millis = process.info().totalCpuDuration().orElse(Duration.ZERO).toMillis();
+      millisByType.merge(readProcessType(process), millis, Long::sum);
+    }
+    return millisByType;
+  }
+
+  /** Returns the greatest peak resident size of a renderer, with its mapped files. */
+  long readPeakMebibytes() {
+    return quota.listProcesses().stream()
+        .filter(process -> readProcessType(process).equals("renderer"))
+        .mapToLong(process -> ProcessUsage.readMemoryMebibytes(process.pid(), "VmHWM"))
+        .reduce(0, Math::max);
+  }
+
+  /** Runs {@code check}, which is not measured, without the quota. */
+  void runUnlimited(Runnable check) {
+    quota.setLimit(0);
+    check.run();
+    quota.setLimit(cpuPercent);
+  }
+
+  /** Kills the browser, as a phone does, so that only what it has stored durably remains. */
+  @Override
+  public void close() {
+    quota.setLimit(0);
+    List<ProcessHandle> processes = quota.listProcesses();
+    processes.forEach(ProcessHandle::destroyForcibly);
+    Concurrency.waitUntil(
+        "the end of " + name, Duration.ofSeconds(60), () -> quota.listProcesses().isEmpty());
+    if (browser != null) {
+      browser.close();
+      browser = null;
+    }
+  }
+
+  private void startBrowser() {
+    browser =
+        ChromiumBrowser.startConfined(
+            directory, PhoneHousehold.HOST_NAME, PhoneNetwork.NAS_ADDRESS, launcher);
+    try (InputStream input = BenchPhone.class.getResourceAsStream("probe.js")) {
+      browser.addPageScript(new String(Objects.requireNonNull(input).readAllBytes(), UTF_8));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    Concurrency.sleep(START_DURATION);
+    quota.setLimit(cpuPercent);
+  }
+
+  private static String readProcessType(ProcessHandle process) {
+    try {
+      Matcher matcher =
+          PROCESS_TYPE.matcher(Files.readString(Path.of("/proc/" + process.pid() + "/cmdline")));
+      return matcher.results().map(match -> match.group(1)).reduce("browser", (_, last) -> last);
+    } catch (IOException _) {
+      return "ended";
+    }
+  }
+
+  private long evaluateNumber(String expression) {
+    return ((Number) getBrowser().evaluateScript("return " + expression)).longValue();
+  }
+
+  private String evaluateText(String expression) {
+    return getBrowser().evaluateScript("return " + expression).toString();
+  }
+
+  private ChromiumBrowser getBrowser() {
+    return Objects.requireNonNull(browser);
+  }
+}

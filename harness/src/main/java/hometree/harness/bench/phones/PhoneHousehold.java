@@ -1,0 +1,167 @@
+package hometree.harness.bench.phones;
+
+import hometree.harness.client.ApiClient;
+import hometree.harness.client.ApiResponse;
+import hometree.harness.client.Edit;
+import hometree.harness.process.ProcessUsage;
+import hometree.harness.bench.household.BenchHousehold;
+import hometree.harness.bench.household.DeviceLimits;
+import hometree.harness.bench.load.BacklogEdits;
+import hometree.harness.process.DeviceProcess;
+import hometree.harness.process.DeviceSpec;
+import hometree.harness.process.LocalHousehold;
+import hometree.harness.workload.DeviceClass;
+import hometree.harness.workload.DevicePlan;
+import hometree.harness.workload.StandardFolders;
+import hometree.harness.workload.SyntheticVolume;
+import hometree.harness.workload.VolumeSpec;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Gatherers;
+
+/**
+ * The computers behind the phones: a NAS on two cores with half of the files, a laptop, and a
+ * desktop that is off once its files are listed.
+ */
+final class PhoneHousehold implements AutoCloseable {
+  static final String HOST_NAME = "hometree.lan";
+  static final Duration TIMEOUT = Duration.ofMinutes(15);
+
+  /** An album of one file, {@link #getFileId} of {@link #WATCHED_FILE}. */
+  static final String WATCHED_PATH = "/Watched";
+
+  static final int MARKER_FILE = 0;
+  static final int WATCHED_FILE = 1;
+  static final int BUSY_FILE = 2;
+  private static final int MAX_EDITS_PER_REQUEST = 10_000;
+
+  final DeviceProcess nas;
+  final DeviceProcess laptop;
+  private final LocalHousehold household;
+  private final SyntheticVolume laptopVolume;
+  private final List<String> stableFileIds;
+
+  /** Reuses the devices that {@code directory} has. {@code prefix} precedes each command. */
+  PhoneHousehold(PhoneSettings settings, Path directory, List<String> prefix) {
+    boolean isNew = !Files.exists(directory.resolve("nas"));
+    List<Integer> cpus = ProcessUsage.listAllowedCpus().reversed();
+    household =
+        LocalHousehold.start(
+            directory,
+            List.of(
+                createSpec("nas", prefix)
+                    .withCommandPrefix(DeviceLimits.createAffinityPrefix(cpus.subList(0, 2))),
+                createSpec("laptop", prefix).withJavaOptions(List.of("-XX:ActiveProcessorCount=4"))));
+    nas = household.getDevice("nas");
+    laptop = household.getDevice("laptop");
+    VolumeSpec laptopFiles = VolumeSpec.ofSize(2, settings.fileCount / 4);
+    VolumeSpec desktopFiles = VolumeSpec.ofSize(3, settings.fileCount / 4);
+    laptopVolume = SyntheticVolume.openOrCreate(directory.resolve("laptop-files"), laptopFiles);
+    if (isNew) {
+      DeviceProcess desktop = household.registerDevice(createSpec("desktop", prefix));
+      LocalHousehold.joinDevice(desktop, nas);
+      desktop.waitUntilReady();
+      addVolume(nas, directory, VolumeSpec.ofSize(1, settings.fileCount / 2));
+      addVolume(laptop, directory, laptopFiles);
+      addVolume(desktop, directory, desktopFiles);
+      LocalHousehold.waitUntilReplicated(household.getDevices(), TIMEOUT);
+      household.removeDevice(desktop);
+    }
+    stableFileIds =
+        BenchHousehold.sampleFileIds(
+            getClient(), new DevicePlan("desktop", DeviceClass.DESKTOP, "files", desktopFiles));
+    if (isNew) {
+      StandardFolders.createFolders(getClient());
+      StandardFolders.createSubfolders(
+          getClient(), settings.folderCount - StandardFolders.PATHS.size() - 1);
+      getClient().putFolder(WATCHED_PATH, "");
+      sendRequest(
+          "POST",
+          "/v1/folders/link",
+          Map.of("folder", WATCHED_PATH, "ids", List.of(getFileId(WATCHED_FILE))));
+      String address = PhoneNetwork.NAS_ADDRESS + ":7443";
+      sendRequest("PUT", "/v1/lan", Map.of("listen", address, "names", List.of(HOST_NAME)));
+    }
+    laptop.getClient().resumeSync();
+  }
+
+  /** Returns a client of the NAS. */
+  ApiClient getClient() {
+    return nas.getClient().withTimeout(TIMEOUT);
+  }
+
+  /** Returns the ID of a file that no backlog deletes. */
+  String getFileId(int index) {
+    return BacklogEdits.getMarkerFileId(stableFileIds, index);
+  }
+
+  byte[] readAuthority() {
+    return getClient().sendGet("/v1/lan/authority.crt").requireSuccess().getBody();
+  }
+
+  /** Returns the sign-in link of a phone that is limited to {@code folderPath}. */
+  String pairPhone(String name, String folderPath) {
+    return sendRequest("POST", "/v1/lan/clients", Map.of("name", name, "folders", List.of(folderPath)))
+        .parseJson()
+        .path("url")
+        .asText();
+  }
+
+  /** Gives {@link #MARKER_FILE} a new note on {@code device}, and returns it. */
+  String writeMarker(DeviceProcess device) {
+    String marker = "marker " + System.nanoTime();
+    device.getClient().applyEdit(Edit.setField(getFileId(MARKER_FILE), "note", marker));
+    return marker;
+  }
+
+  /** Pauses the laptop and changes its files and annotations. Returns the marker that follows. */
+  String createBacklog(int changeCount) {
+    ApiClient client = laptop.getClient().withTimeout(TIMEOUT);
+    client.pauseSync();
+    int editCount = BacklogEdits.countEdits(changeCount);
+    laptopVolume.applyChurn(changeCount - editCount);
+    client.rescanVolumes();
+    laptop.waitUntilScanned(TIMEOUT);
+    int seed = laptopVolume.getModel().getFileIndexLimit();
+    BacklogEdits.createEdits(stableFileIds, editCount, "trip" + seed, seed).stream()
+        .gather(Gatherers.windowFixed(MAX_EDITS_PER_REQUEST))
+        .forEach(client::applyEdits);
+    return writeMarker(laptop);
+  }
+
+  /** Returns the path of the laptop's newest directory. */
+  String getNewestDirectory() {
+    int index = laptopVolume.getModel().getDirectoryCount() - 1;
+    return "/Devices/laptop/files" + laptopVolume.getModel().getDirectoryPath(index);
+  }
+
+  /** Waits until no device has anything left to record or send. */
+  void waitUntilQuiet() {
+    LocalHousehold.waitUntilConverged(List.of(nas, laptop), TIMEOUT);
+  }
+
+  @Override
+  public void close() {
+    household.close();
+  }
+
+  private ApiResponse sendRequest(String method, String path, Object body) {
+    return getClient().sendRequest(method, path, body).requireSuccess();
+  }
+
+  private static DeviceSpec createSpec(String name, List<String> prefix) {
+    return DeviceSpec.ofName(name)
+        .withSyntheticVolumes()
+        .withCommandPrefix(prefix)
+        .withJavaOptions(List.of("-Xmx1g"));
+  }
+
+  private static void addVolume(DeviceProcess device, Path directory, VolumeSpec spec) {
+    SyntheticVolume volume =
+        SyntheticVolume.openOrCreate(directory.resolve(device.getName() + "-files"), spec);
+    device.getClient().addVolume(volume.getDirectory(), "files");
+  }
+}

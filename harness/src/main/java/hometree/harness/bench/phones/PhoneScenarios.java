@@ -1,0 +1,231 @@
+package hometree.harness.bench.phones;
+
+import hometree.harness.Concurrency;
+import hometree.harness.Json;
+import hometree.harness.client.Edit;
+import hometree.harness.client.PageQuery;
+import hometree.harness.process.ProcessUsage;
+import static hometree.harness.bench.phones.PhoneHousehold.BUSY_FILE;
+import static hometree.harness.bench.phones.PhoneHousehold.MARKER_FILE;
+import static hometree.harness.bench.phones.PhoneHousehold.WATCHED_FILE;
+import static hometree.harness.bench.phones.PhoneHousehold.WATCHED_PATH;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import hometree.harness.workload.StandardFolders;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.Map;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+
+/** One round of each phone benchmark. {@code docs/benchmarks.md} describes them. */
+final class PhoneScenarios {
+  private static final int WRITE_INTERVAL_MILLIS = 1000;
+  private static final int LIST_INTERVAL_MILLIS = 200;
+  private static final Duration EDIT_INTERVAL = Duration.ofMillis(700);
+
+  private final PhoneSettings settings;
+  private final PhoneHousehold household;
+  private final List<BenchPhone> phones;
+
+  /** The counters of the NAS and of the first phone, from the start of a measurement. */
+  private final class Usage {
+    final long startMillis = System.currentTimeMillis();
+    private final Duration nasCpuTime = ProcessUsage.readCpuTime(household.nas.getProcessId());
+    private final Map<String, Long> phoneCpuMillis = phones.getFirst().readCpuMillis();
+    private final long receivedBytes = phones.getFirst().link.readReceivedBytes();
+
+    /** Waits for every phone's {@link BenchPhone#startWait}, and describes what that took. */
+    ObjectNode finishWaits() {
+      List<Long> millis = Concurrency.mapInParallel(phones, each -> each.finishWait() - startMillis);
+      BenchPhone phone = phones.getFirst();
+      ObjectNode result = Json.createObject();
+      result.put("slowest_ms", millis.stream().reduce(0L, Math::max));
+      result.set("phones_ms", Json.toTree(millis));
+      result.put("received_bytes", phone.link.readReceivedBytes() - receivedBytes);
+      result.put(
+          "nas_cpu_ms",
+          ProcessUsage.readCpuTime(household.nas.getProcessId()).minus(nasCpuTime).toMillis());
+      ObjectNode cpu = result.putObject("phone_cpu_ms");
+      phone
+          .readCpuMillis()
+          .forEach((type, total) -> cpu.put(type, total - phoneCpuMillis.getOrDefault(type, 0L)));
+      return result;
+    }
+  }
+
+  PhoneScenarios(PhoneSettings settings, PhoneHousehold household, List<BenchPhone> phones) {
+    this.settings = settings;
+    this.household = household;
+    this.phones = phones;
+  }
+
+  ObjectNode measureFirstSync() {
+    household.waitUntilQuiet();
+    String marker = household.writeMarker(household.nas);
+    byte[] authority = household.readAuthority();
+    Concurrency.runInParallel(phones, phone -> phone.resetProfile(authority));
+    Usage usage = new Usage();
+    List<Long> listingMillis =
+        Concurrency.mapInParallel(
+            phones,
+            phone -> {
+              long millis = phone.signIn(household.pairPhone(phone.name, "/"));
+              phone.startWait("waitForNote", household.getFileId(MARKER_FILE), marker);
+              return millis;
+            });
+    ObjectNode result = usage.finishWaits();
+    result.put("browsable_ms", listingMillis.stream().reduce(0L, Math::max));
+    result.put("peak_renderer_mib", phones.getFirst().readPeakMebibytes());
+    return result.put("stored_bytes", phones.getFirst().readStoredBytes());
+  }
+
+  ObjectNode measureBacklog() {
+    household.waitUntilQuiet();
+    String marker = household.createBacklog(settings.changeCount);
+    openPages(StandardFolders.RECENT_WORK);
+    String markerId = household.getFileId(MARKER_FILE);
+    phones.forEach(phone -> phone.startWait("waitForNote", markerId, marker));
+    ObjectNode result;
+    try (ScheduledExecutorService load = startLoad()) {
+      Usage usage = new Usage();
+      household.laptop.getClient().resumeSync();
+      Concurrency.waitUntil(
+          () -> "the backlog on the NAS",
+          PhoneHousehold.TIMEOUT,
+          Duration.ofMillis(50),
+          () -> household.getClient().statId(markerId).at("/attributes/note").asText().equals(marker));
+      long nasMillis = System.currentTimeMillis() - usage.startMillis;
+      result = usage.finishWaits().put("nas_ms", nasMillis);
+      load.shutdown();
+    }
+    return result.put("stored_bytes", phones.getFirst().readStoredBytes());
+  }
+
+  /** Times tags until every page shows them, the first of them right after a restart of the NAS. */
+  ObjectNode measureEdits() {
+    household.waitUntilQuiet();
+    openPages(WATCHED_PATH);
+    ObjectNode result = Json.createObject();
+    result.set("ms", Json.toTree(timeEdits(settings.editCount)));
+    household.nas.restart();
+    household.nas.waitUntilReady();
+    result.set("after_restart_ms", Json.toTree(timeEdits(3)));
+    return result;
+  }
+
+  /** As {@link #measureEdits}, while {@code tablet} syncs a rule folder with many files. */
+  ObjectNode measureEditsBesideTablet(BenchPhone tablet) {
+    household.waitUntilQuiet();
+    tablet.resetProfile(household.readAuthority());
+    tablet.signIn(household.pairPhone(tablet.name, StandardFolders.PHOTOS_2019));
+    String id = household.getClient().getPage(PageQuery.ofPath(StandardFolders.PHOTOS_2019)).entries().getFirst().id();
+    String note = "tablet " + System.nanoTime();
+    household.getClient().applyEdit(Edit.setField(id, "note", note));
+    tablet.startWait("waitForNote", id, note);
+    tablet.finishWait();
+    openPages(WATCHED_PATH);
+    ObjectNode result = Json.createObject();
+    result.set("ms", Json.toTree(timeEdits(settings.editCount)));
+    tablet.close();
+    return result;
+  }
+
+  /** Times the first phone's reads after a restart of its browser, while the NAS is stopped. */
+  ObjectNode measureOfflineReads() {
+    household.waitUntilQuiet();
+    openPages(WATCHED_PATH);
+    ExpectedPages pages = new ExpectedPages(household.getClient());
+    for (String sort : List.of("name", "taken", "size")) {
+      pages.addQuery(Map.of("path", StandardFolders.ALL_PHOTOS, "sort", sort));
+    }
+    pages.addQuery(Map.of("path", StandardFolders.PHOTOS_2019, "sort", "modified"));
+    pages.addQuery(Map.of("path", household.getNewestDirectory()));
+    pages.addQuery(Map.of("rule", "img_1234"));
+    pages.addQuery(Map.of("rule", "invoice"));
+    household.nas.stop();
+    BenchPhone phone = phones.getFirst();
+    ObjectNode result = Json.createObject();
+    result.put("launch_ms", phone.launchPage(StandardFolders.RECENT_WORK));
+    pages.checkPhone(phone).forEach((query, millis) -> result.put(new TreeMap<>(query).values() + " ms", millis));
+    result.put("peak_renderer_mib", phone.readPeakMebibytes());
+    result.put("stored_bytes", phone.readStoredBytes());
+    household.nas.start();
+    household.nas.waitUntilReady();
+    return result;
+  }
+
+  /** Checks every folder on every phone, after a kill of its browser and with the NAS stopped. */
+  int checkStoredTrees() {
+    household.waitUntilQuiet();
+    waitForNewNote();
+    ExpectedPages pages = ExpectedPages.readFolders(household);
+    phones.forEach(BenchPhone::close);
+    household.nas.stop();
+    List<Integer> counts = Collections.synchronizedList(new ArrayList<>());
+    Concurrency.runInParallel(
+        phones,
+        phone -> {
+          phone.launchPage(WATCHED_PATH);
+          phone.runUnlimited(() -> counts.add(pages.checkPhone(phone).size()));
+        });
+    household.nas.start();
+    household.nas.waitUntilReady();
+    return counts.stream().reduce(0, Integer::sum);
+  }
+
+  /** Returns once every phone shows {@code path} and has stored the NAS's state. */
+  private void openPages(String path) {
+    Concurrency.runInParallel(phones, phone -> phone.launchPage(path));
+    waitForNewNote();
+  }
+
+  private void waitForNewNote() {
+    String note = writeNote();
+    Concurrency.runInParallel(
+        phones,
+        phone -> {
+          phone.startWait("waitForNote", household.getFileId(BUSY_FILE), note);
+          phone.finishWait();
+        });
+  }
+
+  private String writeNote() {
+    String note = "note " + System.nanoTime();
+    household.getClient().applyEdit(Edit.setField(household.getFileId(BUSY_FILE), "note", note));
+    return note;
+  }
+
+  private List<Long> timeEdits(int editCount) {
+    String id = household.getFileId(WATCHED_FILE);
+    List<Long> latencies = new ArrayList<>();
+    for (int index = 0; index < editCount; index++) {
+      // It sorts first, so that the cell shows it.
+      String tag = "0" + System.nanoTime();
+      phones.forEach(phone -> phone.startWait("waitForText", "main", tag));
+      long startMillis = System.currentTimeMillis();
+      household.getClient().applyEdit(Edit.addTag(id, tag));
+      latencies.add(
+          Concurrency.mapInParallel(phones, BenchPhone::finishWait).stream().reduce(0L, Math::max)
+              - startMillis);
+      household.getClient().applyEdit(Edit.removeTag(id, tag));
+      Concurrency.sleep(EDIT_INTERVAL);
+    }
+    return latencies;
+  }
+
+  private ScheduledExecutorService startLoad() {
+    ScheduledExecutorService load = Executors.newScheduledThreadPool(2);
+    var _ = load.scheduleAtFixedRate(() -> writeNote(), 0, WRITE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+    var _ = load.scheduleAtFixedRate(
+        () -> household.getClient().getPage(PageQuery.ofPath(StandardFolders.PHOTOS_2019)),
+        0,
+        LIST_INTERVAL_MILLIS,
+        TimeUnit.MILLISECONDS);
+    return load;
+  }
+}

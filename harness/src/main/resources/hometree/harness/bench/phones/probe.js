@@ -1,0 +1,54 @@
+// Runs in each page of the phone benchmark, and records when the page reaches a state. It waits for
+// events, because polling from outside would use the phone's CPU quota.
+window.probe = {
+  loadModule: async (name) => (await import(new URL("main.js", location))).modules[name],
+
+  /** Answers from the stored tree alone. */
+  async readStored(operation, query) {
+    const { readLocally } = await this.loadModule("offline/tree-reads.js");
+    return (await readLocally(operation, { query })).json();
+  },
+
+  /** Resolves to the time at which the stored tree first gives `id` the note `note`. */
+  async waitForNote(id, note) {
+    const { subscribe } = await this.loadModule("core/live.js");
+    const { loadManifest } = await this.loadModule("offline/tree-sync.js");
+    const subscription = new AbortController();
+    let checkedManifest = null;
+    return new Promise((resolve) => {
+      const checkNote = async () => {
+        const manifest = await loadManifest();
+        if (!manifest || manifest === checkedManifest) return;
+        checkedManifest = manifest;
+        const details = await this.readStored("stat", { id }).catch(() => null);
+        if (details?.attributes.note === note) resolve(Date.now());
+      };
+      subscribe("change", checkNote, subscription.signal);
+      checkNote();
+    }).finally(() => subscription.abort());
+  },
+
+  /** Resolves to the time at which an element `selector` first contains `text`. */
+  waitForText(selector, text) {
+    return new Promise((resolve) => {
+      const checkText = () => {
+        const elements = [...document.querySelectorAll(selector)];
+        if (!elements.some(({ textContent }) => textContent.includes(text))) return;
+        observer.disconnect();
+        resolve(Date.now());
+      };
+      const observer = new MutationObserver(checkText);
+      observer.observe(document, { childList: true, subtree: true, characterData: true });
+      checkText();
+    });
+  },
+
+  async timeRead(operation, query) {
+    const startMillis = performance.now();
+    const page = await this.readStored(operation, query);
+    return JSON.stringify({ ...page, millis: Math.round(performance.now() - startMillis) });
+  },
+};
+window.probe.firstPageMillis = window.probe
+  .waitForText(".entry-name", "")
+  .then((millis) => Math.round(millis - performance.timeOrigin));
