@@ -30,9 +30,9 @@ None of these was measured, and neither is the design itself yet.
 - The first block read the folding table from the store before its transaction had started.
 - A loop over `BigInt.asUintN` in the suffix hash crashed the optimizing compiler of Node.js 20 (`RepresentationChangerError`). Masks without a loop do not.
 - "Lost and found" was treated as a folder with members. The property test found empty listings there; its rows are now a set of their own.
+- Two of 60 random histories found one file fewer in a search. A device matches an inherited display name on every member of a component, and the page had it only for the primary one. It is now a derived value.
+- A limited phone's search result lacked its suffix if it clashed with a name outside the folders. The device now sends those rows as a set.
 
 ## Known differences from the device
 
-- Two of 60 random histories (seeds 31 and 57) find one file fewer in a name search. The likely cause, not confirmed: a device matches an inherited display name on every member of a component, and the page has it only for the primary one.
-- A limited phone's search result can lack a suffix, if its name clashes with one outside its folders.
 - Times more than 139,000 years from 1970 are ordered as equal.

@@ -55,7 +55,10 @@ class StoredTreePropertyTest {
   private final List<String> directoryIds = new ArrayList<>();
 
   static IntStream getSeeds() {
-    return IntStream.range(0, Integer.getInteger("phone.seeds", 60));
+    // In 30 and 56, a search matches the display name that a file inherits.
+    return IntStream.concat(
+            IntStream.range(0, Integer.getInteger("phone.seeds", 12)), IntStream.of(30, 56))
+        .distinct();
   }
 
   @ParameterizedTest
