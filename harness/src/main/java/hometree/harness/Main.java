@@ -1,8 +1,8 @@
 package hometree.harness;
 
-import hometree.harness.bench.phones.BenchPhonesCommand;
 import hometree.harness.bench.BenchCommand;
 import hometree.harness.bench.distributed.BenchDeviceCommand;
+import hometree.harness.bench.phones.BenchPhonesCommand;
 import hometree.harness.checker.CheckCommand;
 import hometree.harness.demo.DemoCommand;
 import hometree.harness.process.ChildProcesses;

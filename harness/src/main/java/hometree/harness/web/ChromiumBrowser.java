@@ -1,25 +1,25 @@
 package hometree.harness.web;
 
+import com.sun.security.auth.module.UnixSystem;
 import hometree.harness.Directories;
 import hometree.harness.process.ChildProcesses;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import com.sun.security.auth.module.UnixSystem;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.logging.Level;
-import org.openqa.selenium.remote.http.ClientConfig;
 import org.openqa.selenium.chrome.ChromeDriver;
 import org.openqa.selenium.chrome.ChromeDriverService;
 import org.openqa.selenium.chrome.ChromeOptions;
 import org.openqa.selenium.logging.LogEntry;
 import org.openqa.selenium.logging.LogType;
 import org.openqa.selenium.logging.LoggingPreferences;
+import org.openqa.selenium.remote.http.ClientConfig;
 
 /** Headless Chromium. */
 public final class ChromiumBrowser extends Browser {
@@ -31,7 +31,10 @@ public final class ChromiumBrowser extends Browser {
   }
 
   private ChromiumBrowser(
-      File binary, Path downloadDirectory, List<String> arguments, Map<String, String> environment) {
+      File binary,
+      Path downloadDirectory,
+      List<String> arguments,
+      Map<String, String> environment) {
     super(startDriver(binary, downloadDirectory, arguments, environment));
   }
 
@@ -67,7 +70,16 @@ public final class ChromiumBrowser extends Browser {
       Path file = Files.write(homeDirectory.resolve("authority.crt"), certificate);
       ChildProcesses.runCommand(
               new ProcessBuilder(
-                  "certutil", "-A", "-d", "sql:" + database, "-n", "hometree", "-t", "C,,", "-i", "" + file))
+                  "certutil",
+                  "-A",
+                  "-d",
+                  "sql:" + database,
+                  "-n",
+                  "hometree",
+                  "-t",
+                  "C,,",
+                  "-i",
+                  "" + file))
           .requireSuccess();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -128,7 +140,10 @@ public final class ChromiumBrowser extends Browser {
   }
 
   private static ChromeDriver startDriver(
-      File binary, Path downloadDirectory, List<String> arguments, Map<String, String> environment) {
+      File binary,
+      Path downloadDirectory,
+      List<String> arguments,
+      Map<String, String> environment) {
     ChromeOptions options = new ChromeOptions().setBinary(binary);
     options.addArguments(
         "--headless",
@@ -155,6 +170,7 @@ public final class ChromiumBrowser extends Browser {
             .usingDriverExecutable(findProgram("chromedriver"))
             .withEnvironment(environment)
             .build();
-    return new ChromeDriver(service, options, ClientConfig.defaultConfig().readTimeout(CONFINED_TIMEOUT));
+    return new ChromeDriver(
+        service, options, ClientConfig.defaultConfig().readTimeout(CONFINED_TIMEOUT));
   }
 }

@@ -1,10 +1,6 @@
 package hometree.harness.web;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
 import hometree.harness.process.DeviceProcess;
-import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -23,7 +19,8 @@ record Phone(DeviceProcess device, Path homeDirectory) {
 
   void installAuthority() {
     ChromiumBrowser.trustAuthority(
-        homeDirectory, device.getClient().sendGet("/v1/lan/authority.crt").requireSuccess().getBody());
+        homeDirectory,
+        device.getClient().sendGet("/v1/lan/authority.crt").requireSuccess().getBody());
   }
 
   ChromiumBrowser startBrowser() {

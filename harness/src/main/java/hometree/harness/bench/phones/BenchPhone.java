@@ -1,14 +1,13 @@
 package hometree.harness.bench.phones;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
 import hometree.harness.Concurrency;
 import hometree.harness.Directories;
 import hometree.harness.Json;
 import hometree.harness.client.ApiClient;
 import hometree.harness.process.ProcessUsage;
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import com.fasterxml.jackson.databind.JsonNode;
-import hometree.harness.process.ChildProcesses;
 import hometree.harness.web.ChromiumBrowser;
 import java.io.IOException;
 import java.io.InputStream;
@@ -109,7 +108,8 @@ final class BenchPhone implements AutoCloseable {
 
   /** Returns the page that the stored tree answers, with the member {@code millis}. */
   JsonNode readStoredPage(String operation, Map<String, String> query) {
-    Object text = getBrowser().evaluateScript("return probe.timeRead(...arguments)", operation, query);
+    Object text =
+        getBrowser().evaluateScript("return probe.timeRead(...arguments)", operation, query);
     return Json.decode(text.toString().getBytes(UTF_8), JsonNode.class);
   }
 

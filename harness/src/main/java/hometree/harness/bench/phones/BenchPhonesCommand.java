@@ -1,9 +1,9 @@
 package hometree.harness.bench.phones;
 
-import hometree.harness.Directories;
-import hometree.harness.Json;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import hometree.harness.Directories;
+import hometree.harness.Json;
 import hometree.harness.process.ChildProcesses;
 import hometree.harness.process.NamespaceNetwork;
 import java.io.IOException;
@@ -128,7 +128,8 @@ public final class BenchPhonesCommand implements Callable<Integer> {
     System.setProperty("hometree.launcher", root.resolve("hometree").toString());
     // Synthetic volumes implement interfaces of the product, so they come from the same checkout.
     return List.of(
-        "env", "HOMETREE_CLASSPATH=" + root.resolve("harness/target/launcher/hometree-harness.jar"));
+        "env",
+        "HOMETREE_CLASSPATH=" + root.resolve("harness/target/launcher/hometree-harness.jar"));
   }
 
   private Path prepareDirectory() {

@@ -1,9 +1,9 @@
 package hometree.harness.bench.phones;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import hometree.harness.HarnessException;
 import hometree.harness.client.ApiClient;
 import hometree.harness.client.PageQuery;
-import com.fasterxml.jackson.databind.JsonNode;
 import hometree.harness.workload.StandardFolders;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -25,7 +25,9 @@ final class ExpectedPages {
     this.client = client;
   }
 
-  /** Adds the count and one page of every folder and group, and of the laptop's newest directory. */
+  /**
+   * Adds the count and one page of every folder and group, and of the laptop's newest directory.
+   */
   static ExpectedPages readFolders(PhoneHousehold household) {
     ExpectedPages pages = new ExpectedPages(household.getClient());
     List<String> paths = new ArrayList<>(StandardFolders.PATHS);
@@ -36,7 +38,8 @@ final class ExpectedPages {
     }
     for (int index = 0; index < paths.size(); index++) {
       String sort = SORT_KEYS.get(index % SORT_KEYS.size());
-      pages.addQuery(Map.of("path", paths.get(index), "sort", sort, "order", "desc", "limit", "20"));
+      pages.addQuery(
+          Map.of("path", paths.get(index), "sort", sort, "order", "desc", "limit", "20"));
     }
     return pages;
   }
@@ -51,7 +54,9 @@ final class ExpectedPages {
     linesByQuery.put(query, describePage(client.sendGet(target).requireSuccess().parseJson()));
   }
 
-  /** Returns the milliseconds of each query, and throws if {@code phone} answers one differently. */
+  /**
+   * Returns the milliseconds of each query, and throws if {@code phone} answers one differently.
+   */
   Map<Map<String, String>, Long> checkPhone(BenchPhone phone) {
     Map<Map<String, String>, Long> millisByQuery = new LinkedHashMap<>();
     linesByQuery.forEach((query, expected) -> {

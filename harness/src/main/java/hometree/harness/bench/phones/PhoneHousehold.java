@@ -1,15 +1,15 @@
 package hometree.harness.bench.phones;
 
-import hometree.harness.client.ApiClient;
-import hometree.harness.client.ApiResponse;
-import hometree.harness.client.Edit;
-import hometree.harness.process.ProcessUsage;
 import hometree.harness.bench.household.BenchHousehold;
 import hometree.harness.bench.household.DeviceLimits;
 import hometree.harness.bench.load.BacklogEdits;
+import hometree.harness.client.ApiClient;
+import hometree.harness.client.ApiResponse;
+import hometree.harness.client.Edit;
 import hometree.harness.process.DeviceProcess;
 import hometree.harness.process.DeviceSpec;
 import hometree.harness.process.LocalHousehold;
+import hometree.harness.process.ProcessUsage;
 import hometree.harness.workload.DeviceClass;
 import hometree.harness.workload.DevicePlan;
 import hometree.harness.workload.StandardFolders;
@@ -54,7 +54,8 @@ final class PhoneHousehold implements AutoCloseable {
             List.of(
                 createSpec("nas", prefix)
                     .withCommandPrefix(DeviceLimits.createAffinityPrefix(cpus.subList(0, 2))),
-                createSpec("laptop", prefix).withJavaOptions(List.of("-XX:ActiveProcessorCount=4"))));
+                createSpec("laptop", prefix)
+                    .withJavaOptions(List.of("-XX:ActiveProcessorCount=4"))));
     nas = household.getDevice("nas");
     laptop = household.getDevice("laptop");
     VolumeSpec laptopFiles = VolumeSpec.ofSize(2, settings.fileCount / 4);
@@ -104,7 +105,8 @@ final class PhoneHousehold implements AutoCloseable {
 
   /** Returns the sign-in link of a phone that is limited to {@code folderPath}. */
   String pairPhone(String name, String folderPath) {
-    return sendRequest("POST", "/v1/lan/clients", Map.of("name", name, "folders", List.of(folderPath)))
+    return sendRequest(
+            "POST", "/v1/lan/clients", Map.of("name", name, "folders", List.of(folderPath)))
         .parseJson()
         .path("url")
         .asText();

@@ -1,23 +1,23 @@
 package hometree.harness.bench.phones;
 
-import hometree.harness.Concurrency;
-import hometree.harness.Json;
-import hometree.harness.client.Edit;
-import hometree.harness.client.PageQuery;
-import hometree.harness.process.ProcessUsage;
 import static hometree.harness.bench.phones.PhoneHousehold.BUSY_FILE;
 import static hometree.harness.bench.phones.PhoneHousehold.MARKER_FILE;
 import static hometree.harness.bench.phones.PhoneHousehold.WATCHED_FILE;
 import static hometree.harness.bench.phones.PhoneHousehold.WATCHED_PATH;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import hometree.harness.Concurrency;
+import hometree.harness.Json;
+import hometree.harness.client.Edit;
+import hometree.harness.client.PageQuery;
+import hometree.harness.process.ProcessUsage;
 import hometree.harness.workload.StandardFolders;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.TreeMap;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -41,7 +41,8 @@ final class PhoneScenarios {
 
     /** Waits for every phone's {@link BenchPhone#startWait}, and describes what that took. */
     ObjectNode finishWaits() {
-      List<Long> millis = Concurrency.mapInParallel(phones, each -> each.finishWait() - startMillis);
+      List<Long> millis =
+          Concurrency.mapInParallel(phones, each -> each.finishWait() - startMillis);
       BenchPhone phone = phones.getFirst();
       ObjectNode result = Json.createObject();
       result.put("slowest_ms", millis.stream().reduce(0L, Math::max));
@@ -98,7 +99,13 @@ final class PhoneScenarios {
           () -> "the backlog on the NAS",
           PhoneHousehold.TIMEOUT,
           Duration.ofMillis(50),
-          () -> household.getClient().statId(markerId).at("/attributes/note").asText().equals(marker));
+          () ->
+              household
+                  .getClient()
+                  .statId(markerId)
+                  .at("/attributes/note")
+                  .asText()
+                  .equals(marker));
       long nasMillis = System.currentTimeMillis() - usage.startMillis;
       result = usage.finishWaits().put("nas_ms", nasMillis);
       load.shutdown();
@@ -123,7 +130,13 @@ final class PhoneScenarios {
     household.waitUntilQuiet();
     tablet.resetProfile(household.readAuthority());
     tablet.signIn(household.pairPhone(tablet.name, StandardFolders.PHOTOS_2019));
-    String id = household.getClient().getPage(PageQuery.ofPath(StandardFolders.PHOTOS_2019)).entries().getFirst().id();
+    String id =
+        household
+            .getClient()
+            .getPage(PageQuery.ofPath(StandardFolders.PHOTOS_2019))
+            .entries()
+            .getFirst()
+            .id();
     String note = "tablet " + System.nanoTime();
     household.getClient().applyEdit(Edit.setField(id, "note", note));
     tablet.startWait("waitForNote", id, note);
@@ -151,7 +164,9 @@ final class PhoneScenarios {
     BenchPhone phone = phones.getFirst();
     ObjectNode result = Json.createObject();
     result.put("launch_ms", phone.launchPage(StandardFolders.RECENT_WORK));
-    pages.checkPhone(phone).forEach((query, millis) -> result.put(new TreeMap<>(query).values() + " ms", millis));
+    pages
+        .checkPhone(phone)
+        .forEach((query, millis) -> result.put(new TreeMap<>(query).values() + " ms", millis));
     result.put("peak_renderer_mib", phone.readPeakMebibytes());
     result.put("stored_bytes", phone.readStoredBytes());
     household.nas.start();
@@ -220,12 +235,15 @@ final class PhoneScenarios {
 
   private ScheduledExecutorService startLoad() {
     ScheduledExecutorService load = Executors.newScheduledThreadPool(2);
-    var _ = load.scheduleAtFixedRate(() -> writeNote(), 0, WRITE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
-    var _ = load.scheduleAtFixedRate(
-        () -> household.getClient().getPage(PageQuery.ofPath(StandardFolders.PHOTOS_2019)),
-        0,
-        LIST_INTERVAL_MILLIS,
-        TimeUnit.MILLISECONDS);
+    var _ =
+        load.scheduleAtFixedRate(
+            () -> writeNote(), 0, WRITE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+    var _ =
+        load.scheduleAtFixedRate(
+            () -> household.getClient().getPage(PageQuery.ofPath(StandardFolders.PHOTOS_2019)),
+            0,
+            LIST_INTERVAL_MILLIS,
+            TimeUnit.MILLISECONDS);
     return load;
   }
 }
