@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Supplier;
@@ -103,7 +104,7 @@ final class DeltaWriter {
   }
 
   private @Nullable ChangeFeed openFeed(@Nullable VersionVector position) {
-    if (position != null && !position.equals(feedPosition)) {
+    if (position != null && !Objects.equals(position, feedPosition)) {
       feedPosition = position;
       feed = ChangeFeed.openAfter(view.getState().snapshot, position);
     }
