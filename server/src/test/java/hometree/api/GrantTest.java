@@ -178,7 +178,8 @@ class GrantTest extends PairedClientFixture {
                 .filter(route -> !Set.of("GET", "OPTIONS", "PROPFIND").contains(route.method()))
                 .filter(route -> tablet.send(route.method(), route.path(), "").getStatus() != 403)
                 .map(Route::path))
-        .containsExactlyInAnyOrder("/v1/archive/selections", "/v1/offline/delta", "/v1/offline/excluded");
+        .containsExactlyInAnyOrder(
+            "/v1/archive/selections", "/v1/offline/delta", "/v1/offline/excluded");
     assertThat(tablet.get("/dav" + SECRET_FILE).getStatus()).isEqualTo(200);
   }
 
