@@ -13,6 +13,7 @@ import hometree.replica.Environment;
 import hometree.replica.Futures;
 import hometree.replica.Replica;
 import hometree.runtime.ApplyThread;
+import hometree.runtime.DiskQueue;
 import hometree.runtime.Job;
 import hometree.runtime.Scheduler;
 import hometree.runtime.WorkClass;
@@ -39,6 +40,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
@@ -268,6 +270,12 @@ public final class Node implements AutoCloseable {
     warnings.addAll(replica.getJobMonitor().listFailures());
     warnings.addAll(volumes.listWarnings());
     warnings.addAll(drives.findWarnings(volumes.listVolumes()));
+    if (Stream.of(replica.getCommitPacer().getCommitDelay(), content.getDiskDelay())
+        .anyMatch(delay -> delay.compareTo(DiskQueue.BLOCKED_THRESHOLD) >= 0)) {
+      warnings.addFirst(
+          "the disk of %s does not answer, so edits, scans and sync wait; check that disk"
+              .formatted(directory.getPath()));
+    }
     String storageError = replica.getStorageError();
     if (storageError != null) {
       warnings.addFirst(storageError);
