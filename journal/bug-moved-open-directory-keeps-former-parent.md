@@ -1,4 +1,4 @@
-# `..` of a moved open directory is its former parent (open)
+# `..` of a moved open directory is its former parent
 
 **Found by** the review of the fixes for content.
 
@@ -6,9 +6,13 @@
 
 **Cause.** The kernel resolves `..` from its directory cache and sends no request.
 
-**Not fixed.** FUSE has no notification of a move. The kernel changes the parent only if a lookup of the new path returns the same node.
+**Constraint.** FUSE has no notification of a move. The kernel changes the parent only if a lookup of the new path returns the same node.
 
 **Failed attempt.** A request that revealed a move kept the node under its new path, and ran `stat` on that path in the mount. The case passed, because it lists the directory first.
 Without that listing, as in a plain `cd ..`, the mount gets no request, and `..` was still the former parent. A request that waits for another request to its own mount can also deadlock, so the attempt was dropped.
 
-**Test.** `cases/content/moved_open_directory_keeps_former_parent.py`, as an expected failure.
+**Fix.** With `default_permissions` the kernel checks the permission to search a directory before it follows `..`, and for that it asks for expired attributes. That is the missing request. Before the reply, `MovedDirectories` looks the new path up from a child process, for at most 3 s. A read-only mount has no exclusive directory locks, and the kernel only tries the locks of the move, so the two requests cannot deadlock. A thread of the mount itself was rejected: if the process were killed during its request, that thread would wait for ever.
+
+**Cost.** One more request for each directory that is searched after its attributes have expired. A process that had already entered the new path keeps a second node, for which `getcwd` then fails.
+
+**Tests.** `cases/content/moved_open_directory_keeps_former_parent.py` and `moved_working_directory_keeps_former_parent.py`.

@@ -5,8 +5,6 @@ The kernel resolves ".." from its own cache, without a request. --control rename
 Found by: the review of the fixes for content.
 """
 
-# Expected failure: the former parent
-
 import os
 
 from client_support import IS_CONTROL, mount_tree

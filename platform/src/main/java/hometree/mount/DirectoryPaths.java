@@ -39,6 +39,15 @@ public final class DirectoryPaths {
     return path;
   }
 
+  /** Returns whether the kernel has {@code directory} in another parent than that of its path. */
+  public boolean hasLeftParent(Node directory) {
+    Node parent = directory.parent;
+    String path = directory.getPath();
+    return parent != null
+        && (findCurrentPath(parent) == null
+            || !path.equals(parent.resolvePath(path.substring(path.lastIndexOf('/') + 1))));
+  }
+
   /** Prefers a path below an ancestor, because the canonical one also lists hidden entries. */
   private @Nullable String findNewPath(Node directory, String oldPath) {
     String canonicalPath = source.findPath(directory.getEntry().id());

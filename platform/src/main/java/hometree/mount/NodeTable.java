@@ -47,7 +47,7 @@ public final class NodeTable {
     /** Null until the first open. */
     private @Nullable String version;
 
-    /** Null for a file. */
+    /** The directory in which the kernel last looked it up. Null for a file and for the root. */
     volatile @Nullable Node parent;
 
     private long lookupCount;
@@ -170,6 +170,26 @@ public final class NodeTable {
   /** Makes the next lookup of the path of {@code node} create another node. */
   public synchronized void retireNode(Node node) {
     currentNodesByPath.remove(node.path, node);
+  }
+
+  /** Makes the next lookup of the path of {@code directory} return it, which moves it there. */
+  public synchronized void restoreNode(Node directory) {
+    if (directory.equals(nodesById.get(directory.id))) {
+      currentNodesByPath.put(directory.path, directory);
+    }
+  }
+
+  /** Records that a lookup in {@code parent} has returned {@code node}. */
+  public synchronized void setParent(Node node, Node parent) {
+    // The kernel refuses to move a directory below itself.
+    for (Node each = parent; node.entry.directory() && each != null; each = each.parent) {
+      if (each.equals(node)) {
+        return;
+      }
+    }
+    if (node.entry.directory()) {
+      node.parent = parent;
+    }
   }
 
   /** A lookup of {@code newPath} creates another node: the kernel allows a directory one name. */

@@ -23,8 +23,12 @@ public final class FuseMount implements Mount {
       List.of("/usr/lib/x86_64-linux-gnu", "/usr/lib/aarch64-linux-gnu", "/usr/lib64", "/usr/lib");
   private static final List<String> LIBRARY_NAMES = List.of("libfuse3.so.3", "libfuse3.so.4");
 
-  /** auto_unmount also removes the mount if this process is killed. */
-  private static final String OPTIONS = "-oro,auto_unmount,fsname=hometree,subtype=hometree";
+  /**
+   * auto_unmount also removes the mount if this process is killed. With default_permissions, the
+   * kernel asks for a directory's attributes before it follows "..": see {@link MovedDirectories}.
+   */
+  private static final String OPTIONS =
+      "-oro,auto_unmount,default_permissions,fsname=hometree,subtype=hometree";
 
   private static final int MAX_THREAD_COUNT = 128;
   static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(10);
@@ -53,7 +57,8 @@ public final class FuseMount implements Mount {
     Path realMountPoint = mountPoint.toRealPath();
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment operations =
-          arena.allocateFrom(JAVA_LONG, new TreeFileSystem(source, library).createOperations());
+          arena.allocateFrom(
+              JAVA_LONG, new TreeFileSystem(source, library, realMountPoint).createOperations());
       long[] arguments = {
         arena.allocateFrom("hometree").address(), arena.allocateFrom(OPTIONS).address(), 0
       };

@@ -18,6 +18,7 @@ import hometree.mount.PathLookups;
 import hometree.runtime.ResourceBudget;
 import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Set;
@@ -95,6 +96,7 @@ final class TreeFileSystem {
   private final KillableWaits waits;
   private final PathLookups lookups;
   private final DirectoryPaths directoryPaths;
+  private final MovedDirectories movedDirectories;
   private final NodeTable nodes = new NodeTable(ResourceBudget.PROCESS.getHeapBytes());
   private final OpenedAttributes openedAttributes = new OpenedAttributes(System::nanoTime);
   private final AtomicLong lastHandle = new AtomicLong();
@@ -110,11 +112,12 @@ final class TreeFileSystem {
   /** The files that {@link #preopenFile} has attached to their nodes, until they are opened. */
   private final Map<Node, OpenFile> preopenedFiles = new ConcurrentHashMap<>();
 
-  TreeFileSystem(MountSource source, Libfuse library) {
+  TreeFileSystem(MountSource source, Libfuse library, Path mountPoint) {
     this.source = source;
     this.library = library;
     this.waits = new KillableWaits(library);
     this.directoryPaths = new DirectoryPaths(source, nodes);
+    this.movedDirectories = new MovedDirectories(mountPoint, nodes, directoryPaths);
     this.lookups = new PathLookups(source::findEntry, Thread::startVirtualThread, System::nanoTime);
   }
 
@@ -183,6 +186,7 @@ final class TreeFileSystem {
     }
     if (node == null) {
       node = nodes.addLookup(path, openedAttributes.resolveEntry(entry));
+      nodes.setParent(node, request.node());
     }
     parameters.writeNode(node, node.getEntry());
     if (!sendReply("fuse_reply_entry", request, parameters.getAddress())) {
@@ -225,10 +229,11 @@ final class TreeFileSystem {
     Entry entry = node.getEntry();
     if (entry.directory()) {
       Located directory = findBelow(node, null);
-      if (directory == null || !directory.entry().directory()) {
-        return ENOENT;
+      // A deleted directory keeps its attributes, without which ".." would fail in it.
+      if (directory != null && directory.entry().directory()) {
+        entry = directory.entry();
+        movedDirectories.updateParent(node);
       }
-      entry = directory.entry();
     }
     EntryParameters parameters = new EntryParameters(request.arena());
     parameters.writeNode(node, entry);
@@ -301,6 +306,9 @@ final class TreeFileSystem {
         return ENOENT;
       }
     } while (!path.equals(directory.getPath()));
+    if (position == 0) {
+      movedDirectories.updateParent(request.node());
+    }
     ReaddirReply reply =
         new ReaddirReply(library, request.address(), request.third(), request.arena());
     while (fillEntry(directory, request.node(), position, reply)) {
@@ -327,6 +335,7 @@ final class TreeFileSystem {
 
     Node node =
         nodes.addLookup(parent.resolvePath(entry.name()), openedAttributes.resolveEntry(entry));
+    nodes.setParent(node, parent);
     reply.getParameters().writeNode(node, node.getEntry());
     boolean isAdded = reply.addEntry(entry.name(), position + 1);
     if (!isAdded) {
