@@ -18,3 +18,5 @@ Other systems test the directory by path directly after the reading, as a listin
 **Cost.** One `stat` for each listed directory and notified name, and one read of the marker for each commit. Not measured.
 
 **Test.** `OutdatedObservationTest`, with an expected failure for FAT. The added system calls change a seed's random draws, so the seeds prove nothing.
+
+**Later.** Fixed for FAT too: see [Which disk is this?](which-disk.md).

@@ -11,3 +11,5 @@
 **Still open.** Records that only 0.2.0 has scanned cannot tell the two cases apart. Such a directory is listed as a problem, and `volume accept` deletes its entries.
 
 **Test.** `EmptiedDirectoryTest`. Its `reinstalledDeviceDeletesEntriesThatOnlyTheReleaseScanned` is expected to fail.
+
+**Later.** No rule can tell the remaining case from an absent disk: see [Which disk is this?](which-disk.md).

@@ -10,3 +10,5 @@
 On ZFS and in a cloud the capacity also changes without a loss, which would block real deletions.
 
 **Test.** The expected failure `cases/identity/lost_disk_of_other_pool_deletes_entries.py`.
+
+**Later.** Fixed: see [Which disk is this?](which-disk.md).

@@ -15,3 +15,5 @@ Except [on FAT](bug-concurrent-fat-copy-deletes-entries.md), the roots are compa
 **Cost.** Both disks are then `old_copy` until `volume accept`. One marker line for each host.
 
 **Test.** `OldCopyTest.oldCopyThatWasScannedBeforeASyncDeletesNothing`, and the expected failure `oldCopyOfAReadOnlyVolumeDeletesNothing`.
+
+**Later.** Fixed for the first case too: see [Which disk is this?](which-disk.md).

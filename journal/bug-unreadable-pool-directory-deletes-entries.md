@@ -16,3 +16,5 @@ The pool then gives the same listing, status and attributes as after a deletion.
 **Cost.** One lookup for each branch and deleted name.
 
 **Test.** `MountsTest`: `lookupFailureOnBranchDeletesNothing`, `cases/identity/damaged_modified_pool_directory_deletes_entries.py` and `cases/identity/damaged_pool_directory_in_container_deletes_entries.py`.
+
+**Later.** The signs of damage were replaced by one rule, which also covers the open cases: see [Which disk is this?](which-disk.md).

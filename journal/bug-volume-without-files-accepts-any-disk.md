@@ -17,3 +17,5 @@ Likewise, another disk at the path of a read-only volume whose files are all ign
 **Still open.** A read-only volume of that kind without files accepts any such disk: `otherFatCardDoesNotReplaceAReadOnlyCardWithoutFiles`.
 
 **Test.** `SwappedDiskTest.driveThatIsUnpluggedDuringItsFirstScanIsNotReplacedByTheMountPoint` and `otherDiskDoesNotReplaceAReadOnlyVolumeWithoutFiles`.
+
+**Later.** The open case is fixed: see [Which disk is this?](which-disk.md).

@@ -6,8 +6,6 @@ The directory is on an intact branch too, which supplies its entry "." and may s
 Found by: the developer of the volume guard, by reading the code.
 """
 
-# Expected failure: of the unreadable directory's 5 files were deleted
-
 import contextlib
 import shutil
 import subprocess

@@ -5,8 +5,6 @@ Cause: such a pool does not name its disks, so VolumeMounts.findLostBranch has n
 Found by: the developer of the volume guard, by reading the code.
 """
 
-# Expected failure: were deleted with their pool disk
-
 import contextlib
 import subprocess
 

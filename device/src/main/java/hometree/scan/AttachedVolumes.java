@@ -47,6 +47,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** The {@link VolumeManager}: one {@link VolumeScanner} for each attachment. */
 final class AttachedVolumes implements VolumeManager {
@@ -133,7 +134,7 @@ final class AttachedVolumes implements VolumeManager {
         }
         forgetRemovedVolumes(root, fileSystem);
         stopScanner(attachment.volume());
-        return startScanner(attachment, disk).getStatus();
+        return startScanner(attachment, disk, status).getStatus();
       }
     } catch (IOException e) {
       throw new HometreeException(
@@ -362,6 +363,11 @@ final class AttachedVolumes implements VolumeManager {
   }
 
   private VolumeScanner startScanner(Attachment attachment, VolumeDisks.Disk disk) {
+    return startScanner(attachment, disk, null);
+  }
+
+  private VolumeScanner startScanner(
+      Attachment attachment, VolumeDisks.Disk disk, @Nullable FileStatus addedRoot) {
     Path root = attachment.root();
     VolumePath excluded =
         stateDirectory.startsWith(root)
@@ -379,7 +385,7 @@ final class AttachedVolumes implements VolumeManager {
             bundles,
             () -> locatorThread.execute(this::followMovedDrives));
     scanners.put(attachment.volume(), scanner);
-    scanner.start();
+    scanner.start(addedRoot);
     return scanner;
   }
 

@@ -23,12 +23,14 @@ import hometree.scan.diff.ScanContext;
 import hometree.scan.diff.UnscannedCopies;
 import hometree.scan.diff.WaitingVolumeReads;
 import hometree.scan.diff.WallClockHistory;
+import hometree.scan.disk.FileStatus;
 import hometree.scan.disk.VolumeFileSystem;
 import hometree.scan.disk.VolumePath;
 import hometree.scan.media.CaptureDatePass;
 import hometree.scan.media.DateContext;
 import hometree.scan.read.ScannedVolume;
 import hometree.scan.volume.Attachment;
+import hometree.scan.volume.RecordedFiles;
 import hometree.scan.volume.VolumeGuard;
 import hometree.scan.watch.DirtyPaths;
 import hometree.scan.watch.ProbeSchedule;
@@ -135,7 +137,11 @@ final class VolumeScanner implements ScannedVolume, ScannerLoop.Handler, AutoClo
     schedule = new ProbeSchedule(environment);
   }
 
-  void start() {
+  /** {@code addedRoot} is the root that a person has just added, if any. */
+  void start(@Nullable FileStatus addedRoot) {
+    if (addedRoot != null && !RecordedFiles.hasFiles(context.getSnapshot(), context.volume())) {
+      context.guard().getMounts().markRecognised(context.volume(), VolumePath.ROOT, addedRoot);
+    }
     loop.start();
   }
 

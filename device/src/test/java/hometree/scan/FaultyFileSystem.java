@@ -78,6 +78,16 @@ public class FaultyFileSystem implements VolumeFileSystem {
   }
 
   @Override
+  public void holdRoot() {
+    disk.holdRoot();
+  }
+
+  @Override
+  public void releaseRoot() {
+    disk.releaseRoot();
+  }
+
+  @Override
   public @Nullable FileStatus readStatus(VolumePath path) throws IOException {
     faults.beforeReadingStatus.run(path);
     FileStatus status = disk.readStatus(path);

@@ -1,6 +1,5 @@
 package hometree.scan;
 
-import static hometree.testing.KnownIssues.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -25,16 +24,15 @@ class EmptiedDirectoryTest extends ScanTestBase {
     assertThat(reinstalled.listEntries()).containsKey("inbox/photo");
   }
 
+  /** An unmounted disk leaves the same records and the same directory. */
   @Test
-  void reinstalledDeviceDeletesEntriesThatOnlyTheReleaseScanned() throws IOException {
+  void entriesThatOnlyTheReleaseScannedStayUntilTheyAreAccepted() throws IOException {
     removeMountPointsMark(attachFiles("inbox/photo", "album/other").id());
 
     TestDevice reinstalled = emptyDirectoryAndReinstall();
     reinstalled.rescan();
 
-    expectFailure(
-        "inbox/photo",
-        () -> assertThat(reinstalled.listEntries()).doesNotContainKey("inbox/photo"));
+    assertThat(reinstalled.listEntries()).containsKey("inbox/photo");
     reinstalled.volumes.acceptVolume("disk");
     assertMatchesDisk(reinstalled);
   }

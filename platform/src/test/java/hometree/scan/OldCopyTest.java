@@ -4,6 +4,7 @@ import static hometree.testing.KnownIssues.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hometree.model.ErrorCode;
+import hometree.scan.VolumeStatus.Problem;
 import hometree.scan.VolumeStatus.State;
 import hometree.scan.volume.VolumeRegistrar;
 import java.io.IOException;
@@ -11,6 +12,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Old copies of a disk whose marker is absent, restored or no evidence. */
 class OldCopyTest extends ScanTestBase {
@@ -94,8 +97,9 @@ class OldCopyTest extends ScanTestBase {
     assertThat(nas.addVolume(clone, "travel", true).id()).isEqualTo(original.id());
   }
 
+  /** It equals an old copy from before the creation of the deleted file. */
   @Test
-  void laterCopyOfAReadOnlyVolumeIsScanned() throws IOException {
+  void laterCopyOfAReadOnlyVolumeIsScannedAndItsDeletionsAwaitAcceptance() throws IOException {
     laptop.faults.isReadOnly = true;
     writeFile("deleted", "deleted");
     setModifiedMillis("deleted", 1_000_000);
@@ -104,8 +108,15 @@ class OldCopyTest extends ScanTestBase {
     Files.delete(copy.resolve("deleted"));
     unplugDisk();
     Files.move(copy, disk);
+    writeFile("added", "added");
 
     assertThat(laptop.rescan().state()).isEqualTo(State.IDLE);
+    assertThat(laptop.listEntries()).containsOnlyKeys("one", "two", "added", "deleted");
+    assertThat(laptop.volumes.acceptVolume("disk").problems()).isEmpty();
+    assertMatchesDisk(laptop);
+
+    Files.delete(disk.resolve("added"));
+    laptop.rescan();
     assertMatchesDisk(laptop);
   }
 
@@ -113,9 +124,53 @@ class OldCopyTest extends ScanTestBase {
   @Test
   void oldCopyOfAReadOnlyVolumeDeletesNothing() throws IOException {
     replaceReadOnlyDiskWithOldCopy();
+
+    assertThat(laptop.rescan().problems()).extracting(Problem::path).containsExactly("new");
+    assertThat(laptop.listEntries()).containsKey("new");
+    assertFailure(ErrorCode.OWNER_UNREACHABLE, () -> laptop.open(laptop.findEntry("new")));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void oldCopyDeletesNothingAfterItWasScannedAndRestarted(boolean isWritable) throws IOException {
+    replaceReadOnlyDiskWithOldCopy();
+    laptop.faults.isReadOnly = !isWritable;
+    writeFile("later", "later");
+    laptop.rescan();
+    laptop.close();
+    laptop.start();
     laptop.rescan();
 
-    expectFailure("\"new\"", () -> assertThat(laptop.listEntries()).containsKey("new"));
+    assertThat(laptop.listEntries()).containsOnlyKeys("one", "two", "new", "later");
+  }
+
+  @Test
+  void originalDiskEndsTheDoubt() throws IOException {
+    replaceReadOnlyDiskWithOldCopy();
+    laptop.rescan();
+    laptop.close();
+    deleteTree(disk);
+    Files.move(disk.resolveSibling("unplugged"), disk);
+    laptop.start();
+    assertThat(laptop.rescan().problems()).isEmpty();
+
+    Files.delete(disk.resolve("one"));
+    laptop.rescan();
+
+    assertThat(laptop.listEntries()).containsOnlyKeys("two", "new");
+  }
+
+  /** The same root without the file is what a block-level clone from before its creation shows. */
+  @Test
+  void readOnlyDiskWithTheRecordedRootDeletesWhatItLacks() throws IOException {
+    laptop.faults.isReadOnly = true;
+    attachFiles("one", "two");
+    laptop.close();
+    Files.delete(disk.resolve("one"));
+    laptop.start();
+
+    assertThat(laptop.rescan().problems()).isEmpty();
+    assertThat(laptop.listEntries()).containsOnlyKeys("two");
   }
 
   @Test

@@ -1,6 +1,5 @@
 package hometree.scan;
 
-import static hometree.testing.KnownIssues.expectFailure;
 import static hometree.testing.Waiting.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -84,8 +83,7 @@ class OutdatedObservationTest extends ScanTestBase {
     laptop.faults.statusFilter = SwappedDiskTest::removeDirectoryIdentity;
     swapDiskDuringLookup();
 
-    expectFailure(
-        "not to contain key", () -> assertThat(laptop.listEntries()).doesNotContainKey("foreign"));
+    assertThat(laptop.listEntries()).doesNotContainKey("foreign");
   }
 
   /** Another disk is at the root from the lookup of "foreign" until the next check of the root. */

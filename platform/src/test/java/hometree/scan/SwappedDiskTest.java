@@ -1,6 +1,5 @@
 package hometree.scan;
 
-import static hometree.testing.KnownIssues.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hometree.model.Revision;
@@ -185,9 +184,30 @@ class SwappedDiskTest extends ScanTestBase {
     unplugDisk();
     writeFile("private", "private");
     laptop.start();
-    laptop.rescan();
 
-    expectFailure("private", () -> assertThat(laptop.listEntries()).isEmpty());
+    assertThat(laptop.rescan().state()).isEqualTo(State.UNAVAILABLE);
+    assertThat(laptop.listEntries()).isEmpty();
+    assertThat(laptop.volumes.acceptVolume("disk").state()).isEqualTo(State.IDLE);
+    assertThat(laptop.listEntries()).containsOnlyKeys("private");
+  }
+
+  @Test
+  void readOnlyCardWithoutFilesIsRecognisedOnlyWhileItHasNone() throws IOException {
+    laptop.faults.statusFilter = SwappedDiskTest::removeDirectoryIdentity;
+    laptop.faults.isReadOnly = true;
+    Files.createDirectory(disk.resolve("DCIM"));
+    attachFiles();
+    laptop.close();
+    laptop.start();
+    assertThat(laptop.rescan().state()).isEqualTo(State.IDLE);
+
+    laptop.close();
+    unplugDisk();
+    writeFile("DCIM/private", "private");
+    laptop.start();
+
+    assertThat(laptop.rescan().state()).isEqualTo(State.UNAVAILABLE);
+    assertThat(laptop.listEntries()).containsOnlyKeys("DCIM");
   }
 
   @Test

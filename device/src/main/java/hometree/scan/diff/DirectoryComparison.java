@@ -129,9 +129,7 @@ final class DirectoryComparison implements EditBatch.CommitListener {
         FileStatus status =
             context
                 .fileSystem()
-                .readChildStatus(
-                    directory.getPath().resolve(name),
-                    parent -> parent.identity() == directory.getStatus().identity());
+                .readChildStatus(directory.getPath().resolve(name), directory::isSameDirectory);
         RecordType presentType = null;
         if (status != null
             && new DiskEntry(directory, name, status).findIgnoreReason(scope) == null) {

@@ -169,9 +169,7 @@ public final class DirectoryLister implements AutoCloseable {
     /** Runs before and after a reading, during which a disk can leave its path or return to it. */
     private void requireSameDirectory() {
       FileStatus status = context.tryReadStatus(directory.getPath());
-      if (pass.isDone()
-          || status == null
-          || status.identity() != directory.getStatus().identity()) {
+      if (pass.isDone() || status == null || !directory.isSameDirectory(status)) {
         throw new CancellationException("another directory is now at " + directory.getPath());
       }
     }

@@ -14,11 +14,12 @@ import hometree.scan.disk.FileName;
 import hometree.scan.disk.FileStatus;
 import hometree.scan.disk.UnreadableEntriesException;
 import hometree.scan.disk.VolumeFileSystem;
-import hometree.scan.disk.VolumeMount.Branch;
 import hometree.scan.disk.VolumePath;
 import hometree.scan.ignore.IgnoreRules;
 import hometree.scan.record.Directory;
 import hometree.scan.record.Records;
+import hometree.scan.volume.AbsenceEvidence;
+import hometree.scan.volume.UnconfirmedDisks;
 import hometree.tree.identity.Exclusions;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -35,7 +36,7 @@ import java.util.function.Predicate;
 /**
  * Deletes the records that a pass found missing and that have not turned up elsewhere. A deletion
  * needs positive evidence: the name is absent, and afterwards its directory is still the recorded
- * one. An unplugged drive cannot give that.
+ * one. An unplugged drive cannot give that. {@link AbsenceEvidence} covers pools and copies.
  */
 final class MissingEntries {
   /** Ends the pass although a program keeps renaming a directory. */
@@ -158,14 +159,13 @@ final class MissingEntries {
       return;
     }
     List<VolumeFileSystem> branches;
+    boolean hasUnverifiableBranches;
     try {
       branches =
           context.guard().getMounts().isInPool(path)
               ? context.fileSystem().openOnBranches(path)
               : List.of();
-      if (!acceptsDisk && context.guard().getMounts().isInPool(path)) {
-        requireModifiedIfHidden(directoryId, path, winners);
-      }
+      hasUnverifiableBranches = context.guard().getMounts().hasUnverifiableBranches(path);
     } catch (IOException e) {
       context.reportUnreadable(path, e);
       return;
@@ -190,47 +190,46 @@ final class MissingEntries {
         findings.addMissing(id);
       } else if (isMovedAway(path, winner)) {
         onMovedAway.accept(id);
-      } else {
+      } else if (confirmDeletion(path, winner, hasUnverifiableBranches)) {
         deleteEntry(path, winner);
       }
     }
   }
 
-  /**
-   * A pool omits what it cannot read. If the branches are inaccessible, the signs are a listing
-   * without ".", or entries that have vanished from an unmodified directory on a single branch.
-   */
-  private void requireModifiedIfHidden(Id directoryId, VolumePath path, List<Revision> winners)
-      throws IOException {
-    Revision directory = Records.findLiveWinner(context.getSnapshot(), directoryId);
-    FileStatus status = context.fileSystem().readStatus(path);
-    if (path.isRoot() || directory == null || status == null || !status.isDirectory()) {
-      return;
+  /** Returns false, and reports why, if the absent entry of {@code winner} may still exist. */
+  private boolean confirmDeletion(
+      VolumePath directory, Revision winner, boolean hasUnverifiableBranches) {
+    FileName name = new FileName(winner.body().data());
+    UnconfirmedDisks disks = context.guard().getMounts().getUnconfirmedDisks();
+    Id disk = disks.findDisk(context.getSnapshot(), winner.body().parent());
+    if (acceptsDisk || !name.isValid()) {
+      return true;
     }
-    boolean isTruncated = context.fileSystem().isListingTruncated(path);
-    // A program that sets the mtime back, such as rsync, cannot set the ctime.
-    boolean isModified =
-        status.modifiedMillis() != directory.body().modifiedMillis()
-            || status.changedMillis() > directory.timestamp();
-    if (isModified && !isTruncated) {
-      return;
+    VolumePath path = directory.resolve(name);
+    String doubt =
+        new AbsenceEvidence(
+                context.dirtyPaths().getRemovals().containsPath(path),
+                hasUnverifiableBranches,
+                disk != null)
+            .findDoubt();
+    // An entry that is now ignored, or has given way to one of another type, has not vanished.
+    if (doubt == null
+        || rules.isIgnored(directory, name, winner.body().type() == RecordType.DIRECTORY)
+        || context.tryReadStatus(path) != null
+        || context.mirrorsHousehold(winner.body().parent())
+        || context.mirrorsHousehold(winner.key().subject())) {
+      return true;
     }
-    List<Branch> branches = context.fileSystem().listPoolBranches(path);
-    List<Long> identities =
-        branches == null
-            ? List.of()
-            : branches.stream().filter(branch -> !branch.isEmpty()).map(Branch::identity).toList();
-    if (!identities.contains(Branch.UNKNOWN_IDENTITY) || (identities.size() > 1 && !isTruncated)) {
-      return;
+    if (disk != null) {
+      disks.recordAbsence(disk);
     }
-    for (Revision winner : winners) {
-      FileName name = new FileName(winner.body().data());
-      if (name.isValid() && context.fileSystem().readStatus(path.resolve(name)) == null) {
-        throw new IOException(
-            "the pool omits entries of a directory that seems damaged; check its disk, or run"
-                + " `hometree volume accept` if they are really gone");
-      }
-    }
+    context
+        .report()
+        .addProblem(
+            path,
+            "it has vanished, but %s, or run `hometree volume accept NAME` if it was deleted"
+                .formatted(doubt));
+    return false;
   }
 
   /** A mount point that was removed with its parent keeps its entries too. */

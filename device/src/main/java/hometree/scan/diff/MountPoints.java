@@ -72,9 +72,15 @@ final class MountPoints {
             && baseline.identity() == status.identity()
             && (status.hasUniqueIdentity()
                 || context.guard().getMounts().isRecognised(entry.getPath(), status));
-    return !isSameDirectory
-        && !RecordedFiles.matchesDisk(
-            context.getSnapshot(), id, context.fileSystem(), entry.getPath());
+    if (isSameDirectory) {
+      return false;
+    }
+    if (!RecordedFiles.matchesDisk(
+        context.getSnapshot(), id, context.fileSystem(), entry.getPath())) {
+      return true;
+    }
+    context.guard().getMounts().getUnconfirmedDisks().addDisk(id);
+    return false;
   }
 
   /**

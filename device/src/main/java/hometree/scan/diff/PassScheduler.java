@@ -13,6 +13,7 @@ import hometree.scan.record.PathResolver;
 import hometree.scan.record.Records;
 import hometree.scan.volume.Attachment;
 import hometree.scan.volume.AttachmentRecords;
+import hometree.scan.volume.UnconfirmedDisks;
 import hometree.scan.watch.DirtyPaths;
 import java.util.ArrayList;
 import java.util.List;
@@ -103,6 +104,7 @@ public final class PassScheduler implements Pass.PendingChanges {
     repairArrivedScans();
     // A due full pass goes first, since it loads the ignore rules.
     startDuePasses();
+    holdRoot();
     Pass pass = openPass(Pass.Kind.RECORD);
     pass.addRecord(id);
     return pass.completion;
@@ -128,6 +130,9 @@ public final class PassScheduler implements Pass.PendingChanges {
       dirtyPaths.expireMoveSources();
     }
     context.batch().commitIfDue();
+    if (passes.isEmpty()) {
+      context.fileSystem().releaseRoot();
+    }
     return isBusy;
   }
 
@@ -153,6 +158,7 @@ public final class PassScheduler implements Pass.PendingChanges {
     requestedCompletion.complete(false);
     requestedCompletion = new CompletableFuture<>();
     context.batch().discard();
+    context.fileSystem().releaseRoot();
     context.watcher().stop();
     dirtyPaths.clear();
   }
@@ -172,15 +178,33 @@ public final class PassScheduler implements Pass.PendingChanges {
     }
     if (countPasses(Pass.Kind.NOTIFIED) < MAX_NOTIFIED_PASSES && dirtyPaths.hasDueChanges()) {
       // The check comes first, so that the pass includes a rename that follows a close meanwhile.
-      context.guard().checkVolume();
+      holdRoot();
       repairArrivedScans();
       DirtyPaths.Changes changes = dirtyPaths.takeChanges();
       openPass(Pass.Kind.NOTIFIED).addChanges(changes);
     }
     // The target of a move may be a directory that the crawl has not reached, and so not watched.
     if (!unmatchedMoves.isEmpty() && !isCrawling() && countPasses(Pass.Kind.MOVES) == 0) {
+      holdRoot();
       unmatchedMoves.forEach(openPass(Pass.Kind.MOVES)::addMissing);
       unmatchedMoves.clear();
+    }
+  }
+
+  /** Makes the passes read only the disk that this call checks, until none is open. */
+  private void holdRoot() {
+    context.fileSystem().holdRoot();
+    context.guard().checkVolume();
+  }
+
+  private void confirmDisks(Pass fullPass) {
+    UnconfirmedDisks disks = context.guard().getMounts().getUnconfirmedDisks();
+    if (fullPass.kind == Pass.Kind.ACCEPTING) {
+      disks.clearAbsences();
+    }
+    // Another pass may be listing a disk that was mounted meanwhile.
+    if (fullPass.kind == Pass.Kind.ACCEPTING || passes.size() == 1) {
+      disks.confirmCompleteDisks();
     }
   }
 
@@ -205,7 +229,9 @@ public final class PassScheduler implements Pass.PendingChanges {
     if (passes.isEmpty()) {
       dirtyPaths.clear();
     }
+    context.fileSystem().holdRoot();
     Directory root = Objects.requireNonNull(context.openDirectory(context.volume()));
+    context.guard().getMounts().getUnconfirmedDisks().clearAbsences();
     markFindingsCurrentIfNone();
     mayHaveForks |= context.guard().pollForeignScans();
     context.report().startFullScan();
@@ -242,6 +268,7 @@ public final class PassScheduler implements Pass.PendingChanges {
     if (pass.isFull) {
       context.batch().commit();
       context.guard().recordFullPass();
+      confirmDisks(pass);
       if (mayHaveForks) {
         ForkRepair.finishFullPass(context);
         deletionLog.repairReusedPaths();

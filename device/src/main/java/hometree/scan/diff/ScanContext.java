@@ -99,7 +99,8 @@ public record ScanContext(
             || status == null
             || baseline == null
             || baseline.identity() != status.identity()
-            || (!status.hasUniqueIdentity() && isOnUnavailableDisk(path))
+            || (!status.hasUniqueIdentity()
+                && (isOnUnavailableDisk(path) || guard.getMounts().isRemounted(path, status)))
         ? null
         : new Directory(null, path, status, false, id);
   }

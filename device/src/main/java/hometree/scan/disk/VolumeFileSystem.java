@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
  * The files of one volume. Thread-safe.
  *
  * <p>No method follows a symbolic link below the root, and none blocks on a FIFO. FIFOs, sockets
- * and devices are treated as absent. An implementation keeps nothing open between calls, so the
- * drive can be unmounted and remounted at any time.
+ * and devices are treated as absent. An implementation keeps nothing open between calls, except
+ * after {@link #holdRoot}, so the drive can be unmounted and remounted.
  */
 public interface VolumeFileSystem {
   /** The directory in the root that holds the marker; the only one that hometree writes to. */
@@ -76,13 +76,18 @@ public interface VolumeFileSystem {
   /** Receives change notifications on any thread. Its methods return at once. */
   interface ChangeListener {
     /**
-     * The entry at {@code path} was created, deleted or renamed to there, or changed in an unknown
-     * way. A directory there is rescanned with all its descendants, so a change of only its
-     * attributes is not reported.
+     * The entry at {@code path} was created or renamed to there, or changed in an unknown way. A
+     * directory there is rescanned with all its descendants, so a change of only its attributes is
+     * not reported.
      */
     void onEntryChanged(VolumePath path);
 
-    /** The entry at {@code path} may have been renamed to another path. */
+    /** The entry at {@code path} was deleted. */
+    default void onEntryDeleted(VolumePath path) {
+      onEntryChanged(path);
+    }
+
+    /** The entry at {@code path} was renamed to another path, or possibly deleted. */
     void onEntryMovedAway(VolumePath path);
 
     /** The bytes or attributes of the file at {@code path} were written. */
@@ -120,6 +125,15 @@ public interface VolumeFileSystem {
     @Override
     void close();
   }
+
+  /**
+   * Resolves all paths in the directory that is the root now, until {@link #releaseRoot}. While
+   * another one is at the root's path, reading the root's status fails. Idempotent; a system
+   * without directory descriptors ignores it.
+   */
+  default void holdRoot() {}
+
+  default void releaseRoot() {}
 
   /** Returns the status of {@code path}, or null if no entry has its name in that letter case. */
   @Nullable FileStatus readStatus(VolumePath path) throws IOException;
@@ -258,11 +272,6 @@ public interface VolumeFileSystem {
   /** Returns a file system rooted at a pool's {@code directory} for each accessible branch. */
   default List<VolumeFileSystem> openOnBranches(VolumePath directory) throws IOException {
     return List.of();
-  }
-
-  /** Returns whether the listing of {@code directory} has no entry at all, not even ".". */
-  default boolean isListingTruncated(VolumePath directory) throws IOException {
-    return false;
   }
 
   /**

@@ -5,10 +5,11 @@ package hometree.scan.disk;
  *
  * @param id differs between the file systems that are mounted at the same time
  * @param blockDevice the number of the block device, as {@code MAJOR:MINOR}; empty if unknown
+ * @param mayBePool whether it may unite several disks, as a mount of rclone may
  */
-public record VolumeMount(long id, Kind kind, String blockDevice) {
+public record VolumeMount(long id, Kind kind, String blockDevice, boolean mayBePool) {
   public VolumeMount(long id, Kind kind) {
-    this(id, kind, "");
+    this(id, kind, "", kind == Kind.POOL);
   }
 
   /** Where the files of a mount are stored. */

@@ -202,7 +202,8 @@ public final class VerifiedFiles implements LocalFiles {
         throw createChangeFailure(location.path());
       }
       if (refreshCount == MAX_REFRESHES) {
-        throw createUnavailableFailure(location.path(), "its directory is not mounted or readable");
+        throw createUnavailableFailure(
+            location.path(), "it has vanished, or its directory is not mounted or readable");
       }
       refreshFile(scanner, winner, location.path());
     }

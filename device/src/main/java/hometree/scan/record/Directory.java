@@ -50,6 +50,11 @@ public final class Directory {
     return status;
   }
 
+  /** Returns whether {@code other} is its status. The roots of all FAT disks have one identity. */
+  public boolean isSameDirectory(FileStatus other) {
+    return other.identity() == status.identity() && other.mountId() == status.mountId();
+  }
+
   /**
    * Returns whether its records were made from another copy, which may round mtimes differently.
    */

@@ -9,14 +9,18 @@ import hometree.scan.disk.FileName;
 import hometree.scan.disk.FileStatus;
 import hometree.scan.disk.VolumeFileSystem;
 import hometree.scan.disk.VolumePath;
+import hometree.scan.ignore.IgnoreRules;
+import hometree.scan.record.PathResolver;
 import hometree.scan.record.Records;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /** Recognises a directory tree by its files, where no identity and no marker does. */
@@ -94,6 +98,28 @@ public final class RecordedFiles {
   /** Returns whether {@link #matchesDisk} has any file to compare. */
   public static boolean hasFiles(ReplicaSnapshot snapshot, Id directory) {
     return !sampleFiles(snapshot, directory, VolumePath.ROOT).isEmpty();
+  }
+
+  /** Returns whether the disk has an entry that {@code volume} lacks, other than the marker's. */
+  static boolean hasUnrecordedEntry(
+      ReplicaSnapshot snapshot, Id volume, VolumeFileSystem fileSystem) throws IOException {
+    PathResolver resolver = new PathResolver(snapshot, volume);
+    Queue<VolumePath> directories = new ArrayDeque<>(List.of(VolumePath.ROOT));
+    AtomicBoolean isFound = new AtomicBoolean();
+    while (!directories.isEmpty() && !isFound.get()) {
+      VolumePath directory = directories.remove();
+      fileSystem.listDirectory(
+          directory,
+          (name, status) -> {
+            VolumePath path = directory.resolve(name);
+            if (resolver.findRecord(path, status.type()) == null) {
+              isFound.compareAndSet(false, !IgnoreRules.isMarkerDirectory(name));
+            } else if (status.isDirectory()) {
+              directories.add(path);
+            }
+          });
+    }
+    return isFound.get();
   }
 
   private static int countMatches(Map<VolumePath, Body> sample, VolumeFileSystem fileSystem) {

@@ -321,16 +321,25 @@ public final class VolumeGuard {
         isAcceptancePending &= lacksEntries;
         return !lacksEntries || isAcceptancePending;
       }
-      // Before the first scan has recorded a file, every directory matches the records.
-      boolean mayBeSameRoot =
-          root.identity() == latest.rootIdentity()
-              || (!root.hasUniqueIdentity() && !fileSystem.canReplaceMarker());
-      return (foreignMarker == null || !isOtherLocalVolume(snapshot, foreignMarker, root))
-          && (mayBeSameRoot || RecordedFiles.hasFiles(snapshot, attachment.volume()))
-          && RecordedFiles.matchesDisk(snapshot, attachment.volume(), fileSystem, VolumePath.ROOT);
+      if ((foreignMarker != null && isOtherLocalVolume(snapshot, foreignMarker, root))
+          || !RecordedFiles.matchesDisk(snapshot, attachment.volume(), fileSystem, VolumePath.ROOT)
+          || !(RecordedFiles.hasFiles(snapshot, attachment.volume())
+              || matchesRecordsWithoutFiles(snapshot, latest, root))) {
+        return false;
+      }
+      mounts.getUnconfirmedDisks().addDisk(attachment.volume());
+      return true;
     } catch (IOException e) {
       throw createReadFailure(e);
     }
+  }
+
+  /** Every disk has half of an empty sample, so this one must have nothing else either. */
+  private boolean matchesRecordsWithoutFiles(
+      ReplicaSnapshot snapshot, ScanPosition latest, FileStatus root) throws IOException {
+    return (root.identity() == latest.rootIdentity()
+            || (!root.hasUniqueIdentity() && !fileSystem.canReplaceMarker()))
+        && !RecordedFiles.hasUnrecordedEntry(snapshot, attachment.volume(), fileSystem);
   }
 
   /**

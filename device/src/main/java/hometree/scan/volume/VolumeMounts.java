@@ -31,6 +31,7 @@ public final class VolumeMounts {
   private final Id volume;
   private final VolumeFileSystem fileSystem;
   private final Map<VolumePath, MountedDirectory> recognisedDisks = new HashMap<>();
+  private final UnconfirmedDisks unconfirmedDisks;
   private final Set<Id> unavailableMountPoints = new HashSet<>();
   private volatile Map<VolumePath, VolumeMount> mounts = Map.of();
   private @Nullable Long rootMountId;
@@ -39,6 +40,11 @@ public final class VolumeMounts {
     this.replica = replica;
     this.volume = volume;
     this.fileSystem = fileSystem;
+    unconfirmedDisks = new UnconfirmedDisks(replica.getStore(), volume);
+  }
+
+  public UnconfirmedDisks getUnconfirmedDisks() {
+    return unconfirmedDisks;
   }
 
   /** Returns what removes the recorded branches of {@code volume} from {@code store}. */
@@ -88,6 +94,27 @@ public final class VolumeMounts {
   public boolean isInPool(VolumePath path) {
     VolumeMount mount = mounts.get(findMountPoint(path));
     return mount != null && mount.kind() == VolumeMount.Kind.POOL;
+  }
+
+  /**
+   * Returns whether a pool may omit entries of {@code directory} without a sign. It reports a lost
+   * or damaged branch as absent names, so only the branches themselves can tell.
+   */
+  public boolean hasUnverifiableBranches(VolumePath directory) throws IOException {
+    VolumeMount mount = mounts.get(findMountPoint(directory));
+    if (mount == null || !mount.mayBePool()) {
+      return false;
+    }
+    List<Branch> branches = isInPool(directory) ? fileSystem.listPoolBranches(directory) : null;
+    return branches == null
+        || branches.stream().anyMatch(branch -> branch.identity() == Branch.UNKNOWN_IDENTITY);
+  }
+
+  /** Returns whether the directory at {@code path} is on another mount than the recognised one. */
+  public boolean isRemounted(VolumePath path, FileStatus status) {
+    VolumePath mountPoint = findMountPoint(path);
+    MountedDirectory recognised = mountPoint.isRoot() ? null : recognisedDisks.get(mountPoint);
+    return recognised != null && recognised.mountId() != status.mountId();
   }
 
   /** Returns whether the disk at {@code path} has stayed mounted since {@link #markRecognised}. */

@@ -59,6 +59,7 @@ public final class DirtyPaths implements VolumeFileSystem.ChangeListener {
   }
 
   private final UnstampedWrites unstampedWrites = new UnstampedWrites();
+  private final NotifiedRemovals removals = new NotifiedRemovals();
 
   private final ScanEnvironment environment;
   private final Runnable onEarlierDeadline;
@@ -92,7 +93,14 @@ public final class DirtyPaths implements VolumeFileSystem.ChangeListener {
   }
 
   @Override
+  public synchronized void onEntryDeleted(VolumePath path) {
+    removals.addPath(path);
+    onEntryChanged(path);
+  }
+
+  @Override
   public synchronized void onEntryMovedAway(VolumePath path) {
+    removals.addPath(path);
     moveSources.putLast(path, MoveState.NOTIFIED);
     if (moveSources.size() > MAX_NAMES) {
       moveSources.pollFirstEntry();
@@ -126,6 +134,10 @@ public final class DirtyPaths implements VolumeFileSystem.ChangeListener {
   public synchronized void onVolumeOverflow() {
     noteChange();
     needsFullPass = true;
+  }
+
+  public NotifiedRemovals getRemovals() {
+    return removals;
   }
 
   public UnstampedWrites getUnstampedWrites() {
@@ -167,10 +179,11 @@ public final class DirtyPaths implements VolumeFileSystem.ChangeListener {
     return false;
   }
 
-  /** Forgets the notified moves if none is left to take. Call it when no pass is open. */
+  /** Forgets the notified removals if none is left to take. Call it when no pass is open. */
   public synchronized void expireMoveSources() {
     if (isEmpty()) {
       moveSources.clear();
+      removals.clearPaths();
       hasDroppedMoveSources = false;
     }
   }

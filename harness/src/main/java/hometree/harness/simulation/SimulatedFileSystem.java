@@ -118,7 +118,7 @@ final class SimulatedFileSystem {
     if (!getInode(path).children.isEmpty()) {
       throw new IllegalArgumentException("directory " + path + " is not empty");
     }
-    unlinkInode(path, ChangeListener::onEntryChanged);
+    unlinkInode(path, ChangeListener::onEntryDeleted);
   }
 
   private SimulatedInode getInode(VolumePath path) {

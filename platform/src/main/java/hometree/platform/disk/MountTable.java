@@ -57,16 +57,19 @@ public final class MountTable {
       int separator = fields.indexOf("-");
       if (separator > MOUNT_POINT_FIELD) {
         String device = fields.get(ROOT_FIELD - 1); // Major number 0 is that of virtual devices.
+        String type = fields.get(separator + 1);
         addMount(
             decodeEscapes(fields.get(MOUNT_POINT_FIELD)),
             new VolumeMount(
                 Long.parseLong(fields.getFirst()),
-                classifyType(fields.get(separator + 1)),
-                device.startsWith("0:") ? "" : device));
+                classifyType(type),
+                device.startsWith("0:") ? "" : device,
+                // The name of an rclone remote does not tell whether that is a union.
+                classifyType(type) == Kind.POOL || type.equals("fuse.rclone")));
         if (fields.get(ROOT_FIELD).equals("/")) {
           fileSystemRoots.add(splitNames(decodeEscapes(fields.get(MOUNT_POINT_FIELD))));
         }
-        if (fields.get(separator + 1).equals("overlay")) {
+        if (type.equals("overlay")) {
           layersByMountPoint.put(
               splitNames(decodeEscapes(fields.get(MOUNT_POINT_FIELD))),
               parseLayers(fields.getLast(), fields.get(ROOT_FIELD), fields.get(MOUNT_POINT_FIELD)));

@@ -22,9 +22,11 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -61,8 +63,11 @@ public final class LinuxFileSystem extends UnixFileSystem {
   private static final int AT_STATX_DONT_SYNC = 0x4000;
   private static final int STATX_BTIME = 0x800;
 
-  /** STATX_BASIC_STATS, STATX_BTIME and STATX_MNT_ID. */
-  private static final int STATX_MASK = 0x7ff | STATX_BTIME | 0x1000;
+  /**
+   * STATX_BASIC_STATS, STATX_BTIME, STATX_MNT_ID and STATX_MNT_ID_UNIQUE, with which Linux 6.8 and
+   * later return an ID that no later mount reuses.
+   */
+  private static final int STATX_MASK = 0x7ff | STATX_BTIME | 0x1000 | 0x4000;
 
   // Offsets in struct statx and struct linux_dirent64.
   private static final int STX_NLINK = 16;
@@ -110,6 +115,8 @@ public final class LinuxFileSystem extends UnixFileSystem {
   /** By mount. Cleared whenever the root is examined, because the kernel reuses mount IDs. */
   private final Map<Long, Long> fileSystemMagics = new ConcurrentHashMap<>();
 
+  private final AtomicReference<@Nullable HeldRoot> heldRoot = new AtomicReference<>();
+
   public LinuxFileSystem(Path root) {
     super(root);
     this.root = NativePaths.getBytes(root);
@@ -122,6 +129,22 @@ public final class LinuxFileSystem extends UnixFileSystem {
       closeDescriptor(descriptor);
     }
     return descriptor >= 0;
+  }
+
+  @Override
+  public void holdRoot() {
+    long descriptor = heldRoot.get() == null ? openAt(AT_FDCWD, root, O_PATH | O_DIRECTORY, 0) : -1;
+    if (descriptor >= 0 && !heldRoot.compareAndSet(null, new HeldRoot((int) descriptor))) {
+      closeDescriptor(descriptor);
+    }
+  }
+
+  @Override
+  public void releaseRoot() {
+    HeldRoot held = heldRoot.getAndSet(null);
+    if (held != null) {
+      held.releaseReference();
+    }
   }
 
   @Override
@@ -175,10 +198,37 @@ public final class LinuxFileSystem extends UnixFileSystem {
   }
 
   private @Nullable FileStatus lookUpStatus(VolumePath path) throws IOException {
-    if (path.isRoot()) {
-      fileSystemMagics.clear();
+    if (!path.isRoot()) {
+      return readStatusAndClose(openPath(path, O_PATH | O_NOFOLLOW), path);
     }
-    return readStatusAndClose(openPath(path, O_PATH | O_NOFOLLOW), path);
+    fileSystemMagics.clear();
+    long descriptor = openAt(AT_FDCWD, root, O_PATH, 0);
+    if (isAbsence(descriptor)) {
+      return null;
+    }
+    requireSuccess(descriptor, path);
+    try {
+      requireHeldRoot(descriptor);
+      return readStatus(descriptor, path);
+    } finally {
+      closeDescriptor(descriptor);
+    }
+  }
+
+  private void requireHeldRoot(long descriptor) throws IOException {
+    HeldRoot held = heldRoot.get();
+    if (held == null || !held.tryAddReference()) {
+      return;
+    }
+    try (NativeBuffer buffer = NativeBuffer.allocate(STATX_BYTES + 1)) {
+      InodeWatches.InodeKey expected =
+          readInodeKey(statDescriptor(held.descriptor, buffer, VolumePath.ROOT));
+      if (!expected.equals(readInodeKey(statDescriptor(descriptor, buffer, VolumePath.ROOT)))) {
+        throw new IOException("another disk has taken its place during the scan");
+      }
+    } finally {
+      held.releaseReference();
+    }
   }
 
   /** {@code descriptor} may be a negated error code. */
@@ -213,17 +263,6 @@ public final class LinuxFileSystem extends UnixFileSystem {
           }
         });
     failures.requireNone();
-  }
-
-  @Override
-  public boolean isListingTruncated(VolumePath directory) throws IOException {
-    int descriptor = requireSuccess(openPath(directory, O_DIRECTORY), directory);
-    try (NativeBuffer buffer = NativeBuffer.allocate(LISTING_BYTES)) {
-      long length = Syscall.GETDENTS64.invoke(descriptor, buffer.address(), LISTING_BYTES, 0, 0);
-      return requireSuccess(length, directory) == 0;
-    } finally {
-      closeDescriptor(descriptor);
-    }
   }
 
   private void listNames(VolumePath directory, Consumer<FileName> visitor) throws IOException {
@@ -378,6 +417,14 @@ public final class LinuxFileSystem extends UnixFileSystem {
 
   /** Returns a descriptor or a negated error code. Only the root may be a symbolic link. */
   private long openPath(VolumePath path, int flags) {
+    HeldRoot held = heldRoot.get();
+    if (held != null && held.tryAddReference()) {
+      try {
+        return openBelow(held.descriptor, path, flags);
+      } finally {
+        held.releaseReference();
+      }
+    }
     if (path.isRoot()) {
       return openAt(AT_FDCWD, root, flags & ~O_NOFOLLOW, 0);
     }
@@ -390,26 +437,30 @@ public final class LinuxFileSystem extends UnixFileSystem {
       }
     }
     long directory = openAt(AT_FDCWD, root, O_PATH, 0);
-    ByteArrayOutputStream relative = new ByteArrayOutputStream();
-    for (FileName name : path.getNames()) {
-      if (relative.size() + 1 + name.bytes().length > MAX_PATH_BYTES) {
-        directory = descend(directory, relative.toByteArray(), O_PATH);
-        relative.reset();
-      }
-      if (relative.size() > 0) {
-        relative.write('/');
-      }
-      relative.writeBytes(name.bytes());
-    }
-    return descend(directory, relative.toByteArray(), flags);
+    return directory < 0 ? directory : descend(directory, path, flags);
   }
 
-  /** Opens {@code relative} and closes {@code directory}, or passes its error code on. */
-  private static long descend(long directory, byte[] relative, int flags) {
-    if (directory < 0) {
-      return directory;
+  /** Opens {@code path} in {@code directory}, in several steps if it exceeds {@code PATH_MAX}. */
+  private static long openBelow(long directory, VolumePath path, int flags) {
+    List<FileName> names = path.getNames();
+    ByteArrayOutputStream relative = new ByteArrayOutputStream();
+    relative.write('.');
+    for (int index = 0; index < names.size(); index++) {
+      if (index > 0 && relative.size() + 1 + names.get(index).bytes().length > MAX_PATH_BYTES) {
+        long ancestor = openAt(directory, relative.toByteArray(), O_PATH, RESOLVE_NO_SYMLINKS);
+        return ancestor < 0
+            ? ancestor
+            : descend(ancestor, VolumePath.ofSuffix(names, index), flags);
+      }
+      relative.write('/');
+      relative.writeBytes(names.get(index).bytes());
     }
-    long descriptor = openAt(directory, relative, flags, RESOLVE_NO_SYMLINKS);
+    return openAt(directory, relative.toByteArray(), flags, RESOLVE_NO_SYMLINKS);
+  }
+
+  /** As {@link #openBelow}, and closes {@code directory}. */
+  private static long descend(long directory, VolumePath path, int flags) {
+    long descriptor = openBelow(directory, path, flags);
     closeDescriptor(directory);
     return descriptor;
   }

@@ -134,7 +134,9 @@ public abstract sealed class QueueWatcher<K> implements VolumeFileSystem.Watcher
       }
       listener.onEntryMovedAway(path);
     }
-    if ((mask & (IN_CREATE | IN_DELETE | IN_MOVED_TO)) != 0) {
+    if ((mask & IN_DELETE) != 0) {
+      listener.onEntryDeleted(path);
+    } else if ((mask & (IN_CREATE | IN_MOVED_TO)) != 0) {
       listener.onEntryChanged(path);
     }
     if ((mask & (IN_MODIFY | IN_ATTRIB)) != 0 && (mask & IN_ISDIR) == 0) {

@@ -42,6 +42,7 @@ class MountTableTest {
                 VolumePath.ROOT,
                 new VolumeMount(2, Kind.FOREIGN),
                 VolumePath.parse("my mount"),
-                new VolumeMount(4, expected)));
+                new VolumeMount(
+                    4, expected, "", expected == Kind.POOL || type.equals("fuse.rclone"))));
   }
 }
