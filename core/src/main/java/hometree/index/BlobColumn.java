@@ -38,9 +38,9 @@ final class BlobColumn {
     }
   }
 
-  BlobColumn(PageAllocator allocator) {
-    bytes = new ByteColumn(allocator);
-    offsets = new PackedColumn(allocator);
+  BlobColumn(PageAllocator allocator, BlockVerifier verifier) {
+    bytes = new ByteColumn(allocator, verifier);
+    offsets = new PackedColumn(allocator, verifier);
     offsets.append(0);
   }
 

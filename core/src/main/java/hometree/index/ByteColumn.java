@@ -6,8 +6,8 @@ final class ByteColumn extends PagedColumn {
 
   private long length;
 
-  ByteColumn(PageAllocator allocator) {
-    super(allocator, allocator.getPageShift() + EXTRA_PAGE_SHIFT, 1);
+  ByteColumn(PageAllocator allocator, BlockVerifier verifier) {
+    super(allocator, verifier, allocator.getPageShift() + EXTRA_PAGE_SHIFT, 1);
   }
 
   /** Appends {@code source} from {@code start} to {@code end} and returns the new length. */
@@ -30,6 +30,7 @@ final class ByteColumn extends PagedColumn {
   }
 
   byte get(long position) {
+    pageList.verifyByte((int) (position >>> shift), (int) position & mask);
     return pages[(int) (position >>> shift)].get((int) position & mask);
   }
 
@@ -37,7 +38,9 @@ final class ByteColumn extends PagedColumn {
     for (int done = 0; done < count; ) {
       int offset = (int) (position + done) & mask;
       int part = Math.min(count - done, mask + 1 - offset);
-      pages[(int) ((position + done) >>> shift)].get(offset, target, done, part);
+      int pageIndex = (int) ((position + done) >>> shift);
+      pageList.verifyRange(pageIndex, offset, offset + part);
+      pages[pageIndex].get(offset, target, done, part);
       done += part;
     }
   }

@@ -15,14 +15,16 @@ public final class DerivedColumnSets {
   private record StoredSet(String name, byte[] version, DerivedColumns columns) {}
 
   private final PageAllocator allocator;
+  private final BlockVerifier verifier;
   private final Map<String, StoredSet> storedSets = new TreeMap<>();
   private final Set<String> openedNames = new HashSet<>();
 
   /** Includes the sets that no image stores, while they have a reader. */
   private final Set<DerivedColumns> readableSets = Collections.newSetFromMap(new WeakHashMap<>());
 
-  DerivedColumnSets(PageAllocator allocator) {
+  DerivedColumnSets(PageAllocator allocator, BlockVerifier verifier) {
     this.allocator = allocator;
+    this.verifier = verifier;
   }
 
   /**
@@ -84,7 +86,7 @@ public final class DerivedColumnSets {
   }
 
   private DerivedColumns createSet() {
-    DerivedColumns columns = new DerivedColumns(allocator);
+    DerivedColumns columns = new DerivedColumns(allocator, verifier);
     readableSets.add(columns);
     return columns;
   }

@@ -15,6 +15,7 @@ public final class DerivedColumns {
   private static final int VARIABLE_WIDTH = 0;
 
   private final PageAllocator allocator;
+  private final BlockVerifier verifier;
   private final List<Entry> entries = new ArrayList<>();
   private int openedCount;
   private volatile int rowCount;
@@ -28,18 +29,19 @@ public final class DerivedColumns {
 
   private boolean hasDamagedPartialByte;
 
-  DerivedColumns(PageAllocator allocator) {
+  DerivedColumns(PageAllocator allocator, BlockVerifier verifier) {
     this.allocator = allocator;
+    this.verifier = verifier;
   }
 
   /** Returns the next column, in which each row takes {@code bitsPerRow} bits. */
   public IntColumn openIntColumn(int bitsPerRow) {
-    return (IntColumn) openColumn(new IntColumn(allocator), bitsPerRow);
+    return (IntColumn) openColumn(new IntColumn(allocator, verifier), bitsPerRow);
   }
 
   /** Returns the next column, in which each row takes {@code bitsPerRow} bits. */
   public LongColumn openLongColumn(int bitsPerRow) {
-    return (LongColumn) openColumn(new LongColumn(allocator), bitsPerRow);
+    return (LongColumn) openColumn(new LongColumn(allocator, verifier), bitsPerRow);
   }
 
   /**
@@ -114,7 +116,9 @@ public final class DerivedColumns {
         image.fields.readList(fields -> {
           Entry entry =
               new Entry(
-                  fields.readBoolean() ? new LongColumn(allocator) : new IntColumn(allocator),
+                  fields.readBoolean()
+                      ? new LongColumn(allocator, verifier)
+                      : new IntColumn(allocator, verifier),
                   fields.readCount(Long.SIZE));
           entry.column.readFrom(image);
           return entry;

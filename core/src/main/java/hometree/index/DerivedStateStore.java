@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 /** Passes a table's {@link DerivedState} through its image to the next process. Thread-safe. */
 public final class DerivedStateStore {
   private final PageAllocator allocator;
+  private final BlockVerifier verifier;
 
   /** Also those of replaced states, whose publisher may still read them. */
   private final Set<LongColumn> verifiedColumns = new LinkedHashSet<>();
@@ -17,13 +18,14 @@ public final class DerivedStateStore {
   private DerivedState selected = DerivedState.EMPTY;
   private @Nullable DerivedState restored;
 
-  DerivedStateStore(PageAllocator allocator) {
+  DerivedStateStore(PageAllocator allocator, BlockVerifier verifier) {
     this.allocator = allocator;
+    this.verifier = verifier;
   }
 
   /** Returns an empty, append-only column whose pages an image can store. */
   public DerivedState.Prefix createColumn() {
-    return new DerivedState.Prefix(new LongColumn(allocator), 0);
+    return new DerivedState.Prefix(new LongColumn(allocator, verifier), 0);
   }
 
   /** Returns the image's state to the first caller, which may append to its columns; else null. */
@@ -90,7 +92,7 @@ public final class DerivedStateStore {
             () -> header,
             image.fields.readList(fields -> {
               int length = fields.readCount(Integer.MAX_VALUE);
-              LongColumn column = new LongColumn(allocator);
+              LongColumn column = new LongColumn(allocator, verifier);
               column.readFrom(image);
               verifiedColumns.add(column);
               return new DerivedState.Prefix(column, length);

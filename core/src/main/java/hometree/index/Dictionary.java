@@ -21,6 +21,7 @@ final class Dictionary {
 
   final BlobColumn values;
   private final PageAllocator allocator;
+  private final BlockVerifier verifier;
 
   // Races are harmless because the elements are immutable.
   private final @Nullable Entry[] cacheByIndex = new Entry[CACHE_MASK + 1];
@@ -29,10 +30,11 @@ final class Dictionary {
   private volatile HashTable table;
   private volatile int size;
 
-  Dictionary(PageAllocator allocator) {
+  Dictionary(PageAllocator allocator, BlockVerifier verifier) {
     this.allocator = allocator;
-    values = new BlobColumn(allocator);
-    table = new HashTable(new LinkArray(allocator), INITIAL_SLOT_COUNT - 1);
+    this.verifier = verifier;
+    values = new BlobColumn(allocator, verifier);
+    table = new HashTable(new LinkArray(allocator, verifier), INITIAL_SLOT_COUNT - 1);
   }
 
   /** Returns the index of {@code value}, or {@link RecordTable#NONE}. */
@@ -104,7 +106,7 @@ final class Dictionary {
 
   private void rebuildTable() {
     int slotCount = Math.max(INITIAL_SLOT_COUNT, 4 * Integer.highestOneBit(size));
-    HashTable rebuilt = new HashTable(new LinkArray(allocator), slotCount - 1);
+    HashTable rebuilt = new HashTable(new LinkArray(allocator, verifier), slotCount - 1);
     for (int index = 0; index < size; index++) {
       insertIndex(rebuilt, values.read(index), index);
     }

@@ -4,12 +4,13 @@ import java.nio.ByteBuffer;
 
 /** An off-heap array of {@code int} values that grows when written. */
 public final class IntColumn extends PagedColumn {
-  IntColumn(PageAllocator allocator) {
-    super(allocator, allocator.getPageShift(), Integer.BYTES);
+  IntColumn(PageAllocator allocator, BlockVerifier verifier) {
+    super(allocator, verifier, allocator.getPageShift(), Integer.BYTES);
   }
 
   /** Returns the value at {@code index}, which must not exceed the greatest index written. */
   public int get(int index) {
+    pageList.verifyByte(index >>> shift, (index & mask) << 2);
     return pages[index >>> shift].getInt((index & mask) << 2);
   }
 
@@ -20,6 +21,7 @@ public final class IntColumn extends PagedColumn {
       int length = mask + 1;
       ByteBuffer page = pages[start >>> shift];
       for (; next < count && Integer.compareUnsigned(indexes[next] - start, length) < 0; next++) {
+        pageList.verifyByte(start >>> shift, (indexes[next] - start) << 2);
         target[next] = page.getInt((indexes[next] - start) << 2);
       }
     }
@@ -29,6 +31,7 @@ public final class IntColumn extends PagedColumn {
   public void readBlock(int start, int[] target) {
     ByteBuffer page = pages[start >>> shift];
     int offset = (start & mask) << 2;
+    pageList.verifyRange(start >>> shift, offset, offset + (target.length << 2));
     for (int index = 0; index < target.length; index++) {
       target[index] = page.getInt(offset + (index << 2));
     }

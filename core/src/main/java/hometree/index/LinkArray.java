@@ -18,8 +18,14 @@ public final class LinkArray {
 
   private static final int PAGE_LENGTH = 1 << PAGE_SHIFT;
   private static final int PAGE_MASK = PAGE_LENGTH - 1;
+  private static final int BLOCK_SHIFT = BlockVerifier.BLOCK_SHIFT - 2;
+  private static final int BLOCK_LENGTH = 1 << BLOCK_SHIFT;
+  private static final int BLOCKS_PER_PAGE = PAGE_LENGTH / BLOCK_LENGTH;
+
+  static final String DAMAGE_DETAIL = "a block of a link array does not match its sum";
 
   private final PageAllocator allocator;
+  private final BlockVerifier verifier;
 
   /** Most streams have a few changes, so the first page grows with its use. */
   private volatile int[] firstPage = {};
@@ -27,14 +33,18 @@ public final class LinkArray {
   // Values are stored plus one, so that a new page reads as NONE.
   private volatile ByteBuffer[] pages = {};
 
-  /** Per page after the first: the sum of its stored values. Guarded by {@link #writeSequence}. */
-  private int[] pageSums = {};
+  /** Per off-heap block: the sum of its stored values. Guarded by {@link #writeSequence}. */
+  private volatile int[] blockSums = {};
 
-  /** A sequence lock: odd while a value and its page's sum disagree. */
+  /** Per off-heap block: the epoch of its last verification. */
+  private int[] verifiedEpochs = {};
+
+  /** A sequence lock: odd while a value and its block's sum disagree. */
   private int writeSequence;
 
-  LinkArray(PageAllocator allocator) {
+  LinkArray(PageAllocator allocator, BlockVerifier verifier) {
     this.allocator = allocator;
+    this.verifier = verifier;
   }
 
   public int get(int index) {
@@ -47,7 +57,13 @@ public final class LinkArray {
       ByteBuffer[] current = pages;
       ByteBuffer page = pageIndex < current.length ? current[pageIndex] : null;
       VarHandle.acquireFence();
-      stored = page == null ? 0 : page.getInt((index & PAGE_MASK) * Integer.BYTES);
+      if (page == null) {
+        return RecordTable.NONE;
+      }
+      if (verifiedEpochs[index >>> BLOCK_SHIFT] != verifier.epoch) {
+        verifyBlock(page, index >>> BLOCK_SHIFT);
+      }
+      stored = page.getInt((index & PAGE_MASK) * Integer.BYTES);
     }
     VarHandle.acquireFence();
     return stored - 1;
@@ -66,46 +82,68 @@ public final class LinkArray {
       int offset = (index & PAGE_MASK) * Integer.BYTES;
       writeSequence++;
       VarHandle.storeStoreFence();
-      pageSums[pageIndex] += value + 1 - page.getInt(offset);
-      page.putInt(offset, value + 1);
-      VarHandle.storeStoreFence();
-      writeSequence++;
+      try {
+        int[] sums = blockSums;
+        sums[index >>> BLOCK_SHIFT] += value + 1 - page.getInt(offset);
+        page.putInt(offset, value + 1);
+      } finally {
+        // After SIGBUS, an odd sequence would keep the readers waiting.
+        VarHandle.storeStoreFence();
+        writeSequence++;
+      }
     }
   }
 
-  /** Returns whether each off-heap page matches its sum. A concurrent write skips a page. */
+  /** Returns whether each off-heap block matches its sum. */
   boolean isIntact() {
     ByteBuffer[] current = pages;
-    int[] values = new int[current.length == 0 ? 0 : PAGE_LENGTH];
-    for (int pageIndex = 1; pageIndex < current.length; pageIndex++) {
-      int sequence = writeSequence;
-      ByteBuffer page = current[pageIndex];
+    for (int block = 0; block < current.length * BLOCKS_PER_PAGE; block++) {
+      ByteBuffer page = current[block / BLOCKS_PER_PAGE];
       VarHandle.acquireFence();
-      if (page != null) {
-        page.asIntBuffer().get(values);
-        boolean matchesSum = sumValues(values) == pageSums[pageIndex];
-        VarHandle.acquireFence();
-        if (!matchesSum && sequence % 2 == 0 && sequence == writeSequence) {
-          return false;
-        }
+      if (page != null && !isBlockIntact(page, block)) {
+        return false;
       }
     }
     return true;
   }
 
-  private static int sumValues(int[] values) {
-    int sum = 0;
-    for (int value : values) {
-      sum += value;
+  private void verifyBlock(ByteBuffer page, int block) {
+    int epoch = verifier.epoch;
+    if (!isBlockIntact(page, block)) {
+      verifier.recordDamage(DAMAGE_DETAIL);
     }
-    return sum;
+    // A reader that skips the block must see the damage.
+    VarHandle.releaseFence();
+    verifiedEpochs[block] = epoch;
+  }
+
+  /** Sums the block again until it matches, or no write has overlapped. */
+  private boolean isBlockIntact(ByteBuffer page, int block) {
+    int start = block % BLOCKS_PER_PAGE * BlockVerifier.BLOCK_BYTES;
+    while (true) {
+      int sequence = writeSequence;
+      VarHandle.acquireFence();
+      int sum = 0;
+      for (int index = 0; index < BLOCK_LENGTH; index++) {
+        sum += page.getInt(start + index * Integer.BYTES);
+      }
+      if (sum == blockSums[block]) {
+        return true;
+      }
+      VarHandle.acquireFence();
+      if (sequence % 2 == 0 && sequence == writeSequence) {
+        return false;
+      }
+      Thread.onSpinWait();
+    }
   }
 
   private ByteBuffer getOrAllocatePage(int pageIndex) {
     ByteBuffer[] current = pages;
     if (pageIndex >= current.length) {
       current = Arrays.copyOf(current, Math.max(pageIndex + 1, current.length * 2));
-      pageSums = Arrays.copyOf(pageSums, current.length);
+      blockSums = Arrays.copyOf(blockSums, current.length * BLOCKS_PER_PAGE);
+      verifiedEpochs = new int[blockSums.length];
       pages = current;
     }
     if (current[pageIndex] == null) {

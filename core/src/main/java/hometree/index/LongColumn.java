@@ -2,12 +2,13 @@ package hometree.index;
 
 /** An off-heap array of {@code long} values that grows when written. */
 public final class LongColumn extends PagedColumn {
-  LongColumn(PageAllocator allocator) {
-    super(allocator, allocator.getPageShift(), Long.BYTES);
+  LongColumn(PageAllocator allocator, BlockVerifier verifier) {
+    super(allocator, verifier, allocator.getPageShift(), Long.BYTES);
   }
 
   /** Returns the value at {@code index}, which must not exceed the greatest index written. */
   public long get(int index) {
+    pageList.verifyByte(index >>> shift, (index & mask) << 3);
     return pages[index >>> shift].getLong((index & mask) << 3);
   }
 

@@ -34,9 +34,9 @@ final class PackedColumn {
   private int tailCount;
   private int pageOffset;
 
-  PackedColumn(PageAllocator allocator) {
+  PackedColumn(PageAllocator allocator, BlockVerifier verifier) {
     pageBytes = Math.max(2 * MAX_BLOCK_BYTES, Integer.BYTES << allocator.getPageShift());
-    pageList = new PageList(allocator, pageBytes);
+    pageList = new PageList(allocator, verifier, pageBytes);
     pageOffset = pageBytes;
   }
 
@@ -48,6 +48,7 @@ final class PackedColumn {
     }
     int headerIndex = index >>> BLOCK_SHIFT << 1;
     long location = current.headers[headerIndex + 1];
+    verifyValue(location, position);
     return current.headers[headerIndex]
         + readBits(current.pages[(int) (location >>> 32)], (int) location, position);
   }
@@ -76,6 +77,7 @@ final class PackedColumn {
       long location = current.headers[(block << 1) + 1];
       ByteBuffer page = current.pages[(int) (location >>> 32)];
       do {
+        verifyValue(location, indexes[next] & (BLOCK_SIZE - 1));
         target[next] = minimum + readBits(page, (int) location, indexes[next] & (BLOCK_SIZE - 1));
         next++;
       } while (next < count && indexes[next] >>> BLOCK_SHIFT == block);
@@ -96,10 +98,21 @@ final class PackedColumn {
     long minimum = current.headers[headerIndex];
     long location = current.headers[headerIndex + 1];
     ByteBuffer page = current.pages[(int) (location >>> 32)];
+    pageList.verifyRange((int) (location >>> 32), (int) location >>> 8, getEndOffset(location));
     for (int position = 0; position < BLOCK_SIZE; position++) {
       target[position] = minimum + readBits(page, (int) location, position);
     }
     return BLOCK_SIZE;
+  }
+
+  /** Verifies the bytes that {@link #readBits} uses. */
+  private void verifyValue(long location, int position) {
+    int width = (int) location & 0xff;
+    if (width > 0) {
+      int firstBit = ((int) location >>> 8) * Byte.SIZE + position * width;
+      pageList.verifyByte((int) (location >>> 32), firstBit >>> 3);
+      pageList.verifyByte((int) (location >>> 32), (firstBit + width - 1) >>> 3);
+    }
   }
 
   /** Reads one difference of the block whose byte offset and bit width are in {@code location}. */

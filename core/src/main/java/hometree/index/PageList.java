@@ -1,34 +1,44 @@
 package hometree.index;
 
+import static hometree.index.BlockVerifier.BLOCK_BYTES;
+import static hometree.index.BlockVerifier.BLOCK_SHIFT;
+
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 import java.util.stream.Stream;
 
 /** The equally sized, little-endian pages of one append-only column. Thread-safe. */
 final class PageList {
   private final PageAllocator allocator;
   private final int pageBytes;
-  private final List<Page> pages = new ArrayList<>();
+  private final BlockVerifier verifier;
+  private final int blocksPerPage;
+  private volatile Page[] pages = {};
+
+  /** Per block: the epoch of its last verification. Replaced before its pages are published. */
+  private int[] verifiedEpochs = {};
+
   private ByteBuffer[] buffers = {};
   private int finalPageCount;
 
-  PageList(PageAllocator allocator, int pageBytes) {
+  PageList(PageAllocator allocator, BlockVerifier verifier, int pageBytes) {
+    this.verifier = verifier;
+    blocksPerPage = Math.ceilDiv(pageBytes, BLOCK_BYTES);
     this.allocator = allocator;
     this.pageBytes = pageBytes;
   }
 
   /** Allocates pages until there are {@code pageCount}, and returns the buffers of all. */
   synchronized ByteBuffer[] growTo(int pageCount) {
-    while (pages.size() < pageCount) {
+    while (pages.length < pageCount) {
       addPage(allocator.allocateColumnPage(pageBytes));
     }
     int oldCount = buffers.length;
-    buffers = Arrays.copyOf(buffers, pages.size());
+    buffers = Arrays.copyOf(buffers, pages.length);
     for (int index = oldCount; index < buffers.length; index++) {
-      buffers[index] = pages.get(index).getBuffer();
+      buffers[index] = pages[index].getBuffer();
     }
     return buffers;
   }
@@ -39,21 +49,46 @@ final class PageList {
    */
   synchronized void extendChecksums(long byteCount) {
     for (; finalPageCount < byteCount / pageBytes; finalPageCount++) {
-      Page page = pages.get(finalPageCount);
+      Page page = pages[finalPageCount];
       page.extendChecksum(pageBytes);
       allocator.finishPage(page);
     }
     if (byteCount % pageBytes > 0) {
-      pages.get(finalPageCount).extendChecksum((int) (byteCount % pageBytes));
+      pages[finalPageCount].extendChecksum((int) (byteCount % pageBytes));
     }
   }
 
-  byte getByte(long position) {
-    return getPage((int) (position / pageBytes)).getBuffer().get((int) (position % pageBytes));
+  /** Verifies the block that holds the byte at {@code offset} of a page, once per epoch. */
+  void verifyByte(int pageIndex, int offset) {
+    if (verifiedEpochs[pageIndex * blocksPerPage + (offset >>> BLOCK_SHIFT)] != verifier.epoch) {
+      verifyBlock(pageIndex, offset >>> BLOCK_SHIFT);
+    }
   }
 
-  synchronized Stream<Page> streamPages() {
-    return List.copyOf(pages).stream();
+  /** As {@link #verifyByte}, for the bytes from {@code start} to {@code end}. */
+  void verifyRange(int pageIndex, int start, int end) {
+    for (int offset = start & -BLOCK_BYTES; offset < end; offset += BLOCK_BYTES) {
+      verifyByte(pageIndex, offset);
+    }
+  }
+
+  private void verifyBlock(int pageIndex, int blockIndex) {
+    int epoch = verifier.epoch;
+    Page page = pages[pageIndex];
+    if (!page.isBlockIntact(blockIndex)) {
+      verifier.recordDamage(page.describeDamage());
+    }
+    // A reader that skips the block must see the damage.
+    VarHandle.releaseFence();
+    verifiedEpochs[pageIndex * blocksPerPage + blockIndex] = epoch;
+  }
+
+  byte getByte(long position) {
+    return pages[(int) (position / pageBytes)].getBuffer().get((int) (position % pageBytes));
+  }
+
+  Stream<Page> streamPages() {
+    return Arrays.stream(pages);
   }
 
   /** Writes the first {@code byteCount} bytes, which must no longer change. */
@@ -66,7 +101,7 @@ final class PageList {
   void writeTo(ImageWriter image, int pageCount, int lastPageLength) {
     image.fields.writeVarint(pageCount);
     for (int index = 0; index < pageCount; index++) {
-      image.writePage(getPage(index), index == pageCount - 1 ? lastPageLength : pageBytes);
+      image.writePage(pages[index], index == pageCount - 1 ? lastPageLength : pageBytes);
     }
   }
 
@@ -76,12 +111,14 @@ final class PageList {
     return growTo(0);
   }
 
-  private synchronized Page getPage(int index) {
-    return pages.get(index);
-  }
-
   private void addPage(Page page) {
     page.getBuffer().order(ByteOrder.LITTLE_ENDIAN);
-    pages.add(page);
+    Page[] grown = Arrays.copyOf(pages, pages.length + 1);
+    grown[pages.length] = page;
+    if (verifiedEpochs.length < grown.length * blocksPerPage) {
+      // A new array, unlike a copy, is valid to a reader that sees it before its contents.
+      verifiedEpochs = new int[(grown.length + grown.length / 8) * blocksPerPage];
+    }
+    pages = grown;
   }
 }

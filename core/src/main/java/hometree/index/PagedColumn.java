@@ -13,10 +13,10 @@ abstract class PagedColumn {
 
   final PageList pageList;
 
-  PagedColumn(PageAllocator allocator, int shift, int valueBytes) {
+  PagedColumn(PageAllocator allocator, BlockVerifier verifier, int shift, int valueBytes) {
     this.shift = shift;
     this.mask = (1 << shift) - 1;
-    this.pageList = new PageList(allocator, valueBytes << shift);
+    this.pageList = new PageList(allocator, verifier, valueBytes << shift);
   }
 
   final ByteBuffer getWritablePage(int pageIndex) {

@@ -26,15 +26,14 @@ final class RecordCatalog {
 
   private int recordCount = 1;
 
-  /** Whether this catalog or a table that shares it has failed a check. */
-  volatile boolean isDamaged;
+  final BlockVerifier verifier = new BlockVerifier();
 
   RecordCatalog(PageAllocator allocator) {
-    streams = new StreamCatalog(allocator);
-    firstProperty = new LinkArray(allocator);
-    nextProperty = new LinkArray(allocator);
-    fields = new Dictionary(allocator);
-    keys = new PackedColumn(allocator);
+    streams = new StreamCatalog(allocator, verifier);
+    firstProperty = new LinkArray(allocator, verifier);
+    nextProperty = new LinkArray(allocator, verifier);
+    fields = new Dictionary(allocator, verifier);
+    keys = new PackedColumn(allocator, verifier);
     keys.append(0);
   }
 

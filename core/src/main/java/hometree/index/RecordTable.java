@@ -45,6 +45,7 @@ public final class RecordTable {
   final PackedColumn revisions;
 
   private final PageAllocator allocator;
+  private final BlockVerifier verifier;
   private final RetainedRevisionCodec codec;
   final PackedColumn records;
   private final PackedColumn previousRows;
@@ -75,41 +76,42 @@ public final class RecordTable {
 
   RecordTable(PageAllocator allocator, RecordCatalog catalog) {
     this.allocator = allocator;
+    verifier = catalog.verifier;
     this.catalog = catalog;
-    newestRows = new LinkArray(allocator);
-    newestChildRows = new LinkArray(allocator);
+    newestRows = new LinkArray(allocator, verifier);
+    newestChildRows = new LinkArray(allocator, verifier);
     codec = new RetainedRevisionCodec(catalog);
-    revisions = new PackedColumn(allocator);
-    records = new PackedColumn(allocator);
-    previousRows = new PackedColumn(allocator);
-    siblingDistances = new PackedColumn(allocator);
-    parentRecords = new PackedColumn(allocator);
-    flags = new PackedColumn(allocator);
-    contentVersions = new PackedColumn(allocator);
-    timestamps = new PackedColumn(allocator);
-    sizes = new PackedColumn(allocator);
-    modifiedTimes = new PackedColumn(allocator);
-    takenTimes = new PackedColumn(allocator);
-    revisionHashes = new PackedColumn(allocator);
-    data = new BlobColumn(allocator);
-    details = new BlobColumn(allocator);
-    derivedColumns = new DerivedColumnSets(allocator);
-    derivedStates = new DerivedStateStore(allocator);
+    revisions = new PackedColumn(allocator, verifier);
+    records = new PackedColumn(allocator, verifier);
+    previousRows = new PackedColumn(allocator, verifier);
+    siblingDistances = new PackedColumn(allocator, verifier);
+    parentRecords = new PackedColumn(allocator, verifier);
+    flags = new PackedColumn(allocator, verifier);
+    contentVersions = new PackedColumn(allocator, verifier);
+    timestamps = new PackedColumn(allocator, verifier);
+    sizes = new PackedColumn(allocator, verifier);
+    modifiedTimes = new PackedColumn(allocator, verifier);
+    takenTimes = new PackedColumn(allocator, verifier);
+    revisionHashes = new PackedColumn(allocator, verifier);
+    data = new BlobColumn(allocator, verifier);
+    details = new BlobColumn(allocator, verifier);
+    derivedColumns = new DerivedColumnSets(allocator, verifier);
+    derivedStates = new DerivedStateStore(allocator, verifier);
   }
 
   /** Returns a new off-heap column that no image stores. */
   public IntColumn createIntColumn() {
-    return new IntColumn(new ScratchAllocator(allocator));
+    return new IntColumn(new ScratchAllocator(allocator), verifier);
   }
 
   /** Returns a new off-heap column that no image stores. */
   public LongColumn createLongColumn() {
-    return new LongColumn(new ScratchAllocator(allocator));
+    return new LongColumn(new ScratchAllocator(allocator), verifier);
   }
 
   /** Returns a new off-heap array that no image stores. */
   public LinkArray createLinkArray() {
-    return new LinkArray(allocator);
+    return new LinkArray(allocator, verifier);
   }
 
   public DerivedColumnSets getDerivedColumns() {
@@ -132,17 +134,21 @@ public final class RecordTable {
 
   /** Returns whether a check has failed, so that the index must be rebuilt from the store. */
   public boolean isDamaged() {
-    return catalog.isDamaged;
+    return verifier.isDamaged();
+  }
+
+  public BlockVerifier getVerifier() {
+    return verifier;
   }
 
   /** Makes {@link #isDamaged} true, and returns the exception to throw. */
   public DamagedIndexException reportDamage(String detail) {
-    catalog.isDamaged = true;
+    verifier.recordDamage(detail);
     return new DamagedIndexException(detail);
   }
 
   DamagedIndexException reportDamage(Page page) {
-    return reportDamage("checksum mismatch in page %016x".formatted(page.getId()));
+    return reportDamage(page.describeDamage());
   }
 
   /**
@@ -166,10 +172,8 @@ public final class RecordTable {
    * @throws DamagedIndexException if one differs
    */
   public void verifyPages(Runnable checkCancelled) {
-    if (derivedColumns.listReadableSets().stream()
-        .anyMatch(DerivedColumns::hasDamagedPartialByte)) {
-      throw reportDamage("the last byte of a derived column has changed");
-    }
+    verifyPartialBytes();
+    verifier.requireIntact();
     Stream.of(
             catalog.streamPages(),
             listPackedColumns().stream().flatMap(column -> column.pageList.streamPages()),
@@ -186,7 +190,21 @@ public final class RecordTable {
         });
     if (!Stream.concat(Stream.of(newestRows, newestChildRows), catalog.streamLinkArrays())
         .allMatch(LinkArray::isIntact)) {
-      throw reportDamage("a page of a link array does not match its sum");
+      throw reportDamage(LinkArray.DAMAGE_DETAIL);
+    }
+  }
+
+  /** Starts an {@link BlockVerifier epoch}, as every task must that reads this table. */
+  public void startEpoch() {
+    verifier.startEpoch();
+    verifyPartialBytes();
+  }
+
+  /** Verifies the bits of derived columns that are final, but in no block's checksum yet. */
+  private void verifyPartialBytes() {
+    if (derivedColumns.listReadableSets().stream()
+        .anyMatch(DerivedColumns::hasDamagedPartialByte)) {
+      verifier.recordDamage("the last byte of a derived column has changed");
     }
   }
 

@@ -24,6 +24,7 @@ final class StreamCatalog {
   private static final int INITIAL_CAPACITY = 16;
 
   private final PageAllocator allocator;
+  private final BlockVerifier verifier;
   private volatile Stream[] byIndex = new Stream[INITIAL_CAPACITY];
 
   /** Open addressing, at most half full. Races are harmless because the elements are immutable. */
@@ -31,8 +32,9 @@ final class StreamCatalog {
 
   private int streamCount;
 
-  StreamCatalog(PageAllocator allocator) {
+  StreamCatalog(PageAllocator allocator, BlockVerifier verifier) {
     this.allocator = allocator;
+    this.verifier = verifier;
   }
 
   Stream get(int index) {
@@ -77,7 +79,8 @@ final class StreamCatalog {
       }
       streams = Arrays.copyOf(streams, 2 * streamCount);
     }
-    Stream added = new Stream(header.stream(), streamCount++, header, new LinkArray(allocator));
+    Stream added =
+        new Stream(header.stream(), streamCount++, header, new LinkArray(allocator, verifier));
     streams[added.index] = added;
     // A reader that finds the stream by its ID next reads it by its index.
     byIndex = streams;

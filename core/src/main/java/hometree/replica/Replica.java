@@ -494,6 +494,7 @@ public final class Replica {
     List<WriteRequest<?>> requests = new ArrayList<>();
     try {
       requireUsableIndex();
+      snapshot.getTable().startEpoch();
       commitRequests(requests);
     } catch (UnusableIndexException e) {
       while (!writeRequests.isEmpty()) {

@@ -116,10 +116,15 @@ public final class TreeIndex {
         .restrictView(state, new SnapshotView(state, cursors));
   }
 
-  /** Returns a state at least as new as the snapshot at the time of the call. */
+  /**
+   * Returns a state at least as new as the snapshot at the time of the call, and starts an epoch in
+   * which reads verify its blocks.
+   */
   public TreeState getState() {
+    ReplicaSnapshot snapshot = getSnapshot.get();
+    snapshot.getTable().startEpoch();
     TreeState state = newestState;
-    if (state != null && state.snapshot.equals(getSnapshot.get())) {
+    if (state != null && state.snapshot.equals(snapshot)) {
       return state;
     }
     derivationLock.lock();

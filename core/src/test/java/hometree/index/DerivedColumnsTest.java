@@ -14,7 +14,7 @@ class DerivedColumnsTest {
     ImageStore store =
         new FileImageStore(directory, new OffHeapPageAllocator(directory, Long.MAX_VALUE));
     RecordTable table = new IndexWriter(store).createSnapshot().getTable();
-    DerivedColumns columns = new DerivedColumns(store);
+    DerivedColumns columns = new DerivedColumns(store, new BlockVerifier());
     LongColumn lengths = columns.openLongColumn(1);
     columns.openVariableColumn().set(2, 1);
     lengths.set(0, 3);

@@ -6,7 +6,8 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class DerivedStateStoreTest {
-  private final DerivedStateStore store = new DerivedStateStore(PageAllocator.HEAP);
+  private final DerivedStateStore store =
+      new DerivedStateStore(PageAllocator.HEAP, new BlockVerifier());
 
   @Test
   void damageIsFoundInColumnOfReplacedState() {

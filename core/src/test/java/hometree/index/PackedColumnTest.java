@@ -15,7 +15,7 @@ class PackedColumnTest {
   void valuesOfEveryBitWidthRoundTrip() {
     Random random = new Random(1);
     long[] expected = new long[65 * 4 * 256 + 100];
-    PackedColumn column = new PackedColumn(PageAllocator.HEAP);
+    PackedColumn column = new PackedColumn(PageAllocator.HEAP, new BlockVerifier());
     long base = 0;
     for (int index = 0; index < expected.length; index++) {
       int width = index / 256 % 65;
@@ -31,7 +31,7 @@ class PackedColumnTest {
   void runsOfAnyLengthAndAlignmentRoundTrip() {
     Random random = new Random(1);
     long[] expected = random.longs(100_000, -1000, 1000).toArray();
-    PackedColumn column = new PackedColumn(PageAllocator.HEAP);
+    PackedColumn column = new PackedColumn(PageAllocator.HEAP, new BlockVerifier());
     for (int start = 0; start < expected.length; ) {
       int end = Math.min(expected.length, start + random.nextInt(1000));
       column.appendAll(expected, start, end);
@@ -44,7 +44,8 @@ class PackedColumnTest {
   @Test
   void readerSeesEveryPublishedValueWhileBlocksArePackedIntoMappedPages(@TempDir Path directory) {
     int valueCount = 3_000_000;
-    PackedColumn column = new PackedColumn(new OffHeapPageAllocator(directory, 0));
+    PackedColumn column =
+        new PackedColumn(new OffHeapPageAllocator(directory, 0), new BlockVerifier());
     AtomicInteger publishedCount = new AtomicInteger();
     CompletableFuture<Void> writer =
         CompletableFuture.runAsync(() -> {

@@ -1,6 +1,5 @@
 package hometree.replica;
 
-import static hometree.testing.KnownIssues.expectFailure;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -265,9 +264,8 @@ class IndexDamageTest {
         transaction -> transaction.create(TreeFixture.createFileBody(volume, "holiday", 1)));
     device.allocator.damageText("holiday");
 
-    expectFailure(
-        "not to be empty",
-        () -> assertThat(tree.getView().search("name:holid*", request).entries()).isNotEmpty());
+    assertThatThrownBy(() -> tree.getView().search("name:holid*", request))
+        .isInstanceOf(DamagedIndexException.class);
     network.runFor(1200);
     assertThat(tree.getView().search("name:holid*", request).entries()).hasSize(1);
   }

@@ -86,12 +86,21 @@ final class Dispatcher extends Handler.Abstract {
       if (route.checksSession() && !route.defersSessionCheck()) {
         sessions.awaitReadable(requestToken, allowStale);
       }
+      Response target =
+          route.checksSession() && Set.of("GET", "PROPFIND").contains(route.method())
+              ? new VerifiedResponse(request, response, replica)
+              : response;
       try (Exchange exchange =
-          new Exchange(request, response, path, query, grant, session, spoolDirectory)) {
+          new Exchange(request, target, path, query, grant, session, spoolDirectory)) {
         if (route.parameters().contains("limit")) {
           exchange.reservePage(TreeEndpoints.parseLimit(query));
         }
         route.handler().handle(exchange);
+      } finally {
+        // Damage can also have decided a refusal, or a response without a body.
+        if (target instanceof VerifiedResponse verified && !response.isCommitted()) {
+          verified.requireIntactIndex();
+        }
       }
       metrics.recordRequest(routePath, response.getStatus(), request.getBeginNanoTime());
       callback.succeeded();

@@ -3,6 +3,7 @@ package hometree.tree.copies;
 import static hometree.index.RecordTable.NONE;
 
 import hometree.index.DerivedState;
+import hometree.index.LinkArray;
 import hometree.index.LongColumn;
 import hometree.index.RecordTable;
 import hometree.model.Fields;
@@ -28,8 +29,8 @@ final class FingerprintChains {
 
   private final BitSet heads = new BitSet();
 
-  /** Open addressing: a key in the upper half, and its newest node plus one in the lower. */
-  private LongColumn slots;
+  /** Open addressing: per slot, a key's newest node and then the key. */
+  private LinkArray slots;
 
   private int slotCount;
   private int keyCount;
@@ -43,7 +44,7 @@ final class FingerprintChains {
     this.rowCount = rowCount;
     nodes = nodePrefix.column();
     nodeCount = nodePrefix.length();
-    slots = table.createLongColumn();
+    slots = table.createLinkArray();
   }
 
   int getRowCount() {
@@ -93,7 +94,7 @@ final class FingerprintChains {
       return NONE;
     }
     loadHeads();
-    return (int) slots.get(findSlot(readKey(row))) - 1;
+    return slots.get(2 * findSlot(readKey(row)));
   }
 
   int getRow(int node) {
@@ -127,7 +128,7 @@ final class FingerprintChains {
     keyCount = keys.length;
     reserveSlots(keyCount);
     for (int index = 0; index < keyCount; index++) {
-      slots.set(findSlot(keys[index]), packHalves(keys[index], headNodes[index] + 1));
+      setSlot(findSlot(keys[index]), keys[index], headNodes[index]);
     }
     areHeadsLoaded = true;
   }
@@ -143,21 +144,26 @@ final class FingerprintChains {
   private void addNode(int row, int key) {
     reserveSlots(keyCount + 1);
     int slot = findSlot(key);
-    int previous = (int) slots.get(slot) - 1;
+    int previous = slots.get(2 * slot);
     nodes.set(nodeCount, packHalves(row, previous));
     if (previous == NONE) {
       keyCount++;
     } else {
       heads.clear(previous);
     }
-    heads.set(nodeCount++);
-    slots.set(slot, packHalves(key, nodeCount));
+    heads.set(nodeCount);
+    setSlot(slot, key, nodeCount++);
+  }
+
+  private void setSlot(int slot, int key, int node) {
+    slots.set(2 * slot + 1, key);
+    slots.set(2 * slot, node);
   }
 
   private int findSlot(int key) {
     for (int slot = HashCommon.mix(key); ; slot++) {
-      long value = slots.get(slot & (slotCount - 1));
-      if (value == 0 || (int) (value >>> Integer.SIZE) == key) {
+      int index = 2 * (slot & (slotCount - 1));
+      if (slots.get(index) == NONE || slots.get(index + 1) == key) {
         return slot & (slotCount - 1);
       }
     }
@@ -167,18 +173,17 @@ final class FingerprintChains {
     if (expectedKeyCount <= slotCount * MAX_LOAD_FACTOR) {
       return;
     }
-    LongColumn oldSlots = slots;
+    LinkArray oldSlots = slots;
     int oldCount = slotCount;
     int newCount =
         Math.max(MIN_SLOT_COUNT, HashCommon.arraySize(expectedKeyCount, MAX_LOAD_FACTOR));
-    LongColumn newSlots = table.createLongColumn();
-    newSlots.set(newCount - 1, 0);
-    slots = newSlots;
+    slots = table.createLinkArray();
     slotCount = newCount;
     for (int slot = 0; slot < oldCount; slot++) {
-      long value = oldSlots.get(slot);
-      if (value != 0) {
-        slots.set(findSlot((int) (value >>> Integer.SIZE)), value);
+      int node = oldSlots.get(2 * slot);
+      if (node != NONE) {
+        int key = oldSlots.get(2 * slot + 1);
+        setSlot(findSlot(key), key, node);
       }
     }
   }

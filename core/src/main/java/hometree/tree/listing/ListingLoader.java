@@ -79,7 +79,7 @@ public final class ListingLoader {
     RoaringBitmap matches =
         RoaringBitmap.and(
             new RuleEvaluator(rule, state.snapshot, state.getColumns(), resolver)
-                .findVerifiedRows(),
+                .findMatchingRows(0),
             rows);
     if (!ClutterMode.isAlwaysIncluded(rule)) {
       matches =

@@ -56,9 +56,7 @@ record RuleMatches(
             ? known.updateRows(state, rule, resolver)
             : null;
     if (rows == null) {
-      RuleEvaluator evaluator = createEvaluator(state, rule, resolver);
-      // A change of volumes updates every known rule. The scrubber verifies those together.
-      rows = known == null ? evaluator.findVerifiedRows() : evaluator.findMatchingRows(0);
+      rows = createEvaluator(state, rule, resolver).findMatchingRows(0);
     }
     return new RuleMatches(
         state.getRowCount(),

@@ -97,6 +97,7 @@ public final class CursorStore<T> {
     S source = openSource.get();
     int offset = getOffset.applyAsInt(source);
     return createPage(
+        state,
         source,
         offset,
         source.readSlice(offset, NONE, limit),
@@ -126,13 +127,16 @@ public final class CursorStore<T> {
     int offset = Integer.parseInt(matcher.group(2));
     int previousRow = Integer.parseInt(matcher.group(3)) - 1;
     Cursor<T> known = getCursor(number);
+    // The table may be one that a rebuild has replaced.
+    known.state().table.startEpoch();
     PageSource<T> source = known.source() != null ? known.source() : known.openSource().get();
     storeCursor(number, new Cursor<>(known.state(), known.openSource(), source, clock.millis()));
     if (offset >= source.getSize()
         || (previousRow != NONE && !source.isValidLastRow(previousRow))) {
       throw createMalformedError();
     }
-    return createPage(source, offset, source.readSlice(offset, previousRow, limit), () -> number);
+    return createPage(
+        known.state(), source, offset, source.readSlice(offset, previousRow, limit), () -> number);
   }
 
   /** Drops the cursors that have been idle for too long, and returns the number that remain. */
@@ -158,7 +162,8 @@ public final class CursorStore<T> {
   }
 
   private Page<T> createPage(
-      PageSource<T> source, int offset, Slice<T> slice, LongSupplier getNumber) {
+      TreeState state, PageSource<T> source, int offset, Slice<T> slice, LongSupplier getNumber) {
+    state.table.getVerifier().requireIntact();
     int end = offset + slice.elements().size();
     if (end >= source.getSize() || slice.elements().isEmpty()) {
       return new Page<>(slice.elements(), offset, source.getSize(), null);

@@ -57,7 +57,8 @@ public record Duplicates(long groupCount, long redundantBytes, List<Copies> grou
   private static RoaringBitmap findMatches(TreeView view, Rule rule) {
     DirectoryResolver resolver = view.getDirectoryResolver();
     RoaringBitmap rows =
-        new RuleEvaluator(rule, view.getSnapshot(), view.getColumns(), resolver).findVerifiedRows();
+        new RuleEvaluator(rule, view.getSnapshot(), view.getColumns(), resolver)
+            .findMatchingRows(0);
     Clutter clutter = view.getClutter();
     return clutter.getMode(rule, resolver).selectRows(rows, clutter.getRows());
   }

@@ -54,16 +54,6 @@ public final class RuleEvaluator {
     }
   }
 
-  /**
-   * Scans all rows and then verifies the index, because filters read single columns and the hashes
-   * of returned rows reveal no omitted one.
-   */
-  public RoaringBitmap findVerifiedRows() {
-    RoaringBitmap rows = findMatchingRows(0);
-    snapshot.getTable().verifyPages(() -> {});
-    return rows;
-  }
-
   private RoaringBitmap scanRows(int fromRow) {
     int rowCount = snapshot.getRowCount();
     FilterCompiler compiler =

@@ -73,6 +73,9 @@ final class DamagedIndexIsRepaired {
    * Returns whether the index is damaged, and the API would say so in answer to {@code failure}.
    */
   boolean explainsFailure(RuntimeException failure) {
+    if (replica.getSnapshot().getTable().isDamaged()) {
+      return true;
+    }
     return isSuspect()
         && (failure instanceof HometreeException
                 ? failure
@@ -86,11 +89,7 @@ final class DamagedIndexIsRepaired {
     try {
       process.runBlockingTask(() -> new TreeWalk(process.tree.getView()));
     } catch (RuntimeException e) {
-      // An omitted or misplaced directory is a wrong listing: see
-      // journal/bug-damaged-index-omits-matches.md.
-      boolean isWrongListing =
-          e instanceof HometreeException refusal && refusal.getCode().getHttpStatus() < 500;
-      if (!isWrongListing && !process.indexDamage.explainsFailure(e)) {
+      if (!process.indexDamage.explainsFailure(e)) {
         throw new AssertionError(
             "listing the damaged index of " + process.machine + " failed: " + e, e);
       }
