@@ -33,3 +33,20 @@ household of two, and the author may be the damaged side, so neither side overwr
 **Wrong guesses.**
 - Throwing from the decoder was not enough. The apply thread decodes the household's records lazily, so a damaged one ended the process. They are now decoded before a snapshot is published, where a rebuild is possible.
 - Compaction copies columns into pages with new checksums, so it must verify its source after copying, not before.
+
+## Blocks
+
+**Problem.** Between scrubs, damage could omit or misplace an entry in a sort or a known rule, and each new rule verified the whole index on one thread.
+
+| Option | Verdict |
+|---|---|
+| Mark each block that is read, and verify the marked ones before an answer | Not built. It verifies after the read, but a request would wait for all that a rescan or a backlog has marked |
+| Verify a block at most once per 100 ms | Not built. It leaves a time window |
+| Throw from the read | Not built. Every column read on the apply thread would be a new way to end the process |
+| **Verify a block at its first read after any task has started, and set a flag** | A read costs one comparison. The flag is checked before a page or a response leaves |
+
+A block has 1 KB, and 8 bytes on the heap for its checksum and epoch: 0.8% of the index. A page of 200 scattered rows reads up to 4,000 blocks, which is why they are not 4 KB.
+The flag is shared, because a request can use what maintenance has derived from a damaged block. The hash table of fingerprints had no checksum, and is now a link array.
+Damage between a block's check and its read in the same task is found by the next task that reads the block, or by the scrub.
+
+`BlockVerificationTest` fails within 8 flips of each seed if a block's check is removed.
