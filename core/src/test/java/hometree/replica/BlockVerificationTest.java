@@ -113,7 +113,7 @@ class BlockVerificationTest {
   private static List<Function<TreeView, Object>> listQueries() {
     List<Function<TreeView, Object>> queries = new ArrayList<>();
     for (SortKey key : SortKey.values()) {
-      PageRequest request = PageRequest.ofFirst(key, key.ordinal() % 2 == 0, 500);
+      PageRequest request = PageRequest.ofFirst(key, key == SortKey.SIZE, 500);
       queries.add(view -> describePage(view.list(TreeFixture.MEDIA + "/d9", request)));
       for (String rule : RULES) {
         queries.add(view -> describePage(view.search(rule, request)));
