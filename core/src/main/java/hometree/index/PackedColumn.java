@@ -13,10 +13,12 @@ final class PackedColumn {
    * What readers need, replaced as a whole whenever a block is packed.
    *
    * @param headers per packed block: its minimum, then its page, byte offset and bit width
+   * @param verifiedEpochs per packed block: the epoch of its last verification
    * @param tail the values from {@code packedCount} on
    */
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
-  private record Layout(int packedCount, long[] headers, ByteBuffer[] pages, long[] tail) {}
+  private record Layout(
+      int packedCount, long[] headers, int[] verifiedEpochs, ByteBuffer[] pages, long[] tail) {}
 
   private static final int BLOCK_SHIFT = 8;
   static final int BLOCK_SIZE = 1 << BLOCK_SHIFT;
@@ -28,13 +30,15 @@ final class PackedColumn {
   private static final int MAX_BLOCK_BYTES = (BLOCK_SIZE + 1) * Long.BYTES;
 
   final PageList pageList;
+  private final BlockVerifier verifier;
   private final int pageBytes;
   private volatile Layout layout =
-      new Layout(0, new long[2], new ByteBuffer[0], new long[BLOCK_SIZE]);
+      new Layout(0, new long[2], new int[1], new ByteBuffer[0], new long[BLOCK_SIZE]);
   private int tailCount;
   private int pageOffset;
 
   PackedColumn(PageAllocator allocator, BlockVerifier verifier) {
+    this.verifier = verifier;
     pageBytes = Math.max(2 * MAX_BLOCK_BYTES, Integer.BYTES << allocator.getPageShift());
     pageList = new PageList(allocator, verifier, pageBytes);
     pageOffset = pageBytes;
@@ -48,7 +52,7 @@ final class PackedColumn {
     }
     int headerIndex = index >>> BLOCK_SHIFT << 1;
     long location = current.headers[headerIndex + 1];
-    verifyValue(location, position);
+    verifyBlock(current, index >>> BLOCK_SHIFT);
     return current.headers[headerIndex]
         + readBits(current.pages[(int) (location >>> 32)], (int) location, position);
   }
@@ -76,8 +80,8 @@ final class PackedColumn {
       long minimum = current.headers[block << 1];
       long location = current.headers[(block << 1) + 1];
       ByteBuffer page = current.pages[(int) (location >>> 32)];
+      verifyBlock(current, block);
       do {
-        verifyValue(location, indexes[next] & (BLOCK_SIZE - 1));
         target[next] = minimum + readBits(page, (int) location, indexes[next] & (BLOCK_SIZE - 1));
         next++;
       } while (next < count && indexes[next] >>> BLOCK_SHIFT == block);
@@ -98,21 +102,25 @@ final class PackedColumn {
     long minimum = current.headers[headerIndex];
     long location = current.headers[headerIndex + 1];
     ByteBuffer page = current.pages[(int) (location >>> 32)];
-    pageList.verifyRange((int) (location >>> 32), (int) location >>> 8, getEndOffset(location));
+    verifyBlock(current, start >>> BLOCK_SHIFT);
     for (int position = 0; position < BLOCK_SIZE; position++) {
       target[position] = minimum + readBits(page, (int) location, position);
     }
     return BLOCK_SIZE;
   }
 
-  /** Verifies the bytes that {@link #readBits} uses. */
-  private void verifyValue(long location, int position) {
-    int width = (int) location & 0xff;
-    if (width > 0) {
-      int firstBit = ((int) location >>> 8) * Byte.SIZE + position * width;
-      pageList.verifyByte((int) (location >>> 32), firstBit >>> 3);
-      pageList.verifyByte((int) (location >>> 32), (firstBit + width - 1) >>> 3);
+  /** The epoch's address does not depend on the header, so their cache misses overlap. */
+  private void verifyBlock(Layout current, int block) {
+    if (current.verifiedEpochs[block] != verifier.epoch) {
+      verifyBytes(current, block);
     }
+  }
+
+  private void verifyBytes(Layout current, int block) {
+    int epoch = verifier.epoch;
+    long location = current.headers[(block << 1) + 1];
+    pageList.verifyRange((int) (location >>> 32), (int) location >>> 8, getEndOffset(location));
+    current.verifiedEpochs[block] = epoch;
   }
 
   /** Reads one difference of the block whose byte offset and bit width are in {@code location}. */
@@ -178,7 +186,13 @@ final class PackedColumn {
       tail[index] = image.fields.readSignedVarint();
     }
     pageOffset = headerCount == 0 ? pageBytes : getEndOffset(headers[headerCount - 1]);
-    layout = new Layout(count - tailCount, headers, pageList.readFrom(image), tail);
+    layout =
+        new Layout(
+            count - tailCount,
+            headers,
+            new int[headers.length / 2],
+            pageList.readFrom(image),
+            tail);
   }
 
   /** Returns the offset in its page at which the block at {@code location} ends. */
@@ -212,13 +226,15 @@ final class PackedColumn {
         headerIndex < current.headers.length
             ? current.headers
             : Arrays.copyOf(current.headers, headerIndex * 2);
+    int[] verifiedEpochs =
+        headerIndex < current.headers.length ? current.verifiedEpochs : new int[headers.length / 2];
     headers[headerIndex] = minimum;
     headers[headerIndex + 1] = (long) (pages.length - 1) << 32 | (long) pageOffset << 8 | width;
     if (width > 0) {
       writeBits(values, start, minimum, width, pages[pages.length - 1]);
     }
     pageList.extendChecksums((pages.length - 1L) * pageBytes + pageOffset);
-    layout = new Layout(current.packedCount + BLOCK_SIZE, headers, pages, nextTail);
+    layout = new Layout(current.packedCount + BLOCK_SIZE, headers, verifiedEpochs, pages, nextTail);
   }
 
   private void writeBits(long[] values, int start, long minimum, int width, ByteBuffer page) {

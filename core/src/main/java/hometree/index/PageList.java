@@ -67,7 +67,7 @@ final class PageList {
 
   /** As {@link #verifyByte}, for the bytes from {@code start} to {@code end}. */
   void verifyRange(int pageIndex, int start, int end) {
-    for (int offset = start & -BLOCK_BYTES; offset < end; offset += BLOCK_BYTES) {
+    for (int offset = start; offset < end; offset = (offset | (BLOCK_BYTES - 1)) + 1) {
       verifyByte(pageIndex, offset);
     }
   }

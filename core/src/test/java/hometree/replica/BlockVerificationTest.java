@@ -62,7 +62,7 @@ class BlockVerificationTest {
         }
         queries.stream()
             .filter(_ -> random.nextInt(4) == 0)
-            .forEach(query -> query.apply(tree.getView()));
+            .forEach(query -> assertThat(query.apply(tree.getView())).isNotNull());
         RecordTable table = device.replica.getSnapshot().getTable();
         Runnable flipBit = chooseBit(random);
         flipBit.run();
