@@ -4,25 +4,16 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The damage state of a catalog and the tables that share it. Their memory is divided into blocks
- * with checksums, and the first read of a block in each <i>epoch</i> verifies it.
+ * with checksums, and a task verifies exactly the blocks that it reads: see {@link ReadEpochs}.
  *
- * <p>Each task that reads the index starts an epoch, so it verifies exactly the blocks that it
- * reads. A failed check throws nothing, since any read can cause one: whoever passes a result on
- * calls {@link #requireIntact} first. See {@code journal/index-integrity.md}. Thread-safe.
+ * <p>A failed check throws nothing, since any read can cause one: whoever passes a result on calls
+ * {@link #requireIntact} first. See {@code journal/index-integrity.md}. Thread-safe.
  */
 public final class BlockVerifier {
   static final int BLOCK_SHIFT = 10;
   static final int BLOCK_BYTES = 1 << BLOCK_SHIFT;
 
-  /** Not volatile: a task sees the epoch that it started, and a later one only verifies more. */
-  int epoch = 1;
-
   private volatile @Nullable String damage;
-
-  /** Makes the next read of each block verify it. */
-  synchronized void startEpoch() {
-    epoch++;
-  }
 
   /** Throws {@link DamagedIndexException} if a check has failed, on any thread. */
   public void requireIntact() {

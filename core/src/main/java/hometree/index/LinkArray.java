@@ -60,7 +60,7 @@ public final class LinkArray {
       if (page == null) {
         return RecordTable.NONE;
       }
-      if (verifiedEpochs[index >>> BLOCK_SHIFT] != verifier.epoch) {
+      if (!ReadEpochs.isCurrent(verifiedEpochs[index >>> BLOCK_SHIFT])) {
         verifyBlock(page, index >>> BLOCK_SHIFT);
       }
       stored = page.getInt((index & PAGE_MASK) * Integer.BYTES);
@@ -108,7 +108,7 @@ public final class LinkArray {
   }
 
   private void verifyBlock(ByteBuffer page, int block) {
-    int epoch = verifier.epoch;
+    int epoch = ReadEpochs.getNewestEpoch();
     if (!isBlockIntact(page, block)) {
       verifier.recordDamage(DAMAGE_DETAIL);
     }

@@ -30,7 +30,6 @@ final class PackedColumn {
   private static final int MAX_BLOCK_BYTES = (BLOCK_SIZE + 1) * Long.BYTES;
 
   final PageList pageList;
-  private final BlockVerifier verifier;
   private final int pageBytes;
   private volatile Layout layout =
       new Layout(0, new long[2], new int[1], new ByteBuffer[0], new long[BLOCK_SIZE]);
@@ -38,7 +37,6 @@ final class PackedColumn {
   private int pageOffset;
 
   PackedColumn(PageAllocator allocator, BlockVerifier verifier) {
-    this.verifier = verifier;
     pageBytes = Math.max(2 * MAX_BLOCK_BYTES, Integer.BYTES << allocator.getPageShift());
     pageList = new PageList(allocator, verifier, pageBytes);
     pageOffset = pageBytes;
@@ -111,13 +109,13 @@ final class PackedColumn {
 
   /** The epoch's address does not depend on the header, so their cache misses overlap. */
   private void verifyBlock(Layout current, int block) {
-    if (current.verifiedEpochs[block] != verifier.epoch) {
+    if (!ReadEpochs.isCurrent(current.verifiedEpochs[block])) {
       verifyBytes(current, block);
     }
   }
 
   private void verifyBytes(Layout current, int block) {
-    int epoch = verifier.epoch;
+    int epoch = ReadEpochs.getNewestEpoch();
     long location = current.headers[(block << 1) + 1];
     pageList.verifyRange((int) (location >>> 32), (int) location >>> 8, getEndOffset(location));
     current.verifiedEpochs[block] = epoch;

@@ -60,7 +60,8 @@ final class PageList {
 
   /** Verifies the block that holds the byte at {@code offset} of a page, once per epoch. */
   void verifyByte(int pageIndex, int offset) {
-    if (verifiedEpochs[pageIndex * blocksPerPage + (offset >>> BLOCK_SHIFT)] != verifier.epoch) {
+    if (!ReadEpochs.isCurrent(
+        verifiedEpochs[pageIndex * blocksPerPage + (offset >>> BLOCK_SHIFT)])) {
       verifyBlock(pageIndex, offset >>> BLOCK_SHIFT);
     }
   }
@@ -73,7 +74,7 @@ final class PageList {
   }
 
   private void verifyBlock(int pageIndex, int blockIndex) {
-    int epoch = verifier.epoch;
+    int epoch = ReadEpochs.getNewestEpoch();
     Page page = pages[pageIndex];
     if (!page.isBlockIntact(blockIndex)) {
       verifier.recordDamage(page.describeDamage());

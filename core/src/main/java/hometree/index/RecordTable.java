@@ -194,9 +194,9 @@ public final class RecordTable {
     }
   }
 
-  /** Starts an {@link BlockVerifier epoch}, as every task must that reads this table. */
+  /** Starts an {@link ReadEpochs epoch}, as every task must that reads this table. */
   public void startEpoch() {
-    verifier.startEpoch();
+    ReadEpochs.startEpoch();
     verifyPartialBytes();
   }
 

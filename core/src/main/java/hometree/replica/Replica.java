@@ -5,6 +5,7 @@ import hometree.index.ChangeRows;
 import hometree.index.IndexCompaction;
 import hometree.index.IndexWriter;
 import hometree.index.PageAllocator;
+import hometree.index.ReadEpochs;
 import hometree.index.RecordTable;
 import hometree.index.ReplicaSnapshot;
 import hometree.index.RowMapping;
@@ -110,6 +111,7 @@ public final class Replica {
   private final ClockSkews clockSkews = new ClockSkews();
   private final ReceivePipeline pipeline;
   private boolean isPacedCommitPending;
+  private boolean hasCommitBacklog;
   final IdleMemoryReleaser memoryReleaser;
 
   private final DeviceId deviceId;
@@ -494,8 +496,12 @@ public final class Replica {
     List<WriteRequest<?>> requests = new ArrayList<>();
     try {
       requireUsableIndex();
-      snapshot.getTable().startEpoch();
+      // The commits of a backlog are one task, which verifies each block once.
+      if (!hasCommitBacklog) {
+        ReadEpochs.startEpoch();
+      }
       commitRequests(requests);
+      hasCommitBacklog = isCommitScheduled.get();
     } catch (UnusableIndexException e) {
       while (!writeRequests.isEmpty()) {
         requests.add(writeRequests.remove());

@@ -1,5 +1,6 @@
 package hometree.tree;
 
+import hometree.index.ReadEpochs;
 import hometree.index.ReplicaSnapshot;
 import hometree.index.RowMapping;
 import hometree.model.DeviceId;
@@ -71,7 +72,12 @@ public final class TreeIndex {
       @Nullable DeviceId viewer) {
     this.viewer = viewer;
     this.getSnapshot = getSnapshot;
-    this.workers = workers;
+    this.workers =
+        task ->
+            workers.execute(() -> {
+              ReadEpochs.startEpoch();
+              task.run();
+            });
     this.clock = clock;
     cacheBytes = new ResourceBudget(heapBytes, 1).getShareBytes(HeapShare.LISTINGS);
 
