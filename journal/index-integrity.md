@@ -43,10 +43,12 @@ household of two, and the author may be the damaged side, so neither side overwr
 | Mark each block that is read, and verify the marked ones before an answer | Not built. It verifies after the read, but a request would wait for all that a rescan or a backlog has marked |
 | Verify a block at most once per 100 ms | Not built. It leaves a time window |
 | Throw from the read | Not built. Every column read on the apply thread would be a new way to end the process |
-| **Verify a block at its first read after any task has started, and set a flag** | A read costs one comparison. The flag is checked before a page or a response leaves |
+| One epoch for all threads, which each task advances | Built first. A client's requests made the apply thread verify again and again: on 2 cores, 300,000 changes took 4.6 to 5.4 s instead of 2.3 to 2.6 |
+| **Verify a block unless that was done since the reader's task started, and set a flag** | A read costs one comparison. The flag is checked before a page or a response leaves |
 
 A block has 1 KB, and 8 bytes on the heap for its checksum and epoch: 0.8% of the index. A page of 200 scattered rows reads up to 4,000 blocks, which is why they are not 4 KB.
 The flag is shared, because a request can use what maintenance has derived from a damaged block. The hash table of fingerprints had no checksum, and is now a link array.
+Keeping the check out of line with `dontinline` changed nothing measurable. Its cost is mostly the 16 cache lines of a block that a scattered read would not have loaded.
 Damage between a block's check and its read in the same task is found by the next task that reads the block, or by the scrub.
 
 `BlockVerificationTest` fails within 8 flips of each seed if a block's check is removed.

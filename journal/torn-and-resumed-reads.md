@@ -59,7 +59,9 @@ The header is now omitted while it would be in the future. Test: `ContentApiTest
 
 ## Pins and thumbnails after a write that changes no timestamp
 
-**No fix can exist.** In one history a program writes to a file through a shared mapping on tmpfs; in the other nothing happens. The file's status is equal and no notification is sent, so the owner observes the same
+**No fix can exist while the owner is unreachable.** In one history a program writes to a file through a shared mapping on tmpfs; in the other nothing happens. The file's status is equal and no notification is sent, so the owner observes the same
 until it reads those bytes, and every other device until it hears from the owner. A pin and a cached thumbnail must be served offline in the second history, and so are served in the first.
 Reading every pinned file again on a schedule, or at each request while the owner is connected, would shorten the interval and leave this pair. The defined outcome is that the tree, pins and thumbnails all stay at the listed version
 until a read finds the write: the two `UntilAReadFindsAHiddenWrite` tests of `HiddenWriteTest`.
+
+**Open.** A connected owner could read the file again for a repeated `pin` or a thumbnail. On Windows and macOS that would read every photo of a grid in full at each visit. Both stay expected failures.

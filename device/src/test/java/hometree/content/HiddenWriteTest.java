@@ -2,6 +2,7 @@ package hometree.content;
 
 import static hometree.content.ContentHousehold.createBytes;
 import static hometree.content.ContentHousehold.readAll;
+import static hometree.testing.KnownIssues.expectFailure;
 import static hometree.testing.Waiting.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -150,6 +151,35 @@ class HiddenWriteTest extends ContentTestBase {
     assertThat(laptop.readFile(photo)).isEqualTo(diskBytes);
     household.replicateAll();
     assertThat(getThumbnail(photo)).isNotEqualTo(oldThumbnail);
+  }
+
+  @Test
+  void repeatedPinHoldsTheBytesOfAHiddenWrite() {
+    laptop.pins.addPin("/Devices", false);
+    waitUntil("the pin is ready", () -> laptop.pins.createReport().ready());
+    bytes[0]++;
+    laptop.pins.addPin("/Devices", false);
+    household.replicateAll();
+    waitUntil("the pin is ready", () -> laptop.pins.createReport().ready());
+    nas.setConnected(false);
+
+    byte[] result = laptop.readFile(file);
+    expectFailure(
+        "the old bytes",
+        () -> assertThat(result).withFailMessage("the old bytes").isEqualTo(bytes));
+  }
+
+  @Test
+  void thumbnailShowsAHiddenWrite() throws IOException {
+    byte[] diskBytes = createBitmap(0xff0000);
+    Id photo = publishFile("photo.bmp", diskBytes);
+    byte[] oldThumbnail = getThumbnail(photo);
+    System.arraycopy(createBitmap(0x0000ff), 0, diskBytes, 0, diskBytes.length);
+
+    byte[] result = getThumbnail(photo);
+    expectFailure(
+        "the old thumbnail",
+        () -> assertThat(result).withFailMessage("the old thumbnail").isNotEqualTo(oldThumbnail));
   }
 
   @Test
