@@ -144,6 +144,9 @@ public final class Fields {
    */
   public static final String RETIRED_PREFIX = "retired:";
 
+  /** On the household, followed by the ID of a relay's key: its URL, or empty once removed. */
+  public static final String RELAY_PREFIX = "relay:";
+
   /** On the household: an IANA time zone ID. */
   public static final String TIME_ZONE = "time_zone";
 

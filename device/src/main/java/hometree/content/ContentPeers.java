@@ -4,6 +4,8 @@ import hometree.model.DeviceId;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,8 +24,11 @@ public interface ContentPeers {
    */
   ContentStream openStream(DeviceId device, Duration timeout) throws IOException;
 
-  /** Returns whether the metadata link to {@code device} is up. Called once per listed entry. */
-  boolean isConnected(DeviceId device);
+  /** Returns whether some route leads to {@code device}. Called once per listed entry. */
+  boolean isReachable(DeviceId device);
+
+  /** Returns a phrase for each route to {@code device}, such as {@code through nas}; best first. */
+  List<String> describeRoutes(DeviceId device, Function<DeviceId, String> deviceNames);
 
   /**
    * Returns how long ago {@code device} last sent anything, on any connection. The result is
@@ -40,7 +45,7 @@ public interface ContentPeers {
   /** Adds {@code sampleNanos} to the round-trip estimate of {@code device}, and returns that. */
   long updateRoundTrip(DeviceId device, long sampleNanos);
 
-  /** Makes {@code device} send something on the metadata link. Rate-limited, and never blocks. */
+  /** Makes {@code device} send something on some route. Rate-limited, and never blocks. */
   void sendPing(DeviceId device);
 
   /**

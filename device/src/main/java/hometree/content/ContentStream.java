@@ -17,6 +17,11 @@ public interface ContentStream extends AutoCloseable {
    */
   void setReadTimeout(Duration timeout) throws IOException;
 
+  /** Returns whether a new stream would take a better route. Call it as the stream is used. */
+  default boolean isSuperseded() {
+    return false;
+  }
+
   /** Fails pending reads and writes. Idempotent, and never waits for the other device. */
   @Override
   void close();

@@ -57,6 +57,12 @@ final class Acceptor {
     }
   }
 
+  /** Like {@link #accept}, on the calling thread. */
+  void serveSocket(MeteredSocket socket, Dispatcher dispatcher) {
+    handshakes.addSocket(socket);
+    serve(socket, dispatcher);
+  }
+
   private void serve(MeteredSocket socket, Dispatcher dispatcher) {
     TaskRunner.Timer timeout = threads.schedule(socket::close, HANDSHAKE_TIMEOUT);
     try (socket) {
@@ -66,7 +72,7 @@ final class Acceptor {
         sockets.register(socket);
         connection = tls.performHandshake(socket, null);
         hello = readAuthorizedHello(connection);
-        if (hello.purpose() == Hello.Purpose.JOIN) {
+        if (hello.purpose().isOpenToNonMembers()) {
           // A non-member stays within the limits until its connection ends.
           dispatcher.dispatch(connection, hello);
           return;
@@ -101,7 +107,7 @@ final class Acceptor {
     if (device.equals(localDevice)) {
       return Refusal.SAME_DEVICE;
     }
-    if (hello.purpose() == Hello.Purpose.JOIN) {
+    if (hello.purpose().isOpenToNonMembers()) {
       return directory.getMembership().retired().contains(device) ? Refusal.RETIRED : null;
     }
     return hello.household().equals(household)

@@ -7,6 +7,7 @@ import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -53,6 +54,29 @@ public record Address(String host, int port) {
 
   public static void write(ByteWriter writer, Address address) {
     writer.writeString(address.toString());
+  }
+
+  /**
+   * Returns this address.
+   *
+   * @throws HometreeException with {@link ErrorCode#INVALID_REQUEST} if nobody can connect to it
+   */
+  public Address requireDialable() {
+    if (port == 0 || host.matches("[0.:]+")) {
+      throw new HometreeException(
+          ErrorCode.INVALID_REQUEST,
+          "cannot use " + this + ": give a host and a port that peers can connect to");
+    }
+    return this;
+  }
+
+  /** Returns the host unless it is a name. Never blocks. */
+  public Optional<InetAddress> findLiteralHost() {
+    try {
+      return Optional.of(InetAddress.ofLiteral(host));
+    } catch (IllegalArgumentException e) {
+      return Optional.empty();
+    }
   }
 
   /** Looks up the host, which may block. */

@@ -24,10 +24,9 @@ final class Backoff {
   /** Returns the next delay, with jitter, for a base delay of at least {@code minimum}. */
   long computeDelayNanos(Duration minimum) {
     long delayNanos =
-        Math.clamp(
-            (System.nanoTime() - outageStartNanos) / OUTAGE_DIVISOR,
+        Math.max(
             minimum.toNanos(),
-            MAX_DELAY.toNanos());
+            Math.min((System.nanoTime() - outageStartNanos) / OUTAGE_DIVISOR, MAX_DELAY.toNanos()));
     return ThreadLocalRandom.current().nextLong(delayNanos / 2, delayNanos);
   }
 }

@@ -1,15 +1,14 @@
 package hometree.transport;
 
 import hometree.model.DeviceId;
-import hometree.runtime.TaskGroup;
 import hometree.transport.channel.Connection;
+import hometree.transport.channel.SocketRegistry;
+import hometree.transport.route.RouteMessage;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.net.SocketTimeoutException;
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
@@ -18,74 +17,37 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 
 /**
- * Connection reversal: obtains a content stream from a device behind a NAT or firewall by asking
- * it, on the link, to dial this one. See {@code journal/dial-back.md}. Thread-safe.
+ * Connection reversal: obtains a stream from a device behind a NAT or firewall by asking it, on the
+ * link, to dial this one. See {@code journal/dial-back.md}. Thread-safe.
  */
 final class DialBack {
-  /** No replication message has this type. An 8-byte token follows it. */
-  private static final byte FRAME_TYPE = (byte) 0xf0;
-
-  private static final int FRAME_BYTES = 1 + Long.BYTES;
-
   /** Per requesting device. Further requests are dropped, and their reader repeats them. */
   static final int MAX_PENDING_DIAL_COUNT = 64;
 
-  interface DirectDial {
-    Connection connect() throws IOException;
-  }
-
   private record Request(DeviceId device, long token) {}
 
-  private final TaskGroup threads;
   private final Map<Request, CompletableFuture<Connection>> requests = new ConcurrentHashMap<>();
 
-  DialBack(TaskGroup threads) {
-    this.threads = threads;
-  }
-
-  /** Returns the token of {@code frame} if it is a request to dial back. */
-  static OptionalLong findToken(byte[] frame) {
-    return frame.length == FRAME_BYTES && frame[0] == FRAME_TYPE
-        ? OptionalLong.of(ByteBuffer.wrap(frame).getLong(1))
-        : OptionalLong.empty();
-  }
-
-  /**
-   * Races {@code directDial} against a connection that {@code peer} dials. The direct dial starts
-   * one attempt delay earlier, unless the previous stream was dialed back.
-   */
-  Connection openStream(Peer peer, Duration timeout, DirectDial directDial) throws IOException {
+  /** Returns a connection that {@code peer} has dialed, and registers it with {@code scope}. */
+  Connection requestConnection(Peer peer, Duration timeout, SocketRegistry scope)
+      throws IOException {
     Request request = new Request(peer.getId(), ThreadLocalRandom.current().nextLong());
     CompletableFuture<Connection> result = new CompletableFuture<>();
     requests.put(request, result);
-    threads.execute(() -> {
-      try {
-        Connection connection = directDial.connect();
-        if (!result.complete(connection)) {
-          connection.close();
-        }
-      } catch (IOException e) {
-        if (!peer.isConnected()) {
-          result.completeExceptionally(e);
-        }
-      }
-    });
-    byte[] frame =
-        ByteBuffer.allocate(FRAME_BYTES).put(FRAME_TYPE).putLong(request.token()).array();
-    var timer =
-        threads.schedule(
-            () -> peer.listLinks().forEach(link -> link.send(frame)),
-            Duration.ofNanos(peer.isDialingBack() ? 0 : Dialer.ATTEMPT_DELAY_NANOS));
     try {
+      scope.addDisableListener(() -> result.completeExceptionally(new IOException("cancelled")));
+      if (!peer.hasDirectLink()) {
+        throw new IOException("device " + peer.getId() + " has disconnected");
+      }
+      peer.sendMessage(new RouteMessage.DialBack(request.token()));
       Connection connection = awaitConnection(result, timeout);
-      peer.setDialingBack(connection.getDialedAddress() == null);
+      scope.register(connection.getSocket());
       return connection;
     } catch (IOException e) {
       result.completeExceptionally(e);
       var _ = result.thenAccept(Connection::close);
       throw e;
     } finally {
-      timer.cancel();
       requests.remove(request);
     }
   }
@@ -116,7 +78,7 @@ final class DialBack {
       throw e.getCause() instanceof IOException failure ? failure : new IOException(e);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
-      throw new InterruptedIOException("interrupted while waiting for a content stream");
+      throw new InterruptedIOException("interrupted while waiting for a stream");
     }
   }
 }

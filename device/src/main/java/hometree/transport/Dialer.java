@@ -2,46 +2,38 @@ package hometree.transport;
 
 import hometree.model.DeviceId;
 import hometree.transport.channel.Connection;
+import hometree.transport.channel.ConnectionRace;
 import hometree.transport.channel.MeteredSocket;
 import hometree.transport.channel.SocketRegistry;
+import hometree.transport.route.AddressOrder;
 import hometree.transport.tls.Tls;
 import java.io.IOException;
-import java.io.InterruptedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.SocketTimeoutException;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import java.util.Queue;
-import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
-import org.jspecify.annotations.Nullable;
 
 /** Connects to a device through the first of its addresses that works, as in RFC 8305. */
-final class Dialer {
-  static final long ATTEMPT_DELAY_NANOS = Duration.ofMillis(150).toNanos();
+public final class Dialer {
+  public static final Duration ATTEMPT_DELAY = Duration.ofMillis(150);
 
   /** Allows one retransmitted SYN; after that a new attempt is faster than TCP's own backoff. */
   private static final int CONNECT_TIMEOUT_MILLIS = 2_000;
 
-  /** {@code host} is one IP address of {@code address}, or null before the lookup. */
-  private record Target(Address address, @Nullable InetAddress host) {}
-
-  private record Outcome(
-      MeteredSocket socket, @Nullable Connection connection, @Nullable IOException failure) {}
+  /** Turns a TCP connection to {@code address} into the result of an attempt. */
+  interface Handshake {
+    Connection perform(MeteredSocket socket, Address address) throws IOException;
+  }
 
   private final Tls tls;
   private final SocketRegistry sockets;
   private final Executor executor;
   private final BiConsumer<DeviceId, Address> mismatchListener;
 
-  Dialer(Tls tls, SocketRegistry sockets, Executor executor) {
+  public Dialer(Tls tls, SocketRegistry sockets, Executor executor) {
     this(tls, sockets, executor, (_, _) -> {});
   }
 
@@ -57,8 +49,13 @@ final class Dialer {
     this.executor = executor;
   }
 
+  /** Returns a dialer that registers its sockets with {@code scope}. */
+  public Dialer withScope(SocketRegistry scope) {
+    return new Dialer(tls, scope, executor, mismatchListener);
+  }
+
   /** Returns a connection whose other side has proved that it is {@code device}. */
-  Connection connect(DeviceId device, List<Address> addresses, Duration timeout)
+  public Connection connect(DeviceId device, List<Address> addresses, Duration timeout)
       throws IOException {
     return connect(device, addresses, timeout, () -> {});
   }
@@ -67,90 +64,67 @@ final class Dialer {
   Connection connect(
       DeviceId device, List<Address> addresses, Duration timeout, Runnable connectListener)
       throws IOException {
-    long deadline = System.nanoTime() + timeout.toNanos();
-    // An attempt adds the further IP addresses of its host name before it reports its outcome.
-    Queue<Target> targets = new ConcurrentLinkedQueue<>();
-    addresses.forEach(address -> targets.add(new Target(address, null)));
-    BlockingQueue<Outcome> outcomes = new LinkedBlockingQueue<>();
-    List<MeteredSocket> attempts = new ArrayList<>();
-    IOException firstFailure = null;
-    boolean hasTimedOut = false;
-    try {
-      for (int failureCount = 0; failureCount < attempts.size() || !targets.isEmpty(); ) {
-        Target target = targets.poll();
-        if (target != null) {
-          MeteredSocket socket = new MeteredSocket();
-          attempts.add(socket);
-          sockets.register(socket);
-          executor.execute(() ->
-              outcomes.add(attemptConnection(socket, device, target, targets, connectListener)));
-        }
-        long remainingNanos = deadline - System.nanoTime();
-        if (remainingNanos <= 0) {
-          throw new SocketTimeoutException("no answer from " + addresses + " in time");
-        }
-        Outcome outcome =
-            outcomes.poll(Math.min(remainingNanos, ATTEMPT_DELAY_NANOS), TimeUnit.NANOSECONDS);
-        if (outcome != null && outcome.connection() != null) {
-          attempts.remove(outcome.socket());
-          return outcome.connection();
-        }
-        if (outcome != null) {
-          failureCount++;
-          firstFailure = firstFailure == null ? outcome.failure() : firstFailure;
-          hasTimedOut |= outcome.failure() instanceof SocketTimeoutException;
-        }
-      }
-      if (firstFailure == null) {
-        throw new IOException("no address is known");
-      }
-      // An address that timed out may work at the next attempt.
-      throw hasTimedOut ? new SocketTimeoutException(firstFailure.getMessage()) : firstFailure;
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      throw new InterruptedIOException("interrupted while connecting to " + addresses);
-    } finally {
-      attempts.forEach(MeteredSocket::close);
-    }
+    return raceAddresses(
+        addresses,
+        timeout,
+        (socket, address) -> {
+          connectListener.run();
+          Connection connection = tls.performHandshake(socket, address);
+          if (!connection.getDevice().equals(device)) {
+            mismatchListener.accept(connection.getDevice(), address);
+            throw new IOException("another device answers there");
+          }
+          return connection;
+        });
   }
 
-  /** Returns the first IP address of {@code target}, and adds the others to {@code targets}. */
-  private static InetAddress resolveHost(Target target, Queue<Target> targets) throws IOException {
-    if (target.host() != null) {
-      return target.host();
+  /** Runs the client's TLS handshake with {@code device} over a tunnel or a relayed socket. */
+  Connection connectOver(MeteredSocket socket, DeviceId device) throws IOException {
+    Connection connection = tls.performForwardedHandshake(socket, device);
+    if (!connection.getDevice().equals(device)) {
+      throw new IOException("another device answers on that route");
     }
-    InetAddress[] hosts = InetAddress.getAllByName(target.address().host());
-    Arrays.stream(hosts).skip(1).forEach(host -> targets.add(new Target(target.address(), host)));
-    return hosts[0];
+    return connection;
   }
 
-  private Outcome attemptConnection(
-      MeteredSocket socket,
-      DeviceId device,
-      Target target,
-      Queue<Target> targets,
-      Runnable connectListener) {
-    Address address = target.address();
+  Connection raceAddresses(List<Address> addresses, Duration timeout, Handshake handshake)
+      throws IOException {
+    ConnectionRace race = new ConnectionRace(executor, ATTEMPT_DELAY);
+    for (Address address : AddressOrder.orderAddresses(addresses)) {
+      // The attempt that resolves a name adds its further hosts, so a slow lookup delays no other.
+      race.addAttempt(scope -> {
+        List<InetAddress> hosts = resolveHosts(address);
+        hosts.stream()
+            .skip(1)
+            .forEach(host -> race.addAttempt(other -> dialHost(host, address, handshake, other)));
+        return dialHost(hosts.getFirst(), address, handshake, scope);
+      });
+    }
+    return race.awaitWinner(sockets, timeout, addresses);
+  }
+
+  private static List<InetAddress> resolveHosts(Address address) throws IOException {
     try {
-      socket.connect(
-          new InetSocketAddress(resolveHost(target, targets), address.port()),
-          CONNECT_TIMEOUT_MILLIS);
-      connectListener.run();
-      Connection connection = tls.performHandshake(socket, address);
-      if (!connection.getDevice().equals(device)) {
-        mismatchListener.accept(connection.getDevice(), address);
-        throw new IOException("another device answers there");
-      }
-      return new Outcome(socket, connection, null);
+      return AddressOrder.orderHosts(List.of(InetAddress.getAllByName(address.host())));
     } catch (IOException e) {
-      socket.close();
-      String message = address + ": " + e.getMessage();
-      return new Outcome(
-          socket,
-          null,
-          e instanceof SocketTimeoutException
-              ? new SocketTimeoutException(message)
-              : new IOException(message, e));
+      throw new IOException(address + ": " + e.getMessage(), e);
+    }
+  }
+
+  private static Connection dialHost(
+      InetAddress host, Address address, Handshake handshake, SocketRegistry scope)
+      throws IOException {
+    MeteredSocket socket = new MeteredSocket();
+    scope.register(socket);
+    try {
+      socket.connect(new InetSocketAddress(host, address.port()), CONNECT_TIMEOUT_MILLIS);
+      return handshake.perform(socket, address);
+    } catch (RefusedException e) {
+      throw e;
+    } catch (SocketTimeoutException e) {
+      throw new SocketTimeoutException(address + ": " + e.getMessage());
+    } catch (IOException e) {
+      throw new IOException(address + ": " + e.getMessage(), e);
     }
   }
 }

@@ -34,19 +34,27 @@ public record Hello(
   /** Ordinals are part of the protocol. */
   enum Purpose {
     SYNC,
-    CONTENT,
+    /** A {@link StreamRequest} of the dialer follows the hellos. */
+    STREAM,
     JOIN,
     /** Only the hellos are exchanged. */
     INTRODUCTION,
-    /** A content stream on which the dialer serves. {@code linkId} is the request's token. */
-    DIAL_BACK
+    /** A stream that the acceptor has requested. {@code linkId} is the request's token. */
+    DIAL_BACK,
+    /** A non-member names an inviter, and the connection then is a tunnel to that device. */
+    FORWARDED_JOIN;
+
+    boolean isOpenToNonMembers() {
+      return this == JOIN || this == FORWARDED_JOIN;
+    }
   }
 
   static final int MAGIC = 0x484d5452;
 
   /** Sent by both sides of a join, because it tells a non-member nothing. */
-  static final Hello JOIN =
-      new Hello(Purpose.JOIN, new DeviceId(0, 0), 0, 0, 0, 0, List.of(), AdmissionChain.EMPTY);
+  static Hello ofJoin(Purpose purpose) {
+    return new Hello(purpose, new DeviceId(0, 0), 0, 0, 0, 0, List.of(), AdmissionChain.EMPTY);
+  }
 
   /** Returns the hello for a device that is not yet authorized, so it holds no addresses. */
   static Hello ofIntroduction(DeviceId household, AdmissionChain admissions) {

@@ -9,9 +9,11 @@ import hometree.transport.channel.Connection;
 import hometree.transport.channel.SocketRegistry;
 import hometree.transport.membership.Invitation;
 import hometree.transport.tls.Tls;
+import java.io.Closeable;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** One request and its response or error, on a connection whose purpose is to join. */
 public final class JoinExchange {
@@ -23,13 +25,12 @@ public final class JoinExchange {
    * @throws HometreeException with the inviter's refusal, or with {@code INVITER_UNREACHABLE}
    */
   public static byte[] sendRequest(Tls tls, Invitation invitation, byte[] request) {
+    SocketRegistry sockets = new SocketRegistry();
     try (TaskGroup threads = TaskGroup.ofBlockingTasks("transport");
-        Connection connection =
-            new Dialer(tls, new SocketRegistry(), threads)
-                .connect(
-                    invitation.inviter(), invitation.addresses(), Acceptor.HANDSHAKE_TIMEOUT)) {
+        Closeable _ = () -> sockets.setEnabled(false)) {
+      Connection connection = new InviterDialer(tls, invitation, threads).connect(sockets);
       connection.setReadTimeout(Acceptor.HANDSHAKE_TIMEOUT);
-      connection.sendFrame(Hello.JOIN.encode());
+      connection.sendFrame(Hello.ofJoin(Hello.Purpose.JOIN).encode());
       Hello.read(connection);
       connection.sendFrame(request);
       ByteReader response = new ByteReader(connection.readHandshakeFrame());
@@ -53,8 +54,8 @@ public final class JoinExchange {
           ("cannot reach the inviting device at %s (%s): check that \"hometree serve\" runs there,"
                   + " that sync is not paused and that no firewall blocks the port")
               .formatted(
-                  invitation.addresses().stream()
-                      .map(Address::toString)
+                  Stream.concat(invitation.addresses().stream(), invitation.relays().stream())
+                      .map(Object::toString)
                       .collect(Collectors.joining(", ")),
                   e.getMessage()),
           e);
@@ -62,7 +63,7 @@ public final class JoinExchange {
   }
 
   static void serveRequest(Connection connection, TransportHandler handler) throws IOException {
-    connection.sendFrame(Hello.JOIN.encode());
+    connection.sendFrame(Hello.ofJoin(Hello.Purpose.JOIN).encode());
     byte[] request = connection.readHandshakeFrame();
     ByteWriter response = new ByteWriter();
     try {

@@ -1,29 +1,29 @@
 package hometree.transport;
 
-import hometree.content.ContentStream;
 import hometree.model.DeviceId;
 import hometree.runtime.TaskGroup;
 import hometree.transport.channel.Connection;
 import hometree.transport.channel.Link;
+import hometree.transport.channel.MeteredSocket;
 import hometree.transport.channel.SocketRegistry;
+import hometree.transport.discovery.LocalHosts;
 import hometree.transport.membership.AdmissionChain;
 import hometree.transport.membership.Membership;
 import hometree.transport.membership.PeerDirectory;
 import hometree.transport.membership.RetirementNotice;
 import hometree.transport.membership.TransportStore;
+import hometree.transport.route.Route;
+import hometree.transport.route.RouteMessage;
 import hometree.transport.tls.Tls;
 import java.io.IOException;
-import java.security.SecureRandom;
+import java.net.ProtocolException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Collection;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.OptionalLong;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -32,7 +32,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Dials and accepts connections, and runs one link per member. Thread-safe. */
-final class LinkManager {
+final class LinkManager implements RouteService.Links {
   private static final Logger LOG = LoggerFactory.getLogger(LinkManager.class);
 
   /** A link that ends sooner does not restart the backoff. */
@@ -42,24 +42,23 @@ final class LinkManager {
   private static final Duration LINK_TEST_TIMEOUT = Duration.ofSeconds(2);
 
   private final DeviceId localDevice;
-  private final DeviceId household;
-  private final AdmissionChain admissions;
   private final TransportStore store;
   private final PeerDirectory directory;
   private final Listener listener;
   private final TaskGroup threads;
-  private final SecureRandom random = new SecureRandom();
-  private final long runId = random.nextLong();
   private final SocketRegistry sockets = new SocketRegistry();
-  private final Map<DeviceId, Peer> peers = new ConcurrentHashMap<>();
+  private final Peers peers;
   private final Map<DeviceId, Redialer> redialers = new ConcurrentHashMap<>();
-  private final Set<Link> runningLinks = new HashSet<>();
+
+  /** Each running link, and whether its peer is on a local network. */
+  private final Map<Link, Boolean> runningLinks = new ConcurrentHashMap<>();
+
   private final AtomicLong metadataBytes = new AtomicLong();
   private final Dialer dialer;
-  private final DialBack dialBack;
+  private final HelloFactory hellos;
+  private final RouteService routes;
   private final Acceptor acceptor;
   private final Introducer introducer;
-  private volatile List<Address> addresses;
   private volatile @Nullable TransportHandler handler;
   private volatile Runnable linkListener = () -> {};
 
@@ -72,16 +71,26 @@ final class LinkManager {
       Listener listener,
       TaskGroup threads) {
     this.localDevice = tls.getKey().getDeviceId();
-    this.household = household;
-    this.admissions = admissions;
     this.store = store;
     this.directory = directory;
     this.listener = listener;
     this.threads = threads;
     sockets.setEnabled(false);
-    addresses = listener.findAddresses();
+    peers = new Peers(directory);
+    hellos = new HelloFactory(household, admissions, listener);
     dialer = new Dialer(tls, sockets, threads, this::handleDiscovered);
-    dialBack = new DialBack(threads);
+    routes =
+        new RouteService(
+            household,
+            localDevice,
+            peers,
+            directory,
+            hellos,
+            dialer,
+            new Dialer(tls, sockets, threads),
+            sockets,
+            threads,
+            this);
     introducer =
         new Introducer(
             Hello.ofIntroduction(household, admissions),
@@ -112,15 +121,17 @@ final class LinkManager {
 
   synchronized void setEnabled(boolean isEnabled) {
     sockets.setEnabled(isEnabled);
+    routes.getRelays().setEnabled(isEnabled);
     redialers.forEach((device, redialer) -> redialer.setEnabled(isDialable(device)));
   }
 
   synchronized void setMembership(Membership membership) {
     Membership previous = directory.getMembership();
     directory.setMembership(membership);
-    peers.values().forEach(Peer::closeIfUnauthorized);
+    peers.getPeers().forEach(Peer::closeIfUnauthorized);
+    routes.handlePresenceChange();
     if (!membership.retired().equals(previous.retired())) {
-      runningLinks.forEach(this::sendRetirements);
+      runningLinks.keySet().forEach(this::sendRetirements);
     }
     for (DeviceId device : membership.active().keySet()) {
       if (!device.equals(localDevice)) {
@@ -134,26 +145,29 @@ final class LinkManager {
   }
 
   List<Address> getAddresses() {
-    return addresses;
+    return hellos.getAddresses();
   }
 
   void refreshAddresses() {
-    addresses = listener.findAddresses();
+    hellos.refreshAddresses();
   }
 
   Collection<Peer> getPeers() {
-    return peers.values();
+    return peers.getPeers();
   }
 
   List<DeviceId> listAbsentPeers() {
     return redialers.keySet().stream()
-        .filter(device -> !isConnected(device) && isDialable(device))
+        .filter(device -> !getPeer(device).hasDirectLink() && isDialable(device))
         .toList();
   }
 
   boolean isConnected(DeviceId device) {
-    Peer peer = peers.get(device);
-    return peer != null && peer.isConnected();
+    return getPeer(device).isConnected();
+  }
+
+  RouteService getRoutes() {
+    return routes;
   }
 
   long getMetadataBytes() {
@@ -163,7 +177,7 @@ final class LinkManager {
   /** Saves that the connected peers were seen, once per UTC day, so that an idle disk can sleep. */
   void refreshLastSeen() {
     Instant threshold = Instant.now().truncatedTo(ChronoUnit.DAYS);
-    for (Peer peer : peers.values()) {
+    for (Peer peer : peers.getPeers()) {
       Instant lastSeen = store.findLastSeen(peer.getId());
       if (peer.isConnected() && lastSeen != null && lastSeen.isBefore(threshold)) {
         recordSeen(peer);
@@ -171,59 +185,11 @@ final class LinkManager {
     }
   }
 
-  ContentStream openStream(DeviceId device, Duration timeout) throws IOException {
-    if (!directory.isAuthorized(device)) {
-      throw new IOException("the device is not an active member");
-    }
-    Peer peer = getPeer(device);
-    DialBack.DirectDial directDial =
-        () -> dialStream(peer, createHello(Hello.Purpose.CONTENT, peer), timeout);
-    return peer.hasInboundLink()
-        ? dialBack.openStream(peer, timeout, directDial)
-        : directDial.connect();
-  }
-
-  private void serveDialBack(Peer peer, long token) {
-    try (Connection connection = dialOnRequest(peer, token)) {
-      getHandler().serveContent(peer.getId(), connection);
-    } catch (IOException e) {
-      LOG.debug("cannot dial back to device {}: {}", peer.getId(), e.toString());
-    }
-  }
-
-  private Connection dialOnRequest(Peer peer, long token) throws IOException {
-    try {
-      return dialStream(
-          peer, createHello(Hello.Purpose.DIAL_BACK, peer, token), Acceptor.HANDSHAKE_TIMEOUT);
-    } finally {
-      peer.getDialBackPermits().release();
-    }
-  }
-
-  private Connection dialStream(Peer peer, Hello hello, Duration timeout) throws IOException {
-    long startNanos = System.nanoTime();
-    DeviceId device = peer.getId();
-    Connection connection =
-        dialer.connect(device, directory.getAddresses(device), timeout, peer::markDialable);
-    try {
-      connection.attributeTo(peer.getTraffic());
-      peer.addStream(connection);
-      connection.sendFrame(hello.encode());
-      connection.setReadTimeout(timeout.minusNanos(System.nanoTime() - startNanos));
-      Hello.read(connection);
-      connection.setReadTimeout(Duration.ZERO);
-      return connection;
-    } catch (IOException e) {
-      connection.close();
-      throw e;
-    }
-  }
-
   /**
    * A peer that has closed its end of a link answers the ping with a reset, which causes a dial.
    */
   void reconnectAll() {
-    for (Peer peer : peers.values()) {
+    for (Peer peer : peers.getPeers()) {
       long receivedBytes = peer.getTraffic().receivedBytes().get();
       for (Link link : peer.listLinks()) {
         link.sendPing();
@@ -237,13 +203,14 @@ final class LinkManager {
                 LINK_TEST_TIMEOUT);
       }
     }
+    routes.getRelays().reconnectAll();
     redialers.values().forEach(Redialer::dialNow);
   }
 
   /** Dials the disconnected members at {@code source}, and returns whether to answer the probe. */
   private boolean handleProbe(Address source) {
     redialers.forEach((device, redialer) -> {
-      if (!isConnected(device) && directory.getAddresses(device).contains(source)) {
+      if (!getPeer(device).hasDirectLink() && directory.getAddresses(device).contains(source)) {
         redialer.handleProbe(source);
       }
     });
@@ -251,7 +218,7 @@ final class LinkManager {
   }
 
   int countConnectedPeers() {
-    return (int) peers.values().stream().filter(Peer::isConnected).count();
+    return (int) peers.getPeers().stream().filter(Peer::isConnected).count();
   }
 
   private boolean isDialable(DeviceId device) {
@@ -259,10 +226,16 @@ final class LinkManager {
   }
 
   Peer getPeer(DeviceId device) {
-    return peers.computeIfAbsent(device, _ -> new Peer(device, directory));
+    return peers.getPeer(device);
   }
 
-  TransportHandler getHandler() {
+  @Override
+  public void serveSocket(MeteredSocket socket) {
+    acceptor.serveSocket(socket, this::serveInbound);
+  }
+
+  @Override
+  public TransportHandler getHandler() {
     return Objects.requireNonNull(handler);
   }
 
@@ -272,7 +245,26 @@ final class LinkManager {
         peer,
         threads,
         () -> directory.getAddresses(device),
-        (targets, connectListener) -> dialLink(peer, targets, connectListener));
+        this::computeMinRedialDelay,
+        (targets, connectListener) ->
+            establishLink(
+                peer,
+                dialer.connect(device, targets, Acceptor.HANDSHAKE_TIMEOUT, connectListener)));
+  }
+
+  /** Returns whether this device has links, and none of them stays within a local network. */
+  private boolean isAway() {
+    return !runningLinks.isEmpty() && !runningLinks.containsValue(true);
+  }
+
+  /** A device that is away dials one member per {@link Backoff#MAX_DELAY}, not each of them. */
+  private Duration computeMinRedialDelay() {
+    return isAway() ? Backoff.MAX_DELAY.multipliedBy(listAbsentPeers().size()) : Duration.ZERO;
+  }
+
+  /** Dials {@code device} at once, after its addresses have changed. */
+  void dialNow(DeviceId device) {
+    prepareRedialer(device).dialNow();
   }
 
   /** An admitted device gets its redialer here, and not from {@link #setMembership}. */
@@ -293,31 +285,13 @@ final class LinkManager {
     }
   }
 
-  private Hello createHello(Hello.Purpose purpose, Peer peer) {
-    return createHello(purpose, peer, random.nextLong());
-  }
-
-  private Hello createHello(Hello.Purpose purpose, Peer peer, long linkId) {
-    return new Hello(
-        purpose,
-        household,
-        runId,
-        linkId,
-        peer.getLostLinkId(),
-        listener.getObservablePort(),
-        addresses,
-        admissions);
-  }
-
-  private void dialLink(Peer peer, List<Address> targets, Runnable connectListener)
-      throws IOException {
-    Connection connection =
-        dialer.connect(peer.getId(), targets, Acceptor.HANDSHAKE_TIMEOUT, connectListener);
+  @Override
+  public void establishLink(Peer peer, Connection connection) throws IOException {
     boolean established = false;
     try {
       connection.attributeTo(peer.getTraffic());
       connection.setReadTimeout(Acceptor.HANDSHAKE_TIMEOUT);
-      Hello hello = createHello(Hello.Purpose.SYNC, peer);
+      Hello hello = hellos.createHello(Hello.Purpose.SYNC, peer);
       connection.sendFrame(hello.encode());
       Hello reply = Hello.read(connection);
       Link link = new Link(connection, hello.linkId(), reply.runId(), metadataBytes);
@@ -343,9 +317,14 @@ final class LinkManager {
       JoinExchange.serveRequest(connection, getHandler());
       return;
     }
+    if (hello.purpose() == Hello.Purpose.FORWARDED_JOIN) {
+      connection.sendFrame(Hello.ofJoin(hello.purpose()).encode());
+      routes.getServer().forwardJoin(connection);
+      return;
+    }
     Peer peer = getPeer(connection.getDevice());
     connection.attributeTo(peer.getTraffic());
-    connection.sendFrame(createHello(hello.purpose(), peer).encode());
+    connection.sendFrame(hellos.createHello(hello.purpose(), peer).encode());
     if (hello.purpose() == Hello.Purpose.INTRODUCTION) {
       return;
     }
@@ -353,16 +332,18 @@ final class LinkManager {
       peer.addStream(connection);
       peer.markDialable();
       connection.setReadTimeout(Duration.ZERO);
-      if (dialBack.offerConnection(connection, hello.linkId())) {
+      if (routes.getDialBack().offerConnection(connection, hello.linkId())) {
         connection.awaitClose(); // The acceptor closes the socket when this method returns.
       }
       return;
     }
-    if (hello.purpose() == Hello.Purpose.CONTENT) {
+    if (hello.purpose() == Hello.Purpose.STREAM) {
       peer.addStream(connection);
-      connection.setReadTimeout(Duration.ZERO);
-      getHandler().serveContent(peer.getId(), connection);
+      routes.getServer().serveStream(connection);
       return;
+    }
+    if (connection.getRoute() instanceof Route.Chain) {
+      throw new ProtocolException("a link cannot use a tunnel, because members forward changes");
     }
     Link link = new Link(connection, hello.linkId(), hello.runId(), metadataBytes);
     if (peer.arbitrate(link, isArbiter(peer), hello.lostLinkId())) {
@@ -377,7 +358,8 @@ final class LinkManager {
   private void runLink(Peer peer, Link link, Hello peerHello) {
     try {
       threads.execute(link::runWriter);
-      addRunningLink(link);
+      addRunningLink(
+          link, link.isDirect() && LocalHosts.isOnLink(link.getConnection().getRemoteHost()));
       store.recordVerdict(peer.getId(), false);
       directory.rememberAddresses(link.getConnection(), peerHello);
       TransportHandler.Receiver receiver = getHandler().openSession(link);
@@ -392,11 +374,9 @@ final class LinkManager {
             getHandler().handleRetirements(RetirementNotice.decode(frame));
             return;
           }
-          OptionalLong token = DialBack.findToken(frame);
-          if (token.isPresent()) {
-            if (peer.getDialBackPermits().tryAcquire()) {
-              threads.execute(() -> serveDialBack(peer, token.getAsLong()));
-            }
+          RouteMessage message = RouteMessage.decode(frame);
+          if (message != null) {
+            routes.handleMessage(peer, message);
             return;
           }
           receiver.receive(frame);
@@ -413,21 +393,32 @@ final class LinkManager {
       removeRunningLink(link);
       recordSeen(peer);
       peer.removeLink(link);
-      if (!peer.isConnected()) {
-        dialBack.failRequests(peer.getId());
+      if (!peer.hasDirectLink()) {
+        routes.getDialBack().failRequests(peer.getId());
       }
       prepareRedialer(peer.getId())
           .handleLinkEnd(System.nanoTime() - link.getStartNanos() > STABLE_LINK_AGE.toNanos());
     }
   }
 
-  private synchronized void addRunningLink(Link link) {
-    runningLinks.add(link);
+  private synchronized void addRunningLink(Link link, boolean isLocal) {
+    runningLinks.put(link, isLocal);
     sendRetirements(link);
+    if (!link.isClosed()) {
+      routes.addLink(link);
+    }
   }
 
   private synchronized void removeRunningLink(Link link) {
+    boolean wasAway = isAway();
     runningLinks.remove(link);
+    if (runningLinks.keySet().stream()
+        .noneMatch(other -> other.getDevice().equals(link.getDevice()))) {
+      routes.removeLink(link.getDevice());
+    }
+    if (wasAway && runningLinks.isEmpty()) {
+      redialers.values().forEach(Redialer::dialNow); // Their timers were set for being away.
+    }
   }
 
   private void sendRetirements(Link link) {

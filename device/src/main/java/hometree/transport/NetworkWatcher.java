@@ -111,6 +111,7 @@ final class NetworkWatcher implements ReachabilityMonitor.Network, AutoCloseable
           () -> {
             int tickCount = monitor.getTicksPerWakeUp();
             scheduleReachabilityTick(ReachabilityMonitor.TICK_INTERVAL.multipliedBy(tickCount));
+            links.getRoutes().testStalledLinks();
             for (int index = 0; index < tickCount; index++) {
               monitor.runTick();
             }

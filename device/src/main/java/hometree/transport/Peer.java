@@ -6,6 +6,8 @@ import hometree.transport.channel.Connection;
 import hometree.transport.channel.Link;
 import hometree.transport.channel.Traffic;
 import hometree.transport.membership.PeerDirectory;
+import hometree.transport.route.Route;
+import hometree.transport.route.RouteMessage;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -39,14 +41,21 @@ final class Peer {
   private final Semaphore dialBackPermits = new Semaphore(DialBack.MAX_PENDING_DIAL_COUNT);
   private volatile boolean connected;
 
-  /** Whether a TCP connection to the device has succeeded since it was last disconnected. */
+  private volatile boolean hasDirectLink;
+
+  /** Whether a connection has reached the device since a route to it was last lost. */
   private volatile boolean dialable;
+
+  private volatile long dialedNanos;
+
+  /** When the newest probe or request that the device has answered was sent, on any route. */
+  private volatile @Nullable Long answeredNanos;
 
   /** Whether the device dialed the last content stream that this one requested. */
   private volatile boolean isDialingBack;
 
   private long lostLinkId;
-  private boolean refusesThisDevice;
+  private volatile boolean refusesThisDevice;
   private @Nullable String lastError;
 
   Peer(DeviceId id, PeerDirectory directory) {
@@ -79,11 +88,53 @@ final class Peer {
   }
 
   boolean hasInboundLink() {
-    return listLinks().stream().anyMatch(link -> link.getConnection().getDialedAddress() == null);
+    return listLinks().stream()
+        .anyMatch(link -> link.isDirect() && link.getConnection().getDialedAddress() == null);
+  }
+
+  boolean hasDirectLink() {
+    return hasDirectLink;
+  }
+
+  boolean refusesThisDevice() {
+    return refusesThisDevice;
   }
 
   void markDialable() {
+    dialedNanos = System.nanoTime();
     dialable = true;
+  }
+
+  void clearDialable() {
+    dialable = false;
+  }
+
+  /** Reports the failure of a dial that began at {@code startNanos}. */
+  void clearDialableUnlessSince(long startNanos) {
+    if (dialedNanos - startNanos < 0) {
+      clearDialable();
+    }
+  }
+
+  void sendMessage(RouteMessage message) {
+    byte[] frame = message.encode();
+    listLinks().forEach(link -> link.send(frame));
+  }
+
+  synchronized void recordReply(long sentNanos) {
+    Long previousNanos = answeredNanos;
+    if (previousNanos == null || sentNanos - previousNanos > 0) {
+      answeredNanos = sentNanos;
+    }
+  }
+
+  /** See {@link hometree.content.ContentPeers#getReplyAge}. */
+  Duration getReplyAge() {
+    findChannel().ifPresent(channel -> recordReply(channel.getAnsweredNanos()));
+    Long sentNanos = answeredNanos;
+    return sentNanos == null
+        ? ChronoUnit.FOREVER.getDuration()
+        : Duration.ofNanos(System.nanoTime() - sentNanos);
   }
 
   /** See {@link hometree.content.ContentPeers#getSilence}. */
@@ -116,7 +167,8 @@ final class Peer {
   /**
    * Decides with the other side whether {@code link} is used, and adds it if so. One device of each
    * pair is the arbiter: it keeps a run's link for as long as that works, so the first link wins
-   * when both sides dial at once, and it sends its verdict as the first frame.
+   * when both sides dial at once, and it sends its verdict as the first frame. A direct link
+   * replaces a relayed one.
    *
    * @param peerLostLinkId a link that the peer has closed, though this side may not have noticed
    */
@@ -138,7 +190,10 @@ final class Peer {
 
   private synchronized boolean offerLink(Link link, long peerLostLinkId) throws IOException {
     Link existing = linksByRun.get(link.getRunId());
-    if (existing != null && !existing.isClosed() && existing.getId() != peerLostLinkId) {
+    if (existing != null
+        && !existing.isClosed()
+        && existing.getId() != peerLostLinkId
+        && (existing.isDirect() || !link.isDirect())) {
       return false;
     }
     replaceLink(link);
@@ -155,6 +210,7 @@ final class Peer {
       replaced.close("replaced by a new connection");
     }
     connected = true;
+    hasDirectLink = linksByRun.values().stream().anyMatch(Link::isDirect);
     refusesThisDevice = false;
     lastError = null;
   }
@@ -163,10 +219,16 @@ final class Peer {
     if (linksByRun.remove(link.getRunId(), link)) {
       lostLinkId = link.getId();
       connected = !linksByRun.isEmpty();
+      hasDirectLink = linksByRun.values().stream().anyMatch(Link::isDirect);
       if (!connected) {
-        dialable = false;
         lastError = link.getCloseReason();
-        closeStreams();
+      }
+      if (link.isDirect() && !hasDirectLink) {
+        dialable = false;
+        // A stream on another route ends with the link or the registration that carries it.
+        streams.stream()
+            .filter(stream -> stream.getRoute() instanceof Route.Direct)
+            .forEach(Connection::close);
       }
     }
   }
@@ -202,9 +264,10 @@ final class Peer {
     }
   }
 
-  synchronized PeerState getState(@Nullable Instant lastSeen) {
+  synchronized PeerState getState(@Nullable Instant lastSeen, @Nullable Route route) {
     return new PeerState(
         connected,
+        route,
         isCloned(),
         refusesThisDevice,
         traffic.sentBytes().get(),

@@ -5,11 +5,12 @@ import hometree.runtime.TaskRunner;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Keeps dialing one peer while it has no link. Thread-safe, and no method blocks. */
+/** Keeps dialing one peer while it has no direct link. Thread-safe, and no method blocks. */
 final class Redialer {
   /** A refusal costs both sides a TLS handshake. */
   private static final Duration MIN_DELAY_AFTER_REFUSAL = Duration.ofSeconds(1);
@@ -45,13 +46,14 @@ final class Redialer {
           && (next.trigger == Trigger.TIMER
               || hasConnected
               || (trigger != Trigger.TIMER
-                  && next.startNanos - startNanos < Dialer.ATTEMPT_DELAY_NANOS));
+                  && next.startNanos - startNanos < Dialer.ATTEMPT_DELAY.toNanos()));
     }
   }
 
   private final Peer peer;
   private final TaskGroup threads;
   private final Supplier<List<Address>> addressSupplier;
+  private final Supplier<Duration> minDelaySupplier;
   private final Dial dial;
   private final Backoff backoff = new Backoff();
   private final List<Attempt> runningAttempts = new ArrayList<>();
@@ -63,7 +65,14 @@ final class Redialer {
 
   private long nextProbeAttemptNanos = System.nanoTime();
 
-  Redialer(Peer peer, TaskGroup threads, Supplier<List<Address>> addressSupplier, Dial dial) {
+  /** {@code minDelaySupplier} returns the shortest interval between periodic attempts. */
+  Redialer(
+      Peer peer,
+      TaskGroup threads,
+      Supplier<List<Address>> addressSupplier,
+      Supplier<Duration> minDelaySupplier,
+      Dial dial) {
+    this.minDelaySupplier = minDelaySupplier;
     this.peer = peer;
     this.threads = threads;
     this.addressSupplier = addressSupplier;
@@ -111,7 +120,7 @@ final class Redialer {
   private synchronized boolean startAttempt(List<Address> addresses, Trigger trigger) {
     Attempt attempt = new Attempt(addresses, trigger);
     if (!enabled
-        || peer.isConnected()
+        || peer.hasDirectLink()
         || runningAttempts.stream().anyMatch(running -> running.covers(attempt))) {
       return false;
     }
@@ -147,11 +156,13 @@ final class Redialer {
     if (timer != null) {
       timer.cancel();
     }
-    if (enabled && !peer.isConnected()) {
+    if (enabled && !peer.hasDirectLink()) {
       timer =
           threads.schedule(
               () -> startAttempt(addressSupplier.get(), Trigger.TIMER),
-              Duration.ofNanos(backoff.computeDelayNanos(minimumDelay)));
+              Duration.ofNanos(
+                  backoff.computeDelayNanos(
+                      Collections.max(List.of(minimumDelay, minDelaySupplier.get())))));
     }
   }
 }

@@ -6,21 +6,25 @@ import hometree.model.DeviceId;
 import hometree.runtime.TaskGroup;
 import hometree.store.KeyValueStore;
 import hometree.sync.peer.PeerChannel;
-import hometree.transport.channel.Link;
 import hometree.transport.discovery.Discovery;
 import hometree.transport.membership.AdmissionChain;
+import hometree.transport.membership.Invitation;
 import hometree.transport.membership.Membership;
 import hometree.transport.membership.PeerDirectory;
 import hometree.transport.membership.TransportStore;
+import hometree.transport.relay.RelayPool;
+import hometree.transport.relay.RelayUrl;
 import hometree.transport.tls.Tls;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps a link to every reachable member and opens content connections. Thread-safe. */
@@ -29,6 +33,7 @@ public final class Transport implements ContentPeers, AutoCloseable {
   public static final int PROTOCOL_VERSION = 7;
 
   private final TaskGroup threads = TaskGroup.ofBlockingTasks("transport");
+  private final DeviceId localDevice;
   private final TransportStore store;
   private final PeerDirectory directory;
   private final Listener listener;
@@ -46,6 +51,7 @@ public final class Transport implements ContentPeers, AutoCloseable {
       AdmissionChain admissions,
       KeyValueStore keyValueStore,
       TransportOptions options) {
+    localDevice = tls.getKey().getDeviceId();
     store = new TransportStore(keyValueStore);
     paused = store.readPaused();
     directory = new PeerDirectory(household, store);
@@ -54,7 +60,7 @@ public final class Transport implements ContentPeers, AutoCloseable {
     links = new LinkManager(tls, household, admissions, store, directory, listener, threads);
     Discovery discovery =
         options.discovery()
-            ? new Discovery(tls.getKey().getDeviceId(), listener.getPort(), links::handleDiscovered)
+            ? new Discovery(localDevice, listener.getPort(), links::handleDiscovered)
             : null;
     network = new NetworkWatcher(links, listener, directory, discovery);
   }
@@ -124,7 +130,52 @@ public final class Transport implements ContentPeers, AutoCloseable {
 
   /** Returns where peers can connect, as of the last {@link #refresh}. */
   public List<Address> getAddresses() {
-    return links.getAddresses();
+    return Stream.concat(links.getAddresses().stream(), getManualAddresses(localDevice).stream())
+        .distinct()
+        .toList();
+  }
+
+  public List<Address> getManualAddresses(DeviceId device) {
+    return store.getManualAddresses(device);
+  }
+
+  /**
+   * Durably replaces the addresses that a person has given for {@code device}. Those of this device
+   * are published.
+   */
+  public void setManualAddresses(DeviceId device, List<Address> addresses) {
+    List<Address> previous = getManualAddresses(device);
+    store.writeManualAddresses(device, addresses);
+    previous.stream()
+        .filter(address -> !addresses.contains(address))
+        .forEach(address -> store.forgetAddress(device, address));
+    if (!device.equals(localDevice)) {
+      links.dialNow(device);
+    }
+  }
+
+  public RelayPool getRelays() {
+    return links.getRoutes().getRelays();
+  }
+
+  /** See {@link TransportStore#readInvitationRelays}. */
+  public List<RelayUrl> readInvitationRelays() {
+    return store.readInvitationRelays();
+  }
+
+  /** Returns an invitation with the routes over which a new device may reach this one. */
+  public Invitation createInvitation(UUID secret) {
+    List<List<Address>> memberAddresses =
+        directory.getMembership().active().keySet().stream()
+            .filter(device -> !device.equals(localDevice) && isReachable(device))
+            .map(directory::getAddresses)
+            .toList();
+    List<RelayUrl> relays =
+        getRelays().listRelays().stream()
+            .filter(relay -> relay.state() != RelayPool.State.UNUSED)
+            .map(RelayPool.RelayStatus::url)
+            .toList();
+    return Invitation.create(localDevice, secret, getAddresses(), memberAddresses, relays);
   }
 
   /** Notices a change of network, after which it dials every member. Call it every few seconds. */
@@ -132,6 +183,7 @@ public final class Transport implements ContentPeers, AutoCloseable {
     store.saveVerdicts();
     network.refreshHosts();
     links.refreshLastSeen();
+    getRelays().updateSelection();
   }
 
   /** Dials at once if a route to the members or an address has appeared. */
@@ -140,12 +192,28 @@ public final class Transport implements ContentPeers, AutoCloseable {
   }
 
   public PeerState getPeerState(DeviceId device) {
-    return links.getPeer(device).getState(findLastSeen(device));
+    return links
+        .getPeer(device)
+        .getState(
+            findLastSeen(device),
+            links.getRoutes().rankRoutes(device).stream().findFirst().orElse(null));
+  }
+
+  /** Returns whether there is a link to {@code device}. */
+  public boolean isConnected(DeviceId device) {
+    return links.isConnected(device);
   }
 
   @Override
-  public boolean isConnected(DeviceId device) {
-    return links.isConnected(device);
+  public boolean isReachable(DeviceId device) {
+    return links.getRoutes().isReachable(device);
+  }
+
+  @Override
+  public List<String> describeRoutes(DeviceId device, Function<DeviceId, String> deviceNames) {
+    return links.getRoutes().rankRoutes(device).stream()
+        .map(route -> route.describe(deviceNames))
+        .toList();
   }
 
   @Override
@@ -160,16 +228,12 @@ public final class Transport implements ContentPeers, AutoCloseable {
 
   @Override
   public Duration getReplyAge(DeviceId device) {
-    return links
-        .getPeer(device)
-        .findChannel()
-        .map(channel -> Duration.ofNanos(System.nanoTime() - channel.getAnsweredNanos()))
-        .orElse(ChronoUnit.FOREVER.getDuration());
+    return links.getPeer(device).getReplyAge();
   }
 
   @Override
   public void recordReply(DeviceId device, long sentNanos) {
-    links.getPeer(device).findChannel().ifPresent(channel -> channel.recordReply(sentNanos));
+    links.getPeer(device).recordReply(sentNanos);
   }
 
   @Override
@@ -181,7 +245,7 @@ public final class Transport implements ContentPeers, AutoCloseable {
 
   @Override
   public void sendPing(DeviceId device) {
-    links.getPeer(device).listLinks().forEach(Link::sendPing);
+    links.getRoutes().sendPing(device);
   }
 
   @Override
@@ -196,7 +260,7 @@ public final class Transport implements ContentPeers, AutoCloseable {
 
   @Override
   public ContentStream openStream(DeviceId device, Duration timeout) throws IOException {
-    return links.openStream(device, timeout);
+    return links.getRoutes().openContentStream(device, timeout);
   }
 
   @Override

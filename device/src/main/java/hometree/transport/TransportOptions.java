@@ -1,7 +1,5 @@
 package hometree.transport;
 
-import hometree.model.ErrorCode;
-import hometree.model.HometreeException;
 import java.util.List;
 
 /**
@@ -19,13 +17,7 @@ public record TransportOptions(Address listen, List<Address> advertised, boolean
 
   public TransportOptions {
     advertised = List.copyOf(advertised);
-    for (Address address : advertised) {
-      if (address.port() == 0 || address.host().matches("[0.:]+")) {
-        throw new HometreeException(
-            ErrorCode.INVALID_REQUEST,
-            "cannot advertise " + address + ": give a host and a port that peers can connect to");
-      }
-    }
+    advertised.forEach(Address::requireDialable);
   }
 
   /** Parses the values of {@code --listen} and {@code --advertise}. */

@@ -41,6 +41,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 
 /** Devices whose content travels over loopback sockets and whose metadata moves only on request. */
 public final class ContentHousehold implements AutoCloseable {
@@ -214,7 +215,12 @@ public final class ContentHousehold implements AutoCloseable {
     }
 
     @Override
-    public boolean isConnected(DeviceId device) {
+    public List<String> describeRoutes(DeviceId device, Function<DeviceId, String> deviceNames) {
+      return isReachable(device) ? List.of("direct") : List.of();
+    }
+
+    @Override
+    public boolean isReachable(DeviceId device) {
       Device target = devices.get(device);
       return connected && target != null && !target.equals(this) && target.connected;
     }

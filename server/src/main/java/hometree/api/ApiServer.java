@@ -25,6 +25,7 @@ import hometree.api.endpoint.PinEndpoints;
 import hometree.api.endpoint.ReportEndpoints;
 import hometree.api.endpoint.RequestMetrics;
 import hometree.api.endpoint.ResourceEndpoints;
+import hometree.api.endpoint.RouteEndpoints;
 import hometree.api.endpoint.StatusEndpoints;
 import hometree.api.endpoint.TreeEndpoints;
 import hometree.api.endpoint.VolumeEndpoints;
@@ -97,6 +98,7 @@ public final class ApiServer implements AutoCloseable {
                 new ExclusionEndpoints(node),
                 new LocalDirectoryEndpoints(),
                 new DeviceEndpoints(node),
+                new RouteEndpoints(node.getRouteSettings()),
                 new BundleEndpoints(node),
                 new StatusEndpoints(node),
                 new EventEndpoints(node, changes),

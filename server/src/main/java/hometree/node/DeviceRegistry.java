@@ -272,7 +272,7 @@ final class DeviceRegistry {
   }
 
   /** Also finds a device without a member record, so that every peer can be retired. */
-  private DeviceStatus findDevice(String nameOrId) {
+  DeviceStatus findDevice(String nameOrId) {
     List<DeviceStatus> devices = listDevices();
     List<DeviceStatus> matches =
         devices.stream()
@@ -328,6 +328,10 @@ final class DeviceRegistry {
         peer.changesAhead(),
         peer.changesBehind(),
         peer.clockSkewMillis(),
-        link.lastError());
+        link.lastError(),
+        link.route() == null
+            ? null
+            : link.route().describe(replica.getSnapshot().getHousehold()::getDeviceName),
+        transport.getManualAddresses(device).stream().map(Address::toString).toList());
   }
 }

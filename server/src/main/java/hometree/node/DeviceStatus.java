@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * @param changesBehind changes that this device holds and it has not confirmed
  * @param clockSkewMillis its clock minus this device's
  * @param lastError why the last connection attempt failed; null while connected
+ * @param route how a read would reach it, such as {@code through nas}; null if none would
+ * @param addedAddresses those that a person has given for it on this device
  */
 public record DeviceStatus(
     DeviceId id,
@@ -33,7 +35,9 @@ public record DeviceStatus(
     long changesAhead,
     long changesBehind,
     long clockSkewMillis,
-    @Nullable String lastError) {
+    @Nullable String lastError,
+    @Nullable String route,
+    List<String> addedAddresses) {
   private static final Duration MAX_CLOCK_SKEW = Duration.ofMinutes(5);
 
   Optional<String> findClockWarning() {

@@ -15,6 +15,7 @@ import hometree.sync.SyncEngine;
 import hometree.transport.JoinExchange;
 import hometree.transport.membership.AdmissionChain;
 import hometree.transport.membership.Invitation;
+import hometree.transport.membership.TransportStore;
 import hometree.transport.tls.DeviceKey;
 import hometree.transport.tls.Tls;
 import java.io.IOException;
@@ -64,7 +65,14 @@ final class Enroller {
       byte[] request = new JoinMessages.Request(invitation.secret(), name).encode();
       JoinMessages.Response response =
           JoinMessages.Response.decode(JoinExchange.sendRequest(new Tls(key), invitation, request));
-      saveState(directory, response.identity(), SyncEngine::markNew, preCommitHook);
+      saveState(
+          directory,
+          response.identity(),
+          store -> {
+            SyncEngine.markNew(store);
+            new TransportStore(store).writeInvitationRelays(invitation.relays());
+          },
+          preCommitHook);
       return new Enrolment(key.getDeviceId(), response.identity().name(), response.notices());
     }
   }

@@ -14,7 +14,6 @@ import hometree.store.KeySpace;
 import hometree.store.KeyValueStore.Mutation;
 import hometree.transport.Transport;
 import hometree.transport.membership.AdmissionChain;
-import hometree.transport.membership.Invitation;
 import hometree.transport.tls.DeviceKey;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -137,7 +136,7 @@ final class InvitationService {
             });
     replica.getStore().write(mutations, true);
     startDeadline(createKey(secret), grant);
-    return new Invitation(replica.getDeviceId(), secret, transport.getAddresses()).encode();
+    return transport.createInvitation(secret).encode();
   }
 
   /**
@@ -272,7 +271,7 @@ final class InvitationService {
     List<Member> renamed = new ArrayList<>();
     int suffixNumber = 0;
     for (Member existing : DeviceNames.findActiveMembers(household, member.name())) {
-      if (existing.id().equals(replica.getDeviceId()) || transport.isConnected(existing.id())) {
+      if (existing.id().equals(replica.getDeviceId()) || transport.isReachable(existing.id())) {
         throw new HometreeException(
             ErrorCode.ALREADY_EXISTS,
             "a running device is already called \"%s\": use the same code with another --name"

@@ -63,6 +63,7 @@ public final class Node implements AutoCloseable {
   private final SessionGate gate;
   private final Transport transport;
   private final DeviceRegistry devices;
+  private final RouteSettings routes;
   private final PauseSwitch pause;
   private final InvitationService invitations;
   private final Tree tree;
@@ -116,6 +117,7 @@ public final class Node implements AutoCloseable {
                 store,
                 options));
     devices = new DeviceRegistry(replica, engine, identity, transport, directory);
+    routes = new RouteSettings(replica, transport, devices);
     pause = new PauseSwitch(transport, directory);
     invitations =
         new InvitationService(
@@ -247,6 +249,10 @@ public final class Node implements AutoCloseable {
 
   public BundleService getBundleService() {
     return bundles;
+  }
+
+  public RouteSettings getRouteSettings() {
+    return routes;
   }
 
   public PinManager getPinManager() {

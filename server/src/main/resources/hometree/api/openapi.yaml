@@ -694,6 +694,67 @@ paths:
       responses:
         "200": { $ref: "#/components/responses/Empty" }
         default: { $ref: "#/components/responses/Problem" }
+  /v1/devices/addresses:
+    put:
+      summary: Tell this device where a member can be reached; an address of this device itself is published
+      x-owner-only: true
+      x-always-answers: true
+      parameters:
+        - { name: device, in: query, required: true, description: A name or ID, schema: { type: string } }
+        - { name: address, in: query, required: true, description: "HOST:PORT", schema: { type: string } }
+      responses:
+        "200": { $ref: "#/components/responses/Empty" }
+        default: { $ref: "#/components/responses/Problem" }
+    delete:
+      summary: Remove an address that was added on this device
+      x-owner-only: true
+      x-always-answers: true
+      parameters:
+        - { name: device, in: query, required: true, description: A name or ID, schema: { type: string } }
+        - { name: address, in: query, required: true, description: "HOST:PORT", schema: { type: string } }
+      responses:
+        "200": { $ref: "#/components/responses/Empty" }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/relays:
+    get:
+      summary: The household's relays, the preferred ones first
+      x-owner-only: true
+      x-always-answers: true
+      responses:
+        "200":
+          description: The relays
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  relays:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        url: { type: string, description: Holds the household's token }
+                        address: { type: string }
+                        state: { enum: [unused, connecting, registered, failed] }
+                        device_count: { type: integer, description: The other devices that are registered there }
+                        last_error: { type: [string, "null"] }
+        default: { $ref: "#/components/responses/Problem" }
+    put:
+      summary: Make every device use a relay; replaces a URL with the same key
+      x-owner-only: true
+      x-always-answers: true
+      parameters: [{ name: url, in: query, required: true, description: The output of relay invite, schema: { type: string } }]
+      responses:
+        "200": { $ref: "#/components/responses/Empty" }
+        default: { $ref: "#/components/responses/Problem" }
+    delete:
+      summary: Make the household stop using a relay
+      x-owner-only: true
+      x-always-answers: true
+      parameters: [{ name: url, in: query, required: true, description: "Its URL or its HOST:PORT", schema: { type: string } }]
+      responses:
+        "200": { $ref: "#/components/responses/Empty" }
+        default: { $ref: "#/components/responses/Problem" }
   /v1/invitations:
     post:
       summary: Create a single-use, expiring invitation
@@ -1281,6 +1342,8 @@ components:
         cloned: { type: boolean, description: Two copies of it are running }
         addresses: { type: array, items: { type: string } }
         last_error: { type: [string, "null"], description: Why the last connection attempt failed }
+        route: { type: [string, "null"], description: "How a read would reach it: direct, through NAME, or through relay HOST:PORT; null if none would. A device can have a route without being connected" }
+        added_addresses: { type: array, items: { type: string }, description: Those that were added for it on this device }
         id: { type: string }
         name: { type: string }
         connected: { type: boolean }

@@ -34,7 +34,9 @@ class DeviceStatusTest {
             0,
             0,
             skew.toMillis(),
-            null)
+            null,
+            "direct",
+            List.of())
         .findClockWarning();
   }
 }

@@ -70,7 +70,7 @@ final class DoctorCommand implements Callable<Integer> {
             .formatted(
                 context.getClient().getUrl(), Formats.formatValue(status.path("addresses"))));
     checkLanListener();
-    status.path("peers").forEach(this::checkPeer);
+    checkRoutes(status.path("peers"));
     status.path("volumes").forEach(this::checkVolume);
     if (status.path("paused").asBoolean()) {
       reportResult(Level.WARNING, "device", "sync is paused: run \"hometree sync resume\"");
@@ -88,16 +88,47 @@ final class DoctorCommand implements Callable<Integer> {
     }
   }
 
-  private void checkPeer(JsonNode peer) {
+  private void checkRoutes(JsonNode peers) {
+    JsonNode relays = context.getClient().sendRequest(ApiRequest.get("/v1/relays")).path("relays");
+    for (JsonNode relay : relays) {
+      String subject = "relay " + relay.path("address").asText();
+      if (relay.hasNonNull("last_error")) {
+        reportResult(
+            Level.WARNING,
+            "routes",
+            subject + " does not work: " + relay.path("last_error").asText());
+      } else {
+        reportResult(Level.OK, "routes", subject + ": " + relay.path("state").asText());
+      }
+    }
+    String relayFinding;
+    if (relays.isEmpty()) {
+      relayFinding = "the household has no relay";
+    } else if (relays.findValuesAsText("state").contains("registered")) {
+      relayFinding = "it is at none of this device's relays";
+    } else {
+      relayFinding = "this device is registered with no relay";
+    }
+    peers.forEach(peer -> checkPeer(peer, relayFinding));
+  }
+
+  private void checkPeer(JsonNode peer, String relayFinding) {
     String name = peer.path("name").asText();
-    if (peer.path("connected").asBoolean()) {
-      reportResult(Level.OK, "ports", "device \"" + name + "\" is connected");
+    if (peer.path("connected").asBoolean() || peer.hasNonNull("route")) {
+      reportResult(
+          Level.OK, "ports", "device \"" + name + "\" is " + DeviceCommand.formatState(peer));
     } else if (!peer.path("retired").asBoolean()) {
       reportResult(
           Level.WARNING,
           "ports",
-          "device \"%s\" at %s is not connected: if it runs, allow its port or this device's through the firewall"
-              .formatted(name, Formats.formatValue(peer.path("addresses"))));
+          ("device \"%s\" at %s is not connected (%s), no connected member reaches it, and %s: if it runs,"
+                  + " allow its port or this device's through the firewall, or see \"hometree device address\""
+                  + " and \"hometree relay\"")
+              .formatted(
+                  name,
+                  DeviceCommand.formatAddresses(peer),
+                  peer.path("last_error").asText("no attempt has ended yet"),
+                  relayFinding));
     }
   }
 

@@ -57,14 +57,14 @@ public final class ConnectionPool implements AutoCloseable {
     return new IdleTimeout(peers, device, deadline.getStartNanos(), Protocol.REFUSAL_TIMEOUT);
   }
 
-  boolean isConnected(DeviceId device) {
-    return peers.isConnected(device);
+  boolean isReachable(DeviceId device) {
+    return peers.isReachable(device);
   }
 
   /** Returns whether {@code device} is connected and has answered within the refusal timeout. */
   boolean isResponsive(DeviceId device) {
     long startNanos = System.nanoTime() - Protocol.BUSY_TIMEOUT.toNanos();
-    return isConnected(device)
+    return isReachable(device)
         && !new IdleTimeout(peers, device, startNanos, Protocol.REFUSAL_TIMEOUT).isExceeded();
   }
 
@@ -76,10 +76,14 @@ public final class ConnectionPool implements AutoCloseable {
    */
   Response send(PeerRequest request, IdleTimeout timeout, Runnable onReceipt) throws IOException {
     DeviceId device = timeout.device();
-    if (!isConnected(device)) {
+    if (!isReachable(device)) {
       throw new ConnectException("device " + device + " is not connected");
     }
     for (PeerConnection idle = takeIdle(device); idle != null; idle = takeIdle(device)) {
+      if (idle.isSuperseded()) {
+        idle.close();
+        continue;
+      }
       try {
         return sendOn(idle, request, timeout, onReceipt);
       } catch (SocketTimeoutException e) {

@@ -14,7 +14,7 @@ import java.util.concurrent.TimeUnit;
 /** Runs a {@link ServerSession} for each inbound stream. Thread-safe. */
 public final class ContentServer implements AutoCloseable {
   /** Each stream takes a thread and up to one run of heap. */
-  static final int MAX_STREAM_COUNT =
+  public static final int MAX_STREAM_COUNT =
       Math.clamp(ResourceBudget.PROCESS.getHeapBytes() >> 21, 128, 1024);
 
   private final ContentProvider provider;

@@ -28,6 +28,7 @@ final class PeerConnection implements AutoCloseable {
   private record PendingRead(long position, int length, long inFlightBytes, long sentNanos) {}
 
   private final DeviceId device;
+  private final ContentStream stream;
   private final PolledInputStream input;
   private final FrameChannel channel;
   private final ContentThrottle throttle;
@@ -42,6 +43,7 @@ final class PeerConnection implements AutoCloseable {
       DeviceId device, ContentStream stream, ContentPeers peers, ContentThrottle throttle)
       throws IOException {
     this.device = device;
+    this.stream = stream;
     this.input = new PolledInputStream(stream);
     this.channel = new FrameChannel(stream, input);
     this.throttle = throttle;
@@ -50,6 +52,10 @@ final class PeerConnection implements AutoCloseable {
 
   DeviceId getDevice() {
     return device;
+  }
+
+  boolean isSuperseded() {
+    return stream.isSuperseded();
   }
 
   /** Sends {@code request}, with its first read in the same flight, and returns the result. */

@@ -6,6 +6,7 @@ import hometree.content.ListedFile;
 import hometree.content.ReadDeadline;
 import hometree.content.Sources;
 import hometree.content.VolumeReport;
+import hometree.index.Household;
 import hometree.model.DeviceId;
 import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
@@ -62,7 +63,7 @@ public final class Reachability {
     if (volume.isNone() ? host.equals(replica.getDeviceId()) : localFiles.isAvailable(volume)) {
       return Availability.LOCAL;
     }
-    if (!peers.isConnected(host)) {
+    if (!peers.isReachable(host)) {
       return Availability.OFFLINE;
     }
     HostState state = pollHost(host);
@@ -85,7 +86,7 @@ public final class Reachability {
 
   /** Never blocks, so the first call after a pause returns null. */
   public @Nullable ScanProgress findRemoteScan(Id volume, DeviceId host) {
-    if (!peers.isConnected(host)) {
+    if (!peers.isReachable(host)) {
       return null;
     }
     HostState state = pollHost(host);
@@ -123,13 +124,13 @@ public final class Reachability {
                     != Availability.OFFLINE)
             .map(Map.Entry::getKey)
             .toList();
-    return new Sources(listConnectedDevices(), volumes);
+    return new Sources(listReachableDevices(), volumes);
   }
 
-  List<DeviceId> listConnectedDevices() {
+  List<DeviceId> listReachableDevices() {
     return replica.getSnapshot().getHousehold().getActiveMembers().stream()
         .map(Member::id)
-        .filter(peers::isConnected)
+        .filter(peers::isReachable)
         .toList();
   }
 
@@ -143,7 +144,7 @@ public final class Reachability {
     Volume volume = file.volume();
     String host = replica.getSnapshot().getHousehold().getDeviceName(volume.host());
     if (ownerRefusal == null
-        && peers.isConnected(volume.host())
+        && peers.isReachable(volume.host())
         && !pool.isResponsive(volume.host())) {
       hosts.computeIfAbsent(volume.host(), _ -> new HostState()).unansweredSinceNanos =
           System.nanoTime() - Protocol.REFUSAL_TIMEOUT.toNanos();
@@ -155,16 +156,25 @@ public final class Reachability {
               .formatted(host, ownerRefusal != null ? ownerRefusal : file.describeDetachedVolume());
     } else {
       message =
-          "device \"%s\"%s is unreachable%s and the file is not cached; %s"
+          "device \"%s\"%s is unreachable%s and the file is not cached; %s%s"
               .formatted(
                   host,
                   volume.portable() ? ", which last had drive \"" + volume.name() + "\"," : "",
                   describeLastSeen(volume.host()),
                   volume.portable()
                       ? "attach the drive to a connected device"
-                      : "connect that device");
+                      : "connect that device",
+                  describeIndirectRoute(volume.host()));
     }
     return new HometreeException(ErrorCode.OWNER_UNREACHABLE, message);
+  }
+
+  private String describeIndirectRoute(DeviceId device) {
+    Household household = replica.getSnapshot().getHousehold();
+    List<String> routes = peers.describeRoutes(device, household::getDeviceName);
+    return routes.isEmpty() || routes.contains("direct")
+        ? ""
+        : " (it does not answer " + routes.getFirst() + ")";
   }
 
   private String describeLastSeen(DeviceId device) {

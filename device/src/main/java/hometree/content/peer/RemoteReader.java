@@ -124,6 +124,10 @@ final class RemoteReader implements ChunkReader {
 
   private ChunkRun fetchFromAnySource(long position, long end, ReadDeadline deadline) {
     SourceSearch search = remoteFiles.startSearch(file, deadline);
+    if (connection != null && connection.isSuperseded()) {
+      connection.close();
+      connection = null;
+    }
     while (true) {
       PeerConnection source = connection != null ? connection : connect(search, deadline);
       connection = source;

@@ -91,7 +91,7 @@ public final class SourceSearch {
     if (failure instanceof SocketTimeoutException) {
       stalledDevices.add(device);
       if (!isExcluded(owner)
-          && pool.isConnected(owner)
+          && pool.isReachable(owner)
           && !pool.createFallbackTimeout(owner, deadline).isExceeded()
           && !deadline.getBusyDeadline().hasPassed()) {
         holderSearchDeadline = ReadDeadline.startNow();
@@ -170,7 +170,7 @@ public final class SourceSearch {
   private void askOwnerIfDue(ParallelRequests requests, PeerRequest request) {
     IdleTimeout timeout = pool.createRefusalTimeout(owner, deadline);
     if (isExcluded(owner)
-        || !pool.isConnected(owner)
+        || !pool.isReachable(owner)
         || timeout.isExceeded()
         || request.deadline().hasPassed()) {
       return;
@@ -196,7 +196,7 @@ public final class SourceSearch {
   private void askHolders(ParallelRequests requests) {
     PeerRequest request =
         PeerRequest.ofOpenExact(file.getKey(), holderSearchDeadline.getHolderDeadline());
-    for (DeviceId device : reachability.listConnectedDevices()) {
+    for (DeviceId device : reachability.listReachableDevices()) {
       if (!device.equals(owner) && !isExcluded(device) && !request.deadline().hasPassed()) {
         // A holder has not been pinged yet, so its earlier silence does not count.
         requests.startAttempt(request, pool.createRefusalTimeout(device, ReadDeadline.startNow()));

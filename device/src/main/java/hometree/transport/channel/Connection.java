@@ -3,6 +3,7 @@ package hometree.transport.channel;
 import hometree.content.ContentStream;
 import hometree.model.DeviceId;
 import hometree.transport.Address;
+import hometree.transport.route.Route;
 import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
@@ -55,9 +56,17 @@ public final class Connection implements ContentStream {
     return publicKey;
   }
 
-  /** Returns null if the other side dialed. */
+  /** Returns null if the other side dialed, or if the route is not direct. */
   public @Nullable Address getDialedAddress() {
     return dialedAddress;
+  }
+
+  public MeteredSocket getSocket() {
+    return socket;
+  }
+
+  public Route getRoute() {
+    return socket.getRoute();
   }
 
   public InetAddress getRemoteHost() {
@@ -84,7 +93,7 @@ public final class Connection implements ContentStream {
     return socket.isClosed();
   }
 
-  byte[] readFrame(int maxBytes) throws IOException {
+  public byte[] readFrame(int maxBytes) throws IOException {
     int length = input.readInt();
     if (length < 0 || length > maxBytes) {
       throw new ProtocolException(

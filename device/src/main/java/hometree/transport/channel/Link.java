@@ -5,6 +5,7 @@ import hometree.sync.peer.Message.Ping;
 import hometree.sync.peer.MessageCodec;
 import hometree.sync.peer.PeerChannel;
 import hometree.sync.peer.PeerLink;
+import hometree.transport.route.Route;
 import java.io.EOFException;
 import java.io.IOException;
 import java.time.Duration;
@@ -93,6 +94,10 @@ public final class Link implements PeerLink {
 
   public Connection getConnection() {
     return connection;
+  }
+
+  public boolean isDirect() {
+    return connection.getRoute() instanceof Route.Direct;
   }
 
   public long getId() {

@@ -1,5 +1,6 @@
 package hometree.transport.channel;
 
+import hometree.transport.route.Route;
 import java.io.BufferedInputStream;
 import java.io.FilterInputStream;
 import java.io.FilterOutputStream;
@@ -9,14 +10,18 @@ import java.io.OutputStream;
 import java.net.Proxy;
 import java.net.Socket;
 import java.net.SocketImpl;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
-/** The TCP socket under a TLS session. It counts its bytes, and closing it never blocks. */
-public final class MeteredSocket extends Socket {
+/** The socket under a TLS session. It counts its bytes, and closing it never blocks. */
+public sealed class MeteredSocket extends Socket permits TunnelSocket {
   /** TLS reads each record's header and body separately; a buffer saves most system calls. */
   private static final int READ_BUFFER_BYTES = 64 * 1024;
 
@@ -25,7 +30,11 @@ public final class MeteredSocket extends Socket {
 
   private final CountDownLatch closure = new CountDownLatch(1);
   private volatile Traffic traffic = new Traffic();
-  private volatile Consumer<MeteredSocket> closeListener = _ -> {};
+  private final List<Consumer<MeteredSocket>> closeListeners = new CopyOnWriteArrayList<>();
+  private final AtomicBoolean isClosing = new AtomicBoolean();
+  private final AtomicLong receivedBytes = new AtomicLong();
+  private volatile long lastReadNanos;
+  private volatile Route route = Route.DIRECT;
   private volatile LongConsumer arrivalListener = _ -> {};
 
   /** Creates a socket to connect. */
@@ -42,12 +51,40 @@ public final class MeteredSocket extends Socket {
     return new MeteredSocket(null);
   }
 
-  void setCloseListener(Consumer<MeteredSocket> listener) {
-    closeListener = listener;
+  /** {@code listener} must be idempotent. It runs at once if the socket is closed. */
+  public void addCloseListener(Consumer<MeteredSocket> listener) {
+    closeListeners.add(listener);
+    if (isClosing.get()) {
+      listener.accept(this);
+    }
+  }
+
+  public Route getRoute() {
+    return route;
+  }
+
+  public void setRoute(Route route) {
+    this.route = route;
+  }
+
+  public long getReceivedBytes() {
+    return receivedBytes.get();
+  }
+
+  boolean hasReceivedSince(long startNanos) {
+    return receivedBytes.get() > 0 && lastReadNanos - startNanos >= 0;
+  }
+
+  InputStream openRawInput() throws IOException {
+    return super.getInputStream();
+  }
+
+  OutputStream openRawOutput() throws IOException {
+    return super.getOutputStream();
   }
 
   /** Passes the {@link System#nanoTime} of each read that returns bytes to {@code listener}. */
-  void setArrivalListener(LongConsumer listener) {
+  public void setArrivalListener(LongConsumer listener) {
     arrivalListener = listener;
   }
 
@@ -62,7 +99,7 @@ public final class MeteredSocket extends Socket {
   @Override
   public InputStream getInputStream() throws IOException {
     InputStream counted =
-        new FilterInputStream(super.getInputStream()) {
+        new FilterInputStream(openRawInput()) {
           @Override
           public int read(byte[] target, int offset, int length) throws IOException {
             long startNanos = System.nanoTime();
@@ -73,6 +110,8 @@ public final class MeteredSocket extends Socket {
             }
             if (count > 0) {
               traffic.receivedBytes().addAndGet(count);
+              lastReadNanos = endNanos;
+              receivedBytes.addAndGet(count);
               arrivalListener.accept(endNanos);
             }
             return count;
@@ -89,7 +128,7 @@ public final class MeteredSocket extends Socket {
 
   @Override
   public OutputStream getOutputStream() throws IOException {
-    return new FilterOutputStream(super.getOutputStream()) {
+    return new FilterOutputStream(openRawOutput()) {
       @Override
       public void write(byte[] source, int offset, int length) throws IOException {
         out.write(source, offset, length);
@@ -106,7 +145,9 @@ public final class MeteredSocket extends Socket {
       LoggerFactory.getLogger(MeteredSocket.class).debug("cannot close {}", this, e);
     }
     closure.countDown();
-    closeListener.accept(this);
+    if (!isClosing.getAndSet(true)) {
+      closeListeners.forEach(listener -> listener.accept(this));
+    }
   }
 
   void awaitClose() throws InterruptedException {

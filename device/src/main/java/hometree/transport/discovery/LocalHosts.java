@@ -1,9 +1,14 @@
 package hometree.transport.discovery;
 
+import java.io.IOException;
+import java.math.BigInteger;
 import java.net.Inet4Address;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.InterfaceAddress;
 import java.net.NetworkInterface;
 import java.net.SocketException;
+import java.nio.channels.DatagramChannel;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -18,6 +23,7 @@ import org.slf4j.LoggerFactory;
 public final class LocalHosts {
   private static final Logger LOG = LoggerFactory.getLogger(LocalHosts.class);
   private static final int MAX_HOST_COUNT = 8;
+  private static final int DISCARD_PORT = 9;
 
   /**
    * The networks that container and virtual machine managers create. No other machine reaches them,
@@ -27,7 +33,8 @@ public final class LocalHosts {
       Pattern.compile(
           "br-[0-9a-f]{12}|(docker|virbr|vmnet|vboxnet|podman|cni|flannel|cali|lxcbr|lxdbr|incusbr).*");
 
-  record Candidate(String interfaceName, boolean isPointToPoint, InetAddress host) {
+  record Candidate(
+      String interfaceName, boolean isPointToPoint, boolean isPreferredSource, InetAddress host) {
     /**
      * The first address of a private subnet usually belongs to a bridge that this machine manages.
      */
@@ -84,6 +91,54 @@ public final class LocalHosts {
     }
   }
 
+  /** Returns whether {@code host} is this machine, or in the subnet of an interface but a VPN's. */
+  public static boolean isOnLink(InetAddress host) {
+    if (host.isLoopbackAddress()) {
+      return true;
+    }
+    try {
+      for (NetworkInterface network : NetworkInterface.networkInterfaces().toList()) {
+        if (!network.isPointToPoint()
+            && network.getInterfaceAddresses().stream().anyMatch(own -> isInSubnet(host, own))) {
+          return true;
+        }
+      }
+      return false;
+    } catch (SocketException e) {
+      LOG.debug("cannot list the network interfaces", e);
+      return true;
+    }
+  }
+
+  private static boolean isInSubnet(InetAddress host, InterfaceAddress subnet) {
+    byte[] hostBytes = host.getAddress();
+    byte[] subnetBytes = subnet.getAddress().getAddress();
+    BigInteger difference = new BigInteger(1, hostBytes).xor(new BigInteger(1, subnetBytes));
+    return hostBytes.length == subnetBytes.length
+        && difference.bitLength() <= Byte.SIZE * hostBytes.length - subnet.getNetworkPrefixLength();
+  }
+
+  /**
+   * Returns whether the system would send from {@code host} to another address of its subnet. It
+   * avoids deprecated IPv6 addresses (RFC 6724), which Java cannot otherwise tell from current
+   * ones.
+   */
+  private static boolean isPreferredSource(InetAddress host) {
+    if (host instanceof Inet4Address || host.isLinkLocalAddress()) {
+      return true;
+    }
+    byte[] neighbor = host.getAddress();
+    neighbor[neighbor.length - 1] ^= 1;
+    try (DatagramChannel channel = DatagramChannel.open()) {
+      // Connecting a datagram socket selects its source address and sends nothing.
+      channel.connect(new InetSocketAddress(InetAddress.getByAddress(neighbor), DISCARD_PORT));
+      return channel.socket().getLocalAddress().equals(host);
+    } catch (IOException e) {
+      LOG.debug("cannot select a source address in the subnet of {}", host, e);
+      return false;
+    }
+  }
+
   private static Stream<Candidate> listCandidates(NetworkInterface network) {
     try {
       if (!network.isUp() || network.isLoopback()) {
@@ -92,7 +147,8 @@ public final class LocalHosts {
       boolean isPointToPoint = network.isPointToPoint();
       return network
           .inetAddresses()
-          .map(host -> new Candidate(network.getName(), isPointToPoint, host));
+          .map(host ->
+              new Candidate(network.getName(), isPointToPoint, isPreferredSource(host), host));
     } catch (SocketException e) {
       LOG.debug("the interface {} has vanished", network.getName(), e);
       return Stream.empty();
@@ -109,6 +165,7 @@ public final class LocalHosts {
             .sorted(
                 Comparator.comparing((Candidate candidate) -> candidate.host.isLinkLocalAddress())
                     .thenComparing(candidate -> !(candidate.host instanceof Inet4Address))
+                    .thenComparing(candidate -> !candidate.isPreferredSource)
                     .thenComparing(Candidate::isGateway)
                     .thenComparing(Candidate::isPointToPoint)
                     .thenComparing(candidate -> candidate.host.getHostAddress()))

@@ -5,6 +5,7 @@ import hometree.transport.Address;
 import hometree.transport.Hello;
 import hometree.transport.Refusal;
 import hometree.transport.channel.Connection;
+import hometree.transport.route.Route;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -89,6 +90,8 @@ public final class PeerDirectory {
   /** Returns the addresses to try, the one that last worked first. */
   public List<Address> getAddresses(DeviceId device) {
     return Stream.of(
+            store.getAddresses(device).stream().limit(1).toList(),
+            store.getManualAddresses(device),
             store.getAddresses(device),
             discovered.getOrDefault(device, List.of()),
             membership.active().getOrDefault(device, List.of()))
@@ -103,12 +106,22 @@ public final class PeerDirectory {
     List<Address> addresses = new ArrayList<>();
     if (connection.getDialedAddress() != null) {
       addresses.add(connection.getDialedAddress());
-    } else if (hello.observablePort() != 0) {
+    } else if (hello.observablePort() != 0 && connection.getRoute() instanceof Route.Direct) {
       addresses.add(Address.of(connection.getRemoteHost(), hello.observablePort()));
+    }
+    if (!(connection.getRoute() instanceof Route.Direct)) {
+      store.getAddresses(connection.getDevice()).stream().limit(1).forEach(addresses::add);
     }
     addresses.addAll(hello.addresses());
     store.recordContact(
         connection.getDevice(), addresses.stream().distinct().limit(MAX_ADDRESS_COUNT).toList());
+  }
+
+  /** Makes {@code address} the first that is dialed, until the next link. */
+  public void preferAddress(DeviceId device, Address address) {
+    store.recordContact(
+        device,
+        Stream.concat(Stream.of(address), store.getAddresses(device).stream()).distinct().toList());
   }
 
   /** Returns whether {@code address} is new for a member. Announcements are unauthenticated. */

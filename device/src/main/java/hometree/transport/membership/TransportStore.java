@@ -7,11 +7,14 @@ import hometree.model.HometreeException;
 import hometree.store.KeySpace;
 import hometree.store.KeyValueStore;
 import hometree.transport.Address;
+import hometree.transport.relay.RelayUrl;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
@@ -24,12 +27,21 @@ public final class TransportStore {
   private static final byte[] RETIREMENT_KEY =
       KeySpace.NODE.startKey().writeByte('r').toByteArray();
 
+  private static final byte[] MANUAL_ADDRESSES_KEY =
+      KeySpace.NODE.startKey().writeByte('A').toByteArray();
+  private static final byte[] INVITATION_RELAYS_KEY =
+      KeySpace.NODE.startKey().writeByte('R').toByteArray();
+
+  /** An address that a person has given for a device. */
+  private record ManualAddress(DeviceId device, Address address) {}
+
   /** When a device was last connected, and where it could be reached then. */
   private record Contact(Instant time, List<Address> addresses) {}
 
   private final KeyValueStore store;
   private final Set<DeviceId> retirementReporters = ConcurrentHashMap.newKeySet();
   private final Map<DeviceId, Contact> contacts = new ConcurrentHashMap<>();
+  private volatile List<ManualAddress> manualAddresses;
   private boolean hasUnsavedVerdicts;
 
   public TransportStore(KeyValueStore store) {
@@ -38,6 +50,10 @@ public final class TransportStore {
     if (reporters != null) {
       retirementReporters.addAll(new ByteReader(reporters).readList(ByteReader::readDeviceId));
     }
+    manualAddresses =
+        readList(
+            MANUAL_ADDRESSES_KEY,
+            reader -> new ManualAddress(reader.readDeviceId(), Address.read(reader)));
     byte[] prefix = startContactKey().toByteArray();
     store.scan(
         prefix,
@@ -51,7 +67,13 @@ public final class TransportStore {
   }
 
   public static boolean isOwnKey(byte[] key) {
-    return Stream.of(PAUSED_KEY, PORT_KEY, RETIREMENT_KEY, startContactKey().toByteArray())
+    return Stream.of(
+            PAUSED_KEY,
+            PORT_KEY,
+            RETIREMENT_KEY,
+            MANUAL_ADDRESSES_KEY,
+            INVITATION_RELAYS_KEY,
+            startContactKey().toByteArray())
         .anyMatch(prefix -> KeyValueStore.hasPrefix(key, prefix));
   }
 
@@ -82,6 +104,56 @@ public final class TransportStore {
     return contact == null ? List.of() : contact.addresses();
   }
 
+  public List<Address> getManualAddresses(DeviceId device) {
+    return manualAddresses.stream()
+        .filter(entry -> entry.device().equals(device))
+        .map(ManualAddress::address)
+        .toList();
+  }
+
+  /** Durably replaces the addresses that a person has given for {@code device}. */
+  public synchronized void writeManualAddresses(DeviceId device, List<Address> addresses) {
+    List<ManualAddress> entries =
+        Stream.concat(
+                manualAddresses.stream().filter(entry -> !entry.device().equals(device)),
+                addresses.stream().map(address -> new ManualAddress(device, address)))
+            .toList();
+    store.putDurably(
+        MANUAL_ADDRESSES_KEY,
+        new ByteWriter()
+            .writeList(
+                entries,
+                (writer, entry) ->
+                    Address.write(writer.writeDeviceId(entry.device()), entry.address()))
+            .toByteArray());
+    manualAddresses = entries;
+  }
+
+  /** Stops dialing {@code address} only because it has once worked. */
+  public void forgetAddress(DeviceId device, Address address) {
+    Contact contact = contacts.get(device);
+    if (contact != null) {
+      List<Address> remaining = new ArrayList<>(contact.addresses());
+      remaining.remove(address);
+      writeContact(device, new Contact(contact.time(), remaining));
+    }
+  }
+
+  /** Returns the relays of the invitation, which serve until their records have arrived. */
+  public List<RelayUrl> readInvitationRelays() {
+    return readList(INVITATION_RELAYS_KEY, RelayUrl::read);
+  }
+
+  public void writeInvitationRelays(List<RelayUrl> relays) {
+    store.putDurably(
+        INVITATION_RELAYS_KEY, new ByteWriter().writeList(relays, RelayUrl::write).toByteArray());
+  }
+
+  private <T> List<T> readList(byte[] key, Function<ByteReader, T> itemReader) {
+    byte[] value = store.get(key);
+    return value == null ? List.of() : new ByteReader(value).readList(itemReader);
+  }
+
   public @Nullable Instant findLastSeen(DeviceId device) {
     Contact contact = contacts.get(device);
     return contact == null ? null : contact.time();
@@ -89,11 +161,16 @@ public final class TransportStore {
 
   /** Records that {@code device} is connected now and can be reached at {@code addresses}. */
   public void recordContact(DeviceId device, List<Address> addresses) {
-    Instant now = Instant.now();
-    contacts.put(device, new Contact(now, addresses));
+    writeContact(device, new Contact(Instant.now(), addresses));
+  }
+
+  private void writeContact(DeviceId device, Contact contact) {
+    contacts.put(device, contact);
     writeHint(
         startContactKey().writeDeviceId(device).toByteArray(),
-        new ByteWriter().writeLong(now.toEpochMilli()).writeList(addresses, Address::write));
+        new ByteWriter()
+            .writeLong(contact.time().toEpochMilli())
+            .writeList(contact.addresses(), Address::write));
   }
 
   /** Returns the devices whose latest answer was that this device is retired. */

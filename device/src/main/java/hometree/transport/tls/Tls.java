@@ -1,5 +1,6 @@
 package hometree.transport.tls;
 
+import hometree.model.DeviceId;
 import hometree.transport.Address;
 import hometree.transport.channel.Connection;
 import hometree.transport.channel.MeteredSocket;
@@ -81,12 +82,26 @@ public final class Tls {
                     .getSocketFactory()
                     .createSocket(
                         socket, socket.getInetAddress().getHostAddress(), socket.getPort(), true));
+    return startHandshake(socket, secured, serverAddress);
+  }
+
+  /**
+   * Runs a client's handshake over a socket that a member or a relay forwards to {@code server}.
+   */
+  public Connection performForwardedHandshake(MeteredSocket socket, DeviceId server)
+      throws IOException {
+    Socket secured = context.getSocketFactory().createSocket(socket, server.toString(), 1, true);
+    return startHandshake(socket, (SSLSocket) secured, null);
+  }
+
+  private static Connection startHandshake(
+      MeteredSocket socket, SSLSocket secured, @Nullable Address serverAddress) throws IOException {
     secured.setSSLParameters(createParameters());
     secured.startHandshake();
     return new Connection(socket, secured, serverAddress);
   }
 
-  private SSLEngine createEngine(boolean client) {
+  public SSLEngine createEngine(boolean client) {
     SSLEngine engine = context.createSSLEngine();
     engine.setUseClientMode(client);
     engine.setSSLParameters(createParameters());

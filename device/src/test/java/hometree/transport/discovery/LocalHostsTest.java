@@ -29,7 +29,7 @@ class LocalHostsTest {
     List<Candidate> candidates =
         new ArrayList<>(
             List.of(
-                new Candidate("tailscale0", true, InetAddress.ofLiteral("100.64.0.7")),
+                new Candidate("tailscale0", true, true, InetAddress.ofLiteral("100.64.0.7")),
                 createCandidate("wlan0", "192.168.1.20")));
     for (int index = 0; index < 10; index++) {
       candidates.add(createCandidate("custom" + index, "10.0.%d.1".formatted(index)));
@@ -49,7 +49,7 @@ class LocalHostsTest {
   }
 
   private static Candidate createCandidate(String interfaceName, String host) {
-    return new Candidate(interfaceName, false, InetAddress.ofLiteral(host));
+    return new Candidate(interfaceName, false, true, InetAddress.ofLiteral(host));
   }
 
   private static List<String> selectHosts(List<Candidate> candidates) {

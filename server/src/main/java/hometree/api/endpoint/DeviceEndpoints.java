@@ -44,6 +44,8 @@ public final class DeviceEndpoints implements Endpoints {
     json.writeBooleanField("self", device.local());
     json.writeBooleanField("retired", device.retired());
     json.writeBooleanField("connected", device.connected());
+    json.writeStringField("route", device.route());
+    Json.writeStrings(json, "added_addresses", device.addedAddresses());
     json.writeBooleanField("cloned", device.cloned());
     Json.writeStrings(json, "addresses", device.addresses());
     json.writeNumberField("bytes_sent", device.bytesSent());

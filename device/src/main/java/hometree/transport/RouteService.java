@@ -1,0 +1,232 @@
+package hometree.transport;
+
+import hometree.content.ContentStream;
+import hometree.model.DeviceId;
+import hometree.runtime.SystemTaskRunner;
+import hometree.runtime.TaskGroup;
+import hometree.transport.channel.Connection;
+import hometree.transport.channel.Link;
+import hometree.transport.channel.MeteredSocket;
+import hometree.transport.channel.SocketRegistry;
+import hometree.transport.membership.PeerDirectory;
+import hometree.transport.relay.RelayPool;
+import hometree.transport.route.Route;
+import hometree.transport.route.RouteMessage;
+import hometree.transport.route.Router;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Connects the {@link Router} to the links, the relays and the streams. Thread-safe. */
+final class RouteService implements RelayPool.Listener {
+  private static final Logger LOG = LoggerFactory.getLogger(RouteService.class);
+
+  /** What routes need from the links. */
+  interface Links {
+    TransportHandler getHandler();
+
+    /** Serves {@code socket} like an accepted one, until it ends. */
+    void serveSocket(MeteredSocket socket);
+
+    /** Makes a link of {@code connection}, which this device has dialed, or closes it. */
+    void establishLink(Peer peer, Connection connection) throws IOException;
+  }
+
+  private final Peers peers;
+  private final PeerDirectory directory;
+  private final HelloFactory hellos;
+  private final SocketRegistry sockets;
+  private final TaskGroup threads;
+  private final Links links;
+  private final RelayPool relays;
+  private final Router router;
+  private final StreamDialer dialer;
+  private final StreamServer server;
+  private final InterfaceSelector interfaces;
+  private final Set<Route.Relayed> reportedRelays = new HashSet<>();
+
+  RouteService(
+      DeviceId household,
+      DeviceId localDevice,
+      Peers peers,
+      PeerDirectory directory,
+      HelloFactory hellos,
+      Dialer addressDialer,
+      Dialer relayDialer,
+      SocketRegistry sockets,
+      TaskGroup threads,
+      Links links) {
+    this.peers = peers;
+    this.directory = directory;
+    this.hellos = hellos;
+    this.sockets = sockets;
+    this.threads = threads;
+    this.links = links;
+    relays = new RelayPool(household, localDevice, relayDialer, sockets, threads, this);
+    router =
+        new Router(
+            localDevice,
+            new RouterActions(peers, relays, threads, this::dialRelayedLink),
+            SystemTaskRunner.INSTANCE);
+    dialer =
+        new StreamDialer(peers, directory, router, relays, addressDialer, hellos, sockets, threads);
+    server = new StreamServer(router, dialer, threads, links::getHandler, links::serveSocket);
+    interfaces = new InterfaceSelector(directory, dialer, hellos, threads);
+  }
+
+  RelayPool getRelays() {
+    return relays;
+  }
+
+  StreamServer getServer() {
+    return server;
+  }
+
+  DialBack getDialBack() {
+    return dialer.getDialBack();
+  }
+
+  boolean isReachable(DeviceId device) {
+    Peer peer = peers.getPeer(device);
+    return peer.isConnected()
+        || (router.isReachable(device)
+            && sockets.isEnabled()
+            && !peer.refusesThisDevice()
+            && directory.isAuthorized(device));
+  }
+
+  /** Returns the routes to {@code device}, the one that a new stream would take first. */
+  List<Route> rankRoutes(DeviceId device) {
+    return isReachable(device) ? router.rankRoutes(device) : List.of();
+  }
+
+  ContentStream openContentStream(DeviceId device, Duration timeout) throws IOException {
+    Peer peer = peers.getPeer(device);
+    List<Route> routes = rankRoutes(device);
+    long startNanos = System.nanoTime();
+    try {
+      Connection connection = dialer.openStream(device, routes, StreamRequest.CONTENT, timeout);
+      return new RoutedStream(
+          connection,
+          peer,
+          routes.isEmpty() ? Route.DIRECT : routes.getFirst(),
+          router,
+          interfaces);
+    } catch (IOException e) {
+      peer.clearDialableUnlessSince(startNanos);
+      throw e;
+    }
+  }
+
+  /** Makes {@code device} send something, over whichever route still works. */
+  void sendPing(DeviceId device) {
+    peers.getPeer(device).listLinks().forEach(Link::sendPing);
+    router.probeRoutes(device);
+    for (Route.Relayed relay : router.listSilentRelays(device)) {
+      relays.requestTest(relay);
+    }
+  }
+
+  /** Tests the relay of each link that replication has found stalled. Call it periodically. */
+  void testStalledLinks() {
+    for (Peer peer : peers.getPeers()) {
+      if (peer.isConnected() && !peer.hasDirectLink()) {
+        for (Link link : peer.listLinks()) {
+          if (link.getConnection().getRoute() instanceof Route.Relayed relay
+              && link.getChannel().getFailureDetector().isStalled()) {
+            relays.requestTest(relay);
+          }
+        }
+      }
+    }
+  }
+
+  void addLink(Link link) {
+    router.addLink(link.getDevice(), link.getConnection().getRoute());
+    interfaces.forgetMeasurement(link.getDevice());
+    handlePresenceChange(); // The link may have admitted the device.
+  }
+
+  /** Reports that the last link to {@code device} has ended. */
+  void removeLink(DeviceId device) {
+    router.removeLink(device);
+  }
+
+  /** Handles a message from the link to {@code peer}. Never blocks. */
+  void handleMessage(Peer peer, RouteMessage message) {
+    switch (message) {
+      case RouteMessage.Advertisement advertisement ->
+          router.handleAdvertisement(peer.getId(), advertisement);
+      case RouteMessage.Probe probe -> router.handleProbe(peer.getId(), probe);
+      case RouteMessage.DialBack request -> {
+        if (peer.getDialBackPermits().tryAcquire()) {
+          threads.execute(() -> serveDialBack(peer, request.token()));
+        }
+      }
+    }
+  }
+
+  @Override
+  public synchronized void handlePresenceChange() {
+    Map<Route.Relayed, Set<DeviceId>> devices = relays.getDevices();
+    reportedRelays.addAll(devices.keySet());
+    for (Route.Relayed relay : reportedRelays) {
+      router.setRelayedDevices(
+          relay,
+          devices.getOrDefault(relay, Set.of()).stream()
+              .filter(directory::isAuthorized)
+              .collect(Collectors.toSet()));
+    }
+    reportedRelays.retainAll(devices.keySet());
+  }
+
+  @Override
+  public void handleProbeReply(Route.Relayed relay, DeviceId device, long sentNanos) {
+    router.handleProbeReply(device, relay, sentNanos);
+  }
+
+  @Override
+  public void serveSocket(MeteredSocket socket) {
+    links.serveSocket(socket);
+  }
+
+  private void serveDialBack(Peer peer, long token) {
+    try (Connection connection = dialOnRequest(peer, token)) {
+      server.serveStream(connection);
+    } catch (IOException e) {
+      LOG.debug("cannot dial back to device {}: {}", peer.getId(), e.toString());
+    }
+  }
+
+  private Connection dialOnRequest(Peer peer, long token) throws IOException {
+    try {
+      return dialer.dialStream(
+          peer,
+          directory.getAddresses(peer.getId()),
+          hellos.createHello(Hello.Purpose.DIAL_BACK, peer, token),
+          Acceptor.HANDSHAKE_TIMEOUT);
+    } finally {
+      peer.getDialBackPermits().release();
+    }
+  }
+
+  private void dialRelayedLink(Peer peer, Route.Relayed relay) {
+    SocketRegistry scope = sockets.createChild();
+    var timeout = threads.schedule(() -> scope.setEnabled(false), Acceptor.HANDSHAKE_TIMEOUT);
+    try {
+      links.establishLink(peer, dialer.connectThroughRelay(peer, relay, scope));
+    } catch (IOException e) {
+      scope.setEnabled(false);
+      peer.recordFailure(e);
+      relays.requestTest(relay);
+    } finally {
+      timeout.cancel();
+    }
+  }
+}

@@ -1,0 +1,117 @@
+package hometree.transport;
+
+import hometree.codec.ByteReader;
+import hometree.codec.MalformedDataException;
+import hometree.content.peer.ContentServer;
+import hometree.model.DeviceId;
+import hometree.transport.channel.Connection;
+import hometree.transport.channel.MeteredSocket;
+import hometree.transport.channel.TunnelSocket;
+import hometree.transport.route.Route;
+import hometree.transport.route.Router;
+import java.io.IOException;
+import java.net.ProtocolException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Serves the streams that other devices request, and forwards their tunnels. Thread-safe. */
+final class StreamServer {
+  private static final Logger LOG = LoggerFactory.getLogger(StreamServer.class);
+
+  private final Router router;
+  private final StreamDialer dialer;
+  private final Executor executor;
+  private final Supplier<TransportHandler> handlerSupplier;
+  private final Consumer<MeteredSocket> tunnelServer;
+
+  /** A tunnel takes two threads and the buffers of two connections. */
+  private final Semaphore tunnelPermits = new Semaphore(ContentServer.MAX_STREAM_COUNT);
+
+  /** {@code tunnelServer} serves a tunnel that ends here like an accepted socket, and blocks. */
+  StreamServer(
+      Router router,
+      StreamDialer dialer,
+      Executor executor,
+      Supplier<TransportHandler> handlerSupplier,
+      Consumer<MeteredSocket> tunnelServer) {
+    this.router = router;
+    this.dialer = dialer;
+    this.executor = executor;
+    this.handlerSupplier = handlerSupplier;
+    this.tunnelServer = tunnelServer;
+  }
+
+  /** Serves a member's stream, whose hellos have been exchanged, until it ends. */
+  void serveStream(Connection connection) throws IOException {
+    connection.setReadTimeout(Acceptor.HANDSHAKE_TIMEOUT);
+    StreamRequest request = StreamRequest.decode(connection.readHandshakeFrame());
+    connection.setReadTimeout(Duration.ZERO);
+    switch (request.service()) {
+      case CONTENT -> handlerSupplier.get().serveContent(connection.getDevice(), connection);
+      case PADDING -> InterfaceSelector.sendPadding(connection);
+      case TUNNEL -> {
+        if (connection.getRoute() instanceof Route.Chain) {
+          throw new ProtocolException("a tunnel cannot carry another tunnel");
+        }
+        if (request.path().isEmpty()) {
+          Route route = new Route.Chain(List.of(connection.getDevice()), 2);
+          tunnelServer.accept(new TunnelSocket(connection, route));
+        } else {
+          forwardTunnel(connection, request.path());
+        }
+      }
+    }
+  }
+
+  /**
+   * Connects a non-member to the inviter that it names. The inviter authenticates it, and the
+   * caller limits the connection's duration.
+   */
+  void forwardJoin(Connection connection) throws IOException {
+    DeviceId inviter;
+    try {
+      inviter = new ByteReader(connection.readHandshakeFrame()).readDeviceId();
+    } catch (MalformedDataException e) {
+      throw new ProtocolException("malformed request to forward a join: " + e.getMessage());
+    }
+    List<Route> routes = router.rankRoutes(inviter);
+    if (!routes.isEmpty() && !(connection.getRoute() instanceof Route.Chain)) {
+      List<DeviceId> path = new ArrayList<>(List.of(inviter));
+      if (routes.getFirst() instanceof Route.Chain chain) {
+        path.addAll(0, chain.members());
+      }
+      forwardTunnel(connection, path);
+    }
+  }
+
+  private void forwardTunnel(Connection inbound, List<DeviceId> path) throws IOException {
+    if (!tunnelPermits.tryAcquire()) {
+      throw new IOException("this device forwards " + ContentServer.MAX_STREAM_COUNT + " tunnels");
+    }
+    try (Connection outbound = dialer.openTunnel(path, Acceptor.HANDSHAKE_TIMEOUT)) {
+      // Both threads can be blocked on the other connection when one is closed.
+      inbound.getSocket().addCloseListener(_ -> outbound.close());
+      outbound.getSocket().addCloseListener(_ -> inbound.close());
+      executor.execute(() -> copyBytes(outbound, inbound));
+      copyBytes(inbound, outbound);
+    } finally {
+      tunnelPermits.release();
+    }
+  }
+
+  private static void copyBytes(Connection source, Connection target) {
+    try (source;
+        target) {
+      source.getInput().transferTo(target.getOutput());
+    } catch (IOException e) {
+      LOG.debug("the tunnel from {} has ended: {}", source.getDevice(), e.toString());
+    }
+  }
+}

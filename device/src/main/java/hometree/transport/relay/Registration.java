@@ -1,0 +1,268 @@
+package hometree.transport.relay;
+
+import hometree.codec.MalformedDataException;
+import hometree.model.DeviceId;
+import hometree.transport.Dialer;
+import hometree.transport.channel.Connection;
+import hometree.transport.channel.MeteredSocket;
+import hometree.transport.channel.SocketRegistry;
+import hometree.transport.route.Route;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.ProtocolException;
+import java.net.SocketTimeoutException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One control connection to a relay, and the data connections that end with it. Thread-safe, except
+ * that one thread calls {@link #handleNextMessage}.
+ */
+public final class Registration implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Registration.class);
+
+  /** The limit for a handshake, a data connection's setup, and the answer to a ping. */
+  static final Duration TIMEOUT = Duration.ofSeconds(10);
+
+  private static final int MAX_PENDING_ANSWER_COUNT = 64;
+  private static final int MAX_DEVICE_COUNT = 1024;
+
+  /** What the relay reports. No method may block, except {@link #serveSocket}. */
+  public interface Listener {
+    default void handlePresenceChange() {}
+
+    default void handleProbeReply(DeviceId device, long sentNanos) {}
+
+    /** Takes ownership of a data connection whose other end will start a TLS handshake. */
+    default void serveSocket(MeteredSocket socket) {
+      socket.close();
+    }
+  }
+
+  private final Route.Relayed route;
+  private final DeviceId localDevice;
+  private final Connection control;
+  private final RelayMessage.Registered grant;
+  private final SocketRegistry dataSockets;
+  private final Executor executor;
+  private final Listener listener;
+  private final Duration roundTrip;
+  private final Map<DeviceId, Long> handles = new ConcurrentHashMap<>();
+  private final AtomicLong sequence = new AtomicLong();
+  private final Semaphore answerPermits = new Semaphore(MAX_PENDING_ANSWER_COUNT);
+
+  /** Bounds the threads that wait for a relay that has stopped reading. */
+  private final Semaphore sendPermits = new Semaphore(MAX_PENDING_ANSWER_COUNT);
+
+  private boolean isAwaitingPing;
+
+  /** When the next ping is due, or its answer. */
+  private long pingDeadlineNanos = System.nanoTime() + RelayMessage.PING_INTERVAL.toNanos();
+
+  /** Connects to the relay of {@code url}, and registers {@code localDevice} with its token. */
+  public Registration(
+      RelayUrl url,
+      DeviceId localDevice,
+      Dialer dialer,
+      SocketRegistry sockets,
+      Executor executor,
+      Listener listener)
+      throws IOException {
+    this.localDevice = localDevice;
+    this.executor = executor;
+    this.listener = listener;
+    route = new Route.Relayed(url.address());
+    dataSockets = sockets.createChild();
+    control = dialer.withScope(sockets).connect(url.key(), List.of(url.address()), TIMEOUT);
+    control.getSocket().addCloseListener(_ -> dataSockets.setEnabled(false));
+    try {
+      long startNanos = System.nanoTime();
+      control.setReadTimeout(TIMEOUT);
+      control.sendFrame(
+          new RelayMessage.Register(RelayMessage.PROTOCOL_VERSION, url.token()).encode());
+      if (!(readMessage() instanceof RelayMessage.Registered registered)) {
+        throw new ProtocolException("the relay has not confirmed the registration");
+      }
+      grant = registered;
+      roundTrip = Duration.ofNanos(System.nanoTime() - startNanos);
+    } catch (IOException e) {
+      control.close();
+      throw e;
+    }
+  }
+
+  /** Returns the other registered devices that hold the token. They need not be members. */
+  public Set<DeviceId> getDevices() {
+    return Set.copyOf(handles.keySet());
+  }
+
+  /** Returns a socket that the relay will splice to {@code device}. */
+  public MeteredSocket connect(DeviceId device, SocketRegistry scope) throws IOException {
+    Long handle = handles.get(device);
+    if (handle == null) {
+      throw new IOException("the device is not registered with relay " + route.address());
+    }
+    return call(handle, scope, TIMEOUT);
+  }
+
+  /** Handles the next message or the next ping, and fails if a ping has gone unanswered. */
+  public void handleNextMessage() throws IOException {
+    long remainingNanos = pingDeadlineNanos - System.nanoTime();
+    if (remainingNanos <= 0) {
+      if (isAwaitingPing) {
+        throw new SocketTimeoutException(
+            "no answer to a ping within " + TIMEOUT.toSeconds() + " s");
+      }
+      isAwaitingPing = true;
+      pingDeadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
+      sendMessage(new RelayMessage.Ping());
+      return;
+    }
+    RelayMessage message;
+    try {
+      control.setReadTimeout(Duration.ofNanos(remainingNanos));
+      message = readMessage();
+    } catch (SocketTimeoutException e) {
+      return;
+    }
+    switch (message) {
+      case RelayMessage.Presence presence -> updatePresence(presence);
+      case RelayMessage.Call call -> {
+        if (answerPermits.tryAcquire()) {
+          executor.execute(() -> answerCall(call));
+        }
+      }
+      case RelayMessage.Probe(DeviceId device, boolean isReply, long sentNanos) -> {
+        if (isReply) {
+          listener.handleProbeReply(device, sentNanos);
+        } else {
+          sendMessage(new RelayMessage.Probe(device, true, sentNanos));
+        }
+      }
+      case RelayMessage.Ping _ -> {
+        isAwaitingPing = false;
+        pingDeadlineNanos = System.nanoTime() + RelayMessage.PING_INTERVAL.toNanos();
+      }
+      default -> throw new ProtocolException("unexpected relay message " + message);
+    }
+  }
+
+  /** Never blocks. Drops {@code message} if many are waiting to be sent. */
+  void sendMessage(RelayMessage message) {
+    if (sendPermits.tryAcquire()) {
+      executor.execute(() -> {
+        try {
+          synchronized (control) {
+            control.sendFrame(message.encode());
+          }
+        } catch (IOException e) {
+          close();
+        } finally {
+          sendPermits.release();
+        }
+      });
+    }
+  }
+
+  /**
+   * Returns whether the relay forwards bytes: those of a call from this device to itself, within
+   * {@code baseTimeout} and six round trips, or those of any other data connection meanwhile.
+   */
+  boolean testForwarding(Duration baseTimeout) {
+    long startNanos = System.nanoTime();
+    Duration timeout = baseTimeout.plus(roundTrip.multipliedBy(6));
+    try (MeteredSocket socket = call(grant.handle(), dataSockets, timeout)) {
+      socket.setSoTimeout(
+          Math.clamp(timeout.minusNanos(System.nanoTime() - startNanos).toMillis(), 1, 60_000));
+      if (socket.getInputStream().read() >= 0) {
+        return true;
+      }
+    } catch (IOException e) {
+      LOG.debug("the test of relay {} has failed: {}", route.address(), e.toString());
+    }
+    return dataSockets.hasReceivedSince(startNanos);
+  }
+
+  @Override
+  public void close() {
+    control.close();
+  }
+
+  private void updatePresence(RelayMessage.Presence presence) throws ProtocolException {
+    if (presence.handle() == 0) {
+      handles.remove(presence.device());
+    } else if (handles.size() < MAX_DEVICE_COUNT) {
+      handles.put(presence.device(), presence.handle());
+    } else {
+      throw new ProtocolException("the relay lists more than " + MAX_DEVICE_COUNT + " devices");
+    }
+    listener.handlePresenceChange();
+  }
+
+  private void answerCall(RelayMessage.Call call) {
+    try {
+      MeteredSocket socket;
+      try {
+        socket = openDataSocket(new Ticket.Callee(call.secret()), dataSockets, TIMEOUT);
+      } finally {
+        answerPermits.release();
+      }
+      if (call.caller().equals(localDevice)) {
+        try (socket) {
+          socket.getOutputStream().write(0);
+        }
+      } else {
+        listener.serveSocket(socket);
+      }
+    } catch (IOException e) {
+      LOG.debug("cannot answer a call through relay {}: {}", route.address(), e.toString());
+    }
+  }
+
+  private MeteredSocket call(long calleeHandle, SocketRegistry scope, Duration timeout)
+      throws IOException {
+    Ticket ticket =
+        Ticket.Caller.sign(
+            grant.handle(), calleeHandle, sequence.incrementAndGet(), grant.secret());
+    return openDataSocket(ticket, scope, timeout);
+  }
+
+  /** Dials the control connection's host, because a name may stand for several relays. */
+  private MeteredSocket openDataSocket(Ticket ticket, SocketRegistry scope, Duration timeout)
+      throws IOException {
+    MeteredSocket socket = new MeteredSocket();
+    socket.setRoute(route);
+    try {
+      dataSockets.register(socket);
+      scope.register(socket);
+      socket.connect(
+          new InetSocketAddress(control.getRemoteHost(), route.address().port()),
+          (int) timeout.toMillis());
+      socket.getOutputStream().write(ticket.encode());
+      return socket;
+    } catch (IOException e) {
+      socket.close();
+      throw e;
+    }
+  }
+
+  private RelayMessage readMessage() throws IOException {
+    try {
+      RelayMessage message = RelayMessage.decode(control.readFrame(RelayMessage.MAX_FRAME_BYTES));
+      if (message instanceof RelayMessage.Refused refused) {
+        throw new IOException("refused: " + refused.reason().replaceAll("\\p{C}", "?"));
+      }
+      return message;
+    } catch (MalformedDataException e) {
+      throw new ProtocolException("malformed relay message: " + e.getMessage());
+    }
+  }
+}

@@ -1,0 +1,175 @@
+package hometree.transport.relay;
+
+import hometree.model.DeviceId;
+import hometree.runtime.TaskGroup;
+import hometree.transport.Dialer;
+import hometree.transport.channel.SocketRegistry;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Keeps this device registered with one relay, for as long as that forwards. Thread-safe. */
+final class RelayClient implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(RelayClient.class);
+  private static final long MIN_RETRY_MILLIS = 500;
+
+  /** With jitter, it spreads the devices of a restarted relay over half of this time. */
+  private static final long MAX_RETRY_MILLIS = 20_000;
+
+  /** It allows one retransmitted SYN. */
+  private static final Duration RETEST_TIMEOUT = Duration.ofMillis(1200);
+
+  private static final long RETEST_INTERVAL_NANOS = Duration.ofSeconds(3).toNanos();
+
+  private final RelayUrl url;
+  private final DeviceId localDevice;
+  private final Dialer dialer;
+  private final SocketRegistry sockets;
+  private final TaskGroup threads;
+  private final Registration.Listener listener;
+  private final Semaphore wakeUps = new Semaphore(0);
+
+  /** Null unless it has passed its test. */
+  private volatile @Nullable Registration registration;
+
+  private volatile @Nullable String lastError;
+  private volatile long registeredNanos;
+  private long nextTestNanos = System.nanoTime();
+
+  /** Starts at once. {@code listener} also gets a change of presence for each change of state. */
+  RelayClient(
+      RelayUrl url,
+      DeviceId localDevice,
+      Dialer dialer,
+      SocketRegistry sockets,
+      TaskGroup threads,
+      Registration.Listener listener) {
+    this.url = url;
+    this.localDevice = localDevice;
+    this.dialer = dialer;
+    this.sockets = sockets.createChild();
+    this.threads = threads;
+    this.listener = listener;
+    threads.execute(this::runRegistrations);
+  }
+
+  @Nullable Registration findRegistration() {
+    return registration;
+  }
+
+  /** Returns null while registered, and during the first attempt. */
+  @Nullable String findLastError() {
+    return lastError;
+  }
+
+  RelaySelection.State getState() {
+    if (registration == null) {
+      return lastError == null ? RelaySelection.State.CONNECTING : RelaySelection.State.FAILED;
+    }
+    return System.nanoTime() - registeredNanos > RelaySelection.STABLE_AGE.toNanos()
+        ? RelaySelection.State.STABLE
+        : RelaySelection.State.REGISTERED;
+  }
+
+  /** Makes the next attempt start at once, if there is no registration. */
+  void skipBackoff() {
+    wakeUps.release();
+  }
+
+  /** Ends the registration unless the relay still forwards. Rate-limited, and never blocks. */
+  synchronized void requestTest() {
+    Registration current = registration;
+    if (current != null && System.nanoTime() - nextTestNanos >= 0) {
+      nextTestNanos = System.nanoTime() + RETEST_INTERVAL_NANOS;
+      threads.execute(() -> {
+        if (!current.testForwarding(RETEST_TIMEOUT)) {
+          current.close();
+        }
+      });
+    }
+  }
+
+  @Override
+  public void close() {
+    sockets.setEnabled(false);
+    wakeUps.release();
+  }
+
+  private void runRegistrations() {
+    try {
+      long delayMillis = MIN_RETRY_MILLIS;
+      while (sockets.isEnabled()) {
+        long startNanos = System.nanoTime();
+        wakeUps.drainPermits();
+        runRegistration();
+        boolean wasStable = System.nanoTime() - startNanos > RelaySelection.STABLE_AGE.toNanos();
+        delayMillis = wasStable ? MIN_RETRY_MILLIS : Math.min(2 * delayMillis, MAX_RETRY_MILLIS);
+        long jitteredMillis = ThreadLocalRandom.current().nextLong(delayMillis / 2, delayMillis);
+        if (!sockets.isEnabled() || wakeUps.tryAcquire(jitteredMillis, TimeUnit.MILLISECONDS)) {
+          delayMillis = MIN_RETRY_MILLIS;
+        }
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private void runRegistration() {
+    Attempt attempt = new Attempt();
+    String error;
+    try (Registration next =
+        new Registration(url, localDevice, dialer, sockets, threads, listener)) {
+      threads.execute(() -> attempt.activateIfForwarding(next));
+      while (true) {
+        next.handleNextMessage();
+      }
+    } catch (IOException e) {
+      error = attempt.finish(Objects.requireNonNullElse(e.getMessage(), "closed by the relay"));
+    }
+    if (!error.equals(lastError) && sockets.isEnabled()) {
+      LOG.info("cannot use {}: {}", url, error);
+    }
+    lastError = error;
+    listener.handlePresenceChange();
+  }
+
+  /** Orders the end of a registration against the end of its first test. */
+  private final class Attempt {
+    private boolean isFinished;
+    private boolean hasFailedTest;
+
+    void activateIfForwarding(Registration next) {
+      boolean isForwarding = next.testForwarding(Registration.TIMEOUT.dividedBy(2));
+      synchronized (this) {
+        if (isFinished) {
+          return;
+        }
+        hasFailedTest = !isForwarding;
+        if (isForwarding) {
+          registeredNanos = System.nanoTime();
+          registration = next;
+          lastError = null;
+        }
+      }
+      if (isForwarding) {
+        LOG.info("registered with {}", url);
+        listener.handlePresenceChange();
+      } else {
+        next.close();
+      }
+    }
+
+    /** Returns the cause to report. */
+    synchronized String finish(String error) {
+      isFinished = true;
+      registration = null;
+      return hasFailedTest ? "it accepts connections but forwards nothing" : error;
+    }
+  }
+}

@@ -1,0 +1,67 @@
+package hometree.transport.relay;
+
+import hometree.codec.ByteWriter;
+import hometree.model.DeviceId;
+import hometree.model.Sha256;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Chooses a household's relays by rendezvous hashing, so that its devices meet without a
+ * coordinator, and the loss of a relay moves only that relay's households.
+ */
+final class RelaySelection {
+  static final int REGISTRATION_COUNT = 2;
+
+  /** By then every other device has also returned to a relay that works again. */
+  static final Duration STABLE_AGE = Duration.ofSeconds(40);
+
+  enum State {
+    CONNECTING,
+    FAILED,
+    REGISTERED,
+    /** Registered for at least {@link #STABLE_AGE}. */
+    STABLE
+  }
+
+  private RelaySelection() {}
+
+  static List<RelayUrl> rankRelays(DeviceId household, Collection<RelayUrl> relays) {
+    return relays.stream()
+        .sorted(Comparator.comparingLong(relay -> computeWeight(household, relay)))
+        .toList();
+  }
+
+  /**
+   * Returns the relays to keep trying: all up to the second that has not failed, and those after it
+   * that are in use until two before them are stable.
+   *
+   * @param states those of the relays that were selected last time
+   */
+  static List<RelayUrl> selectRelays(List<RelayUrl> rankedRelays, Map<RelayUrl, State> states) {
+    List<RelayUrl> selection = new ArrayList<>();
+    int workingCount = 0;
+    int stableCount = 0;
+    for (RelayUrl relay : rankedRelays) {
+      State state = states.getOrDefault(relay, State.CONNECTING);
+      boolean isInUse = state == State.REGISTERED || state == State.STABLE;
+      if (workingCount < REGISTRATION_COUNT || (isInUse && stableCount < REGISTRATION_COUNT)) {
+        selection.add(relay);
+        workingCount += state == State.FAILED ? 0 : 1;
+        stableCount += state == State.STABLE ? 1 : 0;
+      }
+    }
+    return selection;
+  }
+
+  private static long computeWeight(DeviceId household, RelayUrl relay) {
+    byte[] input =
+        new ByteWriter().writeDeviceId(household).writeDeviceId(relay.key()).toByteArray();
+    return ByteBuffer.wrap(Sha256.computeDigest(input)).getLong();
+  }
+}
