@@ -18,7 +18,7 @@ parse_command_name() {
 # shellcheck disable=SC2034 # The launchers read aot_cache_name.
 select_jvm_profile() {
   case $command_name in
-    serve | demo | bench | bench-device | bench-phones | simulate | check) jvm_profile=server aot_cache_name=server.aot ;;
+    serve | relay | demo | bench | bench-device | bench-phones | simulate | check) jvm_profile=server aot_cache_name=server.aot ;;
     *) jvm_profile=client aot_cache_name=client.aot ;;
   esac
 }

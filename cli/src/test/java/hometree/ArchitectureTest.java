@@ -45,6 +45,7 @@ class ArchitectureTest {
           List.of("http"),
           List.of("webdav"),
           List.of("api"),
+          List.of("relay"),
           List.of("cli"));
 
   private static final Set<String> NONDETERMINISTIC_METHODS =

@@ -53,6 +53,7 @@ public final class Main {
           DetachCommand.class,
           StatusCommand.class,
           DeviceCommand.class,
+          RelayCommand.class,
           SyncCommand.class,
           BundleCommand.class,
           VerifyCommand.class,

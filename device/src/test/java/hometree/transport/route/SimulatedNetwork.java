@@ -48,7 +48,8 @@ final class SimulatedNetwork implements TaskRunner {
   private final Random random;
   private final Map<Set<Node>, Link> links = new HashMap<>();
   private final Queue<Event> events =
-      new PriorityQueue<>(Comparator.comparingLong(Event::dueNanos).thenComparing(Event::sequence));
+      new PriorityQueue<>(
+          Comparator.comparingLong(Event::dueNanos).thenComparingLong(Event::sequence));
   private long nowNanos;
   private long nextSequence;
 

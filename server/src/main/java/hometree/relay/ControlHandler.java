@@ -1,0 +1,135 @@
+package hometree.relay;
+
+import hometree.model.DeviceId;
+import hometree.transport.relay.RelayMessage;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.timeout.ReadTimeoutException;
+import java.io.IOException;
+import java.time.Duration;
+import javax.net.ssl.SSLPeerUnverifiedException;
+import org.jspecify.annotations.Nullable;
+
+/** Serves the decrypted frames of one control connection. */
+@SuppressWarnings("FutureReturnValueIgnored") // A failed write closes its channel.
+final class ControlHandler extends SimpleChannelInboundHandler<ByteBuf>
+    implements Registry.Control {
+  /** A device sends five probes a second to each device that it waits for. */
+  private static final int MAX_MESSAGES_PER_SECOND = 500;
+
+  private final Channel channel;
+  private final Registry registry;
+  private final RelayHome home;
+  private final RelayMetrics metrics;
+  private final RateLimiter messageRate =
+      new RateLimiter(MAX_MESSAGES_PER_SECOND, Duration.ofSeconds(4), System.nanoTime());
+  private @Nullable Runnable registrationListener;
+  private Registry.@Nullable Device device;
+  private volatile boolean isRefused;
+
+  ControlHandler(
+      Channel channel,
+      Registry registry,
+      RelayHome home,
+      RelayMetrics metrics,
+      Runnable registrationListener) {
+    this.channel = channel;
+    this.registry = registry;
+    this.home = home;
+    this.metrics = metrics;
+    this.registrationListener = registrationListener;
+  }
+
+  @Override
+  protected void channelRead0(ChannelHandlerContext context, ByteBuf frame)
+      throws SSLPeerUnverifiedException {
+    if (isRefused) {
+      return;
+    }
+    if (messageRate.consume(1, System.nanoTime()) > 0) {
+      refuse(Refusal.MESSAGE_LIMIT);
+      return;
+    }
+    switch (RelayMessage.decode(ByteBufUtil.getBytes(frame))) {
+      case RelayMessage.Register request when device == null -> register(request);
+      case RelayMessage.Ping ping when device != null -> sendMessage(ping);
+      case RelayMessage.Probe probe when device != null -> registry.forwardProbe(device, probe);
+      default -> refuse(Refusal.MALFORMED);
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    if (device != null) {
+      registry.removeDevice(device);
+    }
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    if (cause instanceof IOException) {
+      context.close();
+    } else {
+      refuse(cause instanceof ReadTimeoutException ? Refusal.TIMEOUT : Refusal.MALFORMED);
+    }
+  }
+
+  /** Always queues the write, so that messages leave in the order of the registry's lock. */
+  @Override
+  public void sendMessage(RelayMessage message) {
+    channel
+        .eventLoop()
+        .execute(() -> {
+          if (channel.isWritable()) {
+            writeFrame(message);
+          } else if (channel.isActive()) {
+            refuse(Refusal.MESSAGE_LIMIT);
+          }
+        });
+  }
+
+  @Override
+  public void refuse(Refusal refusal) {
+    if (!isRefused) {
+      isRefused = true;
+      metrics.recordRefusal(refusal);
+      channel
+          .eventLoop()
+          .execute(() -> {
+            writeFrame(new RelayMessage.Refused(refusal.getExplanation()));
+            channel.close();
+          });
+    }
+  }
+
+  private void writeFrame(RelayMessage message) {
+    byte[] bytes = message.encode();
+    channel.writeAndFlush(
+        channel
+            .alloc()
+            .buffer(Integer.BYTES + bytes.length)
+            .writeInt(bytes.length)
+            .writeBytes(bytes));
+  }
+
+  private void register(RelayMessage.Register request) throws SSLPeerUnverifiedException {
+    String fingerprint = request.token().computeFingerprint();
+    if (request.version() != RelayMessage.PROTOCOL_VERSION) {
+      refuse(Refusal.VERSION);
+    } else if (!home.hasToken(fingerprint)) {
+      refuse(Refusal.TOKEN);
+    } else {
+      SslHandler tls = channel.pipeline().get(SslHandler.class);
+      byte[] key = tls.engine().getSession().getPeerCertificates()[0].getPublicKey().getEncoded();
+      device = registry.addDevice(DeviceId.fromPublicKey(key), fingerprint, this);
+      if (device != null && registrationListener != null) {
+        registrationListener.run();
+        registrationListener = null;
+      }
+    }
+  }
+}

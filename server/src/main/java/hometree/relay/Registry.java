@@ -1,0 +1,196 @@
+package hometree.relay;
+
+import hometree.model.DeviceId;
+import hometree.transport.relay.RelayMessage;
+import hometree.transport.relay.RelayToken;
+import hometree.transport.relay.Ticket;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Who is registered, and which streams they have. It alone decides who may be connected to whom:
+ * only two devices that hold the same token. Thread-safe.
+ */
+final class Registry {
+  private static final Duration BURST = Duration.ofMillis(100);
+
+  /** A device's control connection. No method may block or call the registry. */
+  interface Control {
+    void sendMessage(RelayMessage message);
+
+    void refuse(Refusal refusal);
+  }
+
+  record Totals(int householdCount, int deviceCount, int streamCount) {}
+
+  private static final class Household {
+    final String tokenFingerprint;
+    final RateLimiter rate;
+    final Map<DeviceId, Device> devices = new HashMap<>();
+    int streamCount;
+
+    Household(String tokenFingerprint, RateLimiter rate) {
+      this.tokenFingerprint = tokenFingerprint;
+      this.rate = rate;
+    }
+  }
+
+  /** One registration. */
+  static final class Device {
+    private final DeviceId id;
+    private final Household household;
+    private final Control control;
+    private final long handle = RelayToken.generate().high() | 1;
+    private final RelayToken secret = RelayToken.generate();
+    private final ReplayWindow tickets = new ReplayWindow();
+    private final Set<Splice> splices = new HashSet<>();
+
+    private Device(DeviceId id, Household household, Control control) {
+      this.id = id;
+      this.household = household;
+      this.control = control;
+    }
+  }
+
+  private final RelayLimits limits;
+  private final RelayMetrics metrics;
+  private final Map<String, Household> households = new HashMap<>();
+  private final Map<Long, Device> devicesByHandle = new HashMap<>();
+  private final Map<RelayToken, Splice> waitingSplices = new HashMap<>();
+  private int streamCount;
+
+  Registry(RelayLimits limits, RelayMetrics metrics) {
+    this.limits = limits;
+    this.metrics = metrics;
+  }
+
+  /** Registers a device whose token is valid. Returns null if {@code control} was refused. */
+  synchronized @Nullable Device addDevice(DeviceId id, String tokenFingerprint, Control control) {
+    Household existing = households.get(tokenFingerprint);
+    Device previous = existing == null ? null : existing.devices.get(id);
+    if (previous != null) {
+      previous.control.refuse(Refusal.REPLACED);
+      removeDevice(previous);
+    }
+    if (devicesByHandle.size() >= limits.deviceCount()
+        || (existing != null && existing.devices.size() >= limits.householdDeviceCount())) {
+      control.refuse(Refusal.DEVICE_LIMIT);
+      return null;
+    }
+    Household household = existing != null ? existing : createHousehold(tokenFingerprint);
+    households.put(tokenFingerprint, household);
+    Device device = new Device(id, household, control);
+    control.sendMessage(new RelayMessage.Registered(device.handle, device.secret));
+    for (Device other : household.devices.values()) {
+      control.sendMessage(new RelayMessage.Presence(other.id, other.handle));
+      other.control.sendMessage(new RelayMessage.Presence(id, device.handle));
+    }
+    household.devices.put(id, device);
+    devicesByHandle.put(device.handle, device);
+    return device;
+  }
+
+  /** Ends the registration and its streams. Idempotent. */
+  synchronized void removeDevice(Device device) {
+    Household household = device.household;
+    if (household.devices.remove(device.id, device)) {
+      devicesByHandle.remove(device.handle);
+      List.copyOf(device.splices).forEach(Splice::close);
+      RelayMessage absence = new RelayMessage.Presence(device.id, 0);
+      household.devices.values().forEach(other -> other.control.sendMessage(absence));
+      if (household.devices.isEmpty()) {
+        households.remove(household.tokenFingerprint);
+      }
+    }
+  }
+
+  synchronized void forwardProbe(Device sender, RelayMessage.Probe probe) {
+    Device receiver = sender.household.devices.get(probe.device());
+    if (receiver != null && devicesByHandle.containsKey(sender.handle)) {
+      receiver.control.sendMessage(
+          new RelayMessage.Probe(sender.id, probe.isReply(), probe.sentNanos()));
+    }
+  }
+
+  /** Returns the splice that {@code ticket} starts or completes, or null if it is refused. */
+  synchronized @Nullable Splice redeemTicket(Ticket ticket) {
+    Splice splice =
+        switch (ticket) {
+          case Ticket.Caller caller -> startSplice(caller);
+          case Ticket.Callee callee -> waitingSplices.remove(callee.secret());
+        };
+    if (splice == null && ticket instanceof Ticket.Callee) {
+      metrics.recordRefusal(Refusal.TICKET);
+    }
+    return splice;
+  }
+
+  synchronized List<String> listTokenFingerprints() {
+    return List.copyOf(households.keySet());
+  }
+
+  synchronized void expelHousehold(String tokenFingerprint) {
+    Household household = households.get(tokenFingerprint);
+    if (household != null) {
+      for (Device device : new ArrayList<>(household.devices.values())) {
+        device.control.refuse(Refusal.TOKEN);
+        removeDevice(device);
+      }
+    }
+  }
+
+  synchronized Totals getTotals() {
+    return new Totals(households.size(), devicesByHandle.size(), streamCount);
+  }
+
+  private Household createHousehold(String tokenFingerprint) {
+    return new Household(
+        tokenFingerprint,
+        new RateLimiter(limits.householdBytesPerSecond(), BURST, System.nanoTime()));
+  }
+
+  private @Nullable Splice startSplice(Ticket.Caller ticket) {
+    Device caller = devicesByHandle.get(ticket.callerHandle());
+    Device callee = devicesByHandle.get(ticket.calleeHandle());
+    if (caller == null
+        || callee == null
+        || !caller.household.equals(callee.household)
+        || !ticket.isSignedWith(caller.secret)
+        || !caller.tickets.tryUse(ticket.sequence())) {
+      metrics.recordRefusal(Refusal.TICKET);
+      return null;
+    }
+    Household household = caller.household;
+    if (household.streamCount >= limits.householdStreamCount()
+        || streamCount >= limits.streamCount()) {
+      metrics.recordRefusal(Refusal.STREAM_LIMIT);
+      return null;
+    }
+    RelayToken secret = RelayToken.generate();
+    Splice splice =
+        new Splice(household.rate, metrics, ended -> removeSplice(ended, secret, caller, callee));
+    household.streamCount++;
+    streamCount++;
+    caller.splices.add(splice);
+    callee.splices.add(splice);
+    waitingSplices.put(secret, splice);
+    callee.control.sendMessage(new RelayMessage.Call(caller.id, secret));
+    return splice;
+  }
+
+  private synchronized void removeSplice(
+      Splice splice, RelayToken secret, Device caller, Device callee) {
+    if (caller.splices.remove(splice)) {
+      callee.splices.remove(splice);
+      waitingSplices.remove(secret);
+      caller.household.streamCount--;
+      streamCount--;
+    }
+  }
+}

@@ -1,0 +1,191 @@
+package hometree.node;
+
+import static hometree.node.TestHousehold.assertRefused;
+import static hometree.node.TestHousehold.createCode;
+import static hometree.node.TestHousehold.hasMarker;
+import static hometree.node.TestHousehold.writeMarker;
+import static hometree.testing.Waiting.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import hometree.model.ErrorCode;
+import hometree.relay.RelayHome;
+import hometree.relay.RelayLimits;
+import hometree.relay.RelayServer;
+import hometree.runtime.SystemTaskRunner;
+import hometree.transport.Address;
+import hometree.transport.TransportOptions;
+import hometree.transport.relay.RelayPool.State;
+import hometree.transport.relay.RelayUrl;
+import hometree.transport.relay.Ticket;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Each device advertises a port that refuses connections, so only a configured route leads to it.
+ */
+class RelayedHouseholdTest {
+  @TempDir Path root;
+
+  private final List<AutoCloseable> resources = new CopyOnWriteArrayList<>();
+  private final Socket closedPort = new Socket();
+  private Node nas;
+
+  @BeforeEach
+  void startFounder() throws IOException {
+    resources.add(closedPort);
+    closedPort.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+    Node.init(root.resolve("nas"), "nas");
+    nas = startNode("nas");
+  }
+
+  @AfterEach
+  void closeResources() throws Exception {
+    for (AutoCloseable resource : new ArrayList<>(resources).reversed()) {
+      resource.close();
+    }
+  }
+
+  @Test
+  void deviceJoinsAndSyncsThroughARelayUntilTheHouseholdRemovesIt() throws IOException {
+    assertRefused(ErrorCode.INVITER_UNREACHABLE, "cannot reach", () -> joinNode("laptop"));
+    RelayUrl relay = startRelay("relay", false);
+    nas.getRouteSettings().addRelay(relay);
+    waitUntil("the registration", () -> listStates(nas).equals(List.of(State.REGISTERED)));
+    Node laptop = joinNode("laptop");
+    assertSyncs(laptop);
+    assertThat(laptop.getStatus().peers().getFirst().route())
+        .isEqualTo("through relay " + relay.address());
+
+    laptop.setPaused(true);
+    waitUntil("the NAS has no route", () -> nas.getStatus().peers().getFirst().route() == null);
+    laptop.setPaused(false);
+    assertSyncs(laptop);
+
+    laptop.getRouteSettings().removeRelay(relay.address().toString());
+    laptop.close();
+    assertThat(startNode("laptop").getRouteSettings().listRelays())
+        .as("the invitation's copy does not bring it back")
+        .isEmpty();
+  }
+
+  @Test
+  void relaysThatForwardNothingGiveWayToOneThatWorks() throws IOException {
+    for (int index = 0; index < 3; index++) {
+      nas.getRouteSettings().addRelay(startRelay("relay" + index, index > 0));
+    }
+    waitUntil(
+        "the working relay is used and another has failed",
+        () -> listStates(nas).containsAll(List.of(State.REGISTERED, State.FAILED)));
+    assertThat(nas.getRouteSettings().listRelays())
+        .anyMatch(relay -> String.valueOf(relay.lastError()).contains("forwards nothing"));
+    assertSyncs(joinNode("laptop"));
+  }
+
+  @Test
+  void retiredDeviceIsRefusedThroughARelay() throws IOException {
+    nas.getRouteSettings().addRelay(startRelay("relay", false));
+    waitUntil("the registration", () -> listStates(nas).equals(List.of(State.REGISTERED)));
+    Node laptop = joinNode("laptop");
+    assertSyncs(laptop);
+    nas.retireDevice("laptop");
+
+    waitUntil("the laptop knows", laptop::isRetired);
+    waitUntil("it has no route", () -> laptop.getStatus().peers().getFirst().route() == null);
+  }
+
+  @Test
+  void addedAddressesSurviveARestartAndOwnOnesArePublished() {
+    Address address = new Address("127.0.0.1", closedPort.getLocalPort());
+    Address named = new Address("localhost", closedPort.getLocalPort());
+    nas.getRouteSettings().addAddress("NAS", named);
+    nas.close();
+    nas = startNode("nas");
+    RouteSettings settings = nas.getRouteSettings();
+    assertThat(nas.getStatus().addresses()).containsExactly(address.toString(), named.toString());
+
+    assertRefused(ErrorCode.NOT_FOUND, "no device", () -> settings.addAddress("other", named));
+    assertRefused(
+        ErrorCode.NOT_FOUND, "was not added", () -> settings.removeAddress("nas", address));
+    assertRefused(
+        ErrorCode.INVALID_REQUEST,
+        "host and a port",
+        () -> settings.addAddress("nas", Address.parse(":1")));
+    settings.removeAddress("nas", named);
+    assertThat(nas.getStatus().addresses()).containsExactly(address.toString());
+  }
+
+  private void assertSyncs(Node other) {
+    waitUntil("the device is ready", () -> !other.getStatus().recovering());
+    String marker = "marker" + System.nanoTime();
+    writeMarker(other, marker);
+    waitUntil("the change arrives", () -> hasMarker(nas, marker));
+  }
+
+  private static List<State> listStates(Node node) {
+    return node.getRouteSettings().listRelays().stream().map(relay -> relay.state()).toList();
+  }
+
+  private Node joinNode(String name) {
+    Node.join(root.resolve(name), createCode(nas), name);
+    return startNode(name);
+  }
+
+  private Node startNode(String name) {
+    List<String> advertised = List.of("127.0.0.1:" + closedPort.getLocalPort());
+    Node node =
+        Node.start(root.resolve(name), TransportOptions.parse("127.0.0.1:0", advertised, false));
+    resources.add(node);
+    return node;
+  }
+
+  private RelayUrl startRelay(String name, boolean dropsData) throws IOException {
+    RelayHome home = new RelayHome(root.resolve(name));
+    RelayServer relay =
+        new RelayServer(home, new Address("127.0.0.1", 0), RelayLimits.ofHousehold(9, 99, 99));
+    resources.add(relay);
+    int port = dropsData ? startControlOnlyProxy(relay.getPort()) : relay.getPort();
+    return home.createInvitation(new Address("127.0.0.1", port));
+  }
+
+  /** Returns a port that passes control connections on, and leaves data connections open. */
+  private int startControlOnlyProxy(int relayPort) throws IOException {
+    ServerSocket proxy = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
+    resources.add(proxy);
+    startTask(() -> {
+      while (true) {
+        Socket client = proxy.accept();
+        resources.add(client);
+        startTask(() -> {
+          int type = client.getInputStream().read();
+          if (Ticket.getLength(type) > 0) {
+            return null;
+          }
+          try (Socket server = new Socket(InetAddress.getLoopbackAddress(), relayPort)) {
+            server.getOutputStream().write(type);
+            startTask(() -> server.getInputStream().transferTo(client.getOutputStream()));
+            return client.getInputStream().transferTo(server.getOutputStream());
+          }
+        });
+      }
+    });
+    return proxy.getLocalPort();
+  }
+
+  /** The task ends with an exception once its socket is closed. */
+  private static void startTask(Callable<?> task) {
+    SystemTaskRunner.BLOCKING_EXECUTOR.execute(new FutureTask<>(task));
+  }
+}
