@@ -72,6 +72,7 @@ interface Responses {
   list: EntryPage;
   missing: Page<MissingEntry>;
   pins: PinReport;
+  "recovery-key": RecoveryKeyState;
   search: EntryPage;
   stat: Details;
   status: Status;
@@ -91,6 +92,11 @@ interface EntryPage extends Page<Entry> {
   /** Whether a phone has searched only its stored names. */
   name_search?: boolean;
   reference_date?: string;
+}
+
+interface RecoveryKeyState {
+  fingerprint: string | null;
+  announced: { fingerprint: string; device: string }[];
 }
 
 interface DirectoryListing {

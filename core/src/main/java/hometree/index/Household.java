@@ -67,6 +67,7 @@ public record Household(
           String field = table.getField(table.getRecord(row));
           // Removed patterns, revoked clients and replaced authorities are unlimited in number.
           if (!field.startsWith(Fields.CLUTTER_PREFIX)
+              && !field.startsWith(Fields.STATEMENT_PREFIX)
               && !field.startsWith(Fields.LAN_PREFIX)
               && !field.startsWith(Fields.AUTHORITY_PREFIX)) {
             properties.put(field, table.readWinner(row).body());
@@ -77,7 +78,9 @@ public record Household(
     Set<DeviceId> retiredDevices = new TreeSet<>();
     properties.forEach((field, body) -> {
       if (field.startsWith(Fields.RETIRED_PREFIX)) {
-        retiredDevices.add(parseDevice(field));
+        if (!body.decodeText().equals(Fields.REINSTATED)) {
+          retiredDevices.add(parseDevice(field));
+        }
       } else if (field.startsWith(Fields.MEMBER_PREFIX) && !body.deleted()) {
         members.put(parseDevice(field), BodyCodec.decodeMember(parseDevice(field), body));
       } else if (field.startsWith(Fields.PRESENCE_PREFIX) && !body.deleted()) {

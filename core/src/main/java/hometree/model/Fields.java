@@ -139,13 +139,19 @@ public final class Fields {
   public static final String PRESENCE_PREFIX = "presence:";
 
   /**
-   * On the household, followed by a device ID: the record's existence retires the device. Its text
-   * lists the devices that its writer trusted.
+   * On the household, followed by a device ID: the device is retired, unless the text is {@link
+   * #REINSTATED}. The text lists the devices that its writer trusted.
    */
   public static final String RETIRED_PREFIX = "retired:";
 
   /** On the household, followed by the ID of a relay's key: its URL, or empty once removed. */
   public static final String RELAY_PREFIX = "relay:";
+
+  /** The text of a retirement that has been reversed. */
+  public static final String REINSTATED = "reinstated";
+
+  /** On the household, followed by its ID: a signed statement about the membership; binary. */
+  public static final String STATEMENT_PREFIX = "statement:";
 
   /** On the household: an IANA time zone ID. */
   public static final String TIME_ZONE = "time_zone";

@@ -110,6 +110,7 @@ final class Acceptor {
     if (hello.purpose().isOpenToNonMembers()) {
       return directory.getMembership().retired().contains(device) ? Refusal.RETIRED : null;
     }
+    directory.offerStatements(hello.keyStatements());
     return hello.household().equals(household)
         ? directory.awaitVerdict(device, hello.admissions())
         : Refusal.OTHER_HOUSEHOLD;

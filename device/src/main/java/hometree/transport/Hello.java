@@ -6,6 +6,7 @@ import hometree.model.DeviceId;
 import hometree.model.HometreeException;
 import hometree.transport.channel.Connection;
 import hometree.transport.membership.AdmissionChain;
+import hometree.transport.membership.Statement;
 import java.io.IOException;
 import java.net.ProtocolException;
 import java.util.List;
@@ -20,6 +21,8 @@ import java.util.List;
  * @param lostLinkId the last link to the receiver that the sender has closed, or 0
  * @param observablePort the port on which the sender accepts connections at the address that the
  *     receiver sees it at, or 0 if it only accepts them at {@code addresses}
+ * @param keyStatements those of the recovery key, which the acceptor applies before its verdict,
+ *     because a thief may have made it refuse the dialer
  */
 @SuppressWarnings("EnumOrdinal") // The enums state that their ordinals are part of the protocol.
 public record Hello(
@@ -30,7 +33,32 @@ public record Hello(
     long lostLinkId,
     int observablePort,
     List<Address> addresses,
-    AdmissionChain admissions) {
+    AdmissionChain admissions,
+    List<Statement> keyStatements) {
+  /** A stranger's hello must not cost many verifications. */
+  static final int MAX_STATEMENT_COUNT = 64;
+
+  Hello(
+      Purpose purpose,
+      DeviceId household,
+      long runId,
+      long linkId,
+      long lostLinkId,
+      int observablePort,
+      List<Address> addresses,
+      AdmissionChain admissions) {
+    this(
+        purpose,
+        household,
+        runId,
+        linkId,
+        lostLinkId,
+        observablePort,
+        addresses,
+        admissions,
+        List.of());
+  }
+
   /** Ordinals are part of the protocol. */
   enum Purpose {
     SYNC,
@@ -61,6 +89,20 @@ public record Hello(
     return new Hello(Purpose.INTRODUCTION, household, 0, 0, 0, 0, List.of(), admissions);
   }
 
+  /** Returns this hello with those of {@code statements} that need the recovery key. */
+  Hello withKeyStatements(List<Statement> statements) {
+    return new Hello(
+        purpose,
+        household,
+        runId,
+        linkId,
+        lostLinkId,
+        observablePort,
+        addresses,
+        admissions,
+        selectKeyStatements(statements));
+  }
+
   byte[] encode() {
     ByteWriter writer =
         startFrame()
@@ -72,7 +114,7 @@ public record Hello(
             .writeLong(lostLinkId)
             .writeVarint(observablePort)
             .writeList(addresses, Address::write);
-    return admissions.write(writer).toByteArray();
+    return admissions.write(writer).writeList(keyStatements, Statement::write).toByteArray();
   }
 
   static byte[] encodeRefusal(Refusal refusal) {
@@ -105,10 +147,18 @@ public record Hello(
           reader.readLong(),
           reader.readCount(Address.MAX_PORT),
           reader.readList(Address::read),
-          AdmissionChain.read(reader));
+          AdmissionChain.read(reader),
+          selectKeyStatements(reader.readList(Statement::read)));
     } catch (HometreeException e) {
       throw new IOException("malformed hello: " + e.getMessage(), e);
     }
+  }
+
+  private static List<Statement> selectKeyStatements(List<Statement> statements) {
+    return statements.stream()
+        .filter(Statement::needsRecoveryKey)
+        .limit(MAX_STATEMENT_COUNT)
+        .toList();
   }
 
   private static ByteWriter startFrame() {

@@ -104,6 +104,7 @@ final class LinkManager implements RouteService.Links {
   /** Must precede {@link #setEnabled}. {@code linkListener} runs for each new link. */
   void setHandler(TransportHandler handler, Runnable linkListener) {
     this.handler = handler;
+    directory.setNoticeListener(handler::handleRetirements);
     this.linkListener = linkListener;
   }
 
@@ -130,7 +131,7 @@ final class LinkManager implements RouteService.Links {
     directory.setMembership(membership);
     peers.getPeers().forEach(Peer::closeIfUnauthorized);
     routes.handlePresenceChange();
-    if (!membership.retired().equals(previous.retired())) {
+    if (!membership.log().equals(previous.log())) {
       runningLinks.keySet().forEach(this::sendRetirements);
     }
     for (DeviceId device : membership.active().keySet()) {
@@ -291,7 +292,10 @@ final class LinkManager implements RouteService.Links {
     try {
       connection.attributeTo(peer.getTraffic());
       connection.setReadTimeout(Acceptor.HANDSHAKE_TIMEOUT);
-      Hello hello = hellos.createHello(Hello.Purpose.SYNC, peer);
+      Hello hello =
+          hellos
+              .createHello(Hello.Purpose.SYNC, peer)
+              .withKeyStatements(directory.getMembership().log().selectForHandshake());
       connection.sendFrame(hello.encode());
       Hello reply = Hello.read(connection);
       Link link = new Link(connection, hello.linkId(), reply.runId(), metadataBytes);
@@ -423,8 +427,8 @@ final class LinkManager implements RouteService.Links {
 
   private void sendRetirements(Link link) {
     Membership membership = directory.getMembership();
-    if (!membership.retired().isEmpty()) {
-      link.send(new RetirementNotice(membership.retired(), membership.active().keySet()).encode());
+    if (membership.log().hasRetirements()) {
+      link.send(RetirementNotice.of(membership).encode());
     }
   }
 

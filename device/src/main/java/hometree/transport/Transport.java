@@ -91,6 +91,14 @@ public final class Transport implements ContentPeers, AutoCloseable {
     return store.getRetirementReporters().stream().anyMatch(directory::isAuthorized);
   }
 
+  /**
+   * Asks the members again whether this device is retired, as after an order of the recovery key.
+   */
+  public void forgetRefusals() {
+    store.forgetVerdicts();
+    links.reconnectAll();
+  }
+
   /** Returns the devices that are trusted only for their admission chains. */
   public Set<DeviceId> getAdmittedDevices() {
     return directory.getAdmittedDevices();

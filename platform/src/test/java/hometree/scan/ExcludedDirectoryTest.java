@@ -100,6 +100,25 @@ class ExcludedDirectoryTest extends ScanTestBase {
     assertThat(reinstalled.listEntries()).containsOnlyKeys("shared");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"", "work/Papers"})
+  void volumeAboveOrBelowARemovedOneKeepsItsExclusions(String root) throws IOException {
+    writeFile("work/Papers/Private/a", "secret");
+    writeFile("work/Papers/shared", "public");
+    volume = laptop.addVolume(disk.resolve("work"), "work", false).id();
+    laptop.rescan();
+    excludeDirectory("Papers/Private");
+    laptop.volumes.removeVolume("work");
+
+    volume = laptop.addVolume(disk.resolve(root), "other", false).id();
+    laptop.rescan();
+    assertThat(listPaths()).anyMatch(path -> path.endsWith("shared"));
+    assertThat(listPaths()).noneMatch(path -> path.contains("Private"));
+
+    updateDirectories(Set::clear);
+    assertThat(listPaths()).anyMatch(path -> path.endsWith("Private/a"));
+  }
+
   @Test
   void damagedListStopsTheScan() throws IOException {
     volume = attachFiles("Private/a").id();

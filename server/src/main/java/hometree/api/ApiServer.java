@@ -22,6 +22,7 @@ import hometree.api.endpoint.IdentityEndpoints;
 import hometree.api.endpoint.LocalDirectoryEndpoints;
 import hometree.api.endpoint.MetricsEndpoints;
 import hometree.api.endpoint.PinEndpoints;
+import hometree.api.endpoint.RecoveryEndpoints;
 import hometree.api.endpoint.ReportEndpoints;
 import hometree.api.endpoint.RequestMetrics;
 import hometree.api.endpoint.ResourceEndpoints;
@@ -99,6 +100,7 @@ public final class ApiServer implements AutoCloseable {
                 new LocalDirectoryEndpoints(),
                 new DeviceEndpoints(node),
                 new RouteEndpoints(node.getRouteSettings()),
+                new RecoveryEndpoints(node.getRecoveryService()),
                 new BundleEndpoints(node),
                 new StatusEndpoints(node),
                 new EventEndpoints(node, changes),

@@ -16,16 +16,19 @@ import hometree.transport.Address;
 import hometree.transport.PeerState;
 import hometree.transport.Transport;
 import hometree.transport.membership.Membership;
+import hometree.transport.membership.MembershipLog;
 import hometree.transport.membership.RetirementNotice;
+import hometree.transport.tls.DeviceKey;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
@@ -43,6 +46,8 @@ final class DeviceRegistry {
 
   private final Transport transport;
   private final StateDirectory directory;
+  private final DeviceKey deviceKey;
+  private final MembershipRecorder recorder;
 
   /** Not the monitor, which the apply thread takes and must never find waiting for the disk. */
   private final Lock saveLock = new ReentrantLock();
@@ -51,13 +56,14 @@ final class DeviceRegistry {
   private volatile Identity identity;
   private Identity savedIdentity;
 
-  /** The retirements that had no record at the previous {@link #recordMissingRetirements}. */
-  private Set<DeviceId> unrecordedRetirements = Set.of();
+  /** That of {@link #identity}. */
+  private volatile Membership membership;
 
   DeviceRegistry(
       Replica replica,
       SyncEngine engine,
       Identity identity,
+      DeviceKey deviceKey,
       Transport transport,
       StateDirectory directory) {
     this.directory = directory;
@@ -65,12 +71,19 @@ final class DeviceRegistry {
     this.engine = engine;
     this.identity = identity;
     this.transport = transport;
+    this.deviceKey = deviceKey;
     savedIdentity = identity;
+    membership = identity.getMembership();
+    recorder = new MembershipRecorder(replica);
+  }
+
+  Identity getIdentity() {
+    return identity;
   }
 
   /** Returns whether this device has the record of its retirement, or a member has told it so. */
   boolean isRetired() {
-    return identity.retired().contains(replica.getDeviceId()) || transport.isReportedRetired();
+    return membership.retired().contains(replica.getDeviceId()) || transport.isReportedRetired();
   }
 
   /** Throws {@code device_retired} if no member would accept a change of this device. */
@@ -86,29 +99,54 @@ final class DeviceRegistry {
     Household household = snapshot.getHousehold();
     if (household != appliedHousehold) {
       appliedHousehold = household;
-      identity = identity.addTrustedDevices(listRetirementSources(snapshot)).mergeWith(snapshot);
-      publishMembership();
+      setIdentity(identity.addTrustedDevices(listRetirementSources(snapshot)).mergeWith(snapshot));
     }
   }
 
   /** Refuses the retired devices of {@code notice} from now on, whether or not the store works. */
   synchronized void applyRetirements(RetirementNotice notice) {
-    if (!identity.retired().containsAll(notice.retired())) {
-      Set<DeviceId> known = identity.getMembership().active().keySet();
-      identity =
-          identity
-              .addTrustedDevices(
-                  notice.trusted().stream().filter(device -> !known.contains(device)).toList())
-              .addRetiredDevices(notice.retired())
-              .mergeWith(replica.getSnapshot());
-      publishMembership();
+    MembershipLog log =
+        identity
+            .log()
+            .addUnsigned(notice.unsigned())
+            .addStatements(identity.household(), notice.statements());
+    if (!log.equals(identity.log())) {
+      boolean hasNewRetirement = !membership.retired().containsAll(log.computeRetired(List.of()));
+      List<DeviceId> trusted =
+          notice.trusted().stream()
+              .filter(device -> hasNewRetirement && !membership.active().containsKey(device))
+              .toList();
+      setIdentity(
+          identity.addTrustedDevices(trusted).withLog(log).mergeWith(replica.getSnapshot()));
     }
   }
 
-  private void publishMembership() {
-    Membership membership = identity.getMembership();
+  /** Applies a person's decision at once, and saves it also where no record can be written. */
+  void updateLog(UnaryOperator<MembershipLog> update) {
+    synchronized (this) {
+      setIdentity(identity.withLog(update.apply(identity.log())).mergeWith(replica.getSnapshot()));
+    }
+    try {
+      if (!isRetired()) {
+        recorder.writeRecords(identity);
+      }
+    } catch (HometreeException e) {
+      if (e.getCode() != ErrorCode.STORAGE_FAILURE) {
+        throw e;
+      }
+    }
+    saveIdentity();
+  }
+
+  private void setIdentity(Identity next) {
+    boolean hasNewOrder = !next.log().computeOrder().equals(identity.log().computeOrder());
+    identity = next;
+    membership = next.getMembership();
     engine.setKnownMembers(membership.active().keySet());
     transport.setMembership(membership);
+    if (hasNewOrder) {
+      transport.forgetRefusals();
+    }
   }
 
   /**
@@ -121,7 +159,7 @@ final class DeviceRegistry {
     Set<DeviceId> admitted = transport.getAdmittedDevices();
     List<Id> retirements =
         snapshot.getHousehold().retiredDevices().stream()
-            .filter(device -> !identity.retired().contains(device))
+            .filter(device -> !membership.retired().contains(device))
             .map(device -> Retirements.getRevisionId(snapshot, device))
             .toList();
     return admitted.isEmpty() || retirements.isEmpty()
@@ -148,14 +186,16 @@ final class DeviceRegistry {
     saveLock.lock();
     try {
       Identity current = identity;
-      if (!current.retired().equals(savedIdentity.retired())) {
+      MembershipLog log = current.log();
+      if (!log.equals(savedIdentity.log())) {
         try {
           current.saveUsingReserve(directory);
         } catch (HometreeException e) {
-          current.retired().stream()
-              .filter(device -> !savedIdentity.retired().contains(device))
-              .forEach(device ->
-                  directory.getRevocationLog().addId(RevocationLog.Kind.DEVICE, device.toString()));
+          appendToRevocationLog(log);
+          if (!log.localOrder().equals(savedIdentity.log().localOrder())
+              || !log.keys().equals(savedIdentity.log().keys())) {
+            throw e;
+          }
           return;
         }
       } else if (!current.equals(savedIdentity)) {
@@ -167,26 +207,24 @@ final class DeviceRegistry {
     }
   }
 
-  /**
-   * Writes the record of each retirement that no connected peer has offered since the previous
-   * call, as after one on a full disk. Call it periodically, from one job.
-   */
-  void recordMissingRetirements() {
-    Set<DeviceId> previous = unrecordedRetirements;
-    unrecordedRetirements = new HashSet<>(identity.retired());
-    unrecordedRetirements.removeAll(replica.getSnapshot().getHousehold().retiredDevices());
-    if (engine.isRecovering() || isRetired() || engine.getStatus().missingChanges() > 0) {
-      unrecordedRetirements.clear();
-    }
-    unrecordedRetirements.stream().filter(previous::contains).forEach(this::writeRetirement);
+  private void appendToRevocationLog(MembershipLog log) {
+    RevocationLog revocations = directory.getRevocationLog();
+    log.unsigned().stream()
+        .filter(device -> !savedIdentity.log().unsigned().contains(device))
+        .forEach(device -> revocations.addId(RevocationLog.Kind.DEVICE, device.toString()));
+    log.statements().stream()
+        .filter(statement -> !savedIdentity.log().statements().contains(statement))
+        .map(statement -> Base64.getEncoder().encodeToString(statement.encode()))
+        .forEach(text -> revocations.addId(RevocationLog.Kind.STATEMENT, text));
   }
 
-  private void writeRetirement(DeviceId device) {
-    Set<DeviceId> trustedDevices = getMembership().active().keySet();
-    replica.write(transaction -> {
-      Retirements.putRetirement(transaction, device, trustedDevices);
-      return true;
-    });
+  /** See {@link MembershipRecorder#repairRecords}. */
+  void recordMissingRetirements() {
+    if (engine.isRecovering() || isRetired() || engine.getStatus().missingChanges() > 0) {
+      recorder.postponeRepairs();
+    } else {
+      recorder.repairRecords(identity);
+    }
   }
 
   /**
@@ -213,6 +251,7 @@ final class DeviceRegistry {
     Household household = replica.getSnapshot().getHousehold();
     Map<DeviceId, String> names = new HashMap<>();
     transport.getAdmittedDevices().forEach(device -> names.put(device, device.toString()));
+    membership.retired().forEach(device -> names.put(device, device.toString()));
     names.put(replica.getDeviceId(), identity.name());
     identity.knownMembers().forEach(member -> names.put(member.id(), member.name()));
     household.members().values().forEach(member -> names.put(member.id(), member.name()));
@@ -223,6 +262,22 @@ final class DeviceRegistry {
   }
 
   DeviceStatus retireDevice(String nameOrId) {
+    DeviceId device = findOtherDevice(nameOrId);
+    requireActive();
+    DeviceId household = identity.household();
+    String name = findDevice(nameOrId).name();
+    updateLog(log ->
+        log.addStatements(household, List.of(log.signRetirement(deviceKey, household, device))));
+    DeviceStatus status = describeDevice(device, name);
+    if (!status.retired()) {
+      throw new HometreeException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "the household holds too many retirements: repeat the command with --recovery-key for the device that made them");
+    }
+    return status;
+  }
+
+  DeviceId findOtherDevice(String nameOrId) {
     DeviceStatus device = findDevice(nameOrId);
     if (device.local()) {
       throw new HometreeException(
@@ -230,18 +285,7 @@ final class DeviceRegistry {
           "a device cannot retire itself: retire \"%s\" from another device"
               .formatted(device.name()));
     }
-    if (!replica.getSnapshot().getHousehold().retiredDevices().contains(device.id())) {
-      try {
-        writeRetirement(device.id());
-      } catch (HometreeException e) {
-        if (e.getCode() != ErrorCode.STORAGE_FAILURE) {
-          throw e;
-        }
-        applyRetirements(new RetirementNotice(Set.of(device.id()), Set.of()));
-        saveIdentity();
-      }
-    }
-    return describeDevice(device.id(), device.name());
+    return device.id();
   }
 
   /** Returns one line for each condition of {@code devices} that needs the user's attention. */
@@ -311,14 +355,12 @@ final class DeviceRegistry {
     SyncStatus sync = engine.getStatus();
     SyncStatus.Peer peer = sync.peers().getOrDefault(device, UNKNOWN_PEER);
     List<Address> addresses =
-        local
-            ? transport.getAddresses()
-            : identity.getMembership().active().getOrDefault(device, List.of());
+        local ? transport.getAddresses() : membership.active().getOrDefault(device, List.of());
     return new DeviceStatus(
         device,
         name,
         local,
-        local ? isRetired() : identity.retired().contains(device),
+        local ? isRetired() : membership.retired().contains(device),
         link.connected(),
         local ? sync.isCloneSuspected() : link.cloned(),
         addresses.stream().map(Address::toString).toList(),

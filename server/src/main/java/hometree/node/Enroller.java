@@ -15,6 +15,7 @@ import hometree.sync.SyncEngine;
 import hometree.transport.JoinExchange;
 import hometree.transport.membership.AdmissionChain;
 import hometree.transport.membership.Invitation;
+import hometree.transport.membership.MembershipLog;
 import hometree.transport.membership.TransportStore;
 import hometree.transport.tls.DeviceKey;
 import hometree.transport.tls.Tls;
@@ -25,7 +26,6 @@ import java.time.ZoneId;
 import java.util.Base64;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.Consumer;
 
 /** Creates the state of a new device. An interrupted or refused attempt can be repeated. */
@@ -39,7 +39,7 @@ final class Enroller {
       DeviceId device = key.getDeviceId();
       saveState(
           directory,
-          new Identity(device, name, AdmissionChain.EMPTY, List.of(), Set.of()),
+          new Identity(device, name, AdmissionChain.EMPTY, List.of(), MembershipLog.EMPTY),
           store ->
               Replica.openStandalone(store, device)
                   .write(transaction -> {

@@ -13,10 +13,12 @@ import hometree.model.Presence;
 import hometree.transport.Address;
 import hometree.transport.membership.AdmissionChain;
 import hometree.transport.membership.Membership;
+import hometree.transport.membership.MembershipLog;
+import hometree.transport.membership.Statement;
 import hometree.transport.tls.DeviceKey;
 import java.nio.file.Files;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -31,14 +33,14 @@ import org.slf4j.LoggerFactory;
  *
  * @param household the ID of the device that created the household
  * @param admissions this device's chain
- * @param knownMembers the active members, in ID order
+ * @param knownMembers the members that nobody has retired, in ID order. An order may omit some
  */
 record Identity(
     DeviceId household,
     String name,
     AdmissionChain admissions,
     List<KnownMember> knownMembers,
-    Set<DeviceId> retired) {
+    MembershipLog log) {
 
   record KnownMember(DeviceId id, String name, List<Address> addresses) {}
 
@@ -46,11 +48,21 @@ record Identity(
   private static final String KEY_FILE = "device.key";
 
   static Identity load(StateDirectory directory) {
-    return decodeFile(directory, IDENTITY_FILE, bytes -> read(ByteReader.ofChecksummed(bytes)))
-        .addRetiredDevices(
-            directory.getRevocationLog().readIds(RevocationLog.Kind.DEVICE).stream()
-                .map(DeviceId::parse)
-                .collect(Collectors.toSet()));
+    Identity stored =
+        decodeFile(directory, IDENTITY_FILE, bytes -> read(ByteReader.ofChecksummed(bytes)));
+    RevocationLog revocations = directory.getRevocationLog();
+    return stored.withLog(
+        stored
+            .log
+            .addUnsigned(
+                revocations.readIds(RevocationLog.Kind.DEVICE).stream()
+                    .map(DeviceId::parse)
+                    .toList())
+            .addStatements(
+                stored.household,
+                revocations.readIds(RevocationLog.Kind.STATEMENT).stream()
+                    .map(text -> Statement.read(new ByteReader(Base64.getDecoder().decode(text))))
+                    .toList()));
   }
 
   static DeviceKey loadKey(StateDirectory directory) {
@@ -74,19 +86,19 @@ record Identity(
         AdmissionChain.read(reader),
         reader.readList(item ->
             new KnownMember(item.readDeviceId(), item.readString(), item.readList(Address::read))),
-        Set.copyOf(reader.readList(ByteReader::readDeviceId)));
+        MembershipLog.read(reader));
   }
 
   ByteWriter write(ByteWriter writer) {
-    return admissions
+    admissions
         .write(writer.writeDeviceId(household).writeString(name))
         .writeList(
             knownMembers,
             (item, member) ->
                 item.writeDeviceId(member.id())
                     .writeString(member.name())
-                    .writeList(member.addresses(), Address::write))
-        .writeList(retired, ByteWriter::writeDeviceId);
+                    .writeList(member.addresses(), Address::write));
+    return log.write(writer);
   }
 
   void save(StateDirectory directory) {
@@ -103,8 +115,9 @@ record Identity(
    */
   Identity mergeWith(ReplicaSnapshot snapshot) {
     Household records = snapshot.getHousehold();
-    Set<DeviceId> allRetired = new HashSet<>(retired);
-    allRetired.addAll(records.retiredDevices());
+    MembershipLog merged =
+        log.addUnsigned(Retirements.listUnsigned(snapshot))
+            .addStatements(household, MembershipRecords.readStatements(snapshot));
     Map<DeviceId, KnownMember> members = new TreeMap<>();
     knownMembers.forEach(member -> members.put(member.id(), member));
     for (Member member : records.members().values()) {
@@ -118,32 +131,38 @@ record Identity(
     for (DeviceId device : Retirements.readTrustedDevices(snapshot)) {
       members.putIfAbsent(device, new KnownMember(device, device.toString(), List.of()));
     }
-    members.keySet().removeAll(allRetired);
-    return new Identity(household, name, admissions, List.copyOf(members.values()), allRetired);
+    for (DeviceId device : merged.computeOrder().members()) {
+      members.putIfAbsent(device, new KnownMember(device, device.toString(), List.of()));
+    }
+    return new Identity(household, name, admissions, List.copyOf(members.values()), log)
+        .withLog(merged);
   }
 
   /** Returns this identity with {@code devices} as members whose records have not arrived. */
   Identity addTrustedDevices(List<DeviceId> devices) {
     List<KnownMember> members = new ArrayList<>(knownMembers);
-    devices.forEach(device -> members.add(new KnownMember(device, device.toString(), List.of())));
-    return new Identity(household, name, admissions, List.copyOf(members), retired);
+    devices.stream()
+        .filter(device -> knownMembers.stream().noneMatch(member -> member.id().equals(device)))
+        .forEach(device -> members.add(new KnownMember(device, device.toString(), List.of())));
+    return new Identity(household, name, admissions, List.copyOf(members), log);
   }
 
-  /**
-   * Returns this identity with {@code devices} retired, although their records have not arrived.
-   */
-  Identity addRetiredDevices(Set<DeviceId> devices) {
-    Set<DeviceId> allRetired = new HashSet<>(retired);
-    allRetired.addAll(devices);
+  /** Returns this identity with {@code next}, and without the members that it retires. */
+  Identity withLog(MembershipLog next) {
+    Set<DeviceId> retired = next.computeRetired(List.of());
     List<KnownMember> members =
-        knownMembers.stream().filter(member -> !allRetired.contains(member.id())).toList();
-    return new Identity(household, name, admissions, members, allRetired);
+        knownMembers.stream().filter(member -> !retired.contains(member.id())).toList();
+    return new Identity(household, name, admissions, members, next);
   }
 
   Membership getMembership() {
+    Set<DeviceId> retired = log.computeRetired(knownMembers.stream().map(KnownMember::id).toList());
     return new Membership(
-        knownMembers.stream().collect(Collectors.toMap(KnownMember::id, KnownMember::addresses)),
-        retired);
+        knownMembers.stream()
+            .filter(member -> !retired.contains(member.id()))
+            .collect(Collectors.toMap(KnownMember::id, KnownMember::addresses)),
+        retired,
+        log);
   }
 
   private static List<Address> parseAddresses(List<String> texts) {

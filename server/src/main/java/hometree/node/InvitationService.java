@@ -14,6 +14,9 @@ import hometree.store.KeySpace;
 import hometree.store.KeyValueStore.Mutation;
 import hometree.transport.Transport;
 import hometree.transport.membership.AdmissionChain;
+import hometree.transport.membership.Claim;
+import hometree.transport.membership.MembershipLog;
+import hometree.transport.membership.Statement;
 import hometree.transport.tls.DeviceKey;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -26,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Issues invitations and admits the devices that present them. Thread-safe. */
@@ -70,7 +74,7 @@ final class InvitationService {
   }
 
   private final Replica replica;
-  private final Identity identity;
+  private final Supplier<Identity> getIdentity;
   private final DeviceKey deviceKey;
   private final Transport transport;
   private final SessionGate gate;
@@ -89,13 +93,13 @@ final class InvitationService {
 
   InvitationService(
       Replica replica,
-      Identity identity,
+      Supplier<Identity> getIdentity,
       DeviceKey deviceKey,
       Transport transport,
       SessionGate gate,
       InstantSource clock) {
     this.replica = replica;
-    this.identity = identity;
+    this.getIdentity = getIdentity;
     this.deviceKey = deviceKey;
     this.transport = transport;
     this.gate = gate;
@@ -211,7 +215,11 @@ final class InvitationService {
     }
     DeviceNames.requireNoPortableVolume(household, member.name());
     List<Member> renamed = renameMembersWithSameName(household, member);
+    Statement admission =
+        Statement.signClaim(
+            deviceKey, getIdentity.get().household(), new Claim.Admission(member.id()));
     replica.write(transaction -> {
+      MembershipRecords.putStatement(transaction, admission);
       renamed.forEach(existing -> Enroller.putMember(transaction, existing));
       Enroller.putMember(transaction, member);
       transaction.putLocal(
@@ -290,10 +298,10 @@ final class InvitationService {
   }
 
   private Identity createIdentity(Member member) {
-    Identity current = identity.mergeWith(replica.getSnapshot());
+    Identity identity = getIdentity.get().mergeWith(replica.getSnapshot());
     // This device's own presence record can lag behind its addresses.
     List<KnownMember> members =
-        current.knownMembers().stream()
+        identity.knownMembers().stream()
             .map(other ->
                 other.id().equals(replica.getDeviceId())
                     ? new KnownMember(other.id(), other.name(), transport.getAddresses())
@@ -301,8 +309,14 @@ final class InvitationService {
             .toList();
     AdmissionChain admissions =
         identity.admissions().admitDevice(deviceKey, identity.household(), member.id());
+    MembershipLog log = identity.log();
     return new Identity(
-        identity.household(), member.name(), admissions, members, current.retired());
+        identity.household(),
+        member.name(),
+        admissions,
+        members,
+        new MembershipLog(
+            log.keys(), log.localOrder(), log.unsigned(), Set.copyOf(log.selectForHandshake())));
   }
 
   private static HometreeException createRefusal(String message) {

@@ -64,6 +64,7 @@ public final class Node implements AutoCloseable {
   private final Transport transport;
   private final DeviceRegistry devices;
   private final RouteSettings routes;
+  private final RecoveryService recovery;
   private final PauseSwitch pause;
   private final InvitationService invitations;
   private final Tree tree;
@@ -116,12 +117,20 @@ public final class Node implements AutoCloseable {
                 identity.admissions(),
                 store,
                 options));
-    devices = new DeviceRegistry(replica, engine, identity, transport, directory);
+    devices =
+        new DeviceRegistry(
+            replica, engine, identity, Futures.awaitResult(key), transport, directory);
+    recovery = new RecoveryService(replica, devices, Futures.awaitResult(key));
     routes = new RouteSettings(replica, transport, devices);
     pause = new PauseSwitch(transport, directory);
     invitations =
         new InvitationService(
-            replica, identity, Futures.awaitResult(key), transport, gate, InstantSource.system());
+            replica,
+            devices::getIdentity,
+            Futures.awaitResult(key),
+            transport,
+            gate,
+            InstantSource.system());
     registerForClose(() -> {
       invitations.closeExpiredInvitations();
       restoreDetector.close();
@@ -255,6 +264,10 @@ public final class Node implements AutoCloseable {
     return routes;
   }
 
+  public RecoveryService getRecoveryService() {
+    return recovery;
+  }
+
   public PinManager getPinManager() {
     return pins;
   }
@@ -271,6 +284,7 @@ public final class Node implements AutoCloseable {
     if (replica.getRollbackStatus().isSuspected()) {
       warnings.add(SessionGate.SUSPECTED_ROLLBACK_MESSAGE);
     }
+    warnings.addAll(recovery.findWarnings());
     warnings.addAll(gate.findWarnings());
     warnings.addAll(storeWarnings);
     warnings.addAll(replica.getJobMonitor().listFailures());
@@ -325,8 +339,8 @@ public final class Node implements AutoCloseable {
   }
 
   /**
-   * Retires the device with this name or ID, permanently, and returns its status. It also works
-   * during recovery, which may be waiting for that device.
+   * Retires the device with this name or ID, and returns its status. It also works during recovery,
+   * which may be waiting for that device.
    */
   public DeviceStatus retireDevice(String nameOrId) {
     return devices.retireDevice(nameOrId);

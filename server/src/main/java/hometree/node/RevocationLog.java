@@ -20,15 +20,19 @@ import org.slf4j.LoggerFactory;
  * Thread-safe.
  */
 public final class RevocationLog {
-  /** What an ID identifies. {@code LAN} is a paired client or a listener. */
+  /**
+   * What an ID identifies. {@code LAN} is a paired client or a listener. A {@code STATEMENT} is
+   * whole, in Base64.
+   */
   public enum Kind {
     DEVICE,
+    STATEMENT,
     LAN
   }
 
   static final String FILE_NAME = "revocations";
 
-  /** Holds over 800 entries. */
+  /** Holds over 800 IDs, or 300 statements. */
   private static final int PREALLOCATED_BYTES = 64 << 10;
 
   private final StateDirectory directory;

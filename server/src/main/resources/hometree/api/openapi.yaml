@@ -755,6 +755,69 @@ paths:
       responses:
         "200": { $ref: "#/components/responses/Empty" }
         default: { $ref: "#/components/responses/Problem" }
+  /v1/devices/expel:
+    post:
+      summary: Retire stolen devices for good, and reverse the retirements that they made
+      description: Without `key` it acts on this device only.
+      x-owner-only: true
+      x-always-answers: true
+      requestBody:
+        required: true
+        content: { application/json: { schema: { type: object, required: [devices], properties: { devices: { type: array, description: Names or IDs, items: { type: string } }, key: { type: string, description: The text of the recovery key's file } } } } }
+      responses:
+        "200": { $ref: "#/components/responses/OrderOutcome" }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/devices/reinstate:
+    post:
+      summary: Reverse the retirement of a device
+      description: Without `key` it acts on this device only.
+      x-owner-only: true
+      x-always-answers: true
+      requestBody:
+        required: true
+        content: { application/json: { schema: { type: object, required: [device], properties: { device: { type: string }, key: { type: string } } } } }
+      responses:
+        "200": { $ref: "#/components/responses/OrderOutcome" }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/recovery-key:
+    get:
+      summary: The fingerprint of the recovery key that this device trusts, and the keys that await confirmation
+      x-owner-only: true
+      x-always-answers: true
+      responses:
+        "200": { $ref: "#/components/responses/RecoveryKey" }
+        default: { $ref: "#/components/responses/Problem" }
+    put:
+      summary: Trust and announce a recovery key. The device keeps only its fingerprint
+      x-owner-only: true
+      x-always-answers: true
+      requestBody:
+        required: true
+        content: { application/json: { schema: { type: object, required: [key], properties: { key: { type: string }, old_key: { type: string, description: Required if a key is trusted } } } } }
+      responses:
+        "200": { $ref: "#/components/responses/RecoveryKey" }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/recovery-key/generate:
+    post:
+      summary: Return the text of a new key, to be saved before it is installed
+      x-owner-only: true
+      x-always-answers: true
+      responses:
+        "200":
+          description: The key
+          content: { application/json: { schema: { type: object, properties: { key: { type: string } } } } }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/recovery-key/confirm:
+    post:
+      summary: Trust a key that was created on another device
+      x-owner-only: true
+      x-always-answers: true
+      requestBody:
+        required: true
+        content: { application/json: { schema: { type: object, properties: { fingerprint: { type: string, description: By default the only announced one }, old_key: { type: string, description: Required if another key is trusted } } } } }
+      responses:
+        "200": { $ref: "#/components/responses/RecoveryKey" }
+        default: { $ref: "#/components/responses/Problem" }
   /v1/invitations:
     post:
       summary: Create a single-use, expiring invitation
@@ -1065,6 +1128,12 @@ components:
     directoriesFirst: { name: directories_first, in: query, description: Directories precede files in either order, schema: { type: boolean, default: false } }
     annotations: { name: annotations, in: query, description: Add `tags` and `rating` to the entries that have them, schema: { type: boolean, default: false } }
   responses:
+    OrderOutcome:
+      description: The devices that are active again, and all active ones, as in `GET /v1/devices`
+      content: { application/json: { schema: { type: object, properties: { reinstated: { type: array, items: { type: object } }, active: { type: array, items: { type: object } } } } } }
+    RecoveryKey:
+      description: The state of the recovery key on this device
+      content: { application/json: { schema: { type: object, properties: { fingerprint: { type: [string, "null"] }, announced: { type: array, items: { type: object, properties: { fingerprint: { type: string }, device: { type: string }, device_retired: { type: boolean } } } } } } } }
     FolderId: { description: Done and durable, content: { application/json: { schema: { type: object, properties: { id: { $ref: "#/components/schemas/Id" } } } } } }
     Empty: { description: Done and durable, content: { application/json: { schema: { type: object } } } }
     Pins:

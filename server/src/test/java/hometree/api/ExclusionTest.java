@@ -20,6 +20,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What other members keep and show of a directory that its owner has stopped sharing. */
 @Timeout(120)
@@ -166,6 +168,21 @@ class ExclusionTest {
                 .path("total_count")
                 .asInt(-1))
         .isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"Old, Private", "Private, Old"})
+  void eachOfTwoDirectoriesOfOneExclusionIsIncludedAlone(String included, String other)
+      throws IOException {
+    sendCommand(owner, "exclude", PRIVATE).requireJson();
+    Files.move(disk.resolve("Private"), disk.resolve("Old"));
+    Files.createDirectory(disk.resolve("Private"));
+    rescanDisk();
+
+    sendCommand(owner, "include", VOLUME + "/" + included).requireJson();
+
+    owner.getClient().get("/v1/stat?path=" + VOLUME + "/" + included).requireJson();
+    owner.getClient().get("/v1/stat?path=" + VOLUME + "/" + other).assertProblem(404, "not_found");
   }
 
   @Test

@@ -13,12 +13,12 @@ import hometree.transport.Transport;
 import hometree.transport.TransportOptions;
 import hometree.transport.membership.AdmissionChain;
 import hometree.transport.membership.Invitation;
+import hometree.transport.membership.MembershipLog;
 import hometree.transport.tls.DeviceKey;
 import hometree.transport.tls.Tls;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
-import java.util.Set;
 import java.util.UUID;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -89,8 +89,9 @@ class InvitationClockTest extends ManualClockFixture {
   }
 
   private InvitationService openService() {
-    Identity identity = new Identity(household, "nas", AdmissionChain.EMPTY, List.of(), Set.of());
-    return new InvitationService(replica, identity, deviceKey, transport, gate, () -> now);
+    Identity identity =
+        new Identity(household, "nas", AdmissionChain.EMPTY, List.of(), MembershipLog.EMPTY);
+    return new InvitationService(replica, () -> identity, deviceKey, transport, gate, () -> now);
   }
 
   private UUID createSecret() {

@@ -107,6 +107,34 @@ class RelayedHouseholdTest {
   }
 
   @Test
+  void orderOfTheRecoveryKeyReachesARefusingDeviceThroughARelay() throws IOException {
+    String key = RecoveryService.generateKey();
+    nas.getRecoveryService().installKey(key, null);
+    nas.getRouteSettings().addRelay(startRelay("relay", false));
+    waitUntil("the registration", () -> listStates(nas).equals(List.of(State.REGISTERED)));
+    Node laptop = joinNode("laptop");
+    Node stolen = joinNode("stolen");
+    assertSyncs(laptop);
+    assertSyncs(stolen);
+    stolen.retireDevice("nas");
+    waitUntil("the laptop has refused the NAS", nas::isRetired);
+    waitUntil(
+        "the laptop has retired the NAS",
+        () -> laptop.listDevices().stream().anyMatch(DeviceStatus::retired));
+
+    nas.getRecoveryService().expelDevices(List.of("stolen"), key);
+
+    waitUntil(
+        "the laptop's only peer is the NAS",
+        () ->
+            laptop.getStatus().peers().stream()
+                .filter(DeviceStatus::connected)
+                .map(DeviceStatus::name)
+                .toList()
+                .equals(List.of("nas")));
+  }
+
+  @Test
   void addedAddressesSurviveARestartAndOwnOnesArePublished() {
     Address address = new Address("127.0.0.1", closedPort.getLocalPort());
     Address named = new Address("localhost", closedPort.getLocalPort());

@@ -64,7 +64,8 @@ public final class PassScheduler implements Pass.PendingChanges {
             context.fileSystem(),
             attachment.root(),
             () -> new AttachmentRecords(context.replica()).listRoots(attachment.volume()),
-            new ExclusionList(context.replica(), attachment.volume(), context.fileSystem()),
+            new ExclusionList(
+                context.replica(), attachment.volume(), attachment.root(), context.fileSystem()),
             attachment.options(),
             stateDirectory,
             context.report(),

@@ -2,6 +2,7 @@ package hometree.scan.identity;
 
 import static hometree.index.RecordTable.NONE;
 
+import hometree.index.Household;
 import hometree.index.ReplicaSnapshot;
 import hometree.model.Body;
 import hometree.model.Fields;
@@ -9,6 +10,7 @@ import hometree.model.Id;
 import hometree.model.RecordKey;
 import hometree.model.RecordType;
 import hometree.model.Revision;
+import hometree.model.Volume;
 import hometree.scan.disk.FileStatus;
 import hometree.scan.identity.Matches.Evidence;
 import hometree.tree.identity.Anchor;
@@ -180,8 +182,15 @@ final class MatchVetoes {
 
   private static boolean isAtPathOf(MatchContext context, Source source, Candidate candidate) {
     Anchor anchor = Anchor.describeEntry(context.snapshot(), candidate.getId());
+    Household household = context.snapshot().getHousehold();
+    Volume volume = household.volumes().get(source.volume());
+    // The disk may have become another volume, as after a reinstallation.
+    boolean hasVolumeEnded =
+        volume == null
+            || !household.isActive(volume.host())
+            || household.retiredVolumes().contains(source.volume());
     return anchor != null
-        && anchor.getVolume().equals(source.volume())
+        && (hasVolumeEnded || anchor.getVolume().equals(source.volume()))
         && source.path().equals(Source.parsePath(anchor.getPath()));
   }
 }

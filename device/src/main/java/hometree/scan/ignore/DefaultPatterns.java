@@ -126,6 +126,7 @@ public record DefaultPatterns(IgnoreReason reason, PatternList patterns) {
           *.1pux
           *.1pif
           *.keyx
+          hometree-recovery-key*
           *.2fas
           """;
 

@@ -9,11 +9,10 @@ import hometree.replica.Replica;
 import hometree.scan.disk.FileStatus;
 import hometree.scan.disk.VolumeFileSystem;
 import hometree.scan.disk.VolumePath;
-import hometree.store.KeySpace;
-import hometree.store.KeyValueStore.Mutation;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -40,6 +39,9 @@ public final class ExclusionList {
 
   /** A directory that is excluded because it is, or took the path of, {@code directory}. */
   record Target(ExcludedDirectory directory, DirectoryFingerprint fingerprint) {}
+
+  /** The entry {@code cause} excludes {@code current}, which is on the disk if {@code isFound}. */
+  public record Location(ExcludedDirectory cause, ExcludedDirectory current, boolean isFound) {}
 
   /** The stored form. {@code revision} is that of the volume's property, or {@link Id#NONE}. */
   record Content(Id revision, List<Target> targets) {
@@ -72,10 +74,12 @@ public final class ExclusionList {
   private final Replica replica;
   private final Id volume;
   private final VolumeFileSystem fileSystem;
+  private final LocalExclusions local;
   private volatile @Nullable Content content;
   private boolean hasUnwrittenContent;
 
-  public ExclusionList(Replica replica, Id volume, VolumeFileSystem fileSystem) {
+  public ExclusionList(Replica replica, Id volume, Path root, VolumeFileSystem fileSystem) {
+    local = new LocalExclusions(replica, volume, root);
     this.replica = replica;
     this.volume = volume;
     this.fileSystem = fileSystem;
@@ -90,11 +94,46 @@ public final class ExclusionList {
       replica.write(transaction ->
           ExcludedDirectory.updateAll(transaction, volume, current -> current.addAll(lost)));
     }
+    local.listInheritances().forEach(this::inheritDirectories);
     ReplicaSnapshot snapshot = replica.getSnapshot();
     saveContent(
         new Content(
             ExcludedDirectory.findRevision(snapshot, volume), listTargets(stored, snapshot)));
     writeFile();
+  }
+
+  /**
+   * Returns the paths that are excluded now, each with the entry of the volume's property that
+   * causes it. An entry whose directory has moved is listed under its old path too.
+   */
+  public List<Location> listLocations() throws IOException {
+    List<Location> locations = new ArrayList<>();
+    for (Target target : listTargets(getContent(), replica.getSnapshot())) {
+      locations.add(new Location(target.directory, target.directory, false));
+      locations.add(
+          new Location(target.directory, toDirectory(target.fingerprint), isInPlace(target)));
+    }
+    return locations;
+  }
+
+  /** Another disk may be mounted where the other volume was, so the fingerprints must match. */
+  private void inheritDirectories(LocalExclusions.Inheritance inheritance) {
+    List<ExcludedDirectory> directories =
+        inheritance.directories().stream()
+            .filter(fingerprint -> isInPlace(new Target(toDirectory(fingerprint), fingerprint)))
+            .map(ExclusionList::toDirectory)
+            .toList();
+    if (!directories.isEmpty()) {
+      replica.write(transaction -> {
+        transaction.putLocal(inheritance.receipt());
+        return ExcludedDirectory.updateAll(
+            transaction, volume, current -> current.addAll(directories));
+      });
+    }
+  }
+
+  private static ExcludedDirectory toDirectory(DirectoryFingerprint fingerprint) {
+    return new ExcludedDirectory(fingerprint.path(), fingerprint.identity());
   }
 
   /** Returns the test of directories for one listing of the volume's root and what lies below. */
@@ -142,8 +181,8 @@ public final class ExclusionList {
       Target updated =
           new Target(target.directory, DirectoryFingerprint.readFrom(fileSystem, path, status));
       List<Target> targets = new ArrayList<>(listTargets(current, replica.getSnapshot()));
-      // Otherwise the directory has been included again, or another thread has updated it.
-      if (targets.contains(target)) {
+      // Otherwise the directory has been included again.
+      if (targets.stream().anyMatch(other -> other.directory.equals(target.directory))) {
         if (isSame) {
           targets.remove(target);
         }
@@ -208,7 +247,6 @@ public final class ExclusionList {
     }
   }
 
-  /** The store has the fingerprints too, for a disk that is read-only or full. */
   private Content loadContent() throws IOException {
     Content onDisk;
     try {
@@ -224,8 +262,7 @@ public final class ExclusionList {
         onDisk.revision,
         Stream.concat(
                 onDisk.targets.stream(),
-                Content.decode(replica.getStore().get(createKey())).targets.stream()
-                    .filter(target -> recorded.contains(target.directory)))
+                local.readTargets().stream().filter(target -> recorded.contains(target.directory)))
             .distinct()
             .toList());
   }
@@ -235,14 +272,7 @@ public final class ExclusionList {
     if (next.equals(Content.EMPTY)) {
       return;
     }
-    byte[] bytes = next.encode();
-    if (!Arrays.equals(bytes, replica.getStore().get(createKey()))) {
-      var _ =
-          replica.submit(transaction -> {
-            transaction.putLocal(new Mutation(createKey(), bytes));
-            return next;
-          });
-    }
+    local.submitContent(next);
     hasUnwrittenContent = true;
   }
 
@@ -267,9 +297,5 @@ public final class ExclusionList {
     } catch (NoSuchFileException e) {
       return null;
     }
-  }
-
-  private byte[] createKey() {
-    return KeySpace.SCAN.startKey().writeByte('x').writeId(volume).toByteArray();
   }
 }

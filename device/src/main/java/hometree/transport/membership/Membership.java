@@ -10,8 +10,14 @@ import java.util.Set;
  * Who may connect.
  *
  * @param active the published addresses of every member that is not retired
+ * @param log the reasons for {@code retired}, which peers are told
  */
-public record Membership(Map<DeviceId, List<Address>> active, Set<DeviceId> retired) {
+public record Membership(
+    Map<DeviceId, List<Address>> active, Set<DeviceId> retired, MembershipLog log) {
+  public Membership(Map<DeviceId, List<Address>> active, Set<DeviceId> retired) {
+    this(active, retired, MembershipLog.EMPTY.addUnsigned(retired));
+  }
+
   boolean isListed(DeviceId device) {
     return active.containsKey(device) || retired.contains(device);
   }

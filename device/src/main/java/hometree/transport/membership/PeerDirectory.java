@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -35,11 +36,24 @@ public final class PeerDirectory {
   private final TransportStore store;
   private final Map<DeviceId, List<Address>> discovered = new ConcurrentHashMap<>();
   private final Map<DeviceId, AdmissionChain> admitted = new ConcurrentHashMap<>();
+  private volatile Consumer<RetirementNotice> noticeListener = _ -> {};
   private volatile Membership membership = new Membership(Map.of(), Set.of());
 
   public PeerDirectory(DeviceId household, TransportStore store) {
     this.household = household;
     this.store = store;
+  }
+
+  /** Makes {@code listener} receive the statements of devices that are not yet authorized. */
+  public void setNoticeListener(Consumer<RetirementNotice> listener) {
+    noticeListener = listener;
+  }
+
+  /** Returns once the membership reflects the valid ones of {@code statements}. */
+  public void offerStatements(List<Statement> statements) {
+    if (!statements.isEmpty()) {
+      noticeListener.accept(new RetirementNotice(Set.of(), Set.of(), statements));
+    }
   }
 
   public Membership getMembership() {

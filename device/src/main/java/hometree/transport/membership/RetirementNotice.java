@@ -3,17 +3,25 @@ package hometree.transport.membership;
 import hometree.codec.ByteReader;
 import hometree.codec.ByteWriter;
 import hometree.model.DeviceId;
+import java.util.Collection;
 import java.util.Set;
 
 /**
  * The retirements that a peer knows. It bypasses replication, so that it also reaches a device that
  * cannot store records, or is far behind.
  *
+ * @param unsigned see {@link MembershipLog#unsigned}
  * @param trusted the sender's active members, whose admissions a retirement may invalidate
  */
-public record RetirementNotice(Set<DeviceId> retired, Set<DeviceId> trusted) {
+public record RetirementNotice(
+    Set<DeviceId> unsigned, Set<DeviceId> trusted, Collection<Statement> statements) {
   /** No replication message has this type. */
   private static final byte FRAME_TYPE = (byte) 0xfd;
+
+  public static RetirementNotice of(Membership membership) {
+    return new RetirementNotice(
+        membership.log().unsigned(), membership.active().keySet(), membership.log().statements());
+  }
 
   public static boolean isNotice(byte[] frame) {
     return frame.length > 0 && frame[0] == FRAME_TYPE;
@@ -24,14 +32,16 @@ public record RetirementNotice(Set<DeviceId> retired, Set<DeviceId> trusted) {
     reader.readByte();
     return new RetirementNotice(
         Set.copyOf(reader.readList(ByteReader::readDeviceId)),
-        Set.copyOf(reader.readList(ByteReader::readDeviceId)));
+        Set.copyOf(reader.readList(ByteReader::readDeviceId)),
+        reader.readList(Statement::read));
   }
 
   public byte[] encode() {
     return new ByteWriter()
         .writeByte(FRAME_TYPE)
-        .writeList(retired, ByteWriter::writeDeviceId)
+        .writeList(unsigned, ByteWriter::writeDeviceId)
         .writeList(trusted, ByteWriter::writeDeviceId)
+        .writeList(statements, Statement::write)
         .toChecksummedArray();
   }
 }

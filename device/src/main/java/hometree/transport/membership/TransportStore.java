@@ -42,7 +42,7 @@ public final class TransportStore {
   private final Set<DeviceId> retirementReporters = ConcurrentHashMap.newKeySet();
   private final Map<DeviceId, Contact> contacts = new ConcurrentHashMap<>();
   private volatile List<ManualAddress> manualAddresses;
-  private boolean hasUnsavedVerdicts;
+  private volatile boolean hasUnsavedVerdicts;
 
   public TransportStore(KeyValueStore store) {
     this.store = store;
@@ -183,6 +183,12 @@ public final class TransportStore {
       hasUnsavedVerdicts = true;
       saveVerdicts();
     }
+  }
+
+  /** Never blocks; {@link #saveVerdicts} makes it durable. */
+  public void forgetVerdicts() {
+    retirementReporters.clear();
+    hasUnsavedVerdicts = true;
   }
 
   /** Makes the verdicts durable unless they are. Call it periodically, to repeat a failed write. */

@@ -182,6 +182,24 @@ class HouseholdPagesIT extends WebPageFixture {
   }
 
   @Test
+  void createsAndConfirmsARecoveryKey() {
+    Path file = getDirectory("downloads").resolve("hometree-recovery-key.txt");
+    browser.openPage("devices");
+    browser.clickElement("button", "Create a recovery key");
+    browser.clickElement("dialog button", "Download");
+    browser.waitUntil("the download", () -> file.toFile().length() > 0);
+    browser.typeKeys("#new-key-file", file.toString());
+    browser.clickElement("dialog button.primary");
+    browser.waitForText(".page", "This device trusts the recovery key");
+
+    browser.signIn(nas);
+    browser.openPage("devices");
+    browser.clickElement("button", "Confirm the key from laptop");
+    browser.clickElement("dialog button.primary");
+    browser.waitForText(".page", "This device trusts the recovery key");
+  }
+
+  @Test
   void acceptsSuggestionsAfterAPreview() throws IOException {
     String volume =
         addNasVolume(

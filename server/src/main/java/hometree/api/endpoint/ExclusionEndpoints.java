@@ -13,6 +13,8 @@ import hometree.scan.VolumeStatus;
 import hometree.scan.disk.FileStatus;
 import hometree.scan.disk.VolumePath;
 import hometree.scan.ignore.ExcludedDirectory;
+import hometree.scan.ignore.ExclusionList;
+import hometree.scan.ignore.ExclusionList.Location;
 import hometree.scan.ignore.IgnoreFile;
 import hometree.scan.record.Records;
 import hometree.tree.Entry;
@@ -24,6 +26,8 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 
 /** Stops and resumes sharing a directory, and tells phones which stored files to delete. */
 public final class ExclusionEndpoints implements Endpoints {
@@ -77,29 +81,56 @@ public final class ExclusionEndpoints implements Endpoints {
     }
     VolumeStatus volume = getAttachedVolume(root, treePath);
     String typedPath = String.join("/", names.subList(depth, names.size()));
-    String foldedPath = Names.foldText(typedPath);
-    List<ExcludedDirectory> excluded = ExcludedDirectory.listAll(view.getSnapshot(), volume.id());
-    List<ExcludedDirectory> matches =
-        excluded.stream()
-            .filter(directory -> Names.foldText(directory.path().toString()).equals(foldedPath))
-            .toList();
-    List<ExcludedDirectory> exactMatches =
-        matches.stream()
-            .filter(directory -> directory.path().toString().equals(typedPath))
-            .toList();
-    if (matches.isEmpty()) {
+    Path rootPath = Path.of(volume.path());
+    List<Location> locations =
+        new ExclusionList(
+                node.getReplica(),
+                volume.id(),
+                rootPath,
+                Platform.detectPlatform().openVolume(rootPath))
+            .listLocations();
+    List<Location> matches = selectLocations(locations, typedPath, UnaryOperator.identity());
+    List<Location> included =
+        matches.isEmpty() ? selectLocations(locations, typedPath, Names::foldText) : matches;
+    if (included.isEmpty()) {
       throw new HometreeException(
           ErrorCode.NOT_FOUND,
           "%s was not excluded by `hometree volume exclude`; the excluded paths of volume \"%s\" are %s"
               .formatted(
                   treePath,
                   volume.name(),
-                  excluded.stream().map(ExcludedDirectory::path).toList()));
+                  locations.stream()
+                      .map(location -> location.current().path())
+                      .distinct()
+                      .toList()));
     }
+    Set<ExcludedDirectory> causes =
+        included.stream().map(Location::cause).collect(Collectors.toSet());
+    // After "mv Private Old; mkdir Private", one entry excludes two directories.
+    List<ExcludedDirectory> retained =
+        locations.stream()
+            .filter(other ->
+                other.isFound()
+                    && causes.contains(other.cause())
+                    && !included.contains(other)
+                    && included.stream().anyMatch(Location::isFound))
+            .map(Location::current)
+            .toList();
     updateDirectories(
         volume,
-        directories -> directories.removeAll(exactMatches.isEmpty() ? matches : exactMatches));
+        directories -> {
+          directories.removeAll(causes);
+          directories.addAll(retained);
+        });
     exchange.sendSuccess();
+  }
+
+  private static List<Location> selectLocations(
+      List<Location> locations, String path, UnaryOperator<String> normalize) {
+    return locations.stream()
+        .filter(location ->
+            normalize.apply(location.current().path().toString()).equals(normalize.apply(path)))
+        .toList();
   }
 
   private void sendExcludedIds(Exchange exchange) throws IOException {

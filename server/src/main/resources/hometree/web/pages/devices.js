@@ -14,6 +14,7 @@ import { createIcon } from "../ui/icons.js";
 import { createBundlesSection } from "./bundles.js";
 import { openInvitationDialog } from "./invitation.js";
 import { createPhonesSection } from "./phones.js";
+import { createRecoverySection } from "./recovery.js";
 import { createReportPage, createSectionHeader } from "./report-page.js";
 import { createVolumesSection } from "./volumes.js";
 
@@ -25,10 +26,11 @@ const MIN_REPORTED_SKEW_MILLIS = 120_000;
  */
 export function createDevicesPage(_parameters, signal) {
   async function loadContent() {
-    const [{ devices }, volumes, lan] = await Promise.all([
+    const [{ devices }, volumes, lan, recoveryKey] = await Promise.all([
       getJson("devices", {}, signal),
       getJson("volumes", {}, signal),
       findOwnerJson("lan", signal),
+      findOwnerJson("recovery-key", signal),
     ]);
     const isOwner = lan !== null;
     const isPaused = liveState.status?.paused ?? false;
@@ -67,6 +69,7 @@ export function createDevicesPage(_parameters, signal) {
       createVolumesSection(volumes, isOwner),
       lan && createPhonesSection(lan),
       createBundlesSection(),
+      recoveryKey && createRecoverySection(recoveryKey, devices),
     ];
   }
   const description =

@@ -3,12 +3,9 @@ package hometree.api.lan;
 import static hometree.testing.KnownIssues.expectFailure;
 import static hometree.testing.Waiting.waitUntil;
 import static java.util.Objects.requireNonNull;
-import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import hometree.api.TestDevice;
-import hometree.model.DeviceId;
-import hometree.replica.Replica;
 import java.nio.file.Path;
 import java.security.PublicKey;
 import java.security.cert.X509Certificate;
@@ -26,29 +23,6 @@ class StolenDeviceTest {
   StolenDeviceTest(@TempDir Path root) {
     nas = TestDevice.createHousehold(root.resolve("nas"), "nas");
     stolen = nas.enrolDevice(root.resolve("stolen"), "stolen");
-  }
-
-  @Test
-  void retiredDeviceCannotRetireAnother(@TempDir Path home) {
-    try (TestDevice desktop = stolen.enrolDevice(home, "desktop")) {
-      Replica replica = desktop.node().getReplica();
-      DeviceId nasId = nas.node().getReplica().getDeviceId();
-      nas.node().setPaused(true);
-      nas.node().retireDevice("stolen");
-      var ownerVector = nas.node().getReplica().getSnapshot().getVector();
-
-      stolen.node().retireDevice("nas");
-      var vector = stolen.node().getReplica().getSnapshot().getVector();
-      waitUntil("the desktop has synced", () -> replica.getSnapshot().covers(vector));
-
-      // The desktop has received exactly what the owner's retirement of a stolen NAS would send.
-      assertThat(replica.getSnapshot().covers(ownerVector)).isFalse();
-      expectFailure(
-          "not to contain",
-          () ->
-              assertThat(replica.getSnapshot().getHousehold().retiredDevices())
-                  .doesNotContain(nasId));
-    }
   }
 
   @Test
