@@ -65,6 +65,7 @@ final class IdentityOracle {
   DeviceState finishRound() {
     DeviceState state = awaitValidState();
     countAnnotatedEntries();
+    new AnnotationOutcomes(model, log, counters).countOutcomes(state);
     counters.add("missing entries", state.missingEntries().size());
     log.updateCarriers(state);
     log.clearFailedSupersessions(state);
