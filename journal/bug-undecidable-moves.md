@@ -1,6 +1,32 @@
-# Matches that stay wrong
+# Histories that leave the same observations
 
-Each has a test in `IdentityLimitsTest` that is expected to fail.
+A scanner sees names, inodes, sizes, times and bytes, at the moments at which it scans. If two histories give it the same, and a person wants different results of them, no rule serves both.
+[The manual](../docs/identity.md#when-the-disk-does-not-tell) states the outcome of each pair. Tests without a class are in `IdentityLimitsTest`. The notes below the table, and their test names, are from when these were open.
+
+"Same calls" means that both make the same system calls, and only the intent differs. "Same disks" means that the calls differ between two scans. A notification reports a name, but not the inode or bytes that it had, and a stopped device gets none.
+
+| History | Its twin | Why they are equal | Test |
+|---|---|---|---|
+| `mv f f.1; write f`, a rotation | A save that keeps the original | Same calls | `rotationAndSaveThatKeepsTheOriginalTagBothFiles` |
+| `cp f b; rm f; write f` | `cp f b`, and a save by rename | Same disks: a copy, and a new inode at `f` | `moveWithANewFileAndCopyWithASaveTagBothFiles` |
+| `inbox/f` is archived and replaced within 10 ms | `rsync --backup-dir` | Same calls | `importInTheClockTickOfAMoveTagsBothFiles` |
+| `ln f g`, and a save of `f`, before a scan has seen both names | `mv f g; write f` | Same disks: a rename is a link and an unlink. That holds for `g` in another volume too | `renameAndUnscannedLinkWithASaveFollowTheInode` |
+| `rsync --backup-dir` of a top-level file | `mv f other; write f` | Same calls | `backupAndMoveToAnotherDirectoryFollowTheInode` |
+| `rsync --backup-dir` on FAT | A move, and a later import | Same disks: nothing dates either step | `backupByRsyncAndMoveWithoutCtimesFollowTheInode` |
+| `rmdir a/d; mkdir b/d`, perhaps with new files | A move of the empty `d`, and new files | Same calls, in either order within one scan | `movedAndNewDirectoryWithoutFilesMatchByName`, `PinnedDirectoryTest.pinOfAnEmptyDirectoryPassesToANewNamesake` |
+| `cp -a d backup/d/x; rm -r d`, a move | `cp -a backup/d/* backup/d/x`, and `d` is deleted | The copies have equal names, mtimes and bytes, whichever was read. If the backup lacks files, the twin moves them from `d` | `ArrivalEvidenceTest.directoryThatMovesIntoIts*`, `DirectoryEvidenceTest.directoryThatMovesIntoACopyWithItsTagCountsAsItsSubdirectory`. The twins: `SubdirectoryCopiesTest.subdirectoryGetsNoTagWhenABackupIsDeleted`, `ArrivalEvidenceTest.subdirectoryIntoWhichABackupsFilesWereSortedGetsNoTag` |
+| Files are copied from a new `all` into `d`, and `d` is deleted | The same, and `d` is moved onto `all` by `rsync --remove-source-files` | Same writes: rsync finds nothing to transfer | `deletedDirectoryMatchesANewOneWithItsFiles` |
+| Without birth times, `d` moves away, and its copy gets its inode number | `d` is backed up and renamed, and its files are rewritten by rename or get new numbers from the driver | Same disks | `AmbiguousIdentityTest.completeCopyWithAReusedInodeCountsAsARename`. The twin: `renamedDirectoryWhoseFilesGotNewInodesKeepsItsId` |
+| Without birth times, `d` moves away, is annotated there, and returns to its inode number | `d` is copied, the copy is annotated and deleted, and `d` is renamed | Same disks at both scans of `d`'s volume | `AmbiguousIdentityTest.directoryThatReturnsUnseenToItsInodeNumberIsSuggestedForATagFromMeanwhile` |
+| Without birth times, a copy takes the name of the deleted `d`, and is emptied | The copy is emptied and deleted, and a new `d` reuses its inode number | Same disks | `AmbiguousIdentityTest.copyThatReplacesADirectoryLateAndIsEmptiedUnseenIsMissing`. The twin: `newDirectoryAtTheFormerPathOfADeletedCopyGetsNoTag` |
+| A copy of `d` loses its sampled file unscanned, and takes the name a minute after the deletion | One file of two is copied out of `d`, the other into a new directory, which later takes the name | Same disks | `DirectoryEvidenceTest.copyThatReplacesADirectoryLateAndLosesItsSampledFileUnseenIsSuggested` |
+| Of two detached copies, one moves to another volume and one is deleted | The reverse | Same disks: the target's name, mtime and bytes fit both | `ContraryEvidenceTest.detachedCopiesOfWhichEitherMayHaveMovedAreBothMissing` |
+| The detached A is copied, and deleted after a scan | Its live duplicate C is copied, and A is deleted | Same disks at every step | `ContraryEvidenceTest.slowMoveOfADetachedFileCountsAsACopyOfTheOther`. The twin: `copiesOfAMovedFileKeepItsTagWhenADetachedBackupIsDeleted` |
+| An edit, and a move to another volume | A deletion, and a namesake | Same disks: the old inode is gone, and the new bytes were never read | `editWithAMoveAndDeletionWithANamesakeAreSuggested` |
+| A renaming move from a device whose clock is an hour ahead | The deletion of a file whose copy is an hour old | Same records. Only a connection measures the skew | `renamedMoveUnderUnmeasuredSkewAndOldCopyAreSuggested`, `renamedMoveToADriveUnderUnmeasuredSkewIsSuggested` |
+| A swap, both files are replaced or deleted, and the old bytes return later under the other name | A save, a deletion, and a new copy of a template | Same disks | `unscannedSwapWithASaveLeavesTheTagAtTheName` |
+| A swap with a new file, and the annotated inode is trashed | A save through that file | Same disks, until the inode returns | `swapWithANewFileIsASaveUntilTheInodeReturnsFromTheTrash` |
+| Without notifications, an unrelated file takes a path after a minute | A save that deletes first, and a second save after a minute | Same disks: the first version lived between two scans | `pathThatIsFilledAfterAMinuteIsASaveOnAnUnwatchedVolume`, `fileAtThePathOfOneThatMovedAndWasSavedUnscannedIsASaveOnAnUnwatchedVolume` |
 
 ## A rotation shares annotations with the new file
 

@@ -223,4 +223,4 @@ These failed on `da2e4a3d`, and replay on `6b702648` too:
 ## Seeds that replay only on `54846531`
 
 `FILES` 156201071 and `DISKS` 500167 and 170002508 stopped failing when [a volume got a single writer](single-writer.md), and not through the nomination of copies, as was first assumed. Nobody traced why.
-That change writes other markers, which can alter a seed's schedule, so their causes count as open. `FILES` 51002476, 51006364 and 51010892 are untraced too.
+That change writes other markers, which can alter a seed's schedule, so their causes count as open. `FILES` 51002476, 51006364 and 51010892 [were traced](identity-fixes.md#three-seeds-of-files-on-54846531).

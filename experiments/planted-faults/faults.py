@@ -202,7 +202,7 @@ DISK_FAULTS = {
         "scan/read/VerifiedFiles.java", "== chunk.capacity() && isUnchanged();", "== chunk.capacity();",
         "LocalFilesTest"),
     "trust-future-timestamp": create_test_fault(
-        "scan/identity/WriteTimes.java", "if (stored != null)", "if (false)", "HostClockSkewTest"),
+        "scan/identity/WriteTimes.java", "return times == null", "return true", "HostClockSkewTest"),
     "require-equal-ctimes-of-backup": create_test_fault(
         "scan/identity/KeptOriginalMatcher.java", "MAX_CLOCK_TICK_MILLIS = 10;", "MAX_CLOCK_TICK_MILLIS = 0;",
         "KeptOriginalTest"),

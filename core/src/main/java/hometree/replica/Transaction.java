@@ -426,6 +426,11 @@ public final class Transaction {
     return isUncommitted(revision) ? stream.device() : snapshot.getAuthor(revision);
   }
 
+  /** Returns the timestamp of each revision whose predecessors have earlier ones. */
+  public long getWallClockMillis() {
+    return wallClockMillis;
+  }
+
   /** Returns the ID that the next revision gets. */
   public Id getNextId() {
     return new Id(stream.stream(), firstSequence + changes.size());

@@ -1,6 +1,5 @@
 package hometree.scan;
 
-import static hometree.testing.KnownIssues.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hometree.model.Id;
@@ -103,7 +102,7 @@ class AmbiguousIdentityTest extends IdentityTestBase {
 
   /** Volume {@code a} ends as in {@link #renamedDirectoryWhoseFilesGotNewInodesKeepsItsId}. */
   @Test
-  void completeCopyWithAReusedInodeTakesNoId() throws Exception {
+  void completeCopyWithAReusedInodeCountsAsARename() throws Exception {
     reportIdentities(false);
     runScript("mkdir -p a/trip b; touch a/other; echo beach > a/trip/photo");
     addVolumes(laptop, "a", "b");
@@ -113,7 +112,7 @@ class AmbiguousIdentityTest extends IdentityTestBase {
     runAndScan("cp -a a/trip b; rm -r a/trip");
 
     Id copy = getId(laptop, "a/copy");
-    expectFailure("not to be equal", () -> assertThat(copy).isNotEqualTo(moved));
+    assertThat(copy).isEqualTo(moved);
   }
 
   @Test
@@ -218,7 +217,8 @@ class AmbiguousIdentityTest extends IdentityTestBase {
 
   /** The records are those of a renamed directory, and of its copy that was deleted. */
   @Test
-  void directoryThatReturnsUnseenToItsInodeNumberKeepsATagFromMeanwhile() throws Exception {
+  void directoryThatReturnsUnseenToItsInodeNumberIsSuggestedForATagFromMeanwhile()
+      throws Exception {
     setRecordAge(Duration.ofHours(1));
     tagDirectoryOfTwoFiles();
     setRecordAge(Duration.ZERO);
@@ -231,8 +231,8 @@ class AmbiguousIdentityTest extends IdentityTestBase {
     scanAndHash(laptop);
 
     assertThat(listTaggedPaths(laptop, "kept")).containsExactly("a/back");
-    expectFailure(
-        "a/back", () -> assertThat(listTaggedPaths(laptop, "meanwhile")).containsExactly("a/back"));
+    assertThat(listTaggedPaths(laptop, "meanwhile")).isEmpty();
+    assertThat(listSuggestedPaths(laptop)).containsExactly("a/back");
   }
 
   @Test
@@ -279,7 +279,7 @@ class AmbiguousIdentityTest extends IdentityTestBase {
 
   /** Without its files, the copy looks like a new directory that has reused its inode number. */
   @Test
-  void copyThatReplacesADirectoryLateAndIsEmptiedUnseenKeepsTheTag() throws Exception {
+  void copyThatReplacesADirectoryLateAndIsEmptiedUnseenIsMissing() throws Exception {
     laptop.faults.reportsWatched = true;
     setRecordAge(Duration.ofMinutes(1));
     tagDirectoryOfTwoFiles();
@@ -288,8 +288,7 @@ class AmbiguousIdentityTest extends IdentityTestBase {
     setRecordAge(Duration.ZERO);
     runAndScan("mv a/copy a/trip; mv a/trip/1 a/trip/2 a; touch -d 2020-01-01 a/trip");
 
-    expectFailure(
-        "a/trip", () -> assertThat(listTaggedPaths(laptop, "kept")).containsExactly("a/trip"));
+    assertThat(listTaggedPaths(laptop, "kept")).isEmpty();
   }
 
   @Test

@@ -6,7 +6,6 @@ import hometree.model.Body;
 import hometree.model.Fields;
 import hometree.model.Id;
 import hometree.platform.disk.TestFileSystems;
-import hometree.testing.KnownIssues;
 import hometree.tree.identity.AnnotationWriter;
 import hometree.tree.identity.Component;
 import hometree.tree.identity.Detachment;
@@ -341,7 +340,7 @@ class ContraryEvidenceTest extends IdentityTestBase {
   }
 
   @Test
-  void detachedFileThatMovesSlowlyGetsNothingFromADeletedCopyOfAnExistingFile() throws Exception {
+  void slowMoveOfADetachedFileCountsAsACopyOfTheOther() throws Exception {
     runAndScan("cp -a a/trip b; cp -p a/trip/photo a; cp -p a/trip/photo b");
     addTag(laptop, "a/trip/photo", "shared");
     runAndScan("true", "rm a/trip/photo");
@@ -351,7 +350,8 @@ class ContraryEvidenceTest extends IdentityTestBase {
     runAndScan("rm b/photo", "mkdir b/new; cp -p a/photo b/new", "rm a/photo");
 
     var tags = laptop.listTags(getId(laptop, "b/new/photo"));
-    KnownIssues.expectFailure("shared", () -> assertThat(tags).containsExactly("own"));
+    assertThat(tags).containsExactly("shared");
+    assertThat(listTaggedPaths(laptop, "own")).isEmpty();
   }
 
   /** Either copy may have moved, unless the name of the target's directory tells. */
@@ -366,12 +366,13 @@ class ContraryEvidenceTest extends IdentityTestBase {
   }
 
   @Test
-  void detachedCopyThatMovesWhileTheOtherIsDeletedKeepsItsTag() throws Exception {
+  void detachedCopiesOfWhichEitherMayHaveMovedAreBothMissing() throws Exception {
     moveAndDeleteDetachedCopies("photo", "archive");
 
     var paths = listTaggedPaths(laptop, "moved");
-    KnownIssues.expectFailure(
-        "b/archive/photo", () -> assertThat(paths).containsExactly("b/archive/photo"));
+    assertThat(paths).isEmpty();
+    assertThat(listTaggedPaths(laptop, "deleted")).isEmpty();
+    assertThat(listSuggestedPaths(laptop)).containsExactly("b/archive/photo", "b/archive/photo");
   }
 
   /** Moves a/moved to {@code directory} in b, and deletes the detached copy of {@code name}. */
@@ -407,7 +408,7 @@ class ContraryEvidenceTest extends IdentityTestBase {
     swapWithIgnoredCopy("truncate -r a/trip/photo b/file; touch -d 2020-01-01 b/file");
 
     var paths = listTaggedPaths(laptop, "kept");
-    KnownIssues.expectFailure("b/ignored/other", () -> assertThat(paths).containsExactly("b/file"));
+    assertThat(paths).containsExactly("b/file");
   }
 
   /** Swaps b/file, which {@code creationScript} writes, with an ignored copy of a tagged file. */

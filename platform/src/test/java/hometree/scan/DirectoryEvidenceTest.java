@@ -1,9 +1,9 @@
 package hometree.scan;
 
-import static hometree.testing.KnownIssues.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hometree.model.Id;
+import hometree.testing.Waiting;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -21,6 +21,25 @@ class DirectoryEvidenceTest extends IdentityTestBase {
 
     assertThat(listTaggedPaths(laptop, "kept")).containsExactly(parent + "/moved");
     assertThat(getId(laptop, parent + "/moved")).isEqualTo(directory);
+    assertThat(getId(laptop, parent + "/moved/1")).isEqualTo(file);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3, 64})
+  void unannotatedDirectoryKeepsItsIdBelowANewOneOfItsOldName(int depth) throws Exception {
+    runScript("mkdir -p a/scans; echo old > a/scans/1");
+    addVolumes(laptop, "a");
+    Id directory = getId(laptop, "a/scans");
+    Id file = getId(laptop, "a/scans/1");
+    String parent = "a/scans" + "/scans".repeat(depth);
+    runScript("mv a/scans a/moved; mkdir -p %s; mv a/moved %<s".formatted(parent));
+
+    Waiting.waitUntil(
+        "the directory has its ID",
+        () -> {
+          scanAndHash(laptop);
+          return directory.equals(listPaths(laptop).get(parent + "/moved"));
+        });
     assertThat(getId(laptop, parent + "/moved/1")).isEqualTo(file);
   }
 
@@ -68,15 +87,13 @@ class DirectoryEvidenceTest extends IdentityTestBase {
 
   /** The target passes for a subdirectory into which the files of the copy are being sorted. */
   @Test
-  void directoryIsFollowedIntoACopyThatSharesItsTag() throws Exception {
+  void directoryThatMovesIntoACopyWithItsTagCountsAsItsSubdirectory() throws Exception {
     attachTaggedDirectory(2);
     runAndScan("mkdir b/x; cp -a a/scans b; cp -a a/scans b/x; rm -r a/scans; touch a/remaining");
     assertThat(listTaggedPaths(laptop, "kept")).containsExactly("b/scans", "b/x/scans");
     runAndScan("cp -a b/scans b/x/scans/renamed; rm -r b/scans");
 
-    expectFailure(
-        "b/x/scans/renamed",
-        () -> assertThat(listTaggedPaths(laptop, "kept")).contains("b/x/scans/renamed"));
+    assertThat(listTaggedPaths(laptop, "kept")).containsExactly("b/x/scans");
   }
 
   @Test
@@ -87,11 +104,11 @@ class DirectoryEvidenceTest extends IdentityTestBase {
   }
 
   @Test
-  void copyThatReplacesADirectoryLateAndLosesItsSampledFileUnseenKeepsTheTag() throws Exception {
+  void copyThatReplacesADirectoryLateAndLosesItsSampledFileUnseenIsSuggested() throws Exception {
     replaceDirectoryLate("cp -a a/trip a/copy; rm -r a/trip; mv a/copy/day/first a");
 
-    expectFailure(
-        "a/trip", () -> assertThat(listTaggedPaths(laptop, "kept")).containsExactly("a/trip"));
+    assertThat(listTaggedPaths(laptop, "kept")).isEmpty();
+    assertThat(listSuggestedPaths(laptop)).containsExactly("a/trip");
   }
 
   /** The sample has one file of each subdirectory, here {@code first}. */

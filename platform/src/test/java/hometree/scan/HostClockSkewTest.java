@@ -1,6 +1,5 @@
 package hometree.scan;
 
-import static hometree.testing.KnownIssues.expectFailure;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -93,7 +92,7 @@ class HostClockSkewTest extends IdentityTestBase {
     assertThat(listTaggedPaths(nas, "kept")).containsExactly("a/trip");
   }
 
-  /** Only the host that wrote a deletion with a raised timestamp knows its time. */
+  /** The raised timestamp of the deletion does not tell its time. */
   @Test
   void nextHostFollowsAFileThatWasDeletedAndWrittenAgain() throws Exception {
     TestDevice nas = tagOnUnsyncedDevice(3);
@@ -103,8 +102,7 @@ class HostClockSkewTest extends IdentityTestBase {
     nas.addVolume(disk.resolveSibling("a"), "a", true);
     scanAndHash(nas);
 
-    expectFailure(
-        "a/x/photo", () -> assertThat(listTaggedPaths(nas, "kept")).containsExactly("a/x/photo"));
+    assertThat(listTaggedPaths(nas, "kept")).containsExactly("a/x/photo");
   }
 
   @ParameterizedTest

@@ -5,15 +5,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import hometree.model.Id;
 import hometree.scan.disk.FileStatus;
+import hometree.testing.Waiting;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** Histories after which the disk and the records do not tell where a file went. */
+/**
+ * The defined outcomes of histories after which the disks and records do not tell where a file
+ * went.
+ */
 class IdentityLimitsTest extends IdentityTestBase {
   /** Both programs make the same system calls, so no scanner can serve both. */
   @Test
-  void rotationIsToldFromASaveThatKeepsTheOriginal() throws Exception {
+  void rotationAndSaveThatKeepsTheOriginalTagBothFiles() throws Exception {
     runScript("mkdir a; echo first > a/saved; echo second > a/rotated");
     addVolumes(laptop, "a");
     for (String name : List.of("saved", "rotated")) {
@@ -21,15 +25,13 @@ class IdentityLimitsTest extends IdentityTestBase {
       runAndScan("true", "cd a; mv %s %<s.1; echo new %<s > %<s".formatted(name));
     }
 
-    assertThat(listTaggedPaths(laptop, "saved")).contains("a/saved");
-    expectFailure(
-        "not expected",
-        () -> assertThat(listTaggedPaths(laptop, "rotated")).containsExactly("a/rotated.1"));
+    assertThat(listTaggedPaths(laptop, "saved")).containsExactly("a/saved", "a/saved.1");
+    assertThat(listTaggedPaths(laptop, "rotated")).containsExactly("a/rotated", "a/rotated.1");
   }
 
   /** Both orders of the same three steps end before the next scan, and leave the same disk. */
   @Test
-  void moveAndNewFileAreToldFromACopyAndASave() throws Exception {
+  void moveWithANewFileAndCopyWithASaveTagBothFiles() throws Exception {
     runScript("mkdir a b; echo first > a/saved; echo second > a/moved");
     addVolumes(laptop, "a", "b");
     addTag(laptop, "a/saved", "saved");
@@ -41,16 +43,13 @@ class IdentityLimitsTest extends IdentityTestBase {
         cp -p a/moved b; rm a/moved; echo unrelated > a/moved
         """);
 
-    assertThat(listTaggedPaths(laptop, "saved")).contains("a/saved");
-    assertThat(listTaggedPaths(laptop, "moved")).contains("b/moved");
-    expectFailure(
-        "not expected",
-        () -> assertThat(listTaggedPaths(laptop, "moved")).containsExactly("b/moved"));
+    assertThat(listTaggedPaths(laptop, "saved")).containsExactly("a/saved", "b/saved");
+    assertThat(listTaggedPaths(laptop, "moved")).containsExactly("a/moved", "b/moved");
   }
 
   /** A rename is a link and an unlink, and leaves no other trace. */
   @Test
-  void newHardLinkIsToldFromARename() throws Exception {
+  void renameAndUnscannedLinkWithASaveFollowTheInode() throws Exception {
     runScript("mkdir a; echo first > a/linked; echo second > a/renamed");
     addVolumes(laptop, "a");
     addTag(laptop, "a/linked", "linked");
@@ -63,27 +62,26 @@ class IdentityLimitsTest extends IdentityTestBase {
         """);
 
     assertThat(listTaggedPaths(laptop, "renamed")).containsExactly("a/target");
-    expectFailure(
-        "a/linked", () -> assertThat(listTaggedPaths(laptop, "linked")).contains("a/linked"));
+    assertThat(listTaggedPaths(laptop, "linked")).containsExactly("a/link");
   }
 
   /** The link is listed first, while the file is not at its recorded path. */
   @Test
-  void fileInAMovedDirectoryKeepsItsTagBesideANewHardLink() throws Exception {
+  void fileInAMovedDirectoryKeepsItsIdBesideANewHardLink() throws Exception {
     runScript("mkdir -p a/trip; echo beach > a/trip/photo");
     addVolumes(laptop, "a");
     addTag(laptop, "a/trip/photo", "kept");
     Id photo = getId(laptop, "a/trip/photo");
     runAndScan("true", "cd a; ln trip/photo link; mkdir archive; mv trip archive");
 
-    assertThat(listTaggedPaths(laptop, "kept")).contains("a/archive/trip/photo");
+    assertThat(listTaggedPaths(laptop, "kept")).containsExactly("a/archive/trip/photo");
     Id moved = getId(laptop, "a/archive/trip/photo");
-    expectFailure(photo.toString(), () -> assertThat(moved).isEqualTo(photo));
+    assertThat(moved).isEqualTo(photo);
   }
 
   /** A directory without files has only its name, and a move to another volume creates it anew. */
   @Test
-  void newDirectoryIsToldFromAMovedOneWithoutFiles() throws Exception {
+  void movedAndNewDirectoryWithoutFilesMatchByName() throws Exception {
     runScript("mkdir -p a/moved a/deleted b");
     addVolumes(laptop, "a", "b");
     addTag(laptop, "a/moved", "moved");
@@ -91,12 +89,12 @@ class IdentityLimitsTest extends IdentityTestBase {
     runAndScan("true", "cp -r a/moved b; rmdir a/moved; rmdir a/deleted; mkdir b/deleted");
 
     assertThat(listTaggedPaths(laptop, "moved")).containsExactly("b/moved");
-    expectFailure("b/deleted", () -> assertThat(listTaggedPaths(laptop, "deleted")).isEmpty());
+    assertThat(listTaggedPaths(laptop, "deleted")).containsExactly("b/deleted");
   }
 
   /** Only the name is left of either file. */
   @Test
-  void editFollowedByAMoveIsToldFromADeletionAndANamesake() throws Exception {
+  void editWithAMoveAndDeletionWithANamesakeAreSuggested() throws Exception {
     runScript("mkdir a b; touch a/other; echo first > a/moved; echo second > a/deleted");
     addVolumes(laptop, "a", "b");
     addTag(laptop, "a/moved", "moved");
@@ -109,13 +107,13 @@ class IdentityLimitsTest extends IdentityTestBase {
         """);
 
     assertThat(listTaggedPaths(laptop, "deleted")).isEmpty();
-    expectFailure(
-        "b/moved", () -> assertThat(listTaggedPaths(laptop, "moved")).containsExactly("b/moved"));
+    assertThat(listTaggedPaths(laptop, "moved")).isEmpty();
+    assertThat(listSuggestedPaths(laptop)).containsExactlyInAnyOrder("b/moved", "b/deleted");
   }
 
   /** At the top of its destination, rsync's backup directory repeats no name but the file's. */
   @Test
-  void backupInAnotherDirectoryIsToldFromAMoveAndANewFile() throws Exception {
+  void backupAndMoveToAnotherDirectoryFollowTheInode() throws Exception {
     runScript("mkdir -p a/inbox a/other; cd a/inbox; echo first > saved; echo second > moved");
     addVolumes(laptop, "a");
     for (String name : List.of("saved", "moved")) {
@@ -124,14 +122,12 @@ class IdentityLimitsTest extends IdentityTestBase {
     }
 
     assertThat(listTaggedPaths(laptop, "moved")).containsExactly("a/other/moved");
-    expectFailure(
-        "a/inbox/saved",
-        () -> assertThat(listTaggedPaths(laptop, "saved")).contains("a/inbox/saved"));
+    assertThat(listTaggedPaths(laptop, "saved")).containsExactly("a/other/saved");
   }
 
   /** Without ctimes, as on FAT, nothing dates a rename or a copy that keeps its mtime. */
   @Test
-  void backupByRsyncIsToldFromAMoveAndAnImportWithoutCtimes() throws Exception {
+  void backupByRsyncAndMoveWithoutCtimesFollowTheInode() throws Exception {
     laptop.faults.statusFilter =
         status ->
             new FileStatus(
@@ -158,14 +154,12 @@ class IdentityLimitsTest extends IdentityTestBase {
         "mv a/inbox/moved a/old/inbox; cp -p new a/inbox/moved");
 
     assertThat(listTaggedPaths(laptop, "moved")).containsExactly("a/old/inbox/moved");
-    expectFailure(
-        "a/inbox/saved",
-        () -> assertThat(listTaggedPaths(laptop, "saved")).contains("a/inbox/saved"));
+    assertThat(listTaggedPaths(laptop, "saved")).containsExactly("a/old/inbox/saved");
   }
 
   /** Within one clock tick, a move and a new file get equal ctimes, as from rsync's one rename. */
   @Test
-  void importInTheClockTickOfAMoveIsToldFromABackupByRsync() throws Exception {
+  void importInTheClockTickOfAMoveTagsBothFiles() throws Exception {
     runScript(
         "mkdir -p a/inbox a/archive/inbox; echo beach > a/inbox/photo; touch -d 2019-01-01 a/inbox/photo");
     addVolumes(laptop, "a");
@@ -173,15 +167,13 @@ class IdentityLimitsTest extends IdentityTestBase {
     runAndScan(
         "true", "echo unrelated > new; ln a/inbox/photo a/archive/inbox; mv new a/inbox/photo");
 
-    assertThat(listTaggedPaths(laptop, "moved")).contains("a/archive/inbox/photo");
-    expectFailure(
-        "a/inbox/photo",
-        () -> assertThat(listTaggedPaths(laptop, "moved")).doesNotContain("a/inbox/photo"));
+    assertThat(listTaggedPaths(laptop, "moved"))
+        .containsExactly("a/archive/inbox/photo", "a/inbox/photo");
   }
 
   /** The scan sees two saves. The content's return looks like a new copy of a template. */
   @Test
-  void tagFollowsASwappedFileWhoseContentReturnsLater() throws Exception {
+  void unscannedSwapWithASaveLeavesTheTagAtTheName() throws Exception {
     setRecordAge(Duration.ofMinutes(1));
     runScript("mkdir a; echo beach > a/first; echo hotel room > a/second");
     addVolumes(laptop, "a");
@@ -192,13 +184,12 @@ class IdentityLimitsTest extends IdentityTestBase {
     setRecordAge(Duration.ZERO);
     runAndScan("echo beach > a/second");
 
-    expectFailure(
-        "a/second", () -> assertThat(listTaggedPaths(laptop, "kept")).contains("a/second"));
+    assertThat(listTaggedPaths(laptop, "kept")).containsExactly("a/first");
   }
 
   /** Without notifications, a scan can miss the first new version of a saved file. */
   @Test
-  void pathThatIsFilledAfterAMinuteIsToldFromASaveOnAnUnwatchedVolume() throws Exception {
+  void pathThatIsFilledAfterAMinuteIsASaveOnAnUnwatchedVolume() throws Exception {
     setRecordAge(Duration.ofMinutes(1));
     runScript("mkdir a; touch a/other; echo beach > a/photo");
     addVolumes(laptop, "a");
@@ -207,18 +198,51 @@ class IdentityLimitsTest extends IdentityTestBase {
     setRecordAge(Duration.ZERO);
     runAndScan("echo unrelated > a/photo");
 
-    expectFailure("a/photo", () -> assertThat(listTaggedPaths(laptop, "deleted")).isEmpty());
+    assertThat(listTaggedPaths(laptop, "deleted")).containsExactly("a/photo");
+  }
+
+  /** The old content under a backup name shows a save, whose first new version a scan may miss. */
+  @Test
+  void fileAtThePathOfOneThatMovedAndWasSavedUnscannedIsASaveOnAnUnwatchedVolume()
+      throws Exception {
+    setRecordAge(Duration.ofMinutes(1));
+    runScript("mkdir a b; touch a/other; echo beach > a/photo");
+    addVolumes(laptop, "a", "b");
+    addTag(laptop, "a/photo", "moved");
+    runAndScan("true", "cp a/photo b; rm a/photo; mv b/photo b/photo~; echo saved again > b/photo");
+    setRecordAge(Duration.ZERO);
+    runAndScan("echo unrelated > a/photo");
+
+    assertThat(listTaggedPaths(laptop, "moved")).containsExactly("a/photo", "b/photo~");
+  }
+
+  /** Until the inode returns, the swap looks like a save through the temporary file {@code new}. */
+  @Test
+  void swapWithANewFileIsASaveUntilTheInodeReturnsFromTheTrash() throws Exception {
+    runScript("mkdir a trash; echo beach > a/photo");
+    addVolumes(laptop, "a");
+    addTag(laptop, "a/photo", "kept");
+    runAndScan("true", "echo hotel room > a/new", "mv a/photo trash; mv a/new a/photo");
+    assertThat(listTaggedPaths(laptop, "kept")).containsExactly("a/photo");
+
+    runScript("mv trash/photo a/new");
+    Waiting.waitUntil(
+        "the tag is only on the returned file",
+        () -> {
+          scanAndHash(laptop);
+          return listTaggedPaths(laptop, "kept").equals(List.of("a/new"));
+        });
   }
 
   /** The order of two volumes' records does not tell which file is the copy. */
   @Test
-  void directoryIsToldFromTheNewOneFromWhichItsFilesWereCopied() throws Exception {
+  void deletedDirectoryMatchesANewOneWithItsFiles() throws Exception {
     runScript("mkdir -p a/selection b/all; touch a/other; echo beach > b/all/photo");
     addVolumes(laptop, "a", "b");
     addTag(laptop, "a/selection", "deleted");
     runAndScan("cp -p b/all/photo a/selection", "rm -r a/selection");
 
-    expectFailure("b/all", () -> assertThat(listTaggedPaths(laptop, "deleted")).isEmpty());
+    assertThat(listTaggedPaths(laptop, "deleted")).containsExactly("b/all");
   }
 
   /** A sample holds no digests. */
@@ -232,20 +256,9 @@ class IdentityLimitsTest extends IdentityTestBase {
     expectFailure("b/scans", () -> assertThat(listTaggedPaths(laptop, "deleted")).isEmpty());
   }
 
-  @Test
-  void unannotatedDirectoryKeepsItsIdBelowANewOneOfItsOldName() throws Exception {
-    runScript("mkdir -p a/trip; echo beach > a/trip/photo");
-    addVolumes(laptop, "a");
-    Id directory = getId(laptop, "a/trip");
-    runAndScan("cd a; mv trip moved; mkdir trip; mv moved trip");
-
-    expectFailure(
-        directory.toString(), () -> assertThat(getId(laptop, "a/trip/moved")).isEqualTo(directory));
-  }
-
   /** The next host was never connected to the one that dated the target, so it lacks its skew. */
   @Test
-  void renamedMoveToADriveIsFollowedByItsNextHostDespiteClockSkew() throws Exception {
+  void renamedMoveToADriveUnderUnmeasuredSkewIsSuggested() throws Exception {
     runScript("mkdir a b; touch a/other; echo beach > a/moved");
     addVolumes(laptop, "a");
     addTag(laptop, "a/moved", "moved");
@@ -263,14 +276,13 @@ class IdentityLimitsTest extends IdentityTestBase {
     nextHost.receiveFrom(laptop);
     scanAndHash(nextHost);
 
-    expectFailure(
-        "b/target",
-        () -> assertThat(listTaggedPaths(nextHost, "moved")).containsExactly("b/target"));
+    assertThat(listTaggedPaths(nextHost, "moved")).isEmpty();
+    assertThat(listSuggestedPaths(nextHost)).containsExactly("b/target");
   }
 
   /** Without a connection, an hour between the records is the age of the copy or clock skew. */
   @Test
-  void renamedMoveFromADeviceWhoseClockIsAheadIsToldFromAnOldCopy() throws Exception {
+  void renamedMoveUnderUnmeasuredSkewAndOldCopyAreSuggested() throws Exception {
     setRecordAge(Duration.ofHours(3));
     runScript("mkdir a b; echo first > a/copied; echo second > a/moved");
     addVolumes(laptop, "a");
@@ -287,7 +299,7 @@ class IdentityLimitsTest extends IdentityTestBase {
     scanAndHash(nas);
 
     assertThat(listTaggedPaths(nas, "copied")).isEmpty();
-    expectFailure(
-        "b/target", () -> assertThat(listTaggedPaths(nas, "moved")).containsExactly("b/target"));
+    assertThat(listTaggedPaths(nas, "moved")).isEmpty();
+    assertThat(listSuggestedPaths(nas)).containsExactlyInAnyOrder("b/copy", "b/target");
   }
 }

@@ -15,6 +15,7 @@ import hometree.scan.compare.CopyComparer;
 import hometree.scan.record.Records;
 import hometree.scan.volume.VolumeRegistrar;
 import hometree.store.KeyValueStore;
+import hometree.tree.MissingQuery;
 import hometree.tree.Tree;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -104,6 +105,20 @@ abstract class IdentityTestBase extends ScanTestBase {
         .filter(entry -> device.listTags(entry.getValue()).contains(tag))
         .map(Map.Entry::getKey)
         .toList();
+  }
+
+  /** Returns the best suggestion for each missing entry that has one. */
+  List<String> listSuggestedPaths(TestDevice device) {
+    try (Tree tree = new Tree(device.replica)) {
+      return tree
+          .getView()
+          .searchMissing(new MissingQuery(null, null, null, true), 100, null)
+          .entries()
+          .stream()
+          .flatMap(entry -> entry.suggestions().stream().limit(1))
+          .map(suggestion -> suggestion.path().replaceFirst("^/Devices/((laptop|nas)/)?", ""))
+          .toList();
+    }
   }
 
   /** Returns the live entries of the volumes that are not retired. */

@@ -1,6 +1,5 @@
 package hometree.scan;
 
-import static hometree.testing.KnownIssues.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -46,9 +45,7 @@ class ReaddedVolumeTest extends IdentityTestBase {
     scanAndHash(laptop);
 
     assertThat(listTaggedPaths(laptop, "target")).containsExactly("b/y/photo");
-    expectFailure(
-        "b/y/photo",
-        () -> assertThat(listTaggedPaths(laptop, "moved")).containsExactly("b/y/photo"));
+    assertThat(listTaggedPaths(laptop, "moved")).containsExactly("b/y/photo");
   }
 
   /** The new record of the first file lacks the history that told it from the second. */

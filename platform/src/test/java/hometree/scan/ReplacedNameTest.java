@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import hometree.model.Id;
 import hometree.model.RecordKey;
 import hometree.store.KeyValueStore;
-import hometree.testing.KnownIssues;
 import hometree.testing.Waiting;
 import java.time.Duration;
 import java.util.Set;
@@ -83,10 +82,12 @@ class ReplacedNameTest extends IdentityTestBase {
     assertThat(listTaggedPaths(laptop, "file")).containsExactly("a/trip/photo");
   }
 
-  @Test
-  void saveWhileStoppedKeepsItsTagBesideARecentHardLinkInAnotherVolume() throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"cp -al a/trip backup", "ln a/trip/photo backup/link"})
+  void saveWhileStoppedKeepsItsTagBesideARecentHardLinkInAnotherVolume(String script)
+      throws Exception {
     addVolumes(laptop, "backup");
-    runAndScan("cp -al a/trip backup");
+    runAndScan(script);
     laptop.close();
     runScript("cd a/trip; echo saved > photo.tmp; mv photo.tmp photo");
     laptop.start();
@@ -95,9 +96,7 @@ class ReplacedNameTest extends IdentityTestBase {
     Thread.sleep(600);
     scanAndHash(laptop);
 
-    KnownIssues.expectFailure(
-        "backup/trip/photo",
-        () -> assertThat(listTaggedPaths(laptop, "file")).containsExactly("a/trip/photo"));
+    assertThat(listTaggedPaths(laptop, "file")).containsExactly("a/trip/photo");
   }
 
   @Test

@@ -1,6 +1,5 @@
 package hometree.scan;
 
-import static hometree.testing.KnownIssues.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -48,9 +47,6 @@ class SubdirectoryCopiesTest extends IdentityTestBase {
     setRecordAge(Duration.ZERO);
     runAndScan("cp -a a/trip b; rm -r a/trip");
 
-    assertThat(listTaggedPaths(laptop, "directory")).contains("b/trip");
-    expectFailure(
-        "b/trip/print",
-        () -> assertThat(listTaggedPaths(laptop, "directory")).containsExactly("b/trip"));
+    assertThat(listTaggedPaths(laptop, "directory")).containsExactly("b/trip");
   }
 }

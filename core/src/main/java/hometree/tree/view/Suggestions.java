@@ -297,9 +297,16 @@ final class Suggestions {
   }
 
   private @Nullable String findDigest(Subject subject) {
-    return subject.anchor().getSize() == 0
+    Anchor last = subject.anchor();
+    // A tombstone names no content version that the entry's own revision had created.
+    Anchor stored =
+        last.getContentVersion().isNone() ? Anchor.findStored(snapshot, subject.member()) : last;
+    return stored == null
+            || last.getSize() == 0
+            || stored.getSize() != last.getSize()
+            || stored.getModifiedMillis() != last.getModifiedMillis()
         ? null
-        : findDigest(subject.member(), subject.anchor().getContentVersion());
+        : findDigest(subject.member(), stored.getContentVersion());
   }
 
   private @Nullable String findDigest(int row) {

@@ -84,7 +84,7 @@ public final class EditBatch {
     this.baselines = baselines;
     this.guard = guard;
     this.inodeLog = inodeLog;
-    writer = new EditWriter(baselines, environment::getWallClockMillis);
+    writer = new EditWriter(baselines);
     positionNanos = environment.getMonotonicNanos() - POSITION_INTERVAL_NANOS;
   }
 

@@ -16,11 +16,10 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Writes the edits of one volume, and the baselines that they change, into a transaction. */
-record EditWriter(BaselineTable baselines, LongSupplier wallClockMillis) {
+record EditWriter(BaselineTable baselines) {
   /** Returns the number of {@code edits}. */
   int writeEdits(Transaction transaction, List<Edit> edits) {
     IntList reservedSlots = new IntArrayList();
@@ -99,7 +98,7 @@ record EditWriter(BaselineTable baselines, LongSupplier wallClockMillis) {
 
   private void putRevision(Transaction transaction, Id id, Body body, @Nullable Baseline baseline) {
     Id revision = transaction.put(RecordKey.ofEntity(id), body);
-    WriteTimes.recordIfRaised(transaction, id, body, wallClockMillis.getAsLong());
+    WriteTimes.recordIfRaised(transaction, id, body);
     if (baseline != null) {
       putBaseline(transaction, id, baseline.bindTo(revision));
     }

@@ -12,6 +12,7 @@ import hometree.scan.disk.FileStatus;
 import hometree.scan.disk.VolumePath;
 import hometree.scan.identity.BackupNames;
 import hometree.scan.identity.EntryHistory;
+import hometree.scan.identity.ObservedLinks;
 import hometree.scan.identity.PathRefusals;
 import hometree.scan.record.Records;
 import hometree.tree.identity.Anchor;
@@ -69,7 +70,12 @@ public final class AssumedSaves {
     List<Id> links =
         streamLiveEntries(context, baseline.identity())
             .filter(id ->
-                context.findPath(id) != null || readCreationMillis(context, id) < moveStartMillis)
+                context.findPath(id) != null
+                    || readHistory(context, id).getCreationMillis() < moveStartMillis
+                    || ObservedLinks.isObservedLink(
+                        context.replica().getStore(),
+                        replaced.key().subject(),
+                        readHistory(context, id)))
             .toList();
     saves.add(
         new Save(
@@ -164,7 +170,9 @@ public final class AssumedSaves {
     return !member.equals(replaced.key().subject())
         && anchor != null
         && anchor.getSize() == replacement.body().size()
-        && anchor.getSize() != replaced.body().size();
+        && (anchor.getSize() != replaced.body().size()
+            || (anchor.getModifiedMillis() == replacement.body().modifiedMillis()
+                && anchor.getModifiedMillis() != replaced.body().modifiedMillis()));
   }
 
   private static List<Revision> listAnnotations(ReplicaSnapshot snapshot, Id id) {
@@ -216,15 +224,12 @@ public final class AssumedSaves {
   }
 
   /**
-   * No pass moves a live record below its own {@code path}: it would assume the same save again. An
-   * annotated record is therefore deleted, for the next pass to revive. Any other keeps its name.
+   * No pass moves a live record below its own {@code path}: it would assume the same save again.
+   * The record is therefore deleted, for the next pass to revive.
    */
   private static void moveIdBelowItsPath(
       ScanContext context, Save save, VolumePath path, Id target) {
     Id id = save.replaced().key().subject();
-    if (!Records.isComponentMember(context.getSnapshot(), id)) {
-      return;
-    }
     MissingEntries.deleteSubtree(context, id);
     context.batch().putBaseline(id, save.baseline());
     // With an identity that no inode has, target is not revived.
@@ -246,9 +251,8 @@ public final class AssumedSaves {
         .filter(id -> !Records.isDeleted(context.getSnapshot(), id));
   }
 
-  private static long readCreationMillis(ScanContext context, Id id) {
+  private static EntryHistory readHistory(ScanContext context, Id id) {
     ReplicaSnapshot snapshot = context.getSnapshot();
-    return EntryHistory.readFrom(snapshot.getTable(), Records.findRow(snapshot, id))
-        .getCreationMillis();
+    return EntryHistory.readFrom(snapshot.getTable(), Records.findRow(snapshot, id));
   }
 }

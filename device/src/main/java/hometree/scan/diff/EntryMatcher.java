@@ -97,7 +97,7 @@ final class EntryMatcher {
     } else if (source == null) {
       recheckStaleLinks(entry);
       matchUnknownInode(entry, siblings);
-    } else if (!reclaimFromBackup(entry, siblings, source)) {
+    } else if (!links.tryDeferMove(entry, source) && !reclaimFromBackup(entry, siblings, source)) {
       links.removeMissingId(current.identity(), source.key().subject());
       recorder.recordEntry(new DiskEntry(entry.directory(), entry.name(), current), source, true);
     }
@@ -148,13 +148,11 @@ final class EntryMatcher {
     // The mtime dates a save that is scanned late, and the clock one that preserves the mtime.
     Revision backup =
         siblings.findRenamedBackup(
-            context.replica().getStore(), entry.name(), entry.status().modifiedMillis());
+            context.getSnapshot(), entry.name(), entry.status().modifiedMillis());
     if (backup == null) {
       backup =
           siblings.findRenamedBackup(
-              context.replica().getStore(),
-              entry.name(),
-              context.environment().getWallClockMillis());
+              context.getSnapshot(), entry.name(), context.environment().getWallClockMillis());
     }
     if (backup == null
         || (source != null && !TemporaryFiles.isTemporaryFor(context, source, backup))) {

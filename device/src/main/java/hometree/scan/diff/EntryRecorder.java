@@ -143,12 +143,7 @@ public final class EntryRecorder {
   void recordNewEntry(DiskEntry entry) {
     FileStatus status = entry.status();
     if (status.isDirectory()) {
-      Directory directory = new Directory(entry.directory(), entry.getPath(), status, false, null);
-      context.batch().createEntry(entry, createDirectoryBaseline(entry), directory);
-      if (entry.isMountPoint()) {
-        context.guard().getMounts().markRecognised(Id.NONE, entry.getPath(), status);
-      }
-      findings.listings.push(new Findings.Listing(directory, true));
+      recordNewDirectory(entry);
     } else {
       context.batch().createEntry(entry, Baseline.of(status, getCaptureDateFlag(entry)), null);
       if (!isFullPass) {
@@ -159,6 +154,33 @@ public final class EntryRecorder {
         }
       }
     }
+  }
+
+  /**
+   * Records {@code entry} as a new directory, and {@code previous}, which had its name, as its
+   * child. The listing of {@code entry} then moves that record to the path of its inode.
+   */
+  void recordNewParent(DiskEntry entry, Revision previous) {
+    Id id = previous.key().subject();
+    context
+        .batch()
+        .updateEntry(
+            id,
+            new DiskEntry(recordNewDirectory(entry), entry.name(), entry.status()),
+            new Content(previous.body().modifiedMillis(), Body.NO_DATE, Id.NONE),
+            Objects.requireNonNull(context.baselines().find(id)));
+    context.batch().commit();
+  }
+
+  private Directory recordNewDirectory(DiskEntry entry) {
+    FileStatus status = entry.status();
+    Directory directory = new Directory(entry.directory(), entry.getPath(), status, false, null);
+    context.batch().createEntry(entry, createDirectoryBaseline(entry), directory);
+    if (entry.isMountPoint()) {
+      context.guard().getMounts().markRecognised(Id.NONE, entry.getPath(), status);
+    }
+    findings.listings.push(new Findings.Listing(directory, true));
+    return directory;
   }
 
   /** Records that {@code entry} is the record of {@code winner}, which may be elsewhere or gone. */

@@ -392,6 +392,7 @@ public final class Pass {
     passes.stream()
         .filter(other -> !other.equals(this))
         .flatMap(other -> other.findings.replacements.stream())
+        .filter(this::isUnsettled)
         .forEach(found -> othersByIdentity.put(found.entry().status().identity(), found));
     for (int index = 0;
         index < findings.replacements.size() && !othersByIdentity.isEmpty();
@@ -403,6 +404,12 @@ public final class Pass {
         findings.replacements.add(target);
       }
     }
+  }
+
+  /** A pass keeps {@code found} until its listings end, also if another pass has settled it. */
+  private boolean isUnsettled(Findings.Replacement found) {
+    Baseline baseline = context.baselines().find(found.known());
+    return baseline == null || baseline.identity() != found.entry().status().identity();
   }
 
   /**

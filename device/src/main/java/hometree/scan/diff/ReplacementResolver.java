@@ -403,9 +403,10 @@ final class ReplacementResolver {
     } else if (isSettledByOtherHost(winner, replacement.entry().status())) {
       recorder.recordEntry(replacement.entry(), winner, replacement.recursive());
       context.batch().commitIfDue();
-    } else if (isReplacedByHardLink(winner, replacement.entry())
-        || NestedDirectoryMoves.isMovedBelow(context, replacement.known(), replacement.entry())) {
+    } else if (isReplacedByHardLink(winner, replacement.entry())) {
       releaseName(replacement);
+    } else if (NestedDirectoryMoves.isMovedBelow(context, moves, winner, replacement.entry())) {
+      recorder.recordNewParent(replacement.entry(), winner);
     } else {
       Baseline baseline = context.baselines().find(replacement.known());
       // The inode of a temporary file is not lost: it is the new version of another file.

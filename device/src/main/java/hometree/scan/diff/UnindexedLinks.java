@@ -1,6 +1,7 @@
 package hometree.scan.diff;
 
 import hometree.model.Id;
+import hometree.model.Revision;
 import hometree.scan.baseline.Baseline;
 import hometree.scan.baseline.BaselineTable;
 import hometree.scan.record.Directory;
@@ -13,8 +14,9 @@ import java.util.Set;
 import java.util.stream.Stream;
 
 /**
- * Finds the moved hard links that the index by identity has no room for. One pass matches the new
- * names of such an inode only after its listings have shown which records are missing.
+ * Tells new hard links from moved files where a lookup cannot: the index by identity has no room
+ * for all links, or the directory of a link has moved. One pass matches the new names of such an
+ * inode only after its listings have shown which records are missing.
  */
 final class UnindexedLinks {
   /** Bounds the heap for the first crawl of a large backup. */
@@ -33,9 +35,23 @@ final class UnindexedLinks {
    * Returns whether {@code entry}, which has {@code indexedCount} records, is listed again later.
    */
   boolean tryDeferEntry(DiskEntry entry, int indexedCount) {
+    return indexedCount >= BaselineTable.MAX_IDENTITY_MATCHES && tryDeferFile(entry);
+  }
+
+  /**
+   * Returns whether {@code entry} is listed again later because the directory of {@code source},
+   * the record of its inode, has left its path. The file may still be in that directory.
+   */
+  boolean tryDeferMove(DiskEntry entry, Revision source) {
+    return !areMissingIdsKnown
+        && !source.body().deleted()
+        && context.openDirectory(source.body().parent()) == null
+        && tryDeferFile(entry);
+  }
+
+  private boolean tryDeferFile(DiskEntry entry) {
     boolean isDeferred =
         !areMissingIdsKnown
-            && indexedCount >= BaselineTable.MAX_IDENTITY_MATCHES
             && !entry.status().isDirectory()
             && deferredDirectories.size() < MAX_DEFERRED_DIRECTORIES;
     if (isDeferred) {

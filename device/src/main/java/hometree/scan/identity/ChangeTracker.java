@@ -125,9 +125,9 @@ final class ChangeTracker {
     }
   }
 
-  /** Makes each changed candidate with the size of {@code source} affect its record. */
-  void addSourceSize(ReplicaSnapshot snapshot, Source source) {
-    getSourceIndex(snapshot).addKey(source.size(), snapshot.getTable().getRecord(source.row()));
+  /** Makes each changed candidate with {@code size} affect the member {@code record}. */
+  void addSourceSize(ReplicaSnapshot snapshot, int record, long size) {
+    getSourceIndex(snapshot).addKey(size, record);
   }
 
   /** Indexes the member {@code record} by {@code path}, which it has left, and by its last name. */

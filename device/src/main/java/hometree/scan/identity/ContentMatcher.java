@@ -80,6 +80,9 @@ final class ContentMatcher {
               .toList();
       for (Source source : sources) {
         if (strongest.isEmpty()
+            || (evidence != Evidence.CONTENT
+                && !context.snapshot().isLive(source.row())
+                && strongest.stream().allMatch(this::isUnmovedRetiredFile))
             || (evidence == Evidence.CONTENT_NAME_AND_DIRECTORY
                 && strongest.stream().anyMatch(other -> mayBeHardLinkOf(source, other)))
             || strongest.stream()
@@ -89,6 +92,15 @@ final class ContentMatcher {
       }
       strongest = strongest.isEmpty() ? selectAnnotated(sources) : strongest;
     }
+  }
+
+  /**
+   * Returns whether {@code source} left with its volume, and continues no deleted file. It then
+   * only stands for the candidate before its volume was added again, and rules out no earlier move.
+   */
+  private boolean isUnmovedRetiredFile(Source source) {
+    ReplicaSnapshot snapshot = context.snapshot();
+    return Component.of(snapshot, source.id()).streamMemberRows().allMatch(snapshot::isLive);
   }
 
   /** The inode of {@code other} does not rule out {@code source} if several entries have it. */

@@ -17,6 +17,8 @@ import hometree.tree.identity.Anchor;
 import hometree.tree.identity.Component;
 import hometree.tree.identity.DirectorySample;
 import hometree.tree.identity.DirectorySample.SampledFile;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -151,7 +153,9 @@ final class DirectoryMatcher {
         if (candidate != null
             && isCopyOf(source, files, candidate, latestArrivalMillis, deletionArrivalMillis)
             && !hasSourceOfOwnName(source, candidate)
-            && !isSubdirectoryOfOtherMember(source, files, candidate)) {
+            && !isSubdirectoryOfOtherMember(source, files, candidate)
+            && !isSubdirectoryOfMatch(
+                source, files, candidate, latestArrivalMillis, deletionArrivalMillis)) {
           // People move files out of a directory long after the directory itself was moved.
           boolean isLaterSelection =
               !candidate.getName().equals(source.path().getName())
@@ -212,6 +216,31 @@ final class DirectoryMatcher {
       }
     }
     return false;
+  }
+
+  /**
+   * Returns whether an ancestor of {@code candidate} matches too, and becomes a member in this
+   * round. The files of {@code candidate} are then copies within the moved directory.
+   */
+  private boolean isSubdirectoryOfMatch(
+      Source source,
+      List<SampledFile> files,
+      Candidate candidate,
+      long latestArrivalMillis,
+      long deletionArrivalMillis) {
+    if (candidate.getName().equals(source.path().getName())) {
+      return false;
+    }
+    IntList ancestors = new IntArrayList();
+    VolumeRoles.findVolume(
+        snapshot, snapshot.getTable().getParentRecord(candidate.row()), ancestors::add);
+    return ancestors
+        .intStream()
+        .mapToObj(record -> context.findCandidate(snapshot.findRow(record), RecordType.DIRECTORY))
+        .filter(Objects::nonNull)
+        .anyMatch(ancestor ->
+            !source.hasCoexistedWith(ancestor)
+                && isCopyOf(source, files, ancestor, latestArrivalMillis, deletionArrivalMillis));
   }
 
   /** A member whose {@code sample} has only paths of {@code files} has not sorted them. */

@@ -32,8 +32,7 @@ record MatchContext(
 
   /** Returns the history of {@code row} with the timestamps of {@link WriteTimes}. */
   EntryHistory readCorrectedHistory(int row) {
-    return WriteTimes.correctTimestamps(
-        arrivals.store(), EntryHistory.readFrom(snapshot.getTable(), row));
+    return WriteTimes.correctTimestamps(snapshot, EntryHistory.readFrom(snapshot.getTable(), row));
   }
 
   /** Returns the entry in {@code row} if it is a candidate of {@code type}, else null. */

@@ -20,8 +20,10 @@ import it.unimi.dsi.fastutil.longs.LongRBTreeSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -29,6 +31,9 @@ import org.roaringbitmap.RoaringBitmap;
  * contents support.
  */
 final class MatchRound {
+  /** The files of a missing file's size are hashed for its suggestions if they are this few. */
+  private static final int MAX_HASHED_SUGGESTIONS = 16;
+
   private final MatchContext context;
   private final ReplicaSnapshot snapshot;
   private final ChangeTracker tracker;
@@ -37,6 +42,7 @@ final class MatchRound {
   private final DirectoryMatcher directoryMatcher;
   private final ReplacedContentMatcher replacedContentMatcher;
   private final KeptOriginalMatcher keptOriginalMatcher;
+  private final RestoredContentMatcher restoredContentMatcher;
   private final LongSet affectedSizes = new LongRBTreeSet();
   private final RoaringBitmap pathSources;
 
@@ -55,6 +61,7 @@ final class MatchRound {
     this.matches = new Matches(context, tracker);
     this.replacedContentMatcher = new ReplacedContentMatcher(context, tracker, matches);
     this.keptOriginalMatcher = new KeptOriginalMatcher(context, tracker, refusals);
+    this.restoredContentMatcher = new RestoredContentMatcher(context, tracker);
     this.directoryMatcher = new DirectoryMatcher(context, tracker);
   }
 
@@ -114,6 +121,7 @@ final class MatchRound {
     if (context.roles().isCandidate(snapshot, row)) {
       updateEvidence(snapshot.getTable().readWinner(row));
       connectDisplacedLinks(row);
+      recordObservedLinks(row);
     } else {
       examineSource(record);
     }
@@ -142,8 +150,11 @@ final class MatchRound {
     if (source.type() == RecordType.DIRECTORY) {
       directoryMatcher.matchDirectory(source, matches);
       markSampleIfEmptied(source);
-    } else if (source.type() == RecordType.FILE && source.size() > 0) {
-      affectedSizes.add(source.size());
+    } else if (source.type() == RecordType.FILE) {
+      restoredContentMatcher.matchSource(source, matches);
+      if (source.size() > 0) {
+        affectedSizes.add(source.size());
+      }
     }
     if (context.roles().hostedVolumes().contains(source.volume())) {
       pathSources.add(record);
@@ -194,6 +205,25 @@ final class MatchRound {
     }
   }
 
+  private void recordObservedLinks(int row) {
+    Id id = snapshot.getTable().getRecordId(snapshot.getTable().getRecord(row));
+    long identity = context.disks().findIdentity(id);
+    context.disks().listEntries(identity).stream()
+        .filter(other -> !other.equals(id))
+        .map(other -> snapshot.findRow(RecordKey.ofEntity(other)))
+        .flatMap(other -> Stream.ofNullable(context.findCandidate(other, RecordType.FILE)))
+        .map(Candidate::history)
+        .filter(EntryHistory::isCreationRetained)
+        .max(Comparator.comparingLong(EntryHistory::getCreationMillis))
+        .filter(link -> !ObservedLinks.isObservedLink(context.arrivals().store(), id, link))
+        .ifPresent(link -> {
+          FileStatus status = context.disks().readStatus(id);
+          if (status != null && status.identity() == identity) {
+            edits.accept(ObservedLinks.createEdit(id, link));
+          }
+        });
+  }
+
   /** A scan commits the backup of a saved file while {@code file} still has the backup's inode. */
   private boolean isReplacedOnDisk(Id file, long identity) {
     FileStatus status = context.disks().readStatus(file);
@@ -210,11 +240,17 @@ final class MatchRound {
     }
     ContentMatcher matcher = new ContentMatcher(context, size, sources, matches);
     RoaringBitmap records = tracker.findCandidateRecords(snapshot, size);
+    boolean needsSuggestions =
+        records.getCardinality() <= MAX_HASHED_SUGGESTIONS
+            && sources.stream().anyMatch(this::isMissingWithDigest);
     RenameMatcher.matchSources(context, sources, records, matches);
     for (int record : records) {
       Candidate candidate = context.findCandidate(snapshot.findRow(record), RecordType.FILE);
       if (candidate != null) {
         matcher.matchCandidate(candidate);
+        if (needsSuggestions && candidate.getWinner().body().size() == size) {
+          requestMissingDigest(candidate);
+        }
       }
     }
     matches.drainEdges(edits);
@@ -225,6 +261,20 @@ final class MatchRound {
         pathSources.remove(record);
         tracker.markAwaitingDigest(record);
       }
+    }
+  }
+
+  private boolean isMissingWithDigest(Source source) {
+    Component component = Component.of(snapshot, source.id());
+    return source.isDigestCurrent()
+        && component.isAnnotated()
+        && component.listLiveMembers().isEmpty();
+  }
+
+  private void requestMissingDigest(Candidate file) {
+    if (context.findDigest(file.getId(), file.getWinner().contentVersion()) == null
+        && !context.disks().isPlaceholder(file.getId())) {
+      context.disks().requestDigest(file.getId());
     }
   }
 

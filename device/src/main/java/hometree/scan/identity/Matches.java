@@ -31,7 +31,7 @@ final class Matches {
     CONTENT_NAME_AND_DIRECTORY,
     CONTENT_AND_NAME,
     CONTENT,
-    /** The files of a directory, under another name and long after its deletion. */
+    /** An earlier content of a file, or a directory's files under another name and much later. */
     LATER_CONTENT,
     SIZE_AND_MTIME,
     PATH,

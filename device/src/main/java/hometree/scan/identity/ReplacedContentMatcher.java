@@ -3,6 +3,7 @@ package hometree.scan.identity;
 import static hometree.scan.identity.EntryHistory.MOVE_WINDOW_MILLIS;
 import static hometree.scan.identity.EntryHistory.SAVE_WINDOW_MILLIS;
 
+import hometree.index.RecordTable;
 import hometree.index.ReplicaSnapshot;
 import hometree.model.Body;
 import hometree.model.Fields;
@@ -19,7 +20,6 @@ import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
@@ -98,7 +98,7 @@ final class ReplacedContentMatcher {
         || isSaveProvenByInode(source, earlier.revisions().getFirst().body().data())) {
       return;
     }
-    tracker.addSourceSize(snapshot, source);
+    tracker.addSourceSize(snapshot, snapshot.getTable().getRecord(source.row()), source.size());
     EqualSizeFiles files = getFilesByVolume(source.size()).get(source.volume());
     if (files == null) {
       return;
@@ -233,19 +233,23 @@ final class ReplacedContentMatcher {
   }
 
   /**
-   * Returns whether the previous inode was overwritten in place, or is an editor's backup. If it
-   * still has {@code replacedName}, it has not moved: the scanner has corrected an assumed save.
+   * Returns whether the previous inode was overwritten in place, is an editor's backup, or has a
+   * known link. If it still has {@code replacedName}, it has not moved: the scanner has corrected
+   * an assumed save.
    */
   private boolean isSaveProvenByInode(Source source, byte[] replacedName) {
     byte[] name = source.path().getName().bytes();
     return context.disks().listEntries(source.identity()).stream()
-        .map(id -> snapshot.findWinner(RecordKey.ofEntity(id)))
-        .filter(Objects::nonNull)
-        .map(holder -> holder.body().data())
-        .anyMatch(other ->
-            Arrays.equals(other, name)
-                || Arrays.equals(other, replacedName)
-                || BackupNames.isBackupOf(other, name));
+        .map(id -> snapshot.findRow(RecordKey.ofEntity(id)))
+        .filter(row -> row != RecordTable.NONE)
+        .map(row -> EntryHistory.readFrom(snapshot.getTable(), row))
+        .anyMatch(holder -> {
+          byte[] other = holder.revisions().getFirst().body().data();
+          return Arrays.equals(other, name)
+              || Arrays.equals(other, replacedName)
+              || BackupNames.isBackupOf(other, name)
+              || ObservedLinks.isObservedLink(context.arrivals().store(), source.id(), holder);
+        });
   }
 
   /**
@@ -253,7 +257,7 @@ final class ReplacedContentMatcher {
    */
   private void matchContent(
       Source source, long savedMillis, long writtenMillis, long latestMillis) {
-    tracker.addSourceSize(snapshot, source);
+    tracker.addSourceSize(snapshot, snapshot.getTable().getRecord(source.row()), source.size());
     // A crawl records its saves last. A file that was recorded before the new content was written
     // has coexisted with the previous content, and is a copy.
     long startMillis =

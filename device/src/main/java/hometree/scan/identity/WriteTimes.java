@@ -1,60 +1,74 @@
 package hometree.scan.identity;
 
-import hometree.codec.ByteReader;
-import hometree.codec.ByteWriter;
+import hometree.index.ReplicaSnapshot;
 import hometree.model.Body;
 import hometree.model.Id;
 import hometree.model.RecordKey;
+import hometree.model.RecordState;
+import hometree.model.RecordType;
 import hometree.model.Revision;
 import hometree.replica.Transaction;
-import hometree.store.KeySpace;
-import hometree.store.KeyValueStore;
-import hometree.store.KeyValueStore.Mutation;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 
 /**
- * Stores locally when a revision vacated a path, if its timestamp does not tell. A timestamp is
- * raised above its predecessor's, which a clock that was ahead, such as that of a drive's previous
- * host, leaves in the future.
+ * Records when a revision vacated a path, if its timestamp does not tell. A timestamp is raised
+ * above its predecessor's, which a clock that was ahead, such as that of a drive's previous host,
+ * leaves in the future.
  */
 public final class WriteTimes {
+  /**
+   * The time is in {@link Body#modifiedMillis}, and the revision in {@link Body#contentVersion}.
+   */
+  private static final String FIELD = "vacated";
+
+  /** Revisions in quick succession raise a timestamp by 1 ms each. */
+  private static final long MAX_IGNORED_MILLIS = 100;
+
   private WriteTimes() {}
 
-  /** Stores {@code nowMillis} for the revision of {@code id} that was just given {@code body}. */
-  public static void recordIfRaised(Transaction transaction, Id id, Body body, long nowMillis) {
+  /** Records the time for the revision of {@code id} that was just given {@code body}. */
+  public static void recordIfRaised(Transaction transaction, Id id, Body body) {
     if (!body.deleted() && !BackupNames.mayBeBackup(body.data())) {
       return;
     }
     Revision winner =
         Objects.requireNonNull(transaction.findState(RecordKey.ofEntity(id))).winner();
-    if (winner.timestamp() > nowMillis + 1) {
-      byte[] value = new ByteWriter().writeSignedVarint(nowMillis).toByteArray();
-      transaction.putLocal(new Mutation(createKey(winner.id()), value));
+    long nowMillis = transaction.getWallClockMillis();
+    if (winner.timestamp() > nowMillis + MAX_IGNORED_MILLIS) {
+      transaction.putResolved(
+          new RecordKey(id, FIELD),
+          new Body(
+              RecordType.PROPERTY,
+              false,
+              Id.NONE,
+              new byte[0],
+              0,
+              nowMillis,
+              Body.NO_DATE,
+              winner.id()));
     }
   }
 
   /** Returns {@code history} with each stored time in place of the revision's timestamp. */
-  public static EntryHistory correctTimestamps(KeyValueStore store, EntryHistory history) {
-    List<Revision> revisions = new ArrayList<>(history.revisions());
-    for (int index = 0; index < revisions.size(); index++) {
-      Revision revision = revisions.get(index);
-      // A bare tombstone retains no predecessor.
-      boolean mayBeRaised =
-          index == revisions.size() - 1
-              ? revision.body().isCompactTombstone()
-              : revision.timestamp() == revisions.get(index + 1).timestamp() + 1;
-      byte[] stored = mayBeRaised ? store.get(createKey(revision.id())) : null;
-      if (stored != null) {
-        long millis = new ByteReader(stored).readSignedVarint();
-        revisions.set(index, new Revision(revision.key(), revision.id(), millis, revision.body()));
-      }
-    }
-    return new EntryHistory(revisions);
+  public static EntryHistory correctTimestamps(ReplicaSnapshot snapshot, EntryHistory history) {
+    RecordState times =
+        snapshot.findState(new RecordKey(history.revisions().getFirst().key().subject(), FIELD));
+    return times == null
+        ? history
+        : new EntryHistory(
+            history.revisions().stream()
+                .map(revision -> correctTimestamp(revision, times))
+                .toList());
   }
 
-  private static byte[] createKey(Id revision) {
-    return KeySpace.SCAN.startKey().writeByte('v').writeId(revision).toByteArray();
+  private static Revision correctTimestamp(Revision revision, RecordState times) {
+    return Stream.concat(times.leaves().stream(), times.history().stream())
+        .map(Revision::body)
+        .filter(time -> time.contentVersion().equals(revision.id()))
+        .findFirst()
+        .map(time ->
+            new Revision(revision.key(), revision.id(), time.modifiedMillis(), revision.body()))
+        .orElse(revision);
   }
 }

@@ -11,7 +11,6 @@ import hometree.scan.disk.FileName;
 import hometree.scan.identity.BackupNames;
 import hometree.scan.identity.EntryHistory;
 import hometree.scan.identity.WriteTimes;
-import hometree.store.KeyValueStore;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -94,9 +93,10 @@ public final class KnownEntries {
    * Returns the file that was renamed from {@code name} to a backup name at about {@code
    * saveMillis}, or null. Also null if another entry has held {@code name} since.
    */
-  public @Nullable Revision findRenamedBackup(KeyValueStore store, FileName name, long saveMillis) {
+  public @Nullable Revision findRenamedBackup(
+      ReplicaSnapshot snapshot, FileName name, long saveMillis) {
     if (backupsByOriginalName == null) {
-      backupsByOriginalName = indexBackups(store);
+      backupsByOriginalName = indexBackups(snapshot);
     }
     Backup backup = backupsByOriginalName.get(name);
     return backup != null
@@ -105,12 +105,12 @@ public final class KnownEntries {
         : null;
   }
 
-  private Map<FileName, Backup> indexBackups(KeyValueStore store) {
+  private Map<FileName, Backup> indexBackups(ReplicaSnapshot snapshot) {
     Map<FileName, Backup> backups = new HashMap<>();
     backupRows.forEach(row -> {
       EntryHistory history = EntryHistory.readWithRecentRows(table, row);
       EntryHistory.BackupRename rename =
-          WriteTimes.correctTimestamps(store, history).findBackupRename();
+          WriteTimes.correctTimestamps(snapshot, history).findBackupRename();
       if (rename != null && table.getType(row) == RecordType.FILE) {
         backups.merge(
             rename.originalName(),
