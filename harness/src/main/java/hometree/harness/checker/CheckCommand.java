@@ -38,6 +38,11 @@ public final class CheckCommand implements Callable<Integer> {
       description = "Inject one fault at a time, so that most refusals would have no excuse.")
   boolean hasSparseFaults;
 
+  @Option(
+      names = "--blocked-disks",
+      description = "Give each device a second volume that never answers. Needs mergerfs.")
+  boolean blocksDisks;
+
   @Override
   public Integer call() {
     Options.requireRange(command, "--runs", runCount, 1, Integer.MAX_VALUE);
@@ -48,7 +53,8 @@ public final class CheckCommand implements Callable<Integer> {
       Path directory = Directories.createTemporary("hometree-check-" + plan.seed() + "-");
       System.out.println("seed " + plan.seed() + " in " + directory);
       Report report =
-          LocalRun.checkPlan(plan, directory, omitsFaults ? FaultDensity.NONE : faultDensity);
+          LocalRun.checkPlan(
+              plan, directory, omitsFaults ? FaultDensity.NONE : faultDensity, blocksDisks);
       System.out.println(report);
       if (report.hasViolations()) {
         failureCount++;

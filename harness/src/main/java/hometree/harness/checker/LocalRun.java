@@ -17,6 +17,7 @@ import hometree.harness.process.LocalHousehold;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -27,13 +28,15 @@ public final class LocalRun {
 
   private LocalRun() {}
 
-  /** Runs {@code plan} in the empty {@code directory}, which keeps the history and the logs. */
-  public static Report checkPlan(Plan plan, Path directory) {
-    return checkPlan(plan, directory, FaultDensity.DENSE);
-  }
-
-  /** Without faults, nothing but a rewrite excuses a failed read. */
-  static Report checkPlan(Plan plan, Path directory, FaultDensity faultDensity) {
+  /**
+   * Runs {@code plan} in the empty {@code directory}, which keeps the history and the logs. Without
+   * faults, nothing but a rewrite excuses a failed read.
+   *
+   * @param blocksDisks whether each device has a second volume that never answers, which excuses
+   *     nothing
+   */
+  static Report checkPlan(
+      Plan plan, Path directory, FaultDensity faultDensity, boolean blocksDisks) {
     Path historyFile = Directories.createRecursively(directory).resolve("history.jsonl");
     String[] names =
         IntStream.range(0, plan.deviceCount())
@@ -50,9 +53,19 @@ public final class LocalRun {
       devices.forEach(CheckedDevice::recordSetup);
       household.waitUntilConverged();
       Concurrency.runInParallel(devices, CheckedDevice::loadSlotIds);
-      new Load(devices, Event.getCurrentMicros()).runClients(List.of(), faultDensity);
-      devices.forEach(device -> device.recordStop(Event.getCurrentMicros()));
-      readFinalStates(devices).forEach(recorder::recordEvent);
+      List<BlockedMount> mounts = new ArrayList<>();
+      try {
+        if (blocksDisks) {
+          devices.forEach(device -> mounts.add(new BlockedMount(device.getProcess())));
+          Concurrency.runInParallel(mounts, BlockedMount::addAndBlockVolume);
+          household.waitUntilConverged();
+        }
+        new Load(devices, Event.getCurrentMicros()).runClients(List.of(), faultDensity);
+        devices.forEach(device -> device.recordStop(Event.getCurrentMicros()));
+        readFinalStates(devices).forEach(recorder::recordEvent);
+      } finally {
+        mounts.forEach(BlockedMount::close);
+      }
     }
     return Report.checkHistory(History.readFiles(List.of(historyFile)));
   }

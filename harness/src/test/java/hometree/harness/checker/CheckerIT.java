@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import hometree.harness.checker.check.Report;
 import hometree.harness.checker.files.ProcessHousehold;
+import hometree.harness.checker.load.FaultDensity;
 import hometree.harness.checker.load.Plan;
 import hometree.harness.identity.Promise;
 import java.io.IOException;
@@ -13,6 +14,8 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Tag("deadline")
 class CheckerIT {
@@ -23,9 +26,16 @@ class CheckerIT {
         .containsKeys("acknowledged annotations", "checked annotation states", "copies checked");
   }
 
-  @Test
-  void promisesHoldUnderLoadAndFaults(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) {
-    Report report = LocalRun.checkPlan(new Plan(1, 3, 20, 0, Plan.DEFAULT_NOTE_BYTES), directory);
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void promisesHoldUnderLoadAndFaults(
+      boolean blocksDisks, @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) {
+    Report report =
+        LocalRun.checkPlan(
+            new Plan(1, 3, 20, 0, Plan.DEFAULT_NOTE_BYTES),
+            directory,
+            FaultDensity.DENSE,
+            blocksDisks);
 
     assertThat(report.getViolatedPromises()).as("%s%n%s", directory, report).isEmpty();
     // A run that observed nothing would pass too.

@@ -1,0 +1,64 @@
+package hometree.harness.checker;
+
+import hometree.harness.Concurrency;
+import hometree.harness.Directories;
+import hometree.harness.HarnessException;
+import hometree.harness.process.DeviceProcess;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+
+/** A further, empty volume of one device, on a mergerfs mount whose daemon can be stopped. */
+final class BlockedMount implements AutoCloseable {
+  private static final Duration TIMEOUT = Duration.ofMinutes(2);
+
+  private final DeviceProcess device;
+  private final Path mountPoint;
+  private final Process daemon;
+
+  BlockedMount(DeviceProcess device) {
+    this.device = device;
+    Path branch = Directories.createRecursively(device.getHomeDirectory().resolveSibling("branch"));
+    Directories.createRecursively(branch.resolve("share"));
+    mountPoint = Directories.createRecursively(branch.resolveSibling("blocking"));
+    daemon =
+        startProgram(
+            "mergerfs", "-f", "-o", "minfreespace=1M", branch.toString(), mountPoint.toString());
+  }
+
+  /** Adds the volume, stops the daemon, and waits until the device has noticed that. */
+  void addAndBlockVolume() {
+    Path root = mountPoint.resolve("share");
+    Concurrency.waitUntil("mergerfs to mount " + mountPoint, TIMEOUT, () -> Files.exists(root));
+    device.getClient().addVolume(root, "blocking");
+    device.waitUntilScanned(TIMEOUT);
+    runProgram("kill", "-STOP", Long.toString(daemon.pid()));
+    Concurrency.waitUntil(
+        device + " to report its blocked disk",
+        TIMEOUT,
+        () -> device.getClient().sendGet("/v1/status").getText().contains("does not answer"));
+  }
+
+  @Override
+  public void close() {
+    daemon.destroyForcibly().onExit().join();
+    runProgram("fusermount3", "-uz", mountPoint.toString());
+  }
+
+  private static void runProgram(String... command) {
+    int status = startProgram(command).onExit().join().exitValue();
+    if (status != 0) {
+      throw new HarnessException(String.join(" ", command) + " exited with status " + status);
+    }
+  }
+
+  private static Process startProgram(String... command) {
+    try {
+      return new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.INHERIT).start();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}
