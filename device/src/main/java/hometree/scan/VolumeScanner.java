@@ -139,7 +139,9 @@ final class VolumeScanner implements ScannedVolume, ScannerLoop.Handler, AutoClo
 
   /** {@code addedRoot} is the root that a person has just added, if any. */
   void start(@Nullable FileStatus addedRoot) {
-    if (addedRoot != null && !RecordedFiles.hasFiles(context.getSnapshot(), context.volume())) {
+    if (addedRoot != null
+        && !addedRoot.hasUniqueIdentity()
+        && !RecordedFiles.hasFiles(context.getSnapshot(), context.volume())) {
       context.guard().getMounts().markRecognised(context.volume(), VolumePath.ROOT, addedRoot);
     }
     loop.start();

@@ -41,6 +41,7 @@ public class FaultyFileSystem implements VolumeFileSystem {
     volatile Hook beforeWritingMarker = _ -> {};
     volatile UnaryOperator<FileStatus> statusFilter = status -> status;
     volatile boolean isReadOnly;
+    volatile long fileSystemId;
 
     /** Runs before and after each write in the marker's directory. */
     volatile Hook aroundWriting = _ -> {};
@@ -75,6 +76,11 @@ public class FaultyFileSystem implements VolumeFileSystem {
   FaultyFileSystem(VolumeFileSystem disk, Faults faults) {
     this.disk = disk;
     this.faults = faults;
+  }
+
+  @Override
+  public long readFileSystemId(VolumePath path) {
+    return faults.fileSystemId;
   }
 
   @Override

@@ -74,6 +74,28 @@ class SwappedDiskTest extends ScanTestBase {
     assertThat(laptop.volumes.rescanVolume("disk").state()).isEqualTo(State.UNAVAILABLE);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void unmarkedDiskWithAnEqualRootAndAnotherFileSystemIdIsUnavailable(boolean isReadOnly)
+      throws IOException {
+    laptop.faults.statusFilter =
+        status ->
+            status.isDirectory()
+                ? FileStatus.of(status.type(), 0, status.modifiedMillis(), 1, status.changeStamp())
+                : status;
+    laptop.faults.isReadOnly = isReadOnly;
+    laptop.faults.fileSystemId = 1;
+    attachFiles("Photos/beach");
+    laptop.close();
+    unplugDisk();
+    writeFile("Photos/private", "private");
+    laptop.faults.fileSystemId = 2;
+    laptop.start();
+
+    assertThat(laptop.rescan().state()).isEqualTo(State.UNAVAILABLE);
+    assertThat(laptop.listEntries()).containsOnlyKeys("Photos", "Photos/beach");
+  }
+
   @Test
   void readOnlyFatBackupWithMarkerOfItsSourceIsScanned() throws IOException {
     laptop.faults.statusFilter = SwappedDiskTest::removeDirectoryIdentity;

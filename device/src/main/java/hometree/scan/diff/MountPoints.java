@@ -70,8 +70,7 @@ final class MountPoints {
     boolean isSameDirectory =
         baseline != null
             && baseline.identity() == status.identity()
-            && (status.hasUniqueIdentity()
-                || context.guard().getMounts().isRecognised(entry.getPath(), status));
+            && context.guard().getMounts().isIdentityReliable(entry.getPath(), status);
     if (isSameDirectory) {
       return false;
     }

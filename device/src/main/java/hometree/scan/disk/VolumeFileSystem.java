@@ -264,6 +264,13 @@ public interface VolumeFileSystem {
     return Map.of();
   }
 
+  /**
+   * Returns the ID of the file system that holds {@code path}, or 0. It may change with a mount.
+   */
+  default long readFileSystemId(VolumePath path) throws IOException {
+    return 0;
+  }
+
   /** Returns the working branches of the pool that holds {@code path}, or null if none does. */
   default @Nullable List<VolumeMount.Branch> listPoolBranches(VolumePath path) throws IOException {
     return null;

@@ -281,6 +281,14 @@ public final class VolumeGuard {
     return mismatch == null;
   }
 
+  private boolean isRootIdentityReliable(FileStatus root) {
+    try {
+      return mounts.isIdentityReliable(VolumePath.ROOT, root);
+    } catch (IOException e) {
+      throw createReadFailure(e);
+    }
+  }
+
   private boolean isMarkerRestored() {
     try {
       return fileSystem.isMarkerRestored();
@@ -306,7 +314,7 @@ public final class VolumeGuard {
       ScanPosition latest,
       FileStatus root,
       @Nullable Marker foreignMarker) {
-    boolean isSameRoot = isRecordedRoot(latest, root);
+    boolean isSameRoot = isRecordedRoot(latest, root) && isRootIdentityReliable(root);
     // Disks that were formatted in the same second have one root identity.
     if (isSameRoot && foreignMarker != null && isOtherLocalVolume(snapshot, foreignMarker, root)) {
       return false;

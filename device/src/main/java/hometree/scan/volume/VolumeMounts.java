@@ -31,6 +31,7 @@ public final class VolumeMounts {
   private final Id volume;
   private final VolumeFileSystem fileSystem;
   private final Map<VolumePath, MountedDirectory> recognisedDisks = new HashMap<>();
+  private final FileSystemIds fileSystemIds;
   private final UnconfirmedDisks unconfirmedDisks;
   private final Set<Id> unavailableMountPoints = new HashSet<>();
   private volatile Map<VolumePath, VolumeMount> mounts = Map.of();
@@ -40,6 +41,7 @@ public final class VolumeMounts {
     this.replica = replica;
     this.volume = volume;
     this.fileSystem = fileSystem;
+    fileSystemIds = new FileSystemIds(replica.getStore(), volume, fileSystem);
     unconfirmedDisks = new UnconfirmedDisks(replica.getStore(), volume);
   }
 
@@ -123,8 +125,19 @@ public final class VolumeMounts {
         .equals(recognisedDisks.get(path));
   }
 
+  /**
+   * Returns whether the identity in {@code status} belongs to the disk that was at {@code path}.
+   */
+  public boolean isIdentityReliable(VolumePath path, FileStatus status) throws IOException {
+    return isRecognised(path, status)
+        || (status.hasUniqueIdentity() && !fileSystemIds.hasOtherId(path));
+  }
+
   /** Notes that the disk at {@code path} holds the entries of {@code directory}. */
   public void markRecognised(Id directory, VolumePath path, FileStatus status) {
+    if (status.hasUniqueIdentity() && !isRecognised(path, status)) {
+      fileSystemIds.recordId(path);
+    }
     recognisedDisks.put(path, new MountedDirectory(status.identity(), status.mountId()));
     unavailableMountPoints.remove(directory);
   }

@@ -69,7 +69,7 @@ public final class LinuxFileSystem extends UnixFileSystem {
    */
   private static final int STATX_MASK = 0x7ff | STATX_BTIME | 0x1000 | 0x4000;
 
-  // Offsets in struct statx and struct linux_dirent64.
+  // Offsets in struct statx, struct linux_dirent64 and struct statfs.
   private static final int STX_NLINK = 16;
   private static final int STX_UID_AND_GID = 20;
   private static final int STX_MODE = 28;
@@ -84,6 +84,8 @@ public final class LinuxFileSystem extends UnixFileSystem {
   private static final int STATX_BYTES = 256;
   private static final int D_RECLEN = 16;
   private static final int D_NAME = 19;
+  private static final int F_TYPE = 0;
+  private static final int F_FSID = 56;
 
   private static final int LISTING_BYTES = 4096;
   private static final long MSDOS_MAGIC = 0x4d44;
@@ -164,6 +166,16 @@ public final class LinuxFileSystem extends UnixFileSystem {
       return filterByLetterCase(path, readStatusAndClose(child, path));
     } finally {
       closeDescriptor(directory);
+    }
+  }
+
+  @Override
+  public long readFileSystemId(VolumePath path) throws IOException {
+    int descriptor = requireSuccess(openPath(path, O_PATH | O_DIRECTORY), path);
+    try {
+      return readStatfsField(descriptor, F_FSID, path);
+    } finally {
+      closeDescriptor(descriptor);
     }
   }
 
@@ -568,9 +580,14 @@ public final class LinuxFileSystem extends UnixFileSystem {
   }
 
   private static long readMagic(long descriptor, VolumePath path) throws IOException {
+    return readStatfsField(descriptor, F_TYPE, path);
+  }
+
+  private static long readStatfsField(long descriptor, int offset, VolumePath path)
+      throws IOException {
     try (NativeBuffer statfs = NativeBuffer.allocate(STATX_BYTES)) {
       requireSuccess(Syscall.FSTATFS.invoke(descriptor, statfs.address(), 0, 0, 0), path);
-      return statfs.bytes().getLong(0);
+      return statfs.bytes().getLong(offset);
     }
   }
 
