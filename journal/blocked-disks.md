@@ -27,6 +27,8 @@ The scans are compared with the scanner's wrapper removed, and the reads with 0.
 - `inotify_add_watch` ran under a lock that all volumes share, and can ask a FUSE server for permissions. This was found by reading.
 - The search for a moved drive first failed every `volume rescan` while a portable drive blocked.
 - Two tests told readers from the scanner by their thread, and the simulator hung on the queue's real threads until it got its own `DiskEnvironment`.
+- Another device's read of a pinned file waited the owner's 55 s if it began before the disk counted as blocked. After 3 s a reader now polls the owner's volume report, and turns to its cache and to holders once that names the volume.
+- A thumbnail's decoder wrote its input to the state directory without a timeout. Each decoder now has a queue of its own, so that a late deletion cannot meet a later conversion.
 
 **Tests.** `DiskQueueTest` and `BlockedDiskTest`. The simulator and the checker do not inject this fault.
 

@@ -99,6 +99,14 @@ public final class Reachability {
         .orElse(null);
   }
 
+  /**
+   * Returns whether {@code host} has reported {@code volume} as absent after {@code sinceNanos}.
+   */
+  boolean isReportedAbsent(Id volume, DeviceId host, long sinceNanos) {
+    HostState state = pollHost(host);
+    return state.reportNanos - sinceNanos > 0 && state.report.absentVolumes().contains(volume);
+  }
+
   /** Returns the last known state of {@code host}, and refreshes it in the background if due. */
   private HostState pollHost(DeviceId host) {
     HostState state = hosts.computeIfAbsent(host, _ -> new HostState());

@@ -190,7 +190,15 @@ public final class SourceSearch {
   private boolean isFallbackDue(ParallelRequests requests) {
     return hasOwnerFailed
         || !requests.hasPending(this::isToOwner)
-        || pool.createFallbackTimeout(owner, deadline).isExceeded();
+        || pool.createFallbackTimeout(owner, deadline).isExceeded()
+        || isOwnersDiskBlocked();
+  }
+
+  /** The owner goes on waiting for a disk that counts as blocked, in case it is spinning up. */
+  private boolean isOwnersDiskBlocked() {
+    long dueNanos = deadline.getStartNanos() + Protocol.REFUSAL_TIMEOUT.toNanos();
+    return new Deadline(dueNanos).hasPassed()
+        && reachability.isReportedAbsent(file.volumeId(), owner, dueNanos);
   }
 
   private void askHolders(ParallelRequests requests) {

@@ -7,6 +7,8 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import hometree.media.MediaSource;
 import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
+import hometree.runtime.DiskEnvironment;
+import hometree.runtime.DiskQueue;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -32,6 +34,10 @@ final class ProgramDecoder {
 
   private final ProgramRunner runner;
   private final Path directory;
+
+  /** Refuses a conversion while a call of an earlier one is unanswered, which could disturb it. */
+  private final DiskQueue queue =
+      new DiskQueue(new DiskEnvironment(), DiskQueue.BLOCKED_THRESHOLD, () -> {});
 
   /** Uses {@code directory}, which no other instance shares, for temporary files. */
   ProgramDecoder(ProgramRunner runner, Path directory) {
@@ -92,7 +98,7 @@ final class ProgramDecoder {
     Path output = directory.resolve(outputName);
     try {
       writeInput(source, endBytes, input);
-      Files.deleteIfExists(output);
+      runOnDisk(() -> Files.deleteIfExists(output));
       try {
         runner.runProgram(program, List.of(arguments.split(" ")), directory);
       } catch (ProgramRunner.ExitStatusException e) {
@@ -106,25 +112,38 @@ final class ProgramDecoder {
       }
       return Files.readAllBytes(output);
     } finally {
-      // An exception here would replace the cause; the next conversion deletes what remains.
-      input.toFile().delete();
-      output.toFile().delete();
+      try {
+        runOnDisk(() -> Files.deleteIfExists(input));
+        runOnDisk(() -> Files.deleteIfExists(output));
+      } catch (HometreeException _) {
+        // It would replace the cause; the next conversion deletes what remains.
+      }
     }
   }
 
   private void writeInput(MediaSource source, long endBytes, Path input) {
+    runOnDisk(() -> Files.createDirectories(directory));
+    runOnDisk(() -> Files.deleteIfExists(input)); // A killed process leaves its files behind.
+    FileChannel channel = runOnDisk(() -> FileChannel.open(input, CREATE_NEW, WRITE, SPARSE));
     try {
-      Files.createDirectories(directory);
-      Files.deleteIfExists(input); // A killed process leaves its files behind.
-      try (FileChannel channel = FileChannel.open(input, CREATE_NEW, WRITE, SPARSE)) {
-        long headEnd = Math.min(endBytes, source.getSize());
-        copyRange(source, 0, headEnd, channel);
-        copyRange(
-            source, Math.max(headEnd, source.getSize() - endBytes), source.getSize(), channel);
-      }
+      long headEnd = Math.min(endBytes, source.getSize());
+      copyRange(source, 0, headEnd, channel);
+      copyRange(source, Math.max(headEnd, source.getSize() - endBytes), source.getSize(), channel);
     } catch (IOException e) {
       throw createStorageFailure(e);
+    } finally {
+      queue.closeResource(channel);
     }
+  }
+
+  private <T> T runOnDisk(DiskQueue.Task<T> call) {
+    return DiskQueue.callWithoutBlockedDisks(() -> {
+      try {
+        return queue.runCall(call);
+      } catch (IOException e) {
+        throw createStorageFailure(e);
+      }
+    });
   }
 
   private static HometreeException createStorageFailure(IOException cause) {
@@ -135,14 +154,15 @@ final class ProgramDecoder {
         cause);
   }
 
-  private static void copyRange(MediaSource source, long start, long end, FileChannel target)
+  private void copyRange(MediaSource source, long start, long end, FileChannel target)
       throws IOException {
     byte[] buffer = new byte[COPY_BUFFER_BYTES];
     for (long position = start; position < end; position += buffer.length) {
       int count = source.read(position, buffer, 0, (int) Math.min(buffer.length, end - position));
       ByteBuffer bytes = ByteBuffer.wrap(buffer, 0, count);
       while (bytes.hasRemaining()) {
-        target.write(bytes, position + bytes.position());
+        long writePosition = position + bytes.position();
+        runOnDisk(() -> target.write(bytes, writePosition));
       }
     }
   }
