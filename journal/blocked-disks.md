@@ -28,9 +28,10 @@ The scans are compared with the scanner's wrapper removed, and the reads with 0.
 - The search for a moved drive first failed every `volume rescan` while a portable drive blocked.
 - Two tests told readers from the scanner by their thread, and the simulator hung on the queue's real threads until it got its own `DiskEnvironment`.
 - Another device's read of a pinned file waited the owner's 55 s if it began before the disk counted as blocked. After 3 s a reader now polls the owner's volume report, and turns to its cache and to holders once that names the volume.
+- The checker found that a rescan of all volumes, after a restart, waited 55 s for the one that blocked. It now goes on once that is unavailable.
 - A thumbnail's decoder wrote its input to the state directory without a timeout. Each decoder now has a queue of its own, so that a late deletion cannot meet a later conversion.
 
-**Tests.** `DiskQueueTest` and `BlockedDiskTest`. The simulator and the checker do not inject this fault.
+**Tests.** `DiskQueueTest` and `BlockedDiskTest`. `./hometree check --blocked-disks` runs the whole check beside a stopped mergerfs on each device.
 
 **The state directory.** Under `fsfreeze`, every response waited to create its transfer file, and a remote read its cache file. `CacheDisk` skips those writes after 3 s. The test is `cases/content/frozen_state_disk_blocks_reads.py`. A read that only the cache can serve waited too, because a cache file is opened for writing, under a lock that a blocked `utimensat` held. After the timeout it now opens the file read-only, without that lock; the checksums of the chunks make an eviction meanwhile harmless. Moving all I/O out of the lock was rejected: renames and deletions must stay atomic with the entry's state. The test is `cases/content/frozen_state_disk_blocks_pinned_read.py`.
 

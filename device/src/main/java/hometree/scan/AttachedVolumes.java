@@ -202,8 +202,10 @@ final class AttachedVolumes implements VolumeManager {
   public List<VolumeStatus> rescanAll() {
     reconcileAttachments();
     followMovedDrives();
-    rescan(listActiveScanners(), false);
-    return listVolumes();
+    return DiskQueue.callWithoutBlockedDisks(() -> {
+      rescan(listActiveScanners(), false);
+      return listVolumes();
+    });
   }
 
   @Override

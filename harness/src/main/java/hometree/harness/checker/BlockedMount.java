@@ -3,6 +3,7 @@ package hometree.harness.checker;
 import hometree.harness.Concurrency;
 import hometree.harness.Directories;
 import hometree.harness.HarnessException;
+import hometree.harness.checker.load.Plan;
 import hometree.harness.process.DeviceProcess;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -32,7 +33,7 @@ final class BlockedMount implements AutoCloseable {
   void addAndBlockVolume() {
     Path root = mountPoint.resolve("share");
     Concurrency.waitUntil("mergerfs to mount " + mountPoint, TIMEOUT, () -> Files.exists(root));
-    device.getClient().addVolume(root, "blocking");
+    device.getClient().addVolume(root, Plan.BLOCKED_VOLUME_NAME);
     device.waitUntilScanned(TIMEOUT);
     runProgram("kill", "-STOP", Long.toString(daemon.pid()));
     Concurrency.waitUntil(

@@ -128,10 +128,14 @@ public final class FinalStateReader {
     }
   }
 
-  /** Leaves the synthetic volumes to {@link SyntheticFiles}: a walk of them takes minutes. */
+  /**
+   * Leaves the synthetic volumes to {@link SyntheticFiles}: a walk of them takes minutes. A blocked
+   * volume is empty, and stays with a wiped device's old member.
+   */
   private void walkTree(String parent) {
     for (Entry entry : device.getClient().listEntries(PageQuery.ofPath(parent + "/"))) {
-      if (entry.name().equals(Plan.SYNTHETIC_VOLUME_NAME)) {
+      if (entry.name().equals(Plan.SYNTHETIC_VOLUME_NAME)
+          || entry.name().equals(Plan.BLOCKED_VOLUME_NAME)) {
         continue;
       }
       String path = parent + "/" + entry.name();

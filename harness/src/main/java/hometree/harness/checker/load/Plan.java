@@ -21,6 +21,7 @@ public record Plan(long seed, int deviceCount, int seconds, int syntheticFileCou
   static final String CONTENT_FOLDER = "/Content";
   static final String LOG_TAG = "logged";
   static final String VOLUME_NAME = "disk";
+  public static final String BLOCKED_VOLUME_NAME = "blocked";
   static final String SYNTHETIC_VOLUME_NAME = "synthetic";
 
   private static final int RETAINED_REVISION_COUNT = 32;
