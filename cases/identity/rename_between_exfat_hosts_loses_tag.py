@@ -1,10 +1,9 @@
-"""A tagged file on an exFAT drive loses its tag if it is renamed before it is hashed and another host scans it next.
+"""A tagged file on an exFAT drive keeps its tag if it is renamed before it is hashed and another host scans it next.
 
-Cause: exFAT has no persistent inodes, the file has no digest yet, and an mtime in whole seconds identifies no file.
+Cause: exFAT has no persistent inodes, and the file has no digest yet, so only its size and mtime identify it.
 --control has the first host hash the file before the rename.
 Found by: the independent test of the operator's tools.
 """
-# Expected failure: the renamed file lacks its tag, which is listed as missing
 
 import os
 

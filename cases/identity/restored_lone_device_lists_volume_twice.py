@@ -1,12 +1,11 @@
-"""A device whose backup knows no other member lists a later volume twice if it adds it again before syncing.
+"""A device whose backup knows no other member lists a later volume once if it adds it again before syncing.
 
 Promise: a restored state directory catches up, and file IDs are stable (docs/operations.md, docs/promises.md).
 Cause: VolumeRegistrar takes the volume in the disk's marker for lost, because it knows no peer that could have it.
 --control syncs instead of adding the volume again.
 Found by: the independent test of the operator's tools.
 """
-# Expected failure: one directory is listed as the volumes
-from household import wait_for_convergence
+from household import wait_for_convergence, wait_until
 from operator_support import IS_CONTROL, Household, run_case
 
 
@@ -28,6 +27,7 @@ def find_violation():
             nas.add_volume(directory)
         laptop.start_process()
         wait_for_convergence(nas, laptop)
+        wait_until(lambda: laptop.list_names("/Devices/nas") == ["files"])
         names = laptop.list_names("/Devices/nas")
         if names != ["files"]:
             return f"one directory is listed as the volumes {names}"

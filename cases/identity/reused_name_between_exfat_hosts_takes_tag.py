@@ -1,10 +1,9 @@
-"""An unrelated file on an exFAT drive gets the tag of the file that had its name, if another host scans it next.
+"""An unrelated file on an exFAT drive gets no tag of the file that had its name, if another host scans it next.
 
-Cause: exFAT has no persistent inodes and the tagged file has no digest yet, so the reused name counts as a save.
+Cause: exFAT has no persistent inodes and the tagged file has no digest yet, so the reused name counted as a save.
 --control uses ext4.
 Found by: the independent test of the operator's tools.
 """
-# Expected failure: the unrelated file has the tags
 
 import os
 

@@ -26,6 +26,7 @@ import hometree.scan.read.VerifiedFiles;
 import hometree.scan.volume.Attachment;
 import hometree.scan.volume.AttachmentRecords;
 import hometree.scan.volume.DriveLocator;
+import hometree.scan.volume.ReaddedVolumes;
 import hometree.scan.volume.VolumeMounts;
 import hometree.scan.volume.VolumeNames;
 import hometree.scan.volume.VolumeOverlaps;
@@ -509,7 +510,7 @@ final class AttachedVolumes implements VolumeManager {
           mayBeHere && !scanners.containsKey(volume.getKey())
               ? records.findAttachment(volume.getKey())
               : null;
-      if (recorded != null && !tryReattach(recorded)) {
+      if (recorded != null && !tryReattach(recorded) && !retireIfReadded(recorded)) {
         lost.add(recorded);
       }
     }
@@ -529,6 +530,17 @@ final class AttachedVolumes implements VolumeManager {
     replica.getStore().write(List.of(attachment.encodeInsertion()), true);
     startScanner(attachment, disk);
     return true;
+  }
+
+  /** Returns whether another volume has the directory of {@code lost}. Its annotations follow. */
+  private boolean retireIfReadded(Attachment lost) {
+    boolean isReplaced =
+        listActiveScanners().stream()
+            .anyMatch(scanner -> ReaddedVolumes.isReplacedBy(replica.getSnapshot(), lost, scanner));
+    if (isReplaced) {
+      VolumeRetirement.retireVolume(replica, lost.volume(), false);
+    }
+    return isReplaced;
   }
 
   /** Restoring a volume that overlaps {@code root} would list its files twice. */

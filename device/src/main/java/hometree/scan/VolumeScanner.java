@@ -21,7 +21,7 @@ import hometree.scan.diff.Pass;
 import hometree.scan.diff.PassScheduler;
 import hometree.scan.diff.ScanContext;
 import hometree.scan.diff.UnscannedCopies;
-import hometree.scan.diff.WaitingVolumeReads;
+import hometree.scan.diff.UnscannedReads;
 import hometree.scan.diff.WallClockHistory;
 import hometree.scan.disk.FileStatus;
 import hometree.scan.disk.VolumeFileSystem;
@@ -316,7 +316,7 @@ final class VolumeScanner implements ScannedVolume, ScannerLoop.Handler, AutoClo
   private CompletableFuture<Boolean> renewWhileWaiting(Id file) {
     return loop.submit(() ->
         completedFuture(
-            activity.isAwaitingWriteAccess() && WaitingVolumeReads.tryRenewVersion(context, file)));
+            activity.isAwaitingWriteAccess() && UnscannedReads.tryRenewVersion(context, file)));
   }
 
   @Override

@@ -1,6 +1,5 @@
 package hometree.scan;
 
-import static hometree.testing.KnownIssues.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hometree.model.Id;
@@ -25,8 +24,7 @@ class RemountedFatTest extends ScanTestBase {
   void renameBetweenMountsKeepsIdWithNewInodeNumber() throws IOException {
     Id expectedId = renameBetweenMounts(1);
 
-    Id actualId = laptop.getId("report");
-    expectFailure(actualId.toString(), () -> assertThat(actualId).isEqualTo(expectedId));
+    assertThat(laptop.getId("report")).isEqualTo(expectedId);
   }
 
   @Test
@@ -36,9 +34,7 @@ class RemountedFatTest extends ScanTestBase {
 
   @Test
   void directoryWithReusedInodeNumberGetsNoTagOfDeletedFile() throws IOException {
-    List<String> tags = listTagsAfterRenumbering(true);
-
-    expectFailure("beach", () -> assertThat(tags).isEmpty());
+    assertThat(listTagsAfterRenumbering(true)).isEmpty();
   }
 
   /** Deletes first/raw with a tagged file, and returns the tags of the file in second/raw. */

@@ -54,6 +54,11 @@ public record Baseline(long identity, long changeStamp, int revisionHash, int fl
     return revisionHash == hashRevision(revision);
   }
 
+  /** Returns whether {@link #identity} says nothing on the file system of {@code status}. */
+  public boolean isFromEarlierMount(FileStatus status) {
+    return status.hasTransientIdentity() && !hasFlag(WATCHED);
+  }
+
   /** Returns whether the file with {@code status} is unchanged since {@code revision} saw it. */
   public boolean matches(Id revision, FileStatus status) {
     return identity == status.identity()

@@ -166,6 +166,10 @@ final class MoveDetector {
 
   /** A save that a scan took for a deletion must not leave the ID with the backup. */
   private boolean canRevive(Id id, DiskEntry entry) {
+    Baseline baseline = context.baselines().find(id);
+    if (baseline != null && baseline.isFromEarlierMount(entry.status())) {
+      return false;
+    }
     ReplicaSnapshot snapshot = context.getSnapshot();
     Revision last =
         EntryHistory.findLastObservation(snapshot.getTable(), Records.findRow(snapshot, id));

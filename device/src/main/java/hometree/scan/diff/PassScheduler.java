@@ -41,6 +41,10 @@ public final class PassScheduler implements Pass.PendingChanges {
 
   private Pass.@Nullable Kind requestedKind;
   private CompletableFuture<Boolean> requestedCompletion = new CompletableFuture<>();
+
+  /** Precedes the requested full pass. */
+  private @Nullable SizeAndTimeSearch search;
+
   private boolean mayHaveForks = true;
   private long passCount;
   private int seenRebuildCount;
@@ -106,6 +110,12 @@ public final class PassScheduler implements Pass.PendingChanges {
     // A due full pass goes first, since it loads the ignore rules.
     startDuePasses();
     holdRoot();
+    if (search != null) {
+      // A pass would take a move that the search has yet to find for a deletion or a save.
+      return UnscannedReads.tryUpdateBaseline(context, id)
+          ? CompletableFuture.completedFuture(true)
+          : requestedCompletion;
+    }
     Pass pass = openPass(Pass.Kind.RECORD);
     pass.addRecord(id);
     return pass.completion;
@@ -115,7 +125,7 @@ public final class PassScheduler implements Pass.PendingChanges {
   public boolean advance() {
     context.assumedSaves().correctSavesIfDue(context);
     startDuePasses();
-    boolean isBusy = false;
+    boolean isBusy = search != null;
     for (int i = passes.size() - 1; i >= 0; i--) {
       Pass pass = passes.get(i);
       Pass.Progress progress = pass.advance(this);
@@ -131,7 +141,7 @@ public final class PassScheduler implements Pass.PendingChanges {
       dirtyPaths.expireMoveSources();
     }
     context.batch().commitIfDue();
-    if (passes.isEmpty()) {
+    if (passes.isEmpty() && search == null) {
       context.fileSystem().releaseRoot();
     }
     return isBusy;
@@ -155,6 +165,7 @@ public final class PassScheduler implements Pass.PendingChanges {
     passes.forEach(Pass::abandonFindings);
     passes.clear();
     unmatchedMoves.clear();
+    search = null;
     requestedKind = null;
     requestedCompletion.complete(false);
     requestedCompletion = new CompletableFuture<>();
@@ -175,7 +186,13 @@ public final class PassScheduler implements Pass.PendingChanges {
       requestedKind = Pass.Kind.FULL;
     }
     if (requestedKind != null && !hasFullPass()) {
-      startFullPass(requestedKind);
+      if (search == null) {
+        search = prepareFullPass();
+      }
+      if (search == null || search.advance()) {
+        search = null;
+        startFullPass(requestedKind);
+      }
     }
     if (countPasses(Pass.Kind.NOTIFIED) < MAX_NOTIFIED_PASSES && dirtyPaths.hasDueChanges()) {
       // The check comes first, so that the pass includes a rename that follows a close meanwhile.
@@ -225,18 +242,13 @@ public final class PassScheduler implements Pass.PendingChanges {
     }
   }
 
-  private void startFullPass(Pass.Kind kind) {
-    // An open pass may be waiting for the notified other end of a move before it deletes.
-    if (passes.isEmpty()) {
-      dirtyPaths.clear();
-    }
+  /** Loads the rules and the missing identities, and returns the search for the rest, if any. */
+  private @Nullable SizeAndTimeSearch prepareFullPass() {
     context.fileSystem().holdRoot();
-    Directory root = Objects.requireNonNull(context.openDirectory(context.volume()));
-    context.guard().getMounts().getUnconfirmedDisks().clearAbsences();
+    FileStatus root = context.guard().checkVolume();
     markFindingsCurrentIfNone();
     mayHaveForks |= context.guard().pollForeignScans();
     context.report().startFullScan();
-    fullPassStartMillis = context.environment().getWallClockMillis();
     rules.reloadFiles();
     if (mayHaveForks && context.isPortable()) {
       OutdatedWinnerRepair.restoreLeavesOnDisk(context, rules);
@@ -248,7 +260,24 @@ public final class PassScheduler implements Pass.PendingChanges {
     if (rootBaseline == null || (mayHaveForks && context.isPortable())) {
       ForkRepair.adoptRecordedIdentities(context);
     }
-    adopter.repairLog(root.getStatus());
+    adopter.repairLog(root);
+    boolean isLogComplete =
+        root.hasUniqueIdentity()
+            && context.fileSystem().canReplaceMarker()
+            && !context.isPortable();
+    boolean mayLackIdentities = rootBaseline == null || (mayHaveForks && !isLogComplete);
+    return mayLackIdentities ? new SizeAndTimeSearch(context, rules, root) : null;
+  }
+
+  private void startFullPass(Pass.Kind kind) {
+    // An open pass may be waiting for the notified other end of a move before it deletes.
+    if (passes.isEmpty()) {
+      dirtyPaths.clear();
+    }
+    fullPassStartMillis = context.environment().getWallClockMillis();
+    Directory root = Objects.requireNonNull(context.openDirectory(context.volume()));
+    context.guard().getMounts().getUnconfirmedDisks().clearAbsences();
+    Baseline rootBaseline = context.baselines().find(context.volume());
     if (root.isCopy()
         || rootBaseline == null
         || rootBaseline.changeStamp() != root.getStatus().changeStamp()) {

@@ -13,6 +13,7 @@ import hometree.model.RecordType;
  * @param changedMillis the ctime, which a rename sets too; {@link #NO_CHANGE_TIME} on FAT
  * @param hasUniqueIdentity false where other entries may have {@code identity} too, because the
  *     file system lacks birth times or stable inode numbers
+ * @param hasTransientIdentity whether {@code identity} holds only within one mount
  * @param placeholder whether opening the file may make a cloud service download it
  */
 public record FileStatus(
@@ -24,11 +25,36 @@ public record FileStatus(
     long mountId,
     long changedMillis,
     boolean hasUniqueIdentity,
+    boolean hasTransientIdentity,
     boolean placeholder) {
   /** FAT stores mtimes in steps of 2 s. */
   public static final long FAT_MTIME_STEP_MILLIS = 2000;
 
   public static final long NO_CHANGE_TIME = Long.MIN_VALUE;
+
+  /** Takes the identity for transient if it is ambiguous and there is no ctime. */
+  public FileStatus(
+      RecordType type,
+      long size,
+      long modifiedMillis,
+      long identity,
+      long changeStamp,
+      long mountId,
+      long changedMillis,
+      boolean hasUniqueIdentity,
+      boolean placeholder) {
+    this(
+        type,
+        size,
+        modifiedMillis,
+        identity,
+        changeStamp,
+        mountId,
+        changedMillis,
+        hasUniqueIdentity,
+        !hasUniqueIdentity && changedMillis == NO_CHANGE_TIME,
+        placeholder);
+  }
 
   /** Returns the status of an entry on a single file system with reliable change stamps. */
   public static FileStatus of(

@@ -52,6 +52,8 @@ public record InodeAttributes(
         mountId,
         hasStableInode ? changedMillis : FileStatus.NO_CHANGE_TIME,
         hasStableInode && birthNanos != 0,
+        // A FUSE driver without a ctime invents inode numbers too, and this identity includes them.
+        hasStableInode && birthNanos == 0 && changedMillis == FileStatus.NO_CHANGE_TIME,
         placeholder);
   }
 
