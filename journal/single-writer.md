@@ -61,3 +61,27 @@ The old file was rewritten whole, up to minutes after a commit. The log is appen
 ## Repairs
 
 `AbsentDriveRepair` worked only on marked volumes, and is deleted. Deleting `DeletionLog` too was a mistake: a restored device that scans without a peer then put a note on a later file. `ForkRepair`, `ForkedSaveRepair`, `ReusedPathRepair` and half of `OutdatedWinnerRepair` remain for unmarked volumes and `volume accept`. Their removal was not measured.
+
+## A path that is reused after a lost deletion
+
+The wait removes this fork unless it is overridden or the rollback is undetected. Three gaps of the repair remained, and are closed:
+
+| Gap | Fix |
+|---|---|
+| The log held 100 deletions | It holds 100,000, and is recomputed only when a relevant row is new |
+| A file of the deleted one's size passed as its return, because it was not hashed yet | The repair hashes it |
+| After a clock was set back, the deletion won and the pass revived the record | The repair also runs before the pass, finds the deleted inode by its content version, and takes an mtime far before the deletion like one far after it |
+
+No fix can exist for the rest:
+
+- **Before the first sync, if the lost scan wrote nothing to the disk and the state directory shows no restore.** Compare a device that is stopped at the time of the backup while an editor saves the file by a rename. Both have the same store, marker and log, and a new inode at the path. That save must keep its annotations.
+- **After it, without birth times.** A file that returns from the trash and is edited in place leaves the same records and the same disk as an unrelated one.
+- **After it, if the new file's mtime is close to the deletion.** So it is if the lost scan ended between the two steps of a save.
+- **After it, if the file was annotated meanwhile.** Nothing shows which of the two files the person meant, having seen the earlier annotations on it.
+
+## A backup that is restored with its marker
+
+With birth times, the root's identity and a marker that is not the file that was written prove a restore onto the current disk, so files that were set back are ordinary revisions. A missing entry still makes an old copy, since a restore may be incomplete.
+
+Without birth times no fix can exist for a restore that the device did not watch. Take a backup drive that got the marker once and is updated with `rsync --ignore-existing`. It has the old marker, the old versions and every later name, exactly like the disk after that backup was restored over it.
+A file named after the position, which a restore would not delete, was considered and fails on the same backup. Scanning that drive would make the real disk an old copy, so both are refused.

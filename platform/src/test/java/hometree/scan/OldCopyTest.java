@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import hometree.model.ErrorCode;
 import hometree.scan.VolumeStatus.Problem;
+import hometree.model.Id;
 import hometree.scan.VolumeStatus.State;
 import hometree.scan.volume.VolumeRegistrar;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -47,11 +49,25 @@ class OldCopyTest extends ScanTestBase {
     setModifiedMillis("old", 1_000_000);
     restoreMarker(marker);
 
-    State state = laptop.rescan().state();
-
-    expectFailure("OLD_COPY", () -> assertThat(state).isEqualTo(State.IDLE));
-    assertThat(laptop.volumes.acceptVolume("disk").state()).isEqualTo(State.IDLE);
+    assertThat(laptop.rescan().state()).isEqualTo(State.IDLE);
+    assertThat(laptop.readText("old")).isEqualTo("the version of the backup");
     assertMatchesDisk(laptop);
+  }
+
+  /** It equals a backup that is updated without overwriting, and is mounted in the disk's place. */
+  @Test
+  void restoredBackupOnADiskWithoutBirthTimesIsAnOldCopyUntilAccepted() throws IOException {
+    laptop.faults.statusFilter = status -> convertToFat(status, status.identity());
+    byte[] marker = readMarkerBeforeScanningNewFile();
+    Map<String, Id> expectedIds = laptop.listIds();
+    laptop.close();
+    writeFile("old", "the version of the backup");
+    restoreMarker(marker);
+    laptop.start();
+
+    assertThat(laptop.rescan().state()).isEqualTo(State.OLD_COPY);
+    assertThat(laptop.volumes.acceptVolume("disk").state()).isEqualTo(State.IDLE);
+    assertThat(laptop.listIds()).isEqualTo(expectedIds);
   }
 
   /** Hard links preserve the inodes and birth times, as a block-level clone does. */

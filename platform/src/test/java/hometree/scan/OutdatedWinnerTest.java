@@ -9,15 +9,35 @@ import hometree.model.Id;
 import hometree.model.RecordKey;
 import hometree.model.RecordState;
 import hometree.model.Revision;
+import hometree.store.KeyValueStore;
 import java.time.Duration;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The revisions of a drive's first host outrank those of its second, which lacked them. */
+/**
+ * The revisions of a drive's first host outrank those of its second, which lacks them unless the
+ * drive is writable.
+ */
+@ParameterizedClass
+@ValueSource(booleans = {false, true})
 class OutdatedWinnerTest extends IdentityTestBase {
+  private final boolean isReadOnly;
+
+  OutdatedWinnerTest(boolean isReadOnly) {
+    this.isReadOnly = isReadOnly;
+  }
+
+  @Override
+  TestDevice createDevice(String name, KeyValueStore store) {
+    TestDevice device = super.createDevice(name, store);
+    device.faults.isReadOnly = isReadOnly;
+    return device;
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void secondHostKeepsItsScanAfterSync(boolean isUnplugged) throws Exception {

@@ -10,6 +10,7 @@ import hometree.store.KeyValueStore;
 import hometree.tree.identity.Edges;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -202,6 +203,53 @@ class RestoredStateTest extends IdentityTestBase {
     assertThat(laptop.readText("trip/photo")).isEqualTo("unrelated\n");
   }
 
+  @Test
+  void laterFileOfEqualSizeGetsNoTagAfterAccept() throws Exception {
+    runScript("rm a/trip/photo");
+    scanAndRestore();
+    runScript("echo other > a/trip/photo");
+    scanWithoutPeer();
+
+    assertThat(listTaggedPaths(laptop, "beach")).isEmpty();
+  }
+
+  @Test
+  void pathReusedAfterManyLostDeletionsGetsNoTagAfterAccept() throws Exception {
+    runAndScan("rm a/trip/photo; for name in $(seq 150); do echo $name > a/$name; done");
+    IntStream.rangeClosed(1, 150).forEach(name -> addTag(laptop, "a/" + name, "later"));
+    scanAndHash(laptop);
+    setRecordAge(Duration.ofDays(28));
+    runScript("rm a/[0-9]*");
+    scanAndRestore();
+    runScript("echo unrelated > a/trip/photo");
+    scanWithoutPeer();
+
+    assertThat(listTaggedPaths(laptop, "beach")).isEmpty();
+  }
+
+  /** Until the sync, the replica and the disk equal those after a save while the device was off. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void reusedPathWithoutATraceOnTheDiskIsASaveUntilTheFirstSync(boolean isClockSetBack)
+      throws Exception {
+    laptop.faults.isReadOnly = true;
+    runScript("rm a/trip/photo");
+    scanAndRestore();
+    runScript("echo unrelated > a/trip/photo");
+    if (isClockSetBack) {
+      setRecordAge(Duration.ofDays(60));
+      runScript("touch -d '60 days ago' a/trip/photo");
+    }
+    scanAndHash(laptop);
+    assertThat(listTaggedPaths(laptop, "beach")).containsExactly("a/trip/photo");
+    setRecordAge(Duration.ZERO);
+
+    syncAndRepair();
+
+    assertThat(laptop.readText("trip/photo")).isEqualTo("unrelated\n");
+    assertThat(listTaggedPaths(laptop, "beach")).isEmpty();
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void laterFileOfEqualSizeIsNotRecordedBeforeTheFirstSync(boolean isReadOnly) throws Exception {
@@ -263,12 +311,17 @@ class RestoredStateTest extends IdentityTestBase {
     assertThat(laptop.rescan().state()).isEqualTo(State.WAITING);
   }
 
-  @Test
-  void pathReusedAfterLostDeletionGetsNoTagThoughTheClockWasSetBack() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void pathReusedAfterLostDeletionGetsNoTagThoughTheClockWasSetBack(boolean isAccepted)
+      throws Exception {
     runScript("rm a/trip/photo");
     scanAndRestore();
     setRecordAge(Duration.ofDays(60));
     runScript("rm -f a/.hometree/deletions; echo unrelated > a/trip/photo");
+    if (isAccepted) {
+      laptop.volumes.acceptVolume("a");
+    }
     scanAndHash(laptop);
     setRecordAge(Duration.ZERO);
 

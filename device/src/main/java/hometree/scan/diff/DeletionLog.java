@@ -5,6 +5,7 @@ import hometree.codec.ByteWriter;
 import hometree.codec.MalformedDataException;
 import hometree.index.RecordTable;
 import hometree.index.ReplicaSnapshot;
+import hometree.model.Fields;
 import hometree.model.Id;
 import hometree.model.RecordKey;
 import hometree.model.RecordType;
@@ -18,7 +19,9 @@ import java.lang.ref.WeakReference;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -42,15 +45,16 @@ final class DeletionLog {
   private static final Logger logger = LoggerFactory.getLogger(DeletionLog.class);
 
   private static final String FILE_NAME = "deletions";
-  private static final int MAX_FILE_BYTES = 4096;
+  private static final int MAX_DELETION_COUNT = 100_000;
 
-  /** Each has at most 34 bytes. */
-  private static final int MAX_DELETION_COUNT = 100;
+  /** A deletion has at most 34 bytes. */
+  private static final int MAX_FILE_BYTES = 40 * MAX_DELETION_COUNT;
 
   private final ScanContext context;
   private WeakReference<RecordTable> examinedTable = new WeakReference<>(null);
   private int examinedRowCount;
   private List<Deletion> currentDeletions = List.of();
+  private Set<Id> loggedFiles = Set.of();
   private List<Deletion> storedDeletions = List.of();
 
   DeletionLog(ScanContext context) {
@@ -104,11 +108,15 @@ final class DeletionLog {
 
   private void updateCurrentDeletions(ReplicaSnapshot snapshot) {
     RecordTable table = snapshot.getTable();
+    int firstRow = examinedTable.refersTo(table) ? examinedRowCount : 0;
+    examinedTable = new WeakReference<>(table);
+    examinedRowCount = snapshot.getRowCount();
+    if (IntStream.range(firstRow, examinedRowCount).noneMatch(row -> mayChangeLog(table, row))) {
+      return;
+    }
     Stream<Id> newFiles =
-        IntStream.range(
-                examinedTable.refersTo(table) ? examinedRowCount : 0, snapshot.getRowCount())
-            .filter(row -> table.isDeleted(row) && table.getType(row) == RecordType.FILE)
-            .filter(row -> table.readData(row).length > 0)
+        IntStream.range(firstRow, examinedRowCount)
+            .filter(row -> isCompleteDeletion(table, row))
             .mapToObj(row -> Records.getId(table, row));
     TreeSet<Deletion> latest =
         new TreeSet<>(
@@ -124,8 +132,21 @@ final class DeletionLog {
           }
         });
     currentDeletions = List.copyOf(latest);
-    examinedTable = new WeakReference<>(table);
-    examinedRowCount = snapshot.getRowCount();
+    loggedFiles = latest.stream().map(Deletion::file).collect(Collectors.toSet());
+  }
+
+  private boolean mayChangeLog(RecordTable table, int row) {
+    return table.getType(row) == RecordType.PROPERTY
+        ? table.getField(table.getRecord(row)).startsWith(Fields.EDGE_PREFIX)
+        : isCompleteDeletion(table, row)
+            || (!loggedFiles.isEmpty() && loggedFiles.contains(Records.getId(table, row)));
+  }
+
+  /** The deletion of a file without annotations has no name. */
+  private static boolean isCompleteDeletion(RecordTable table, int row) {
+    return table.isDeleted(row)
+        && table.getType(row) == RecordType.FILE
+        && table.readData(row).length > 0;
   }
 
   /** A successor may be the file at the same path, as after a slow save. */

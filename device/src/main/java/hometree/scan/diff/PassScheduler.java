@@ -253,6 +253,9 @@ public final class PassScheduler implements Pass.PendingChanges {
     if (mayHaveForks && context.isPortable()) {
       OutdatedWinnerRepair.restoreLeavesOnDisk(context, rules);
     }
+    if (mayHaveForks) {
+      ReusedPathRepair.repairWinningDeletions(context);
+    }
     Baseline rootBaseline = context.baselines().find(context.volume());
     if (rootBaseline == null || mayHaveForks) {
       adopter.adoptBaselines();

@@ -1,5 +1,6 @@
 package hometree.scan.diff;
 
+import hometree.index.RecordTable;
 import hometree.index.ReplicaSnapshot;
 import hometree.model.Body;
 import hometree.model.Fields;
@@ -9,18 +10,22 @@ import hometree.model.RecordState;
 import hometree.model.RecordType;
 import hometree.model.Revision;
 import hometree.scan.baseline.Baseline;
+import hometree.scan.disk.FileStatus;
 import hometree.scan.disk.VolumePath;
+import hometree.scan.identity.DiskDigests;
 import hometree.scan.identity.EntryHistory;
 import hometree.scan.identity.InodeRecords;
 import hometree.scan.identity.PathRefusals;
-import hometree.tree.column.Digests;
+import hometree.scan.record.Records;
 import hometree.tree.identity.Component;
+import java.io.IOException;
 import java.util.Arrays;
-import java.util.Objects;
+import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Deletes an annotated file whose deletion this device lacked when it took a much later file at
+ * Deletes an annotated file whose deletion this device lacked when it took an unrelated file at
  * that path for a save. The later file gets a new ID.
  */
 final class ReusedPathRepair {
@@ -30,8 +35,34 @@ final class ReusedPathRepair {
   static boolean repairRecord(ScanContext context, Id id) {
     ReplicaSnapshot snapshot = context.getSnapshot();
     RecordState state = snapshot.findState(RecordKey.ofEntity(id));
-    Revision deletion = state == null ? null : findEarlierDeletion(state);
-    return deletion != null && repeatDeletion(context, deletion);
+    Revision deletion = state == null ? null : findLosingDeletion(state);
+    return state != null && deletion != null && repeatDeletion(context, deletion, state.winner());
+  }
+
+  /**
+   * Repairs the records whose deletion wins against this device's save, because its clock was set
+   * back. A pass would revive them.
+   */
+  static void repairWinningDeletions(ScanContext context) {
+    context.batch().commit();
+    ReplicaSnapshot snapshot = context.getSnapshot();
+    for (int row = snapshot.nextConflictedRow(0);
+        row != RecordTable.NONE;
+        row = snapshot.nextConflictedRow(row + 1)) {
+      Id id = Records.getId(snapshot.getTable(), row);
+      Baseline baseline =
+          snapshot.getTable().getType(row) == RecordType.FILE ? context.baselines().find(id) : null;
+      VolumePath path = baseline == null || snapshot.isLive(row) ? null : context.findPath(id);
+      FileStatus status = path == null ? null : context.tryReadStatus(path);
+      if (baseline != null && status != null && status.identity() == baseline.identity()) {
+        List<Revision> leaves = snapshot.getTable().readLeaves(row);
+        leaves.stream()
+            .filter(
+                save -> baseline.isBoundTo(save.id()) && isApart(leaves.getFirst(), save.body()))
+            .findFirst()
+            .ifPresent(save -> repeatDeletion(context, leaves.getFirst(), save));
+      }
+    }
   }
 
   /** As {@link #repairRecord}, for a deletion of which only its {@code timestamp} is known. */
@@ -40,15 +71,16 @@ final class ReusedPathRepair {
     if (state == null) {
       return;
     }
+    Revision save = state.winner();
     state.history().stream()
         .filter(revision -> revision.timestamp() < timestamp)
         .max(Revision::compareTo)
         .map(last -> new Revision(last.key(), last.id(), timestamp, last.body().asDeleted()))
-        .filter(deletion -> isLongBefore(deletion, state.winner().body()))
-        .ifPresent(deletion -> repeatDeletion(context, deletion));
+        .filter(deletion -> isApart(deletion, save.body()))
+        .ifPresent(deletion -> repeatDeletion(context, deletion, save));
   }
 
-  private static boolean repeatDeletion(ScanContext context, Revision deletion) {
+  private static boolean repeatDeletion(ScanContext context, Revision deletion, Revision save) {
     ReplicaSnapshot snapshot = context.getSnapshot();
     Id id = deletion.key().subject();
     Revision inode = findPropertyBefore(snapshot, deletion, Fields.INODE);
@@ -59,8 +91,8 @@ final class ReusedPathRepair {
         || baseline == null
         || baseline.hasFlag(Baseline.AMBIGUOUS_IDENTITY)
         || baseline.identity() == InodeRecords.decodeIdentity(inode)
-        || mayHaveSameContent(snapshot, deletion)
-        || isAnnotatedSince(snapshot, deletion)) {
+        || isAnnotatedSince(snapshot, deletion)
+        || mayHaveSameContent(context, deletion, save, path)) {
       return false;
     }
     context
@@ -93,35 +125,57 @@ final class ReusedPathRepair {
     return true;
   }
 
-  /** Returns a losing deletion of a file if the winner was written too long after it for a save. */
-  private static @Nullable Revision findEarlierDeletion(RecordState state) {
+  private static @Nullable Revision findLosingDeletion(RecordState state) {
     return state.leaves().stream()
-        .filter(leaf -> leaf.body().deleted() && isLongBefore(leaf, state.winner().body()))
+        .filter(leaf -> leaf.body().deleted() && isApart(leaf, state.winner().body()))
         .findFirst()
         .orElse(null);
   }
 
-  private static boolean isLongBefore(Revision deletion, Body winner) {
-    return !winner.deleted()
-        && winner.type() == RecordType.FILE
+  /**
+   * Returns whether {@code file} was written too long before or after {@code deletion} for a save.
+   */
+  private static boolean isApart(Revision deletion, Body file) {
+    return !file.deleted()
+        && file.type() == RecordType.FILE
         && !deletion.body().isCompactTombstone()
-        && deletion.body().modifiedMillis() != winner.modifiedMillis()
-        && deletion.timestamp() < winner.modifiedMillis() - EntryHistory.MOVE_WINDOW_MILLIS;
+        && deletion.body().modifiedMillis() != file.modifiedMillis()
+        && Math.abs(deletion.timestamp() - file.modifiedMillis()) > EntryHistory.MOVE_WINDOW_MILLIS;
   }
 
+  /** Timestamps decide only if no revision of the property names the deleted content version. */
   private static @Nullable Revision findPropertyBefore(
       ReplicaSnapshot snapshot, Revision deletion, String field) {
-    return EntryHistory.findPropertyBefore(
-        snapshot, new RecordKey(deletion.key().subject(), field), deletion.timestamp());
+    RecordKey key = new RecordKey(deletion.key().subject(), field);
+    List<Id> deletedVersions =
+        streamRevisions(snapshot, deletion.key())
+            .filter(
+                last -> !last.body().deleted() && last.body().asDeleted().equals(deletion.body()))
+            .map(Revision::contentVersion)
+            .toList();
+    return streamRevisions(snapshot, key)
+        .filter(property -> deletedVersions.contains(property.body().contentVersion()))
+        .findFirst()
+        .orElseGet(() -> EntryHistory.findPropertyBefore(snapshot, key, deletion.timestamp()));
+  }
+
+  private static Stream<Revision> streamRevisions(ReplicaSnapshot snapshot, RecordKey key) {
+    return Stream.ofNullable(snapshot.findState(key))
+        .flatMap(state -> Stream.concat(state.leaves().stream(), state.history().stream()));
   }
 
   /** A branch switch brings a file back with another inode and mtime. */
-  private static boolean mayHaveSameContent(ReplicaSnapshot snapshot, Revision deletion) {
-    Revision winner = Objects.requireNonNull(snapshot.findWinner(deletion.key()));
-    byte[] digest = Digests.findDigest(snapshot, deletion.key().subject(), winner.contentVersion());
-    Revision earlier = findPropertyBefore(snapshot, deletion, Fields.SHA256);
-    return winner.body().size() == deletion.body().size()
-        && (digest == null || earlier == null || Arrays.equals(digest, earlier.body().data()));
+  private static boolean mayHaveSameContent(
+      ScanContext context, Revision deletion, Revision save, VolumePath path) {
+    Revision digest = findPropertyBefore(context.getSnapshot(), deletion, Fields.SHA256);
+    try {
+      return save.body().size() == deletion.body().size()
+          && digest != null
+          && Arrays.equals(
+              digest.body().data(), DiskDigests.computeDigest(context.fileSystem(), path));
+    } catch (IOException e) {
+      return true;
+    }
   }
 
   /** Such an annotation may be meant for the later file, so the ID stays with it. */

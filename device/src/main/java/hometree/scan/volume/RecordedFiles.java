@@ -31,11 +31,25 @@ public final class RecordedFiles {
 
   private record Subtree(Id directory, VolumePath path, int sampleSize) {}
 
-  /** A recorded entry that the disk lacks at {@code path}, or has with another size or mtime. */
+  /** How much of a recorded entry a disk must have. */
+  enum Comparison {
+    TYPE,
+    SIZE_AND_MTIME;
+
+    boolean matchesEntry(Body entry, @Nullable FileStatus status) {
+      return status != null
+          && status.type() == entry.type()
+          && (this == TYPE || entry.type() != RecordType.FILE || matchesFile(entry, status));
+    }
+  }
+
+  /** A recorded entry that the disk lacks at {@code path}, or has with other attributes. */
   record Mismatch(Id entry, VolumePath path) {
-    boolean isUnresolved(ReplicaSnapshot snapshot, VolumeFileSystem fileSystem) {
+    boolean isUnresolved(
+        ReplicaSnapshot snapshot, VolumeFileSystem fileSystem, Comparison comparison) {
       Revision winner = Records.findLiveWinner(snapshot, entry);
-      return winner != null && !matchesEntry(winner.body(), fileSystem.tryReadStatus(path));
+      return winner != null
+          && !comparison.matchesEntry(winner.body(), fileSystem.tryReadStatus(path));
     }
   }
 
@@ -43,7 +57,7 @@ public final class RecordedFiles {
 
   /** Compares every entry of {@code volume} with the disk, and returns the first that differs. */
   static @Nullable Mismatch findMismatch(
-      ReplicaSnapshot snapshot, Id volume, VolumeFileSystem fileSystem) {
+      ReplicaSnapshot snapshot, Id volume, VolumeFileSystem fileSystem, Comparison comparison) {
     Queue<Map.Entry<Id, VolumePath>> directories = new ArrayDeque<>();
     directories.add(Map.entry(volume, VolumePath.ROOT));
     while (!directories.isEmpty()) {
@@ -56,7 +70,7 @@ public final class RecordedFiles {
         }
         Id entry = Records.getId(snapshot.getTable(), row);
         VolumePath path = directory.getValue().resolve(name);
-        if (!matchesEntry(body, fileSystem.tryReadStatus(path))) {
+        if (!comparison.matchesEntry(body, fileSystem.tryReadStatus(path))) {
           return new Mismatch(entry, path);
         }
         if (body.type() == RecordType.DIRECTORY) {
@@ -65,12 +79,6 @@ public final class RecordedFiles {
       }
     }
     return null;
-  }
-
-  private static boolean matchesEntry(Body entry, @Nullable FileStatus status) {
-    return status != null
-        && status.type() == entry.type()
-        && (entry.type() != RecordType.FILE || matchesFile(entry, status));
   }
 
   /**

@@ -15,6 +15,7 @@ import hometree.scan.disk.FileStatus;
 import hometree.scan.disk.VolumeFileSystem;
 import hometree.scan.disk.VolumePath;
 import hometree.scan.record.Records;
+import hometree.scan.volume.RecordedFiles.Comparison;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.io.IOException;
 import java.util.List;
@@ -222,7 +223,9 @@ public final class VolumeGuard {
       }
       boolean isForked =
           !isOutdated && marker.hasConcurrentScan(snapshot, root, mounts.hasIndirectStorage());
-      if (isForked && !(fileSystem.canReplaceMarker() && hasAllRecordedEntries(snapshot))) {
+      if (isForked
+          && !(fileSystem.canReplaceMarker()
+              && hasAllRecordedEntries(snapshot, Comparison.SIZE_AND_MTIME))) {
         throw new ScanStoppedException(
             State.OLD_COPY,
             ("%s lacks changes that another device found on a copy of the volume; %s on the device"
@@ -263,21 +266,21 @@ public final class VolumeGuard {
     }
   }
 
-  /** Returns whether only the marker is outdated, as after a backup was restored over the root. */
+  /** Returns whether a backup was restored over the current root, and has deleted nothing. */
   private boolean isCurrentDisk(
       ReplicaSnapshot snapshot, Volume volume, ScanPosition latest, FileStatus root) {
     return volume.host().equals(replica.getDeviceId())
         && isRecordedRoot(latest, root)
         && fileSystem.canReplaceMarker()
         && isMarkerRestored()
-        && hasAllRecordedEntries(snapshot);
+        && hasAllRecordedEntries(snapshot, Comparison.TYPE);
   }
 
-  private boolean hasAllRecordedEntries(ReplicaSnapshot snapshot) {
-    if (mismatch != null && mismatch.isUnresolved(snapshot, fileSystem)) {
+  private boolean hasAllRecordedEntries(ReplicaSnapshot snapshot, Comparison comparison) {
+    if (mismatch != null && mismatch.isUnresolved(snapshot, fileSystem, comparison)) {
       return false;
     }
-    mismatch = RecordedFiles.findMismatch(snapshot, attachment.volume(), fileSystem);
+    mismatch = RecordedFiles.findMismatch(snapshot, attachment.volume(), fileSystem, comparison);
     return mismatch == null;
   }
 

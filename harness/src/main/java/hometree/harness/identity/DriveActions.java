@@ -14,6 +14,8 @@ record DriveActions(ScenarioContext context, IdentityOracle oracle, Drives drive
         () ->
             selectVolume(root -> root.isPortable, root -> requireStableIds(() -> moveDrive(root))),
         () -> context.selectEntry(entry -> entry.getRoot().isPortable, this::renameBeforeRoundTrip),
+        () ->
+            context.selectEntry(entry -> entry.getRoot().isPortable, this::handOverWithoutNetwork),
         () -> selectVolume(_ -> true, root -> swapDisk(root, context.concurrentActivity())),
         () ->
             selectVolume(
@@ -38,6 +40,21 @@ record DriveActions(ScenarioContext context, IdentityOracle oracle, Drives drive
     context.operations().flushSteps();
     moveDrive(root);
     requireStableIds(() -> moveDrive(root, firstHost));
+  }
+
+  /** Each host scans a rename that only the drive can bring to the next one. */
+  private void handOverWithoutNetwork(LogicalEntry entry) {
+    LogicalEntry root = entry.getRoot();
+    for (int tripCount = context.random().nextInt(2, 5); tripCount > 0; tripCount--) {
+      String name = context.operations().generateName("renamed");
+      context.logAction("rename on an isolated host", entry + " to " + name);
+      drives.isolateDevice(root.device);
+      context.operations().renameEntry(entry, entry.getParent(), name);
+      context.operations().flushSteps();
+      context.concurrentActivity().run();
+      moveDrive(root);
+      context.concurrentActivity().run();
+    }
   }
 
   private void moveDrive(LogicalEntry root) {

@@ -5,6 +5,9 @@ public interface Drives {
   /** Unplugs the portable {@code volume}, and plugs it into {@code device}. */
   void moveDrive(String volume, int device);
 
+  /** Disconnects {@code device} from all others, until the faults are healed. */
+  void isolateDevice(int device);
+
   /**
    * Mounts an empty disk, or one with the same names and other files, in place of {@code volume}.
    */

@@ -154,6 +154,17 @@ final class SimulatedHousehold implements TestedHousehold, Drives {
   }
 
   @Override
+  public void isolateDevice(int device) {
+    Machine isolated = world.machines.get(device);
+    for (Machine other : world.machines) {
+      if (other != isolated) {
+        world.network.block(isolated, other);
+        world.network.block(other, isolated);
+      }
+    }
+  }
+
+  @Override
   public void swapDisk(String volume, boolean isEmpty) {
     SimulatedFileSystem fileSystem = disks.getFileSystem(volume);
     setSubstitute(

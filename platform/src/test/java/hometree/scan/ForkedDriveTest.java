@@ -1,0 +1,107 @@
+package hometree.scan;
+
+import static hometree.testing.KnownIssues.expectFailure;
+import static hometree.testing.Waiting.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import hometree.model.Id;
+import hometree.scan.record.Records;
+import hometree.tree.identity.Edges;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * A drive's first host records entries that it cannot save on the drive, which it has accepted or
+ * which never had a marker. The second host records them again before they sync.
+ */
+@ParameterizedClass
+@ValueSource(booleans = {false, true})
+class ForkedDriveTest extends ScanTestBase {
+  private final boolean hasMarker;
+  private TestDevice desktop;
+  private Id volume;
+
+  ForkedDriveTest(boolean hasMarker) {
+    this.hasMarker = hasMarker;
+  }
+
+  @BeforeEach
+  void recordOnBothHosts() throws IOException {
+    writeFile("kept", "");
+    laptop.faults.isReadOnly = !hasMarker;
+    volume = laptop.addVolume(disk, "drive", true).id();
+    desktop = createSyncedDevice("desktop");
+    desktop.faults.isReadOnly = !hasMarker;
+    laptop.faults.isReadOnly = true;
+    writeFile("trip/photo", "");
+    writeFile("first", "text");
+    writeFile("second", "longer text");
+    laptop.volumes.acceptVolume("drive");
+    laptop.close();
+    disk = Files.move(disk, disk.resolveSibling("on-desktop"));
+    desktop.addVolume(disk, "drive", true);
+    assertThat(desktop.getId("first")).isNotEqualTo(laptop.getId("first"));
+  }
+
+  @Test
+  void duplicatesAreMergedAndALateTagOfTheDroppedIdIsShared() throws IOException {
+    List<Id> ids = List.of(laptop.getId("trip/photo"), desktop.getId("trip/photo"));
+
+    syncAndRescan();
+
+    Id kept = desktop.getId("trip/photo");
+    Id dropped = ids.get(1 - ids.indexOf(kept));
+    assertThat(Edges.findAliasTarget(desktop.replica.getSnapshot(), dropped)).isEqualTo(kept);
+    laptop.addTag(dropped, "late");
+    desktop.receiveFrom(laptop);
+    waitUntil("the late tag is shared", () -> desktop.listTags(kept).contains("late"));
+  }
+
+  @Test
+  void renamedDirectoryKeepsItsFilesAndDeletedEntriesStayDeleted() throws IOException {
+    moveEntry("trip", "renamed");
+    Files.delete(disk.resolve("first"));
+    desktop.rescan();
+
+    syncAndRescan();
+
+    assertThat(desktop.listEntries())
+        .containsOnlyKeys("kept", "second", "renamed", "renamed/photo");
+  }
+
+  @Test
+  void duplicatesAreMergedWhileTheDriveIsUnplugged() throws IOException {
+    unplugDisk();
+
+    desktop.receiveFrom(laptop);
+    desktop.rescan();
+
+    int entryCount = Records.listChildRows(desktop.replica.getSnapshot(), volume).size();
+    expectFailure("but was: 7", () -> assertThat(entryCount).isEqualTo(4));
+  }
+
+  @Test
+  void swappedFilesKeepSeparateTags() throws IOException {
+    laptop.addTag(laptop.getId("first"), "beach");
+    moveEntry("first", "temporary");
+    moveEntry("second", "first");
+    moveEntry("temporary", "second");
+    desktop.rescan();
+
+    syncAndRescan();
+
+    List<String> tags = desktop.listTags(desktop.getId("first"));
+    expectFailure("beach", () -> assertThat(tags).isEmpty());
+  }
+
+  private void syncAndRescan() throws IOException {
+    desktop.receiveFrom(laptop);
+    desktop.rescan();
+    assertMatchesDisk(desktop);
+  }
+}
