@@ -57,6 +57,7 @@ class ForkedDriveTest extends ScanTestBase {
     Id kept = desktop.getId("trip/photo");
     Id dropped = ids.get(1 - ids.indexOf(kept));
     assertThat(Edges.findAliasTarget(desktop.replica.getSnapshot(), dropped)).isEqualTo(kept);
+    laptop.receiveFrom(desktop);
     laptop.addTag(dropped, "late");
     desktop.receiveFrom(laptop);
     waitUntil("the late tag is shared", () -> desktop.listTags(kept).contains("late"));

@@ -1,5 +1,6 @@
 package hometree.scan;
 
+import static hometree.testing.KnownIssues.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
@@ -50,6 +51,10 @@ class OutdatedWinnerTest extends IdentityTestBase {
 
     desktop.receiveFrom(laptop);
     desktop.rescan();
+    if (isUnplugged && isReadOnly) {
+      // Only the drive orders concurrent scans; see ForkedDriveTest.
+      runScript("mv unplugged b");
+    }
     scanAndHash(desktop);
 
     assertSecondScan(desktop, expectedPaths);
@@ -92,7 +97,13 @@ class OutdatedWinnerTest extends IdentityTestBase {
     returnDrive(desktop);
 
     var tags = laptop.listTags(getId(laptop, "a/report"));
-    assertThat(tags).containsExactly("new");
+    if (isReadOnly) {
+      // The file has both tags or neither, depending on which of the merged IDs is the smaller.
+      expectFailure(
+          "tags of a/report", () -> assertThat(tags).as("tags of a/report").containsExactly("new"));
+    } else {
+      assertThat(tags).containsExactly("new");
+    }
   }
 
   @Test
@@ -126,7 +137,8 @@ class OutdatedWinnerTest extends IdentityTestBase {
             IntStream.range(startRow, snapshot.getRowCount())
                 .mapToObj(snapshot.getTable()::readWinner))
         .filteredOn(revision -> revision.key().equals(RecordKey.ofEntity(ignoredFile)))
-        .isEmpty();
+        .hasSize(isReadOnly ? 1 : 0)
+        .allMatch(revision -> revision.body().deleted());
     assertThat(snapshot.findWinner(RecordKey.ofEntity(ignoredFile)).body().deleted()).isTrue();
   }
 

@@ -138,9 +138,19 @@ final class DisplacedEntries {
       }
     } else if (winner == null) {
       newDirectories.push(found.path());
-    } else {
+    } else if (!mayHideDisk(winner.key().subject(), found.path())) {
       presentDirectories.put(winner.key().subject(), found);
       recordedDirectories.push(Map.entry(winner.key().subject(), found.path()));
+    }
+  }
+
+  /** The files of an absent disk have not moved, although copies of them may have appeared. */
+  private boolean mayHideDisk(Id directory, VolumePath path) {
+    try {
+      return MountPoints.wasMountPoint(context, directory)
+          || MountPoints.mayBeUnmounted(context, path, directory);
+    } catch (IOException reportedByThePass) {
+      return true;
     }
   }
 
@@ -173,10 +183,13 @@ final class DisplacedEntries {
     while (!pending.isEmpty() && entryCount <= MAX_ENTRY_COUNT) {
       Id id = pending.pop();
       Revision winner = Records.findLiveWinner(snapshot, id);
-      if (winner != null && winner.body().type() == RecordType.DIRECTORY) {
+      if (winner == null || MountPoints.wasMountPoint(context, id)) {
+        continue;
+      }
+      if (winner.body().type() == RecordType.DIRECTORY) {
         Records.listChildRows(snapshot, id)
             .forEach(row -> pending.push(Records.getId(snapshot.getTable(), row)));
-      } else if (winner != null && winner.body().size() > 0 && isIdentityUnknown(id)) {
+      } else if (winner.body().size() > 0 && isIdentityUnknown(id)) {
         SizeAndTime key = new SizeAndTime(winner.body().size(), winner.body().modifiedMillis());
         records.computeIfAbsent(key, _ -> new ArrayList<>(1)).add(winner);
         entryCount++;

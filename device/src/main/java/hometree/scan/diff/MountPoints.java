@@ -8,6 +8,7 @@ import hometree.model.Id;
 import hometree.model.RecordKey;
 import hometree.scan.baseline.Baseline;
 import hometree.scan.disk.FileStatus;
+import hometree.scan.disk.VolumePath;
 import hometree.scan.record.DiskEntry;
 import hometree.scan.volume.RecordedFiles;
 import hometree.scan.volume.ScanPosition;
@@ -37,7 +38,9 @@ final class MountPoints {
     boolean involvesMount = entry.isMountPoint() || wasMountPoint(context, id);
     try {
       if (acceptsDisk
-          || !(involvesMount ? isOtherDisk(context, entry, id) : mayBeUnmounted(context, entry, id))
+          || !(involvesMount
+              ? isOtherDisk(context, entry, id)
+              : mayBeUnmounted(context, entry.getPath(), id))
           || context.mirrorsHousehold(id)) {
         if (involvesMount || mounts.getUnavailableMountPoints().contains(id)) {
           mounts.markRecognised(id, entry.getPath(), entry.status());
@@ -86,17 +89,16 @@ final class MountPoints {
    * Among records of release 0.2.0 without a baseline, only emptiness hints at a mount point.
    * Portable drives have none.
    */
-  private static boolean mayBeUnmounted(ScanContext context, DiskEntry entry, Id id)
-      throws IOException {
+  static boolean mayBeUnmounted(ScanContext context, VolumePath path, Id id) throws IOException {
     if (context.baselines().find(id) != null
         || context.isPortable()
         || ScanPosition.areMountPointsRecorded(context.getSnapshot(), context.volume())
         || !VolumeGuard.lacksAllKnownEntries(
-            context.getSnapshot(), id, context.fileSystem(), entry.getPath())) {
+            context.getSnapshot(), id, context.fileSystem(), path)) {
       return false;
     }
     AtomicBoolean isEmpty = new AtomicBoolean(true);
-    context.fileSystem().listDirectory(entry.getPath(), (_, _) -> isEmpty.set(false));
+    context.fileSystem().listDirectory(path, (_, _) -> isEmpty.set(false));
     return isEmpty.get();
   }
 

@@ -126,7 +126,6 @@ final class SizeAndTimeSearch {
       Baseline baseline = context.baselines().find(id);
       if (baseline != null
           && baseline.isFromEarlierMount(root)
-          && !baseline.hasFlag(Baseline.MOUNT_POINT)
           && !found.path().isWithinAny(targetPaths)) {
         adoptIdentity(id, found.status());
       }
