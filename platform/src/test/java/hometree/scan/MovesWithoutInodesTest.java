@@ -7,7 +7,7 @@ import hometree.testing.Waiting;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -141,20 +141,22 @@ class MovesWithoutInodesTest extends IdentityTestBase {
   void readDuringTheSearchSucceedsAndLosesNoMove() throws Exception {
     change("mv trip/raw/frame trip/raw/renamed");
     AtomicBoolean isFirstListing = new AtomicBoolean(true);
-    CompletableFuture<String> text = new CompletableFuture<>();
+    FutureTask<String> text = new FutureTask<>(() -> device.readText("trip/photo"));
+    Thread reader = new Thread(text);
+    AtomicBoolean isReadQueued = new AtomicBoolean();
+    // A reader checks for a recovery once it has queued its request for the scanner.
+    device.beforeRecoveryCheck =
+        () -> isReadQueued.compareAndSet(false, Thread.currentThread() == reader);
     device.faults.beforeListing =
         _ -> {
           if (isFirstListing.getAndSet(false)) {
-            Thread reader =
-                Thread.ofPlatform().start(() -> text.complete(device.readText("trip/photo")));
-            Waiting.waitUntil(
-                "the reader waits for the scanner",
-                () -> text.isDone() || reader.getState() == Thread.State.TIMED_WAITING);
+            reader.start();
+            Waiting.waitUntil("the read is queued", () -> text.isDone() || isReadQueued.get());
           }
         };
     scan();
 
-    assertThat(text.join()).isEqualTo("beach\n");
+    assertThat(text.get()).isEqualTo("beach\n");
     assertMoved("trip/raw/frame", "trip/raw/renamed");
   }
 

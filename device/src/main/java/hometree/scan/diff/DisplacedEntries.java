@@ -20,6 +20,7 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -36,7 +37,7 @@ final class DisplacedEntries {
   /** Bounds the heap. With more entries, no move is reported. */
   private static final long MAX_ENTRY_COUNT = ResourceBudget.PROCESS.getHeapBytes() / 1024;
 
-  final Map<SizeAndTime, List<Revision>> records = new LinkedHashMap<>();
+  final SequencedMap<SizeAndTime, List<Revision>> records = new LinkedHashMap<>();
   final Map<SizeAndTime, List<FoundEntry>> files = new LinkedHashMap<>();
 
   /** The recorded directories whose paths hold a directory. */

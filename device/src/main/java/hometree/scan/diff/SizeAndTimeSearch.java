@@ -7,6 +7,7 @@ import hometree.model.Id;
 import hometree.model.Revision;
 import hometree.scan.baseline.Baseline;
 import hometree.scan.diff.DisplacedEntries.FoundEntry;
+import hometree.scan.diff.DisplacedEntries.SizeAndTime;
 import hometree.scan.disk.FileName;
 import hometree.scan.disk.FileStatus;
 import hometree.scan.disk.VolumePath;
@@ -53,8 +54,11 @@ final class SizeAndTimeSearch {
     if (displaced.listNextDirectory()) {
       return false;
     }
-    displaced.records.forEach(
-        (key, records) -> matchFiles(records, displaced.files.getOrDefault(key, List.of())));
+    Map.Entry<SizeAndTime, List<Revision>> group = displaced.records.pollFirstEntry();
+    if (group != null) {
+      matchFiles(group.getValue(), displaced.files.getOrDefault(group.getKey(), List.of()));
+      return false;
+    }
     matchDirectories();
     context.batch().commit();
     return true;
@@ -99,13 +103,14 @@ final class SizeAndTimeSearch {
     }
   }
 
-  /** Only an annotated file is worth reading here. */
+  /** Reads only an annotated file with a new name, because the whole scan waits for it. */
   private boolean hasOtherDigest(Revision record, FoundEntry file) {
     Id id = record.key().subject();
     byte[] digest = Digests.findDigest(context.getSnapshot(), id, record.contentVersion());
     try {
       return digest != null
           && Records.isComponentMember(context.getSnapshot(), id)
+          && !Arrays.equals(record.body().data(), file.path().getName().bytes())
           && !file.status().placeholder()
           && !Arrays.equals(digest, DiskDigests.computeDigest(context.fileSystem(), file.path()));
     } catch (IOException e) {

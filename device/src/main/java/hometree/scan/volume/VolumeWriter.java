@@ -132,8 +132,12 @@ public final class VolumeWriter {
       List<String> segments = driveLog.writeSegment(previous, commit.batches());
       beforeMarker.run();
       // During a suspend, the drive may have been to another host and back.
-      if (!previous.equals(Marker.readFrom(fileSystem))) {
-        throw new IOException("its marker has changed");
+      Marker current = Marker.readFrom(fileSystem);
+      if (current == null) {
+        throw new IOException("its marker is missing");
+      }
+      if (!previous.equals(current)) {
+        throw createOutdatedFailure();
       }
       next =
           createMarker(
@@ -165,9 +169,13 @@ public final class VolumeWriter {
    */
   public void requireCurrentFindings() {
     if (areFindingsOutdated) {
-      throw new ScanStoppedException(
-          State.WAITING, "another device has recorded the volume meanwhile; the scan starts again");
+      throw createOutdatedFailure();
     }
+  }
+
+  private static ScanStoppedException createOutdatedFailure() {
+    return new ScanStoppedException(
+        State.WAITING, "the volume's marker has changed meanwhile; the scan starts again");
   }
 
   /** Starts the commit of {@code write} in the store. */
@@ -285,7 +293,7 @@ public final class VolumeWriter {
       commitOnDrive(root, write, () -> {}, true);
       return true;
     } catch (ScanStoppedException e) {
-      if (e.getState() == State.UNAVAILABLE) {
+      if (e.getState() == State.UNAVAILABLE || findWriteObstacle() == null) {
         throw e;
       }
       return false;
