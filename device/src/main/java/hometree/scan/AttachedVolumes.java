@@ -536,7 +536,9 @@ final class AttachedVolumes implements VolumeManager {
   private boolean retireIfReadded(Attachment lost) {
     boolean isReplaced =
         listActiveScanners().stream()
-            .anyMatch(scanner -> ReaddedVolumes.isReplacedBy(replica.getSnapshot(), lost, scanner));
+            .anyMatch(scanner ->
+                ReaddedVolumes.isReplacedBy(
+                    replica.getSnapshot(), lost, scanner.getAttachment(), scanner.getBaselines()));
     if (isReplaced) {
       VolumeRetirement.retireVolume(replica, lost.volume(), false);
     }

@@ -7,7 +7,7 @@ import hometree.model.RecordKey;
 import hometree.model.Revision;
 import hometree.model.Volume;
 import hometree.scan.baseline.Baseline;
-import hometree.scan.read.ScannedVolume;
+import hometree.scan.baseline.BaselineTable;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -18,14 +18,13 @@ import org.jspecify.annotations.Nullable;
 public final class ReaddedVolumes {
   private ReaddedVolumes() {}
 
-  /** Returns whether {@code current} has the root of {@code lost}, whose disk was not found. */
+  /** Returns whether {@code attachment} has the root of {@code lost}, whose disk was not found. */
   public static boolean isReplacedBy(
-      ReplicaSnapshot snapshot, Attachment lost, ScannedVolume current) {
-    Attachment attachment = current.getAttachment();
+      ReplicaSnapshot snapshot, Attachment lost, Attachment attachment, BaselineTable baselines) {
     Map<Id, Volume> volumes = snapshot.getHousehold().volumes();
     Volume lostRecord = volumes.get(lost.volume());
     Volume record = volumes.get(attachment.volume());
-    Baseline root = current.getBaselines().find(attachment.volume());
+    Baseline root = baselines.find(attachment.volume());
     if (lostRecord == null || record == null || root == null) {
       return false;
     }
