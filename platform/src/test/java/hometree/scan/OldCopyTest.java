@@ -1,11 +1,10 @@
 package hometree.scan;
 
-import static hometree.testing.KnownIssues.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hometree.model.ErrorCode;
-import hometree.scan.VolumeStatus.Problem;
 import hometree.model.Id;
+import hometree.scan.VolumeStatus.Problem;
 import hometree.scan.VolumeStatus.State;
 import hometree.scan.volume.VolumeRegistrar;
 import java.io.IOException;
