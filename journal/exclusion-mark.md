@@ -54,6 +54,10 @@ a directory that was renamed since. An exclusion therefore withdraws the bytes o
 requires each annotation in the union of the devices' lists, and lets an entry differ only if each device that lists it has hosted an ignored directory around it. During a round, a device may omit
 only what another device may have excluded in that round, or had withheld at the end of the last.
 
+Fresh seeds then failed about once in 500, in three ways. A file that had left for another volume just before its directory was ignored got the mark, which kept its note from following; only entries that are still on the disk
+get it now. A component stayed withheld after its file had been shared again under a new ID and deleted; the member that went last now decides. A file that left while the scanner still took it for excluded had no edge. That is
+the rule, since it may be a copy, so the model now expects the annotations of an ignored entry only at the path that it had.
+
 ## Exported passwords
 
 The names are patterns in the class of application state. Reading the header of each CSV file would also find a renamed export, but opens files during the crawl and downloads placeholders.

@@ -137,6 +137,25 @@ class ExclusionTest {
   }
 
   @Test
+  void fileThatLeftForAnotherDeviceBeforeTheExclusionKeepsItsAnnotations(@TempDir Path other)
+      throws IOException {
+    sibling.addVolume(other, "other");
+    owner.close();
+    Files.move(disk.resolve("Private/photo.jpg"), other.resolve("photo.jpg"));
+    Files.writeString(disk.resolve(".hometreeignore"), "Private/");
+    owner = TestDevice.start(owner.home());
+
+    waitUntil(
+        "the note follows",
+        () ->
+            sibling
+                .getClient()
+                .get("/v1/stat?path=/Devices/sibling/other/photo.jpg")
+                .getText()
+                .contains("secret"));
+  }
+
+  @Test
   void includedFileHasItsAnnotationsAndCanBeMissingAgain() throws IOException {
     sendCommand(owner, "exclude", PRIVATE).requireJson();
     sendCommand(owner, "include", VOLUME + "/private/").requireJson();

@@ -9,6 +9,7 @@ import hometree.model.Body;
 import hometree.model.DeviceId;
 import hometree.model.Fields;
 import hometree.model.Id;
+import hometree.model.RecordKey;
 import hometree.model.RecordType;
 import hometree.model.Volume;
 import it.unimi.dsi.fastutil.ints.IntArraySet;
@@ -30,6 +31,12 @@ public final class Exclusions {
   /** Returns whether {@code entry} is deleted, and it or a deleted ancestor was excluded. */
   public static boolean isExcluded(ReplicaSnapshot snapshot, Id entry) {
     return findVolume(snapshot, snapshot.getTable().findRecord(entry)) != null;
+  }
+
+  /** Returns whether {@code entry} itself was still on the disk when it was excluded. */
+  public static boolean hasMark(ReplicaSnapshot snapshot, Id entry) {
+    int markRow = snapshot.findRow(new RecordKey(entry, Fields.EXCLUDED));
+    return markRow != NONE && snapshot.isLive(markRow) && isExcluded(snapshot, entry);
   }
 
   /**

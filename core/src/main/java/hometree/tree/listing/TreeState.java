@@ -207,10 +207,16 @@ public final class TreeState {
     return row != RecordTable.NONE && Exclusions.isWithheld(snapshot, table.getRecord(row), viewer);
   }
 
-  /** Returns whether no member of {@code component} is shown, and one is withheld. */
+  /** Returns whether no member of {@code component} is shown, and the last to go is withheld. */
   public boolean isWithheld(Component component) {
     return component.streamMemberRows().noneMatch(row -> isShown(row) || isExcludedHere(row))
-        && component.streamMemberRows().anyMatch(this::isWithheld);
+        && component.streamMemberRows().anyMatch(this::isWithheld)
+        && isWithheld(component.streamMemberRows().reduce(this::selectLaterRow).orElseThrow());
+  }
+
+  /** Returns the one of two rows that has the greater revision. */
+  public int selectLaterRow(int row, int otherRow) {
+    return table.readWinner(row).compareTo(table.readWinner(otherRow)) >= 0 ? row : otherRow;
   }
 
   /** If two devices exclude their copies, each lists the shared annotations. */

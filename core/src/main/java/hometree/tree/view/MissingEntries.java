@@ -134,13 +134,9 @@ public final class MissingEntries {
         component -> {
           if (listMissingLeaves(component).stream()
               .anyMatch(leaf -> folders == null || folders.contains(leaf.body().parent()))) {
-            action.accept(component.streamMemberRows().reduce(this::selectLaterRow).orElseThrow());
+            action.accept(component.streamMemberRows().reduce(state::selectLaterRow).orElseThrow());
           }
         });
-  }
-
-  private int selectLaterRow(int row, int otherRow) {
-    return table.readWinner(row).compareTo(table.readWinner(otherRow)) >= 0 ? row : otherRow;
   }
 
   /** Returns the leaves of {@code component} that no entry shows, greatest first in each field. */

@@ -60,7 +60,7 @@ final class MissingEntries {
 
   /** Deletes {@code id} and its descendants, these first. The batch must hold no move. */
   static void deleteSubtree(ScanContext context, Id id) {
-    deleteSubtreeExcept(context, id, _ -> false, /* isExcluded= */ false);
+    deleteSubtreeExcept(context, id, _ -> false, _ -> false);
   }
 
   /**
@@ -68,7 +68,7 @@ final class MissingEntries {
    * and returns whether there is one.
    */
   private static boolean deleteSubtreeExcept(
-      ScanContext context, Id id, Predicate<Id> isRetained, boolean isExcluded) {
+      ScanContext context, Id id, Predicate<Id> isRetained, Predicate<Id> isExcluded) {
     ReplicaSnapshot snapshot = context.getSnapshot();
     RecordTable table = snapshot.getTable();
     IntList rows = IntArrayList.of(Records.findRow(snapshot, id));
@@ -89,7 +89,8 @@ final class MissingEntries {
       } else if (snapshot.isLive(row) && !context.batch().isPending(Records.getId(table, row))) {
         context.recheckHardLinks(Records.getId(table, row));
         writeLastSeen(context, snapshot, row);
-        updateExclusionMark(context, snapshot, Records.getId(table, row), isExcluded);
+        Id entry = Records.getId(table, row);
+        updateExclusionMark(context, snapshot, entry, isExcluded.test(entry));
         context
             .batch()
             .deleteRecord(Records.getId(table, row), Records.createDeletion(snapshot, row));
@@ -248,7 +249,10 @@ final class MissingEntries {
             keepsMounts
                 && wasMountPoint(id)
                 && !Records.listChildRows(context.getSnapshot(), id).isEmpty();
-    if (deleteSubtreeExcept(context, winner.key().subject(), isRetained, isExcluded)) {
+    // What has left the directory before it was excluded may turn up elsewhere.
+    boolean isInPlace = isExcluded && context.tryReadStatus(directory.resolve(name)) != null;
+    Predicate<Id> isMarked = id -> isExcluded && !(isInPlace && hasLeftItsPath(id));
+    if (deleteSubtreeExcept(context, winner.key().subject(), isRetained, isMarked)) {
       context.reportUnmounted(directory.resolve(name));
     }
   }
@@ -323,5 +327,14 @@ final class MissingEntries {
 
   private boolean wasMountPoint(Id id) {
     return MountPoints.wasMountPoint(context, id) && !context.mirrorsHousehold(id);
+  }
+
+  private boolean hasLeftItsPath(Id id) {
+    VolumePath path = context.findPath(id);
+    try {
+      return path != null && context.fileSystem().readStatus(path) == null;
+    } catch (IOException e) {
+      return false;
+    }
   }
 }

@@ -32,7 +32,7 @@ final class MatchVetoes {
       Candidate candidate,
       Evidence evidence) {
     // An excluded entry passes its annotations only to itself, when it is shared under a new ID.
-    if (Exclusions.isExcluded(context.snapshot(), source.id())
+    if (Exclusions.hasMark(context.snapshot(), source.id())
         && !isAtPathOf(context, source, candidate)) {
       return true;
     }

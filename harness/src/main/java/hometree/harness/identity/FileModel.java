@@ -127,7 +127,9 @@ final class FileModel {
   /** Returns the evidence of {@code entry} that a scanner can use. */
   Set<Evidence> getUsableEvidence(LogicalEntry entry) {
     Set<Evidence> usable = EnumSet.copyOf(entry.evidence);
-    if (families.hasNewDetachment(entry)) {
+    // An excluded entry passes its annotations to no other path.
+    if (families.hasNewDetachment(entry)
+        || (entry.ignoredPath != null && !entry.ignoredPath.equals(entry.getPath()))) {
       usable.clear();
     } else if (families.isAmbiguous(entry)) {
       // A device decides between a save and a move from what its own volumes hold.
@@ -222,6 +224,7 @@ final class FileModel {
     entry.evidence.addAll(EnumSet.allOf(Evidence.class));
     entry.hasUnreliableTimes = false;
     entry.wasVacant = false;
+    entry.ignoredPath = null;
     entry.listedName = entry.name;
     entry.listedRoot = entry.getRoot();
     if (entry.isDirectory()) {

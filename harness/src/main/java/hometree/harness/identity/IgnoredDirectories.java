@@ -20,6 +20,12 @@ final class IgnoredDirectories {
   void addDirectory(LogicalEntry directory) {
     everIgnored.add(directory);
     ignoredInRound.add(directory);
+    for (LogicalEntry entry :
+        model.listEntries(other -> other.isPresent() && other.isWithin(directory))) {
+      if (entry.ignoredPath == null) {
+        entry.ignoredPath = entry.getPath();
+      }
+    }
   }
 
   /** Returns whether another device than {@code device} may have excluded {@code write}. */

@@ -57,6 +57,9 @@ final class LogicalEntry {
    */
   boolean wasVacant;
 
+  /** The path that it had while it was ignored since then, if it was. */
+  @Nullable String ignoredPath;
+
   int lastChangeRound;
 
   boolean isOnDisk = true;
