@@ -22,6 +22,15 @@ record DriveActions(ScenarioContext context, IdentityOracle oracle, Drives drive
                 _ -> true, root -> requireStableIds(() -> swapDisk(root, oracle::finishRound))));
   }
 
+  void blockDisk() {
+    selectVolume(
+        _ -> true,
+        root -> {
+          context.logAction("block a disk", root);
+          drives.blockDisk(root.name, context.concurrentActivity());
+        });
+  }
+
   private void selectVolume(Predicate<LogicalEntry> filter, Consumer<LogicalEntry> action) {
     context.selectItem(
         context

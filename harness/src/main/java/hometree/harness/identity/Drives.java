@@ -13,6 +13,9 @@ public interface Drives {
    */
   void swapDisk(String volume, boolean isEmpty);
 
+  /** Leaves a call on {@code volume} unanswered until it times out and {@code activity} ends. */
+  void blockDisk(String volume, Runnable activity);
+
   /** Undoes {@link #swapDisk}. */
   void restoreDisk(String volume);
 }

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** One run: rounds of actions on files and annotations under faults, all drawn from one seed. */
 public final class IdentityScenario implements FaultListener {
@@ -18,6 +19,7 @@ public final class IdentityScenario implements FaultListener {
   private final MoveActions moveActions;
   private final SaveActions saveActions;
   private final VolumeActions volumeActions;
+  private @Nullable Runnable blockAction;
   private final List<Runnable> diskActions = new ArrayList<>();
   private final int pausesPerFault;
 
@@ -50,6 +52,11 @@ public final class IdentityScenario implements FaultListener {
         }));
   }
 
+  /** Blocks a disk after a quarter of the actions, whose changes may not be scanned yet. */
+  public void addBlockedDisks(Drives drives) {
+    blockAction = new DriveActions(context, oracle, drives)::blockDisk;
+  }
+
   /**
    * Sets up the volumes and runs {@code roundCount} rounds of up to {@code maxActionCount} actions.
    *
@@ -70,6 +77,9 @@ public final class IdentityScenario implements FaultListener {
         runConcurrentActivity();
         context.selectItem(actions, Runnable::run);
         context.operations().flushSteps();
+        if (blockAction != null && random.nextInt(4) == 0) {
+          blockAction.run();
+        }
       }
       runConcurrentActivity();
       if (random.nextInt(6) == 0) {

@@ -11,7 +11,9 @@ public enum Scenario {
   /** People change files and annotate them, and the scanners write the records: also A1 to A4. */
   FILES,
   /** As {@link #FILES}, while drives change hosts, disks are swapped, and edits keep the mtime. */
-  DISKS;
+  DISKS,
+  /** As {@link #DISKS}, while disks stop answering. */
+  BLOCKED_DISKS;
 
   /**
    * Runs the simulation that {@code seed} determines and returns what it exercised.
@@ -21,6 +23,6 @@ public enum Scenario {
   public Map<String, Long> runSeed(long seed, Set<Promise> promises) {
     return this == RECORDS
         ? Simulation.run(seed)
-        : SimulatedHousehold.runScenario(seed, promises, this == DISKS);
+        : SimulatedHousehold.runScenario(seed, promises, this);
   }
 }

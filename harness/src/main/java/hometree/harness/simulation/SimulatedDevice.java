@@ -7,6 +7,7 @@ import hometree.harness.identity.DeviceState.Leaf;
 import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
 import hometree.model.Id;
+import hometree.runtime.DiskQueue;
 import hometree.scan.VolumeManager;
 import hometree.scan.compare.CopyComparer;
 import hometree.tree.Edit;
@@ -47,12 +48,13 @@ final class SimulatedDevice implements DeviceClient {
     volumes =
         VolumeManager.open(
             process.replica,
-            new SimulatedScanEnvironment(world, process),
+            new SimulatedScanEnvironment(world, process, disks.blocker),
             MOUNT_DIRECTORY.resolve("state"),
             process.engine::isRecovering,
             new SimulatedSegments(process, disks.segments, world.counters),
             root ->
                 new SimulatedVolume(
+                    root.getFileName().toString(),
                     disks.getFileSystem(root.getFileName().toString()),
                     disks,
                     process,
@@ -180,8 +182,13 @@ final class SimulatedDevice implements DeviceClient {
     process.schedule(
         COMPARISON_INTERVAL_MICROS,
         () -> {
-          process.runBlockingTask(
-              () -> process.replica.getJobMonitor().runJob("comparing files", comparer::runStep));
+          process.runBlockingTask(() ->
+              process
+                  .replica
+                  .getJobMonitor()
+                  .runJob(
+                      "comparing files",
+                      () -> DiskQueue.callWithoutBlockedDisks(comparer::runStep)));
           scheduleComparison();
         });
   }

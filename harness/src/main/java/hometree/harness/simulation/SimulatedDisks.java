@@ -21,12 +21,15 @@ final class SimulatedDisks implements Disks {
 
   final List<Bundle> segments = new ArrayList<>();
 
+  final DiskBlocker blocker;
+
   private final World world;
   private final Map<String, SimulatedFileSystem> fileSystems = new HashMap<>();
   private final Queue<Runnable> pendingSteps = new ArrayDeque<>();
 
   SimulatedDisks(World world) {
     this.world = world;
+    blocker = new DiskBlocker(world);
   }
 
   void createFileSystem(int device, String volume) {

@@ -15,9 +15,11 @@ import hometree.harness.simulation.FaultInjector.Fault;
 import hometree.model.Body;
 import hometree.model.Fields;
 import hometree.model.RecordKey;
+import hometree.runtime.DiskQueue;
 import hometree.scan.VolumeStatus;
 import hometree.scan.disk.VolumePath;
 import hometree.scan.volume.VolumeRegistrar;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -62,7 +64,8 @@ final class SimulatedHousehold implements TestedHousehold, Drives {
     disks = new SimulatedDisks(world);
   }
 
-  static Map<String, Long> runScenario(long seed, Set<Promise> promises, boolean hasDrives) {
+  static Map<String, Long> runScenario(long seed, Set<Promise> promises, Scenario kind) {
+    boolean hasDrives = kind != Scenario.FILES;
     World world = new World(seed);
     SimulatedHousehold household = new SimulatedHousehold(world, hasDrives);
     IdentityScenario scenario =
@@ -70,6 +73,9 @@ final class SimulatedHousehold implements TestedHousehold, Drives {
             household, new SplittableRandom(world.random.nextLong()), world.counters, promises);
     if (hasDrives) {
       scenario.addDiskActions(household);
+    }
+    if (kind == Scenario.BLOCKED_DISKS) {
+      scenario.addBlockedDisks(household);
     }
     world.addStartListener(process ->
         household.devices.put(
@@ -175,6 +181,36 @@ final class SimulatedHousehold implements TestedHousehold, Drives {
   @Override
   public void restoreDisk(String volume) {
     setSubstitute(disks.getFileSystem(volume), null);
+  }
+
+  @Override
+  public void blockDisk(String volume, Runnable activity) {
+    SimulatedDevice device = getClient(disks.getFileSystem(volume).device);
+    disks.blocker.blockNextCall(
+        device.process,
+        volume,
+        () -> {
+          world.counters.increment("blocked disks");
+          activity.run();
+          world.events.runFor(TimeUnit.MICROSECONDS.convert(DiskQueue.BLOCKED_THRESHOLD));
+          if (device.tryRequest(device.volumes::rescanAll)) {
+            requireOnlyBlockedVolume(device, volume);
+          }
+        });
+  }
+
+  private void requireOnlyBlockedVolume(SimulatedDevice device, String volume) {
+    List<String> blockedVolumes =
+        device.volumes.listVolumes().stream()
+            .filter(status -> status.state() == VolumeStatus.State.UNAVAILABLE)
+            .filter(status -> String.valueOf(status.message()).contains("does not answer"))
+            .map(status -> Path.of(status.path()).getFileName().toString())
+            .toList();
+    if (!blockedVolumes.equals(List.of(volume))) {
+      throw new InvariantViolation(
+          "BlockedDiskIsIsolated", volume + " blocks, but the device reports " + blockedVolumes);
+    }
+    world.counters.increment("rescans beside a blocked disk");
   }
 
   private void setSubstitute(

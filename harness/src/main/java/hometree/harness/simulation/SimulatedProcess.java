@@ -110,10 +110,17 @@ final class SimulatedProcess {
 
   /** Suspends the current blocking task, and runs the world until {@code condition} holds. */
   void waitUntil(BooleanSupplier condition) {
+    suspendTask(() -> {
+      if (!world.events.runUntil(() -> !isAlive || condition.getAsBoolean(), MAX_WAIT_MICROS)) {
+        throw new InvariantViolation("RequestsComplete", "a request on " + machine + " hangs");
+      }
+    });
+  }
+
+  /** Suspends the current blocking task during {@code action}, which may run the world. */
+  void suspendTask(Runnable action) {
     isInBlockingTask = false;
-    if (!world.events.runUntil(() -> !isAlive || condition.getAsBoolean(), MAX_WAIT_MICROS)) {
-      throw new InvariantViolation("RequestsComplete", "a request on " + machine + " hangs");
-    }
+    action.run();
     if (!isAlive) {
       throw new SimulatedDisk.PowerLoss();
     }

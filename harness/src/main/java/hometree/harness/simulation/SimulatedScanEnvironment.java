@@ -15,7 +15,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 
 /** Runs the scanning threads of one process as events. */
-record SimulatedScanEnvironment(World world, SimulatedProcess process) implements ScanEnvironment {
+record SimulatedScanEnvironment(World world, SimulatedProcess process, DiskBlocker blocker)
+    implements ScanEnvironment {
   @Override
   public long getWallClockMillis() {
     return world.getWallClockMillis(process.machine);
@@ -26,7 +27,7 @@ record SimulatedScanEnvironment(World world, SimulatedProcess process) implement
     return world.getMonotonicNanos();
   }
 
-  /** A simulated disk answers at once, so its tasks run on the calling thread. */
+  /** Unless the disk is blocked, it answers at once, so its tasks run on the calling thread. */
   @Override
   public DiskEnvironment createDiskEnvironment(Path root) {
     return new DiskEnvironment() {
@@ -37,13 +38,13 @@ record SimulatedScanEnvironment(World world, SimulatedProcess process) implement
 
       @Override
       public void execute(Runnable task) {
-        task.run();
+        blocker.runQueueTask(process, root.getFileName().toString(), task);
       }
 
       @Override
       public void awaitCompletion(CompletableFuture<?> future, Duration timeout) {
         if (!future.isDone()) {
-          process.waitUntil(future::isDone);
+          waitForCompletion(future, timeout);
         }
       }
     };
@@ -84,8 +85,20 @@ record SimulatedScanEnvironment(World world, SimulatedProcess process) implement
 
   @Override
   public boolean awaitCompletion(CompletableFuture<?> future, Duration timeout) {
-    awaitResult(future);
-    return true;
+    waitForCompletion(future, timeout);
+    if (future.isDone()) {
+      Futures.awaitResult(future);
+    }
+    return future.isDone();
+  }
+
+  /** Without a blocked disk nothing may need its {@code timeout}, so a hang is a violation. */
+  private void waitForCompletion(CompletableFuture<?> future, Duration timeout) {
+    CompletableFuture<Boolean> timer = new CompletableFuture<>();
+    if (blocker.isBlocking(process)) {
+      process.schedule(TimeUnit.MICROSECONDS.convert(timeout), () -> timer.complete(true));
+    }
+    process.waitUntil(() -> future.isDone() || timer.isDone());
   }
 
   @Override

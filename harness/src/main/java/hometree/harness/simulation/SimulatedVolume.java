@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param disks may run a program's next system call before any of the scanner's
  */
 record SimulatedVolume(
+    String name,
     SimulatedFileSystem fileSystem,
     SimulatedDisks disks,
     SimulatedProcess process,
@@ -115,6 +116,7 @@ record SimulatedVolume(
   }
 
   private @Nullable SimulatedInode findInode(VolumePath path) {
+    disks.blocker.enterCall(process, name);
     disks.interleaveSteps();
     return findMountedInode(path);
   }

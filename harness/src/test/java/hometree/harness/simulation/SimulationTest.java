@@ -69,6 +69,12 @@ class SimulationTest {
   }
 
   @Test
+  void blockedDiskDelaysNoOtherOnTheFixedSeeds() {
+    assertThat(runSeeds(Scenario.BLOCKED_DISKS, 20))
+        .containsKeys("blocked disks", "rescans beside a blocked disk");
+  }
+
+  @Test
   void annotationsAndIdsSurviveMovedAndSwappedDisksOnTheFixedSeeds() {
     assertThat(runSeeds(Scenario.DISKS, 60))
         .extractingByKeys(
