@@ -77,7 +77,8 @@ public final class IdentityScenario implements FaultListener {
         runConcurrentActivity();
         context.selectItem(actions, Runnable::run);
         context.operations().flushSteps();
-        if (blockAction != null && random.nextInt(4) == 0) {
+        // The model expects a refilled path to keep its ID, but a block outlasts that rule's 10 s.
+        if (blockAction != null && random.nextInt(4) == 0 && !saveActions.hasVacatedPath()) {
           blockAction.run();
         }
       }

@@ -173,6 +173,11 @@ final class SaveActions {
     }
   }
 
+  /** Returns whether a later action may refill a path that a switch of branches has vacated. */
+  boolean hasVacatedPath() {
+    return branchFiles.keySet().stream().anyMatch(file -> !file.isOnDisk);
+  }
+
   private void switchBranchBack() {
     branchFiles.forEach((file, bytes) -> {
       if (file.getParent().isListed() && file.equals(file.getParent().nameOwners.get(file.name))) {
