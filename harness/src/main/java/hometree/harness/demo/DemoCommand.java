@@ -35,6 +35,7 @@ public final class DemoCommand implements Callable<Integer> {
   private static final int MIN_FILE_COUNT = 100;
   private static final int MAX_FILE_COUNT = 3_000_000;
   private static final int MAX_HOUSEHOLD_COUNT = 100;
+  private static final int MAX_RELAY_COUNT = 16;
 
   @Spec CommandSpec command;
 
@@ -51,6 +52,12 @@ public final class DemoCommand implements Callable<Integer> {
   int householdCount = 1;
 
   @Option(
+      names = "--relays",
+      paramLabel = "N",
+      description = "Relays that all households share. Devices then connect only through them.")
+  int relayCount;
+
+  @Option(
       names = "--home",
       paramLabel = "DIR",
       description = "Where to create the temporary directory that the demo deletes at exit.")
@@ -64,6 +71,7 @@ public final class DemoCommand implements Callable<Integer> {
     Options.requireDeviceCount(command, deviceCount);
     Options.requireRange(command, "--files", fileCount, MIN_FILE_COUNT, MAX_FILE_COUNT);
     Options.requireRange(command, "--households", householdCount, 1, MAX_HOUSEHOLD_COUNT);
+    Options.requireRange(command, "--relays", relayCount, 0, MAX_RELAY_COUNT);
     DemoConsole console = new DemoConsole(System.out);
     int startedCount = limitDeviceCount(console);
     Path directory =
@@ -80,17 +88,22 @@ public final class DemoCommand implements Callable<Integer> {
         fileCount);
     console.printText("Each device is a process with its own state directory and TLS keys.");
     Stopwatch stopwatch = new Stopwatch();
+    DemoRelays relays = relayCount == 0 ? null : new DemoRelays(directory, relayCount);
     List<DemoHousehold> households =
         Concurrency.mapInParallel(
             IntStream.rangeClosed(1, householdCount).boxed().toList(),
             number ->
                 new DemoHousehold(
                     householdCount == 1 ? directory : directory.resolve("household-" + number),
-                    DevicePlan.planHousehold(startedCount, fileCount, number)));
+                    DevicePlan.planHousehold(startedCount, fileCount, number),
+                    relays));
     console.printText("Started, joined, scanned and in sync after %.1f s.", stopwatch.getSeconds());
 
     DemoScript script = new DemoScript(households, console);
     script.runSteps();
+    if (relays != null) {
+      relays.showRelays(households, console);
+    }
     if (!exitAtEnd) {
       script.printSuggestions();
       Thread.currentThread().join();

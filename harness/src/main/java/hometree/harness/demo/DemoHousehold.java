@@ -18,6 +18,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** A running household with real files. Its first device is the NAS and its second a laptop. */
 final class DemoHousehold {
@@ -29,8 +30,11 @@ final class DemoHousehold {
   private final List<RealVolume> volumes;
   private final LocalHousehold processes;
 
-  /** Writes the files, starts the devices and returns once all have the same tree. */
-  DemoHousehold(Path directory, List<DevicePlan> plans) {
+  /**
+   * Writes the files, starts the devices and returns once all have the same tree. With {@code
+   * relays}, the devices connect only through those.
+   */
+  DemoHousehold(Path directory, List<DevicePlan> plans, @Nullable DemoRelays relays) {
     this.plans = plans;
     CompletableFuture<List<RealVolume>> pendingVolumes =
         CompletableFuture.supplyAsync(() ->
@@ -39,9 +43,11 @@ final class DemoHousehold {
                 plan ->
                     RealVolume.create(
                         directory.resolve(plan.name()).resolve("files"), plan.volume())));
+    List<DeviceSpec> specs = plans.stream().map(plan -> DeviceSpec.ofName(plan.name())).toList();
     processes =
-        LocalHousehold.start(
-            directory, plans.stream().map(plan -> DeviceSpec.ofName(plan.name())).toList());
+        relays == null
+            ? LocalHousehold.start(directory, specs)
+            : relays.startHousehold(directory, specs);
     volumes = Concurrency.getResult(pendingVolumes);
     writeFamilyFile("Pancakes.txt", "Pancakes: 250 g flour, 2 eggs, 500 ml milk.\n");
     writeFamilyFile("Itinerary.txt", "Train to Lisbon on Friday at 09:40.\n");
@@ -53,7 +59,9 @@ final class DemoHousehold {
     }
     StandardFolders.createFolders(getNas().getClient());
     LocalHousehold.waitUntilReplicated(getDevices(), SETUP_TIMEOUT);
-    processes.waitUntilConnected();
+    if (relays == null) {
+      processes.waitUntilConnected();
+    }
   }
 
   List<DeviceProcess> getDevices() {
