@@ -254,7 +254,7 @@ final class LinkManager implements RouteService.Links {
   }
 
   /** Returns whether this device has links, and none of them stays within a local network. */
-  private boolean isAway() {
+  boolean isAway() {
     return !runningLinks.isEmpty() && !runningLinks.containsValue(true);
   }
 

@@ -67,6 +67,11 @@ final class NetworkWatcher implements ReachabilityMonitor.Network, AutoCloseable
   }
 
   @Override
+  public boolean isAway() {
+    return links.isAway();
+  }
+
+  @Override
   public List<DeviceId> listAbsentPeers() {
     return links.listAbsentPeers();
   }

@@ -21,9 +21,15 @@ public final class ReachabilityMonitor {
   private static final int TICKS_PER_DISCOVERY_QUERY = 50;
   private static final int TICKS_PER_PROBE_ROUND = 5;
 
+  /** A device that is away may pay for its traffic, so it searches as one of this many. */
+  private static final int AWAY_GROUP_SIZE = 6;
+
   /** The state and the actions of the transport. */
   public interface Network {
     int countConnectedPeers();
+
+    /** Returns whether there are links, and none of them stays within a local network. */
+    boolean isAway();
 
     /** Returns the members that should have a link and have none. */
     List<DeviceId> listAbsentPeers();
@@ -70,7 +76,8 @@ public final class ReachabilityMonitor {
       network.reconnectAll();
     }
     lastTickMillis = nowMillis;
-    long groupSize = 1L + network.countConnectedPeers();
+    long groupSize =
+        Math.max(1L + network.countConnectedPeers(), network.isAway() ? AWAY_GROUP_SIZE : 1);
     // A group of n connected devices together searches at 1/n of an isolated device's rate, so the
     // smaller side of a partition, which is usually the one that moved, does most of the work.
     if (tickCount % (groupSize * groupSize) == 0) {

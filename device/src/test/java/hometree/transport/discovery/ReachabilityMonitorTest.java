@@ -17,6 +17,7 @@ class ReachabilityMonitorTest implements ReachabilityMonitor.Network {
   private int reconnectCount;
   private int queryCount;
   private boolean hasNewRoute;
+  private boolean isAway;
   private final ReachabilityMonitor monitor =
       new ReachabilityMonitor(
           this, address -> probedAddresses.add(address) && hasNewRoute, () -> nowMillis);
@@ -53,6 +54,15 @@ class ReachabilityMonitorTest implements ReachabilityMonitor.Network {
   }
 
   @Test
+  void deviceThatIsAwayProbesRarelyDespiteItsOneLink() {
+    connectedCount = 1;
+    isAway = true;
+    runTicks(18_000);
+    assertThat(probedAddresses).hasSize(500);
+    assertThat(queryCount).isEqualTo(60);
+  }
+
+  @Test
   void wakeAndNewRouteEachReconnectOnce() {
     runTicks(1);
     nowMillis += 600_000;
@@ -80,6 +90,11 @@ class ReachabilityMonitorTest implements ReachabilityMonitor.Network {
   @Override
   public int countConnectedPeers() {
     return connectedCount;
+  }
+
+  @Override
+  public boolean isAway() {
+    return isAway;
   }
 
   @Override
