@@ -73,6 +73,7 @@ interface Responses {
   missing: Page<MissingEntry>;
   pins: PinReport;
   "recovery-key": RecoveryKeyState;
+  relays: { relays: Relay[] };
   search: EntryPage;
   stat: Details;
   status: Status;
@@ -265,6 +266,8 @@ interface Device {
   retired: boolean;
   cloned: boolean;
   connected: boolean;
+  route: string | null;
+  added_addresses: string[];
   bytes_sent: number;
   bytes_received: number;
   last_seen: string | null;
@@ -272,6 +275,14 @@ interface Device {
   changes_ahead: number;
   changes_behind: number;
   clock_skew_millis: number;
+}
+
+interface Relay {
+  url: string;
+  address: string;
+  state: "unused" | "connecting" | "registered" | "failed";
+  device_count: number;
+  last_error: string | null;
 }
 
 interface Volume {

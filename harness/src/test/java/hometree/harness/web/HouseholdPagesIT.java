@@ -8,6 +8,7 @@ import hometree.harness.client.ApiClient;
 import hometree.harness.client.Edit;
 import hometree.harness.process.DeviceProcess;
 import hometree.harness.process.DeviceSpec;
+import hometree.harness.process.RelayProcess;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.openqa.selenium.By;
 import org.openqa.selenium.Keys;
 import org.openqa.selenium.WebElement;
@@ -49,6 +51,28 @@ class HouseholdPagesIT extends WebPageFixture {
     browser.openPage("pins");
     nas.getClient().resumeSync();
     browser.waitForText("#readiness", "Ready for your trip");
+  }
+
+  @Test
+  void addsAndRemovesARelayAndAnAddress(@TempDir Path directory) {
+    RelayProcess relay = new RelayProcess(DeviceSpec.ofName("relay"), directory);
+    relay.start();
+    try {
+      browser.openPage("devices");
+      browser.clickElement("button", "Add a relay");
+      browser.typeKeys("#relay-url", relay.inviteHousehold(), Keys.ENTER);
+      browser.waitForText(".routes", "Relay " + relay.getAddress() + ": registered");
+      browser.clickElement(".routes button");
+      browser.waitForText(".routes", "needs a forwarded port");
+
+      browser.clickElement("button", "Add an address");
+      browser.typeKeys("#device-address", relay.getAddress(), Keys.ENTER);
+      browser.waitForText(".routes", "laptop at " + relay.getAddress());
+      browser.clickElement(".routes button");
+      browser.waitForText(".routes", "needs a forwarded port");
+    } finally {
+      relay.kill();
+    }
   }
 
   @Test

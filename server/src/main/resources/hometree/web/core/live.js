@@ -100,5 +100,13 @@ function updateEventSource() {
 
 function describeConnectivity() {
   const { status, errorCode } = liveState;
-  return JSON.stringify([errorCode, status?.state, status?.peers?.map((peer) => peer.connected)]);
+  return JSON.stringify([errorCode, status?.state, status?.peers?.map(isReachable)]);
+}
+
+/**
+ * Returns whether a route leads to `device`: a link of its own, other members, or a relay.
+ * @param {Device} device
+ */
+export function isReachable(device) {
+  return device.connected || Boolean(device.route);
 }

@@ -2,7 +2,7 @@
 // restart or restored device can replace a state with an older one.
 /** @import { LocalView } from "./local-view.js" */
 import { ApiError, SESSION_HEADER, hasErrorCode, sendToDevice } from "../core/api.js";
-import { liveState } from "../core/live.js";
+import { isReachable, liveState } from "../core/live.js";
 import { startDownload } from "./download.js";
 import { openLocalView } from "./local-view.js";
 import { applyQueuedEdits, isPending, readEdits, selectLaterEdits } from "./outbox.js";
@@ -118,7 +118,8 @@ function copyAvailability(source, target) {
   for (const entry of listEntries(target)) {
     const peer = liveState.status?.peers?.find(({ name }) => name === entry.device);
     entry.availability =
-      availabilityById.get(entry.id) ?? (peer?.connected === false ? entry.availability : "online");
+      availabilityById.get(entry.id) ??
+      (peer && !isReachable(peer) ? entry.availability : "online");
   }
   return target;
 }

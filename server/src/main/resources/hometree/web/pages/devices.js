@@ -1,6 +1,6 @@
 import { findOwnerJson, getJson, sendJson } from "../core/api.js";
 import { formatAge, formatBytes, formatCount, formatError } from "../core/format.js";
-import { liveState } from "../core/live.js";
+import { isReachable, liveState } from "../core/live.js";
 import {
   createBadge,
   createButton,
@@ -16,6 +16,7 @@ import { openInvitationDialog } from "./invitation.js";
 import { createPhonesSection } from "./phones.js";
 import { createRecoverySection } from "./recovery.js";
 import { createReportPage, createSectionHeader } from "./report-page.js";
+import { createRoutesSection } from "./routes.js";
 import { createVolumesSection } from "./volumes.js";
 
 const MIN_REPORTED_SKEW_MILLIS = 120_000;
@@ -26,11 +27,12 @@ const MIN_REPORTED_SKEW_MILLIS = 120_000;
  */
 export function createDevicesPage(_parameters, signal) {
   async function loadContent() {
-    const [{ devices }, volumes, lan, recoveryKey] = await Promise.all([
+    const [{ devices }, volumes, lan, recoveryKey, routes] = await Promise.all([
       getJson("devices", {}, signal),
       getJson("volumes", {}, signal),
       findOwnerJson("lan", signal),
       findOwnerJson("recovery-key", signal),
+      findOwnerJson("relays", signal),
     ]);
     const isOwner = lan !== null;
     const isPaused = liveState.status?.paused ?? false;
@@ -68,6 +70,7 @@ export function createDevicesPage(_parameters, signal) {
       ),
       createVolumesSection(volumes, isOwner),
       lan && createPhonesSection(lan),
+      routes && createRoutesSection(routes.relays, devices),
       createBundlesSection(),
       recoveryKey && createRecoverySection(recoveryKey, devices),
     ];
@@ -114,10 +117,13 @@ function createDeviceCard(device, isOwner) {
       ),
     isPeer && [
       createElement("p", {}, describeLag(device)),
+      device.route !== null &&
+        device.route !== "direct" &&
+        createUserText(`Reached ${device.route}`, "hint"),
       createElement(
         "p",
         { class: "hint", title: device.last_error ? formatError(device.last_error) : undefined },
-        device.connected
+        isReachable(device)
           ? `${formatBytes(device.bytes_sent)} sent · ${formatBytes(device.bytes_received)} received`
           : describeLastSeen(device),
       ),
@@ -132,7 +138,8 @@ function createDeviceCard(device, isOwner) {
 function createStateBadge(device) {
   if (device.self) return createBadge("good", "This device");
   if (device.retired) return createBadge("neutral", "Retired");
-  return device.connected ? createBadge("good", "Online") : createBadge("warning", "Offline");
+  if (!isReachable(device)) return createBadge("warning", "Offline");
+  return createBadge("good", "Online");
 }
 
 /** @param {Device} device */

@@ -1,6 +1,6 @@
 // The search box and the summary of this device's sync state.
 import { formatCount } from "../core/format.js";
-import { liveState, subscribe } from "../core/live.js";
+import { isReachable, liveState, subscribe } from "../core/live.js";
 import { buildLink, buildPathLink, buildSearchLink, getRoute } from "../core/router.js";
 import { createIconButton } from "../ui/controls.js";
 import { createBox, createElement, updateChildren } from "../ui/dom.js";
@@ -81,7 +81,7 @@ function describeSyncState() {
   if (status.state === "recovering") return ["busy", "Catching up"];
   if (status.scoped) return ["good", "Connected"];
   const peers = status.peers.filter((peer) => !peer.retired);
-  const connectedCount = peers.filter((peer) => peer.connected).length;
+  const connectedCount = peers.filter(isReachable).length;
   if (peers.length > 0 && connectedCount === 0) return ["warning", "Working offline"];
   if (status.pending_changes > 0)
     return ["busy", `Receiving ${formatCount(status.pending_changes, "change")}`];

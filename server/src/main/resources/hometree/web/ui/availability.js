@@ -1,6 +1,6 @@
 // Says whether a file opens now, and if not, why.
 import { IS_PAIRED, getJson } from "../core/api.js";
-import { liveState, notifyChange, subscribe } from "../core/live.js";
+import { isReachable, liveState, notifyChange, subscribe } from "../core/live.js";
 import { createElement } from "./dom.js";
 import { createIcon } from "./icons.js";
 
@@ -63,7 +63,7 @@ export function describeUnavailableOwner(owner) {
     return `${owner}, which was retired`;
   if (status.retired) return `${owner}, but ${status.device_name} was retired`;
   if (status.paused) return `${owner}, but sync is paused on ${status.device_name}`;
-  if (peers.some((peer) => peer.connected))
+  if (peers.some(isReachable))
     return `${owner}, which is connected but not serving it: its disk may be missing`;
   // A name with a collision suffix may be a device's.
   if (peers.length === 0 && !owner?.includes("~"))
