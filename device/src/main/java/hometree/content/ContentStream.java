@@ -22,6 +22,9 @@ public interface ContentStream extends AutoCloseable {
     return false;
   }
 
+  /** Reports that requested content has not arrived in time, so that another route is tried. */
+  default void reportStall() {}
+
   /** Fails pending reads and writes. Idempotent, and never waits for the other device. */
   @Override
   void close();

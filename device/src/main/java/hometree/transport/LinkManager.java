@@ -181,7 +181,7 @@ final class LinkManager implements RouteService.Links {
     for (Peer peer : peers.getPeers()) {
       Instant lastSeen = store.findLastSeen(peer.getId());
       if (peer.isConnected() && lastSeen != null && lastSeen.isBefore(threshold)) {
-        recordSeen(peer);
+        directory.recordSeen(peer.getId());
       }
     }
   }
@@ -395,7 +395,7 @@ final class LinkManager implements RouteService.Links {
     } finally {
       link.close("internal error");
       removeRunningLink(link);
-      recordSeen(peer);
+      directory.recordSeen(peer.getId());
       peer.removeLink(link);
       if (!peer.hasDirectLink()) {
         routes.getDialBack().failRequests(peer.getId());
@@ -430,9 +430,5 @@ final class LinkManager implements RouteService.Links {
     if (membership.log().hasRetirements()) {
       link.send(RetirementNotice.of(membership).encode());
     }
-  }
-
-  private void recordSeen(Peer peer) {
-    store.recordContact(peer.getId(), store.getAddresses(peer.getId()));
   }
 }

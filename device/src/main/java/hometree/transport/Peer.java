@@ -181,7 +181,6 @@ final class Peer {
       return accepted;
     }
     if (offerLink(link, peerLostLinkId)) {
-      link.send(ACCEPT_VERDICT);
       return true;
     }
     link.getConnection().sendFrame(DUPLICATE_VERDICT);
@@ -196,6 +195,7 @@ final class Peer {
         && (existing.isDirect() || !link.isDirect())) {
       return false;
     }
+    link.send(ACCEPT_VERDICT); // Before other threads can queue frames on the link.
     replaceLink(link);
     return true;
   }

@@ -72,7 +72,7 @@ final class RouteService implements RelayPool.Listener {
     router =
         new Router(
             localDevice,
-            new RouterActions(peers, relays, threads, this::dialRelayedLink),
+            new RouterActions(peers, directory, relays, threads, this::dialRelayedLink),
             SystemTaskRunner.INSTANCE);
     dialer =
         new StreamDialer(peers, directory, router, relays, addressDialer, hellos, sockets, threads);
@@ -129,6 +129,11 @@ final class RouteService implements RelayPool.Listener {
     peers.getPeer(device).listLinks().forEach(Link::sendPing);
     router.probeRoutes(device);
     for (Route.Relayed relay : router.listSilentRelays(device)) {
+      relays.requestTest(relay);
+    }
+    // A relay that passes probes and no streams would otherwise keep the reader waiting.
+    List<Route> routes = rankRoutes(device);
+    if (!routes.isEmpty() && routes.getFirst() instanceof Route.Relayed relay) {
       relays.requestTest(relay);
     }
   }

@@ -53,6 +53,11 @@ final class RoutedStream implements ContentStream {
     return isSuperseded;
   }
 
+  @Override
+  public void reportStall() {
+    router.recordStall(peer.getId(), connection.getRoute());
+  }
+
   private boolean hasCheaperRoute(long nowNanos) {
     router.probeRoutes(peer.getId());
     List<Route> routes = router.rankRoutes(peer.getId());

@@ -1,6 +1,7 @@
 package hometree.transport;
 
 import hometree.model.DeviceId;
+import hometree.transport.membership.PeerDirectory;
 import hometree.transport.relay.RelayPool;
 import hometree.transport.route.Route;
 import hometree.transport.route.RouteMessage;
@@ -11,6 +12,7 @@ import java.util.function.BiConsumer;
 /** Carries out a {@link Router}'s decisions on real links and relays. */
 record RouterActions(
     Peers peers,
+    PeerDirectory directory,
     RelayPool relays,
     Executor executor,
     BiConsumer<Peer, Route.Relayed> relayedLinkDialer)
@@ -35,6 +37,7 @@ record RouterActions(
   @Override
   public void handleUnreachable(DeviceId device) {
     peers.getPeer(device).clearDialable();
+    executor.execute(() -> directory.recordSeen(device));
   }
 
   @Override

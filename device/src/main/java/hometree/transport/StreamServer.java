@@ -24,6 +24,7 @@ import org.slf4j.LoggerFactory;
 /** Serves the streams that other devices request, and forwards their tunnels. Thread-safe. */
 final class StreamServer {
   private static final Logger LOG = LoggerFactory.getLogger(StreamServer.class);
+  private static final int MAX_FORWARDED_JOIN_COUNT = 16;
 
   private final Router router;
   private final StreamDialer dialer;
@@ -33,6 +34,9 @@ final class StreamServer {
 
   /** A tunnel takes two threads and the buffers of two connections. */
   private final Semaphore tunnelPermits = new Semaphore(ContentServer.MAX_STREAM_COUNT);
+
+  /** Separate, so that non-members cannot take the tunnels of members. */
+  private final Semaphore joinPermits = new Semaphore(MAX_FORWARDED_JOIN_COUNT);
 
   /** {@code tunnelServer} serves a tunnel that ends here like an accepted socket, and blocks. */
   StreamServer(
@@ -64,7 +68,7 @@ final class StreamServer {
           Route route = new Route.Chain(List.of(connection.getDevice()), 2);
           tunnelServer.accept(new TunnelSocket(connection, route));
         } else {
-          forwardTunnel(connection, request.path());
+          forwardTunnel(connection, request.path(), tunnelPermits);
         }
       }
     }
@@ -81,19 +85,20 @@ final class StreamServer {
     } catch (MalformedDataException e) {
       throw new ProtocolException("malformed request to forward a join: " + e.getMessage());
     }
-    List<Route> routes = router.rankRoutes(inviter);
+    List<Route> routes = router.isReachable(inviter) ? router.rankRoutes(inviter) : List.of();
     if (!routes.isEmpty() && !(connection.getRoute() instanceof Route.Chain)) {
       List<DeviceId> path = new ArrayList<>(List.of(inviter));
       if (routes.getFirst() instanceof Route.Chain chain) {
         path.addAll(0, chain.members());
       }
-      forwardTunnel(connection, path);
+      forwardTunnel(connection, path, joinPermits);
     }
   }
 
-  private void forwardTunnel(Connection inbound, List<DeviceId> path) throws IOException {
-    if (!tunnelPermits.tryAcquire()) {
-      throw new IOException("this device forwards " + ContentServer.MAX_STREAM_COUNT + " tunnels");
+  private void forwardTunnel(Connection inbound, List<DeviceId> path, Semaphore permits)
+      throws IOException {
+    if (!permits.tryAcquire()) {
+      throw new IOException("this device has reached its limit of tunnels");
     }
     try (Connection outbound = dialer.openTunnel(path, Acceptor.HANDSHAKE_TIMEOUT)) {
       // Both threads can be blocked on the other connection when one is closed.
@@ -102,7 +107,7 @@ final class StreamServer {
       executor.execute(() -> copyBytes(outbound, inbound));
       copyBytes(inbound, outbound);
     } finally {
-      tunnelPermits.release();
+      permits.release();
     }
   }
 

@@ -18,6 +18,7 @@ import hometree.transport.tls.Tls;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -181,6 +182,7 @@ public final class Transport implements ContentPeers, AutoCloseable {
     List<RelayUrl> relays =
         getRelays().listRelays().stream()
             .filter(relay -> relay.state() != RelayPool.State.UNUSED)
+            .sorted(Comparator.comparing(relay -> relay.state() == RelayPool.State.FAILED))
             .map(RelayPool.RelayStatus::url)
             .toList();
     return Invitation.create(localDevice, secret, getAddresses(), memberAddresses, relays);
@@ -226,7 +228,7 @@ public final class Transport implements ContentPeers, AutoCloseable {
 
   @Override
   public @Nullable Instant findLastSeen(DeviceId device) {
-    return isConnected(device) ? Instant.now() : store.findLastSeen(device);
+    return isReachable(device) ? Instant.now() : store.findLastSeen(device);
   }
 
   @Override

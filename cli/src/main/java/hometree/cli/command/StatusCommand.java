@@ -68,11 +68,13 @@ final class StatusCommand implements Runnable {
         new Table("PEER", "STATE", "TO RECEIVE", "TO SEND", "RECEIVED", "SENT", "LAST SEEN")
             .alignRight(2, 3, 4, 5);
     for (JsonNode peer : peers) {
+      // Such a device syncs with other members, and confirms nothing to this one.
+      boolean isIndirect = peer.hasNonNull("route") && !peer.path("connected").asBoolean();
       table.addRow(
           peer.path("name").asText(),
           DeviceCommand.formatState(peer),
-          Formats.formatCount(peer.path("changes_ahead").asLong()),
-          Formats.formatCount(peer.path("changes_behind").asLong()),
+          isIndirect ? Formats.ABSENT : Formats.formatCount(peer.path("changes_ahead").asLong()),
+          isIndirect ? Formats.ABSENT : Formats.formatCount(peer.path("changes_behind").asLong()),
           Formats.formatSize(peer.path("bytes_received").asLong()),
           Formats.formatSize(peer.path("bytes_sent").asLong()),
           Formats.formatTime(peer.path("last_seen")));

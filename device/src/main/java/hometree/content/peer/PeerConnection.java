@@ -54,6 +54,10 @@ final class PeerConnection implements AutoCloseable {
     return device;
   }
 
+  void reportStall() {
+    stream.reportStall();
+  }
+
   boolean isSuperseded() {
     return stream.isSuperseded();
   }

@@ -9,6 +9,7 @@ import hometree.content.cache.ContentKey;
 import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
 import java.io.IOException;
+import java.net.SocketTimeoutException;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -140,6 +141,9 @@ final class RemoteReader implements ChunkReader {
         }
         return run;
       } catch (IOException | HometreeException e) {
+        if (e instanceof SocketTimeoutException) {
+          source.reportStall();
+        }
         source.close();
         connection = null;
         search.recordTransferFailure(source.getDevice(), e);

@@ -131,6 +131,11 @@ public final class PeerDirectory {
         connection.getDevice(), addresses.stream().distinct().limit(MAX_ADDRESS_COUNT).toList());
   }
 
+  /** Records that a route led to {@code device} until now. */
+  public void recordSeen(DeviceId device) {
+    store.recordContact(device, store.getAddresses(device));
+  }
+
   /** Makes {@code address} the first that is dialed, until the next link. */
   public void preferAddress(DeviceId device, Address address) {
     store.recordContact(

@@ -191,6 +191,11 @@ public final class Registration implements AutoCloseable {
     return dataSockets.hasReceivedSince(startNanos);
   }
 
+  /** Returns whether a data connection has received bytes within {@code interval}. */
+  boolean hasForwardedWithin(Duration interval) {
+    return dataSockets.hasReceivedSince(System.nanoTime() - interval.toNanos());
+  }
+
   @Override
   public void close() {
     control.close();

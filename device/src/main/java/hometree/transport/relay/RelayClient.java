@@ -27,6 +27,9 @@ final class RelayClient implements AutoCloseable {
 
   private static final long RETEST_INTERVAL_NANOS = Duration.ofSeconds(3).toNanos();
 
+  /** Traffic that is this recent shows as much as a test. */
+  private static final Duration RECENT_TRAFFIC_AGE = Duration.ofMillis(300);
+
   private final RelayUrl url;
   private final DeviceId localDevice;
   private final Dialer dialer;
@@ -35,7 +38,9 @@ final class RelayClient implements AutoCloseable {
   private final Registration.Listener listener;
   private final Semaphore wakeUps = new Semaphore(0);
 
-  /** Null unless it has passed its test. */
+  /** Whether the last test has failed. A registration is then used only once it has passed one. */
+  private volatile boolean isSuspect;
+
   private volatile @Nullable Registration registration;
 
   private volatile @Nullable String lastError;
@@ -85,10 +90,13 @@ final class RelayClient implements AutoCloseable {
   /** Ends the registration unless the relay still forwards. Rate-limited, and never blocks. */
   synchronized void requestTest() {
     Registration current = registration;
-    if (current != null && System.nanoTime() - nextTestNanos >= 0) {
+    if (current != null
+        && System.nanoTime() - nextTestNanos >= 0
+        && !current.hasForwardedWithin(RECENT_TRAFFIC_AGE)) {
       nextTestNanos = System.nanoTime() + RETEST_INTERVAL_NANOS;
       threads.execute(() -> {
         if (!current.testForwarding(RETEST_TIMEOUT)) {
+          isSuspect = true;
           current.close();
         }
       });
@@ -125,7 +133,10 @@ final class RelayClient implements AutoCloseable {
     String error;
     try (Registration next =
         new Registration(url, localDevice, dialer, sockets, threads, listener)) {
-      threads.execute(() -> attempt.activateIfForwarding(next));
+      if (!isSuspect) {
+        attempt.activate(next);
+      }
+      threads.execute(() -> attempt.runTest(next));
       while (true) {
         next.handleNextMessage();
       }
@@ -144,25 +155,33 @@ final class RelayClient implements AutoCloseable {
     private boolean isFinished;
     private boolean hasFailedTest;
 
-    void activateIfForwarding(Registration next) {
+    void runTest(Registration next) {
       boolean isForwarding = next.testForwarding(Registration.TIMEOUT.dividedBy(2));
       synchronized (this) {
         if (isFinished) {
           return;
         }
         hasFailedTest = !isForwarding;
-        if (isForwarding) {
-          registeredNanos = System.nanoTime();
-          registration = next;
-          lastError = null;
-        }
+        isSuspect = hasFailedTest;
       }
       if (isForwarding) {
-        LOG.info("registered with {}", url);
-        listener.handlePresenceChange();
+        activate(next);
       } else {
         next.close();
       }
+    }
+
+    void activate(Registration next) {
+      synchronized (this) {
+        if (isFinished || registration != null) {
+          return;
+        }
+        registeredNanos = System.nanoTime();
+        registration = next;
+        lastError = null;
+      }
+      LOG.info("registered with {}", url);
+      listener.handlePresenceChange();
     }
 
     /** Returns the cause to report. */

@@ -16,7 +16,11 @@ final class RouteHealth {
 
   private static final long PROBE_INTERVAL_NANOS = Duration.ofMillis(200).toNanos();
 
+  /** How long a route that passed probes and no content is avoided. */
+  private static final long STALL_PENALTY_NANOS = Duration.ofMinutes(2).toNanos();
+
   private static final class State {
+    long penaltyEndNanos;
     boolean isAwaitingReply;
     long firstUnansweredNanos;
     long nextProbeNanos;
@@ -24,17 +28,19 @@ final class RouteHealth {
 
     State(long nowNanos) {
       nextProbeNanos = nowNanos;
+      penaltyEndNanos = nowNanos;
     }
   }
 
   private final Map<Route, State> states = new HashMap<>();
 
-  /** Returns {@code routes} with those that answer first, and within each group by cost. */
+  /** Returns {@code routes} by cost, but those that have stalled later and the silent ones last. */
   List<Route> rankRoutes(List<Route> routes, long nowNanos) {
     states.keySet().retainAll(routes);
     return routes.stream()
         .sorted(
             Comparator.comparing((Route route) -> isSilent(route, nowNanos))
+                .thenComparing(route -> hasStalled(route, nowNanos))
                 .thenComparingInt(Route::cost))
         .toList();
   }
@@ -59,6 +65,19 @@ final class RouteHealth {
       state.roundTripNanos =
           state.roundTripNanos == 0 ? sampleNanos : Math.min(state.roundTripNanos, sampleNanos);
     }
+  }
+
+  /** A stall of a silent route is explained by its silence, and ends with it. */
+  void recordStall(Route route, long nowNanos) {
+    if (!isSilent(route, nowNanos)) {
+      states.computeIfAbsent(route, _ -> new State(nowNanos)).penaltyEndNanos =
+          nowNanos + STALL_PENALTY_NANOS;
+    }
+  }
+
+  private boolean hasStalled(Route route, long nowNanos) {
+    State state = states.get(route);
+    return state != null && nowNanos - state.penaltyEndNanos < 0;
   }
 
   /** Returns the shortest round trip of a probe on {@code route}, or 0 if none was answered. */

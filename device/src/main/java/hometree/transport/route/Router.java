@@ -159,6 +159,11 @@ public final class Router {
     }
   }
 
+  /** Reports that a stream on {@code route} has delivered no bytes, as in an MTU black hole. */
+  public synchronized void recordStall(DeviceId device, Route route) {
+    getHealth(device).recordStall(route, clock.getMonotonicNanos());
+  }
+
   /** Tests the routes to {@code device}. Rate-limited; call it while waiting for that device. */
   public synchronized void probeRoutes(DeviceId device) {
     long nowNanos = clock.getMonotonicNanos();

@@ -116,7 +116,11 @@ function createDeviceCard(device, isOwner) {
         liveState.status?.scanning ? "Scanning its volumes" : "You are using this device",
       ),
     isPeer && [
-      createElement("p", {}, describeLag(device)),
+      createElement(
+        "p",
+        {},
+        device.route && !device.connected ? "Syncs through another device" : describeLag(device),
+      ),
       device.route !== null &&
         device.route !== "direct" &&
         createUserText(`Reached ${device.route}`, "hint"),
