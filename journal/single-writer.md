@@ -60,7 +60,32 @@ The old file was rewritten whole, up to minutes after a commit. The log is appen
 
 ## Repairs
 
-`AbsentDriveRepair` worked only on marked volumes, and is deleted. Deleting `DeletionLog` too was a mistake: a restored device that scans without a peer then put a note on a later file. `ForkRepair`, `ForkedSaveRepair`, `ReusedPathRepair` and half of `OutdatedWinnerRepair` remain for unmarked volumes and `volume accept`. Their removal was not measured.
+`AbsentDriveRepair` worked only on marked volumes, and is deleted. Deleting `DeletionLog` too was a mistake: a restored device that scans without a peer then put a note on a later file.
+
+`ForkRepair`, `ForkedSaveRepair`, `ReusedPathRepair` and half of `OutdatedWinnerRepair` remain for unmarked volumes, undetected rollbacks and `volume accept`. The last three were switched off together as a trial:
+
+| Check | With them | Without |
+|---|---|---|
+| 600 `DISKS` seeds from 731000000 | All pass | All pass |
+| 87 tests of restores, handovers and forks | All pass | 15 fail: 8 of a reused path, 3 of a save with a backup, 4 of an outdated winner on an unmarked drive |
+
+So the simulator no longer needs them, but each one decides a history that can still occur, and they stay. They do not make such forks safe: `ForkedDriveTest`, `OutdatedWinnerTest` and `LostSwapTest` hold the expected failures.
+
+## Cost
+
+One process with a 512 MB heap adds 100,000 empty files in 1,000 directories and rescans them. Then single files are written 0.45 s apart, and polled until they are listed. The builds alternated on a 32-core machine with a load of 16 to 68, so only the pairs compare. No USB drive was measured.
+
+| Measurement | Before | After |
+|---|---|---|
+| Median until a save is listed, fixed disk, against the previous release | 11.9, 7.7, 35.5 ms | 11.5, 7.2, 29.7 ms |
+| The same on a portable drive | 7.4, 6.9, 21.5 ms | 19.4, 21.0, 43.6 ms |
+| First scan of a portable drive, against the previous release | 1.2, 1.4, 4.3 s | 1.8, 1.6, 5.5 s |
+| First scan of a fixed disk, against the previous release | 0.7, 0.9, 2.1 s | 2.1, 1.1, 7.2 s |
+| The same, against this build without the inode log | 1.9, 2.2, 1.8, 2.1 s | 2.3, 3.1, 3.0, 2.6 s |
+| Median until a save is listed, against that build | 15.9, 18.8, 19.5, 16.7 ms | 17.6, 15.1, 16.4, 16.7 ms |
+
+A drive's change waits for its segment, two appends and the marker, each with an fsync. The log has 32 bytes per entry. It costs a first scan 4 to 12 µs per entry, which was not profiled; the scanner's own thread encodes it and reads it back before each full pass.
+A first attempt wrote the files 50 ms apart, and measured only the limit of five passes a second: 150 ms for every build.
 
 ## A path that is reused after a lost deletion
 

@@ -40,6 +40,7 @@ public final class VolumeGuard {
   private final VolumeFileSystem fileSystem;
   private final BooleanSupplier isRecovering;
   private final DriveBundles bundles;
+  private final ForeignScans foreignScans;
   private final VolumeWriter writer;
   private final WriterGate gate;
 
@@ -61,7 +62,8 @@ public final class VolumeGuard {
     this.isRecovering = isRecovering;
     this.bundles = bundles;
     mounts = new VolumeMounts(replica, attachment.volume(), fileSystem);
-    writer = new VolumeWriter(replica, attachment, fileSystem, bundles);
+    foreignScans = new ForeignScans(replica, attachment.volume());
+    writer = new VolumeWriter(replica, attachment, fileSystem, bundles, foreignScans);
     gate = new WriterGate(replica, attachment, writer, () -> updateBundle(false));
   }
 
@@ -159,9 +161,9 @@ public final class VolumeGuard {
     writer.setMountPointsRecorded(getMounts().getUnavailableMountPoints().isEmpty());
   }
 
-  /** See {@link VolumeWriter#pollForeignScans}. */
+  /** See {@link ForeignScans#pollArrivals}. */
   public boolean pollForeignScans() {
-    return writer.pollForeignScans(isRecovering);
+    return foreignScans.pollArrivals(isRecovering);
   }
 
   /** Returns whether a restore may have undone a restriction of the options. */

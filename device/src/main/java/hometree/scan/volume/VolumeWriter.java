@@ -22,15 +22,11 @@ import hometree.scan.disk.VolumeFileSystem;
 import hometree.store.KeySpace;
 import hometree.store.KeyValueStore.Mutation;
 import java.io.IOException;
-import java.time.Duration;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -49,22 +45,14 @@ public final class VolumeWriter {
   /** This device committed {@code lastChange} while the marker named {@code markedChange}. */
   private record LastCommit(Id markedChange, Id lastChange) {}
 
-  /** A write that the drive refused while it had {@code usableBytes} free. */
-  private record WriteFailure(String cause, long usableBytes, long timeNanos) {}
-
-  private static final Duration WRITE_RETRY_INTERVAL = Duration.ofMinutes(1);
-
   private final Replica replica;
   private final DriveLog driveLog;
   private final Id volume;
   private final VolumeFileSystem fileSystem;
-  private final ForeignEntries foreignEntries;
-  private final Set<Id> seenPositions = new HashSet<>();
+  private final DriveWriteFailures writeFailures;
+  private final ForeignScans foreignScans;
   private volatile @Nullable LastCommit lastCommit;
-  private volatile boolean hasSupersededForeignPosition;
   private boolean hasSeenAllMountPoints;
-  private long seenRollbackCount;
-  private @Nullable WriteFailure writeFailure;
 
   /** Whether another host has committed since the scanner last had no findings. */
   private boolean areFindingsOutdated;
@@ -76,12 +64,17 @@ public final class VolumeWriter {
   private boolean hasCommitted;
 
   VolumeWriter(
-      Replica replica, Attachment attachment, VolumeFileSystem fileSystem, DriveBundles bundles) {
+      Replica replica,
+      Attachment attachment,
+      VolumeFileSystem fileSystem,
+      DriveBundles bundles,
+      ForeignScans foreignScans) {
     this.replica = replica;
     this.fileSystem = fileSystem;
     volume = attachment.volume();
     driveLog = new DriveLog(replica, attachment.root(), fileSystem, bundles);
-    foreignEntries = new ForeignEntries(volume, replica.getDeviceId());
+    writeFailures = new DriveWriteFailures(replica, volume, fileSystem);
+    this.foreignScans = foreignScans;
     byte[] stored = replica.getStore().get(createLastCommitKey());
     if (stored != null) {
       ByteReader reader = new ByteReader(stored);
@@ -144,10 +137,10 @@ public final class VolumeWriter {
               position, commit.getLastChange(), segments, mergeGenerations(previous, position));
       next.writeTo(fileSystem);
     } catch (IOException e) {
-      throw recordWriteFailure(ScanStoppedException.describeFailure(e));
+      throw writeFailures.recordFailure(ScanStoppedException.describeFailure(e));
     }
     marker = next;
-    writeFailure = null;
+    writeFailures.clearFailure();
     replica.getDriveStreams().applyBatches(commit.batches());
     driveLog.deleteObsoleteSegments(previous, next);
     return commit.localMutations();
@@ -155,7 +148,7 @@ public final class VolumeWriter {
 
   /** Makes the next check try a drive again that has refused a write. */
   public void clearWriteFailure() {
-    writeFailure = null;
+    writeFailures.clearFailure();
   }
 
   /** Reports that no pass is open and no edit is pending. */
@@ -281,7 +274,7 @@ public final class VolumeWriter {
     }
     String cause = commitsOnDrive() ? findWriteObstacle() : null;
     if (cause != null) {
-      throw createUnwritableFailure(cause);
+      throw writeFailures.createWait(cause);
     }
   }
 
@@ -301,42 +294,7 @@ public final class VolumeWriter {
   }
 
   private @Nullable String findWriteObstacle() {
-    if (marker == null || !fileSystem.canReplaceMarker()) {
-      return "it is read-only for this user";
-    }
-    WriteFailure failure = writeFailure;
-    return failure != null
-            && replica.environment.monotonicNanos().getAsLong() - failure.timeNanos()
-                < WRITE_RETRY_INTERVAL.toNanos()
-            && readUsableBytes() <= failure.usableBytes()
-        ? failure.cause()
-        : null;
-  }
-
-  private ScanStoppedException recordWriteFailure(String cause) {
-    if (!AttachmentRecords.hasMarker(fileSystem, volume)) {
-      return ScanStoppedException.ofUnavailable("the drive was removed during a write; plug it in");
-    }
-    writeFailure =
-        new WriteFailure(
-            cause, readUsableBytes(), replica.environment.monotonicNanos().getAsLong());
-    return createUnwritableFailure(cause);
-  }
-
-  private ScanStoppedException createUnwritableFailure(String cause) {
-    return new ScanStoppedException(
-        State.WAITING,
-        ("cannot write to the drive (%s), so its changes are not recorded; make it writable and free some space, or run"
-                + " `hometree volume accept \"%s\"` and sync this device with the drive's next host first")
-            .formatted(cause, getRecord(replica.getSnapshot()).name()));
-  }
-
-  private long readUsableBytes() {
-    try {
-      return fileSystem.getMetadataFiles().readUsableBytes();
-    } catch (IOException e) {
-      return 0;
-    }
+    return writeFailures.findObstacle(marker);
   }
 
   private boolean isPortable() {
@@ -386,31 +344,6 @@ public final class VolumeWriter {
     hasSeenAllMountPoints = areRecorded;
   }
 
-  /**
-   * Returns whether another host's scan, or one that a restore lost, has arrived since the previous
-   * call.
-   */
-  boolean pollForeignScans(BooleanSupplier isRecovering) {
-    List<Id> current =
-        ScanPosition.listRevisions(replica.getSnapshot(), volume).stream()
-            .map(Revision::id)
-            .toList();
-    seenPositions.retainAll(current);
-    long rollbackCount = replica.getRollbackStatus().getReportCount();
-    boolean hasForeignEntries = foreignEntries.pollArrivals(replica.getSnapshot());
-    boolean hasArrived =
-        seenPositions.addAll(current)
-            || hasForeignEntries
-            || hasSupersededForeignPosition
-            || rollbackCount != seenRollbackCount;
-    hasSupersededForeignPosition = false;
-    // Not every commit has a position. The lost changes have all arrived once the recovery ends.
-    if (!isRecovering.getAsBoolean()) {
-      seenRollbackCount = rollbackCount;
-    }
-    return hasArrived;
-  }
-
   private Id writeClaim(Transaction transaction) {
     ReplicaSnapshot snapshot = transaction.getSnapshot();
     ScanPosition.listRevisions(snapshot, volume)
@@ -437,14 +370,11 @@ public final class VolumeWriter {
   private Id writePosition(Transaction transaction, ScanPosition position) {
     RecordKey key = ScanPosition.createKey(volume, replica.getDeviceId());
     RecordState previous = transaction.findState(key);
-    if (previous != null && !previous.areLeavesSeen(seenPositions::contains)) {
-      hasSupersededForeignPosition = true;
-    }
     boolean areMountPointsRecorded =
         hasSeenAllMountPoints
             || ScanPosition.areMountPointsRecorded(transaction.getSnapshot(), volume);
     Id revision = transaction.putResolved(key, position.encodeBody(areMountPointsRecorded));
-    seenPositions.add(revision);
+    foreignScans.recordOwnPosition(previous, revision);
     return revision;
   }
 
