@@ -31,7 +31,7 @@ The scans are compared with the scanner's wrapper removed, and the reads with 0.
 - The checker found that a rescan of all volumes, after a restart, waited 55 s for the one that blocked. It now goes on once that is unavailable.
 - A thumbnail's decoder wrote its input to the state directory without a timeout. Each decoder now has a queue of its own, so that a late deletion cannot meet a later conversion.
 
-**Tests.** `DiskQueueTest` and `BlockedDiskTest`. `./hometree check --blocked-disks` runs the whole check beside a stopped mergerfs on each device. The simulator's `BLOCKED_DISKS` is a scenario of its own, so that the seeds of `DISKS` keep their meaning. A simulated thread waits by running the world inside its call, so only one disk blocks at a time, and no file changes meanwhile. Two sweeps of its seeds 0 to 299, each with about 750 blocked disks, had one failure each. On `fe93ad98`, seed 69 blocked a disk between the deletion of an unhashed file and its return 11.3 s later, which the model expects within 10 s; no disk blocks in that interval now. Before that commit, seed 70 put an annotation on an unrelated file after a rotation and a swapped disk, in a round without a blocked one. Its cause was not traced, and later changes have altered that seed. With the timeout of `rescanAll` removed, 8 of 10 seeds fail.
+**Tests.** `DiskQueueTest` and `BlockedDiskTest`. `./hometree check --blocked-disks` runs the whole check beside a stopped mergerfs on each device. The simulator's `BLOCKED_DISKS` is a scenario of its own, so that the seeds of `DISKS` keep their meaning. A simulated thread waits by running the world inside its call, so only one disk blocks at a time, and no file changes meanwhile. Two sweeps of its seeds 0 to 299, each with about 750 blocked disks, had one failure each. On `fe93ad98`, seed 69 blocked a disk between the deletion of an unhashed file and its return 11.3 s later, which the model expects within 10 s; no disk blocks in that interval now. Before that commit, seed 70 put an annotation on an unrelated file after a rotation and a swapped disk, in a round without a blocked one. Its cause was not traced, and later changes have altered that seed. On `27a1a5ed`, 599 of 600 seeds passed; in 402 a damaged index failed the search for moved drives, which did not run as a monitored job. With the timeout of `rescanAll` removed, 8 of 10 seeds fail.
 
 **The state directory.** Under `fsfreeze`, every response waited to create its transfer file, and a remote read its cache file. `CacheDisk` skips those writes after 3 s. The test is `cases/content/frozen_state_disk_blocks_reads.py`. A read that only the cache can serve waited too, because a cache file is opened for writing, under a lock that a blocked `utimensat` held. After the timeout it now opens the file read-only, without that lock; the checksums of the chunks make an eviction meanwhile harmless. Moving all I/O out of the lock was rejected: renames and deletions must stay atomic with the entry's state. The test is `cases/content/frozen_state_disk_blocks_pinned_read.py`.
 

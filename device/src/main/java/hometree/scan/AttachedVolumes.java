@@ -52,6 +52,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The {@link VolumeManager}: one {@link VolumeScanner} for each attachment. */
 final class AttachedVolumes implements VolumeManager {
+  /** Names both jobs of the locator's thread, so that a success of either ends a warning. */
+  private static final String JOB_NAME = "locating volumes";
+
   private static final Duration RECONCILIATION_DELAY = Duration.ofSeconds(1);
 
   private final Replica replica;
@@ -386,7 +389,9 @@ final class AttachedVolumes implements VolumeManager {
             excluded,
             () -> isRecovering.getAsBoolean() || records.isOutdated(attachment),
             bundles,
-            () -> locatorThread.execute(this::followMovedDrives));
+            () ->
+                locatorThread.execute(
+                    () -> replica.getJobMonitor().runJob(JOB_NAME, this::followMovedDrives)));
     scanners.put(attachment.volume(), scanner);
     scanner.start(addedRoot);
     return scanner;
@@ -426,8 +431,7 @@ final class AttachedVolumes implements VolumeManager {
     if (isReconciliationScheduled.compareAndSet(false, true)) {
       locatorThread.schedule(
           RECONCILIATION_DELAY,
-          () ->
-              replica.getJobMonitor().runJob("restoring volume settings", this::runReconciliation));
+          () -> replica.getJobMonitor().runJob(JOB_NAME, this::runReconciliation));
     }
   }
 
