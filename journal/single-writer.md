@@ -23,6 +23,9 @@ A local key remembers the last commit, so a marker that a crash or a full disk l
 
 A rollback stays undetected if the state directory keeps its inode and the marker names none of the lost changes: the disk was unwritable, or the process died between the commit and the marker, which in a crawl are up to 2 s apart. `ForkRepair` still merges those scans.
 
+A change that was given up can still arrive. In one of 3,000 `FILES` seeds, a device was reinstalled just after it had sent a scan to a member whose disk was full. That member reported that it lacked the scan, the new device recorded the volume, and the member then showed both.
+It probably saved the scan from memory once it had space. This is not fixed: a member's vector would have to include what it has received and not saved.
+
 ## Wrong guesses
 
 - "A device without other members can give up a missing change at once." Two running clones on one disk then took it from each other in every round. A change that appears in the device's name after it has been current is now never given up.
