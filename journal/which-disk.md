@@ -17,7 +17,7 @@ A notified pass is no evidence, because retries and overflows start one too, and
 
 **Cost.** A real deletion on such storage needs `volume accept` if it happened unobserved. Two tests had required the opposite, and now require the problem and its acceptance: `cases/identity/pool_deletion_with_restored_mtime_stays_listed.py` and the later copy in `OldCopyTest`. Their histories leave the same observations as a damaged directory and an old copy, and of the two errors only the deletion evicts a pinned last copy.
 
-**A card without files.** Every disk has half of an empty sample. Such a disk must now have no unrecorded entry, unless it has stayed mounted since it was added or recognised.
+**A card without files.** Every disk has half of an empty sample. Such a disk must now have no unrecorded entry, unless it has stayed mounted since it was added or recognised. `FILES` seed 732000570 on `94d3003c` then failed: the process died between the record of a new volume and its marker, and the disk had only unrecorded entries. The rule therefore applies only once a scan has begun.
 
 **Equal roots.** Two disks that are formatted in the same second, or two tmpfs mounts of one kernel tick, have one root inode and birth time. A script that swaps two nested tmpfs mounts therefore lost entries in some runs, on 0.3.0 too. Requiring one unchanged file was rejected, because renaming the top directory would then need `volume accept`. `FileSystemIds` keeps `f_fsid` in the state directory instead. It is no part of the identity, since that of XFS changes with the device number: another ID only makes the sample decide.
 

@@ -104,8 +104,15 @@ final class VolumeScanner implements ScannedVolume, ScannerLoop.Handler, AutoClo
     ScanEnvironment environment = sharedEnvironment.createScannerEnvironment();
     loop = new ScannerLoop(environment, "scan-" + attachment.volume(), this);
     dirtyPaths = new DirtyPaths(environment, () -> loop.post(() -> {}));
-    VolumeGuard guard = new VolumeGuard(replica, attachment, fileSystem, isRecovering, bundles);
     BaselineTable baselines = new BaselineTable(replica, attachment.volume());
+    VolumeGuard guard =
+        new VolumeGuard(
+            replica,
+            attachment,
+            fileSystem,
+            isRecovering,
+            bundles,
+            () -> baselines.find(attachment.volume()) != null);
     InodeLog inodeLog = new InodeLog(fileSystem, baselines, guard::isPortable);
     EditBatch batch = new EditBatch(replica, environment, baselines, guard, inodeLog);
     context =

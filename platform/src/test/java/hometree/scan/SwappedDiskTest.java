@@ -214,6 +214,25 @@ class SwappedDiskTest extends ScanTestBase {
   }
 
   @Test
+  void cardWhoseFirstScanNeverBeganIsScannedAfterARestart() throws IOException {
+    laptop.faults.statusFilter = SwappedDiskTest::removeDirectoryIdentity;
+    laptop.faults.isReadOnly = true;
+    laptop.faults.beforeReadingStatus =
+        _ -> {
+          if (!isReaderThread()) {
+            throw new IOException("the scanner cannot begin");
+          }
+        };
+    attachFiles("photo");
+    laptop.close();
+    laptop.faults.beforeReadingStatus = _ -> {};
+    laptop.start();
+
+    assertThat(laptop.rescan().state()).isEqualTo(State.IDLE);
+    assertMatchesDisk(laptop);
+  }
+
+  @Test
   void readOnlyCardWithoutFilesIsRecognisedOnlyWhileItHasNone() throws IOException {
     laptop.faults.statusFilter = SwappedDiskTest::removeDirectoryIdentity;
     laptop.faults.isReadOnly = true;

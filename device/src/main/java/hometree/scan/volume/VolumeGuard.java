@@ -39,6 +39,7 @@ public final class VolumeGuard {
   private final Attachment attachment;
   private final VolumeFileSystem fileSystem;
   private final BooleanSupplier isRecovering;
+  private final BooleanSupplier wasScanned;
   private final DriveBundles bundles;
   private final ForeignScans foreignScans;
   private final VolumeWriter writer;
@@ -55,7 +56,9 @@ public final class VolumeGuard {
       Attachment attachment,
       VolumeFileSystem fileSystem,
       BooleanSupplier isRecovering,
-      DriveBundles bundles) {
+      DriveBundles bundles,
+      BooleanSupplier wasScanned) {
+    this.wasScanned = wasScanned;
     this.replica = replica;
     this.attachment = attachment;
     this.fileSystem = fileSystem;
@@ -347,12 +350,16 @@ public final class VolumeGuard {
     }
   }
 
-  /** Every disk has half of an empty sample, so this one must have nothing else either. */
+  /**
+   * Every disk has half of an empty sample, so this one must have nothing else either, unless the
+   * process ended before the first scan.
+   */
   private boolean matchesRecordsWithoutFiles(
       ReplicaSnapshot snapshot, ScanPosition latest, FileStatus root) throws IOException {
     return (root.identity() == latest.rootIdentity()
             || (!root.hasUniqueIdentity() && !fileSystem.canReplaceMarker()))
-        && !RecordedFiles.hasUnrecordedEntry(snapshot, attachment.volume(), fileSystem);
+        && !(wasScanned.getAsBoolean()
+            && RecordedFiles.hasUnrecordedEntry(snapshot, attachment.volume(), fileSystem));
   }
 
   /**
