@@ -3,22 +3,15 @@ package hometree.tree.listing;
 import static hometree.index.RecordTable.NONE;
 
 import hometree.index.Household;
-import hometree.index.RecordTable;
-import hometree.model.RecordType;
-import hometree.tree.column.RowColumns;
 import hometree.tree.copies.CopyGroups;
 import hometree.tree.copies.RowMap;
-import hometree.tree.identity.AnnotationIndex;
-import hometree.tree.identity.Component;
 import hometree.tree.order.Bitmaps;
 import hometree.tree.order.SharedBitmaps;
 import hometree.tree.rule.Dependency;
 import hometree.tree.rule.Rule;
 import hometree.tree.rule.RuleEvaluator;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.Arrays;
 import java.util.Map;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -42,6 +35,9 @@ record RuleMatches(
 
   /** Testing one row and its copies costs about as much as scanning this many. */
   private static final int SCANNED_ROWS_PER_TEST = 256;
+
+  /** The same for a row of {@link RowEdits}, whose copies all rules look up together. */
+  private static final int SCANNED_ROWS_PER_EDIT = 32;
 
   private static final int MIN_TEST_LIMIT = 1024;
 
@@ -121,51 +117,26 @@ record RuleMatches(
     if (dependsOnCopies && groups.countChanges(copyVersion) > getTestLimit(state)) {
       return null;
     }
-    RecordTable table = state.table;
     IntArrayList candidates = LiveRows.findReplacedRows(state.snapshot, rowCount);
-    IntArrayList movedDirectories = new IntArrayList();
-    Predicate<String> isRelevantField = rule.createFieldTest();
-    boolean dependsOnPaths = rule.dependsOn(Dependency.PATHS) || !hiddenDirectories.isEmpty();
-    RoaringBitmap editedRecords = new RoaringBitmap();
-    int end = Math.max(rowCount, state.getRowCount());
-    RowColumns columns = state.getColumns();
-    for (int row = columns.findNonFile(Math.min(rowCount, state.getRowCount()), end);
-        row < end;
-        row = columns.findNonFile(row + 1, end)) {
-      RecordType type = table.getType(row);
-      if (type == RecordType.PROPERTY) {
-        String field = table.getField(table.getRecord(row));
-        if (isRelevantField.test(field)) {
-          AnnotationIndex.addSubjects(table, row, field, editedRecords);
-        }
-      } else if (type == RecordType.DIRECTORY && dependsOnPaths && isDirectoryMove(table, row)) {
-        movedDirectories.add(table.getRecord(row));
-      }
-    }
-    RoaringBitmap changedRows = new RoaringBitmap();
-    if (dependsOnCopies) {
-      changedRows.or(groups.findChangedRows(copyVersion));
-      changedRows.remove(state.getRowCount(), (long) Integer.MAX_VALUE);
-    }
-    Component.forEachComponent(
-        state.snapshot,
-        editedRecords,
-        component -> component.streamMemberRows().forEach(changedRows::add));
-    if (changedRows.cardinalityExceeds(getTestLimit(state))) {
+    RowEdits edits = state.loadEditsSince(rowCount);
+    RoaringBitmap changedRows = edits.loadEditedRows(rule.createFieldTest());
+    if (changedRows.cardinalityExceeds(
+        state.getRowCount() / SCANNED_ROWS_PER_EDIT + MIN_TEST_LIMIT)) {
       return null;
     }
-    groups.forEachGroupOf(
-        changedRows, members -> candidates.addElements(candidates.size(), members));
-    return new ContainerResolver(state)
-            .addDescendants(movedDirectories, candidates, getTestLimit(state))
+    candidates.addElements(candidates.size(), changedRows.toArray());
+    if (dependsOnCopies) {
+      RoaringBitmap regroupedRows = groups.findChangedRows(copyVersion).clone();
+      regroupedRows.remove(state.getRowCount(), (long) Integer.MAX_VALUE);
+      groups.forEachGroupOf(
+          regroupedRows, members -> candidates.addElements(candidates.size(), members));
+    }
+    boolean dependsOnPaths = rule.dependsOn(Dependency.PATHS) || !hiddenDirectories.isEmpty();
+    IntArrayList movedDirectories =
+        dependsOnPaths ? new IntArrayList(edits.movedDirectories) : new IntArrayList();
+    int limit = candidates.size() + getTestLimit(state);
+    return new ContainerResolver(state).addDescendants(movedDirectories, candidates, limit)
         ? candidates
         : null;
-  }
-
-  private static boolean isDirectoryMove(RecordTable table, int row) {
-    int previous = table.getPreviousRow(row);
-    return previous != NONE
-        && (table.getParentRecord(row) != table.getParentRecord(previous)
-            || !Arrays.equals(table.readData(row), table.readData(previous)));
   }
 }

@@ -66,6 +66,7 @@ public final class TreeState {
   private volatile @Nullable CopyGroups copyGroups;
   private final ClutterIndex clutterIndex;
   private volatile @Nullable Clutter clutter;
+  private volatile @Nullable RowEdits recentEdits;
   private final boolean hasDeletedVolume;
   private final long hiddenFileCount;
 
@@ -195,6 +196,16 @@ public final class TreeState {
       clutter = result;
     }
     return result;
+  }
+
+  /** Most cached rules are at the same {@code rowCount}, so the recent result is kept. */
+  RowEdits loadEditsSince(int rowCount) {
+    RowEdits edits = recentEdits;
+    if (edits == null || edits.otherRowCount != rowCount) {
+      edits = new RowEdits(this, rowCount);
+      recentEdits = edits;
+    }
+    return edits;
   }
 
   /** Derives the state of a later snapshot of the same table. */

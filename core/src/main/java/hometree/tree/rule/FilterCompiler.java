@@ -162,9 +162,13 @@ final class FilterCompiler {
     };
   }
 
-  private RowFilter compilePattern(Pattern term, boolean isExcluding) {
+  static Glob createGlob(Pattern term, boolean isExact) {
     Matching inexact = term.key() == Key.TEXT ? Matching.WORDS : Matching.FOLDED;
-    Glob glob = new Glob(term.glob(), isExact ? Matching.EXACT : inexact);
+    return new Glob(term.glob(), isExact ? Matching.EXACT : inexact);
+  }
+
+  private RowFilter compilePattern(Pattern term, boolean isExcluding) {
+    Glob glob = createGlob(term, isExact);
     return switch (term.key()) {
       case PATH -> locations.createPathFilter(term, columns, glob);
       case DEVICE -> locations.createDeviceFilter(term, glob);

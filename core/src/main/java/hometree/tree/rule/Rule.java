@@ -118,14 +118,19 @@ public final class Rule {
 
   /** Returns a test for the property fields whose change can alter whether a file matches. */
   public Predicate<String> createFieldTest() {
-    boolean readsTags = hasKey(Key.TAG) || hasKey(Key.TEXT);
+    List<Glob> tagGlobs =
+        expression
+            .streamTerms()
+            .filter(term -> term.key() == Key.TAG || term.key() == Key.TEXT)
+            .map(term -> FilterCompiler.createGlob((Expression.Pattern) term, matchesExactly()))
+            .toList();
     boolean readsRating = hasKey(Key.RATING);
     boolean readsNote = hasKey(Key.NOTE) || hasKey(Key.TEXT);
     boolean readsDisplayName = hasKey(Key.NAME) || hasKey(Key.TEXT);
     return field ->
         field.equals(Fields.HIDDEN)
             || field.startsWith(Fields.EDGE_PREFIX)
-            || (readsTags && field.startsWith(Fields.TAG_PREFIX))
+            || tagGlobs.stream().anyMatch(glob -> PropertyFilter.matchesTag(glob, field))
             || (readsRating && field.equals(Fields.RATING))
             || (readsNote && field.equals(Fields.NOTE))
             || (readsDisplayName && field.equals(Fields.DISPLAY_NAME));
