@@ -57,7 +57,7 @@ export function describeUnavailableOwner(owner) {
   const { status, errorCode } = liveState;
   if (IS_PAIRED && errorCode) return `${owner}, but this phone is not connected`;
   if (owner === status?.device_name) return `a disk of ${owner} that is missing or not answering`;
-  if (!status || status.scoped) return `${owner}, which is not available`;
+  if (!status?.peers || status.scoped) return `${owner}, which is not available`;
   const peers = status.peers.filter(({ name }) => name === owner);
   if (peers.length === 0 && retiredNames.includes(owner ?? ""))
     return `${owner}, which was retired`;
