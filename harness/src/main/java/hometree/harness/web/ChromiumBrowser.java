@@ -2,6 +2,7 @@ package hometree.harness.web;
 
 import com.sun.security.auth.module.UnixSystem;
 import hometree.harness.Directories;
+import hometree.harness.Json;
 import hometree.harness.process.ChildProcesses;
 import java.io.File;
 import java.io.IOException;
@@ -12,6 +13,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.logging.Level;
 import org.openqa.selenium.chrome.ChromeDriver;
 import org.openqa.selenium.chrome.ChromeDriverService;
@@ -102,6 +104,18 @@ public final class ChromiumBrowser extends Browser {
   /** Runs {@code source} in each later page, before the page's own scripts. */
   public void addPageScript(String source) {
     sendDevToolsCommand("Page.addScriptToEvaluateOnNewDocument", Map.of("source", source));
+  }
+
+  public void startProfile() {
+    sendDevToolsCommand("Profiler.enable", Map.of());
+    sendDevToolsCommand("Profiler.setSamplingInterval", Map.of("interval", 4000));
+    sendDevToolsCommand("Profiler.start", Map.of());
+  }
+
+  /** Returns the page's CPU profile since {@link #startProfile}, in the format of DevTools. */
+  public byte[] stopProfile() {
+    return Json.encode(
+        Objects.requireNonNull(sendDevToolsCommand("Profiler.stop", Map.of()).get("profile")));
   }
 
   public void navigateTo(String url) {

@@ -8,6 +8,7 @@ import hometree.scan.disk.VolumePath;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.NotDirectoryException;
@@ -70,6 +71,9 @@ final class SyntheticFileSystem implements VolumeFileSystem {
     int node = index.findNode(path);
     if (node < 0) {
       throw new NoSuchFileException(path.toString());
+    }
+    if (Files.exists(root.resolve(SyntheticVolume.UNREADABLE_NAME))) {
+      throw new AccessDeniedException(path.toString());
     }
     FileStatus status = index.getStatus(node);
     FileContent content = new FileContent(index.getModel().getFile(node));

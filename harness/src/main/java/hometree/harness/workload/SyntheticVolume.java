@@ -16,6 +16,7 @@ import java.nio.file.StandardCopyOption;
  */
 public final class SyntheticVolume implements GeneratedVolume {
   static final String DESCRIPTOR_NAME = "synthetic-volume.json";
+  static final String UNREADABLE_NAME = "unreadable";
 
   /**
    * The content of the descriptor file.
@@ -68,6 +69,16 @@ public final class SyntheticVolume implements GeneratedVolume {
   public void applyChurn(int changeCount) {
     model = VolumeModel.build(model.getSpec().withChurnRound(changeCount));
     writeDescriptor();
+  }
+
+  /** Lets no file be opened, so that its device does not hash for hours to find copies. */
+  public SyntheticVolume denyReads() {
+    try {
+      Files.write(directory.resolve(UNREADABLE_NAME), new byte[0]);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return this;
   }
 
   /** Limits the speed of crawls, as a slow disk does; 0 removes the limit. */

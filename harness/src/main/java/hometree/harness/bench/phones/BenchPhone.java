@@ -36,14 +36,14 @@ final class BenchPhone implements AutoCloseable {
   private final Path directory;
   private final Path launcher;
   private final CpuQuota quota = new CpuQuota();
-  private final int cpuPercent;
+  private final PhoneSettings settings;
   private @Nullable ChromiumBrowser browser;
 
-  BenchPhone(String name, Path parentDirectory, PhoneNetwork.Link link, int cpuPercent)
+  BenchPhone(String name, Path parentDirectory, PhoneNetwork.Link link, PhoneSettings settings)
       throws IOException {
     this.name = name;
     this.link = link;
-    this.cpuPercent = cpuPercent;
+    this.settings = settings;
     directory = parentDirectory.resolve(name);
     launcher = parentDirectory.resolve(name + ".sh");
     Files.writeString(
@@ -113,6 +113,20 @@ final class BenchPhone implements AutoCloseable {
     return Json.decode(text.toString().getBytes(UTF_8), JsonNode.class);
   }
 
+  /**
+   * Ends the profile of the page, if {@link PhoneSettings#profiles} is set, and starts the next.
+   */
+  void writeProfile(String label) {
+    if (settings.profiles) {
+      try {
+        Files.write(directory.resolve(label + ".cpuprofile"), getBrowser().stopProfile());
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+      getBrowser().startProfile();
+    }
+  }
+
   long readStoredBytes() {
     return evaluateNumber("navigator.storage.estimate().then(({ usage }) => usage)");
   }
@@ -139,7 +153,7 @@ final class BenchPhone implements AutoCloseable {
   void runUnlimited(Runnable check) {
     quota.setLimit(0);
     check.run();
-    quota.setLimit(cpuPercent);
+    quota.setLimit(settings.cpuPercent);
   }
 
   /** Kills the browser, as a phone does, so that only what it has stored durably remains. */
@@ -165,8 +179,11 @@ final class BenchPhone implements AutoCloseable {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+    if (settings.profiles) {
+      browser.startProfile();
+    }
     Concurrency.sleep(START_DURATION);
-    quota.setLimit(cpuPercent);
+    quota.setLimit(settings.cpuPercent);
   }
 
   private static String readProcessType(ProcessHandle process) {

@@ -81,7 +81,7 @@ public final class BenchPhonesCommand implements Callable<Integer> {
     List<BenchPhone> browsers = new ArrayList<>();
     for (int index = 0; index <= settings.phoneCount; index++) {
       String name = index == settings.phoneCount ? "tablet" : "phone-" + (index + 1);
-      browsers.add(new BenchPhone(name, directory, network.addLink(index), settings.cpuPercent));
+      browsers.add(new BenchPhone(name, directory, network.addLink(index), settings));
     }
     try (PhoneHousehold household = new PhoneHousehold(settings, directory, selectCheckout())) {
       System.out.println(runScenarios(household, browsers).toPrettyString());

@@ -1,5 +1,6 @@
 package hometree.harness.bench.phones;
 
+import hometree.harness.Directories;
 import hometree.harness.bench.household.BenchHousehold;
 import hometree.harness.bench.household.DeviceLimits;
 import hometree.harness.bench.load.BacklogEdits;
@@ -70,6 +71,11 @@ final class PhoneHousehold implements AutoCloseable {
       addVolume(desktop, directory, desktopFiles);
       LocalHousehold.waitUntilReplicated(household.getDevices(), TIMEOUT);
       household.removeDevice(desktop);
+      // A real NAS has long finished looking for copies. Without its disk, this one cannot start.
+      nas.stop();
+      Directories.deleteRecursively(directory.resolve("nas-files"));
+      nas.start();
+      nas.waitUntilReady();
     }
     stableFileIds =
         BenchHousehold.sampleFileIds(
@@ -97,6 +103,10 @@ final class PhoneHousehold implements AutoCloseable {
   /** Returns the ID of a file that no backlog deletes. */
   String getFileId(int index) {
     return BacklogEdits.getMarkerFileId(stableFileIds, index);
+  }
+
+  String loadPath(String id) {
+    return getClient().statId(id).path("path").asText();
   }
 
   byte[] readAuthority() {
@@ -140,9 +150,9 @@ final class PhoneHousehold implements AutoCloseable {
     return "/Devices/laptop/files" + laptopVolume.getModel().getDirectoryPath(index);
   }
 
-  /** Waits until no device has anything left to record or send. */
+  /** Waits until the laptop has nothing left to send. */
   void waitUntilQuiet() {
-    LocalHousehold.waitUntilConverged(List.of(nas, laptop), TIMEOUT);
+    LocalHousehold.waitUntilReplicated(List.of(nas, laptop), TIMEOUT);
   }
 
   @Override
@@ -164,6 +174,6 @@ final class PhoneHousehold implements AutoCloseable {
   private static void addVolume(DeviceProcess device, Path directory, VolumeSpec spec) {
     SyntheticVolume volume =
         SyntheticVolume.openOrCreate(directory.resolve(device.getName() + "-files"), spec);
-    device.getClient().addVolume(volume.getDirectory(), "files");
+    device.getClient().addVolume(volume.denyReads().getDirectory(), "files");
   }
 }

@@ -9,6 +9,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import hometree.harness.Concurrency;
 import hometree.harness.Json;
 import hometree.harness.client.Edit;
+import hometree.harness.client.Entry;
 import hometree.harness.client.PageQuery;
 import hometree.harness.process.ProcessUsage;
 import hometree.harness.workload.StandardFolders;
@@ -43,10 +44,14 @@ final class PhoneScenarios {
     ObjectNode finishWaits() {
       List<Long> millis =
           Concurrency.mapInParallel(phones, each -> each.finishWait() - startMillis);
-      BenchPhone phone = phones.getFirst();
       ObjectNode result = Json.createObject();
       result.put("slowest_ms", millis.stream().reduce(0L, Math::max));
       result.set("phones_ms", Json.toTree(millis));
+      return addCounters(result);
+    }
+
+    ObjectNode addCounters(ObjectNode result) {
+      BenchPhone phone = phones.getFirst();
       result.put("received_bytes", phone.link.readReceivedBytes() - receivedBytes);
       result.put(
           "nas_cpu_ms",
@@ -76,10 +81,12 @@ final class PhoneScenarios {
             phones,
             phone -> {
               long millis = phone.signIn(household.pairPhone(phone.name, "/"));
-              phone.startWait("waitForNote", household.getFileId(MARKER_FILE), marker);
+              phone.startWait(
+                  "waitForNote", household.loadPath(household.getFileId(MARKER_FILE)), marker);
               return millis;
             });
     ObjectNode result = usage.finishWaits();
+    phones.getFirst().writeProfile("first-sync");
     result.put("browsable_ms", listingMillis.stream().reduce(0L, Math::max));
     result.put("peak_renderer_mib", phones.getFirst().readPeakMebibytes());
     return result.put("stored_bytes", phones.getFirst().readStoredBytes());
@@ -90,7 +97,8 @@ final class PhoneScenarios {
     String marker = household.createBacklog(settings.changeCount);
     openPages(StandardFolders.RECENT_WORK);
     String markerId = household.getFileId(MARKER_FILE);
-    phones.forEach(phone -> phone.startWait("waitForNote", markerId, marker));
+    phones.forEach(phone -> phone.startWait("waitForNote", household.loadPath(markerId), marker));
+    phones.getFirst().writeProfile("launch");
     ObjectNode result;
     try (ScheduledExecutorService load = startLoad()) {
       Usage usage = new Usage();
@@ -110,6 +118,7 @@ final class PhoneScenarios {
       result = usage.finishWaits().put("nas_ms", nasMillis);
       load.shutdown();
     }
+    phones.getFirst().writeProfile("backlog");
     return result.put("stored_bytes", phones.getFirst().readStoredBytes());
   }
 
@@ -118,7 +127,11 @@ final class PhoneScenarios {
     household.waitUntilQuiet();
     openPages(WATCHED_PATH);
     ObjectNode result = Json.createObject();
+    phones.getFirst().writeProfile("launch");
+    Usage usage = new Usage();
     result.set("ms", Json.toTree(timeEdits(settings.editCount)));
+    usage.addCounters(result);
+    phones.getFirst().writeProfile("edit");
     household.nas.restart();
     household.nas.waitUntilReady();
     result.set("after_restart_ms", Json.toTree(timeEdits(3)));
@@ -130,16 +143,15 @@ final class PhoneScenarios {
     household.waitUntilQuiet();
     tablet.resetProfile(household.readAuthority());
     tablet.signIn(household.pairPhone(tablet.name, StandardFolders.PHOTOS_2019));
-    String id =
+    Entry file =
         household
             .getClient()
             .getPage(PageQuery.ofPath(StandardFolders.PHOTOS_2019))
             .entries()
-            .getFirst()
-            .id();
+            .getFirst();
     String note = "tablet " + System.nanoTime();
-    household.getClient().applyEdit(Edit.setField(id, "note", note));
-    tablet.startWait("waitForNote", id, note);
+    household.getClient().applyEdit(Edit.setField(file.id(), "note", note));
+    tablet.startWait("waitForNote", StandardFolders.PHOTOS_2019 + "/" + file.name(), note);
     tablet.finishWait();
     openPages(WATCHED_PATH);
     ObjectNode result = Json.createObject();
@@ -167,6 +179,7 @@ final class PhoneScenarios {
     pages
         .checkPhone(phone)
         .forEach((query, millis) -> result.put(new TreeMap<>(query).values() + " ms", millis));
+    phone.writeProfile("offline");
     result.put("peak_renderer_mib", phone.readPeakMebibytes());
     result.put("stored_bytes", phone.readStoredBytes());
     household.nas.start();
@@ -204,7 +217,7 @@ final class PhoneScenarios {
     Concurrency.runInParallel(
         phones,
         phone -> {
-          phone.startWait("waitForNote", household.getFileId(BUSY_FILE), note);
+          phone.startWait("waitForNote", household.loadPath(household.getFileId(BUSY_FILE)), note);
           phone.finishWait();
         });
   }

@@ -28,6 +28,11 @@ public final class PhoneSettings {
       description = "The share of one core that all processes of one browser get together.")
   public int cpuPercent = 25;
 
+  @Option(
+      names = "--profile",
+      description = "Write CPU profiles of the pages to their directories. It slows them.")
+  public boolean profiles;
+
   @Option(names = "--megabits", paramLabel = "N", description = "A phone's link, per second.")
   public int megabitsPerSecond = 20;
 

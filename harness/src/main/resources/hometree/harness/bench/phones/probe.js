@@ -9,8 +9,8 @@ window.probe = {
     return (await readLocally(operation, { query })).json();
   },
 
-  /** Resolves to the time at which the stored tree first gives `id` the note `note`. */
-  async waitForNote(id, note) {
+  /** Resolves to the time at which the stored tree first gives `path` the note `note`. */
+  async waitForNote(path, note) {
     const { subscribe } = await this.loadModule("core/live.js");
     const { loadManifest } = await this.loadModule("offline/tree-sync.js");
     const subscription = new AbortController();
@@ -20,7 +20,7 @@ window.probe = {
         const manifest = await loadManifest();
         if (!manifest || manifest === checkedManifest) return;
         checkedManifest = manifest;
-        const details = await this.readStored("stat", { id }).catch(() => null);
+        const details = await this.readStored("stat", { path }).catch(() => null);
         if (details?.attributes.note === note) resolve(Date.now());
       };
       subscribe("change", checkNote, subscription.signal);
