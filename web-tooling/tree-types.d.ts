@@ -1,12 +1,20 @@
 // The types of a paired phone's stored tree.
 
+/** See stored-value.js. */
+type StoredValue = Uint8Array<ArrayBufferLike>;
+type DecodedSegment = { rowCount: number; values: Map<string, StoredValue> };
+type ArrayType<View> = {
+  BYTES_PER_ELEMENT: number;
+  new (buffer: any, offset: number, length: number): View;
+};
+
 /** Immutable values whose keys start with `id`. */
 type StoredPart = { id: string; valueCount: number };
 
 /** The rows that a block had gained up to the version vector `vectorId`. */
 type StoredSegment = StoredPart & { rowCount: number; vectorId: string };
 
-/** Only a block has the optional members. */
+/** Only a block, or a bucket of annotations, has the optional members. */
 interface InventoryPart extends StoredPart {
   digest: string;
   /** Oldest first. */
@@ -31,7 +39,6 @@ interface Manifest extends Inventory {
   syncMillis: number;
   /** The queued edits that were delivered before the sync. */
   includedSequences: number[];
-  derivationMillis: number;
   deviceName: string;
   isReadOnly: boolean;
   isScoped: boolean;
@@ -40,7 +47,7 @@ interface Manifest extends Inventory {
 interface DeltaHeader {
   format: number;
   vector: string;
-  frame_count: number;
+  frame_keys: string[];
   removed_keys: string[];
   session_token: string;
   device_name: string;
@@ -51,7 +58,7 @@ interface DeltaHeader {
 interface TreeStore {
   readValue(key: string): Promise<unknown>;
   /** Stores both atomically. Must copy `inventory` before it returns. */
-  writeValues(values: Map<string, ArrayBuffer>, inventory: Inventory): Promise<void>;
+  writeValues(values: Map<string, StoredValue>, inventory: Inventory): Promise<void>;
   /** Makes the next sync fetch the part of `key` again. */
   reportDamage(key: string): Promise<void>;
 }
@@ -76,6 +83,38 @@ type ListedRow = StoredRow & { row: number };
 type StoredAnnotations = Partial<Details> & { copy_ids: string[] };
 /** `orderId` orders equal names. */
 type DisplayName = { name: string; orderId: string };
+
+type RuleValues = { attributes: Record<string, string>; tags: string[] };
+
+/** Has `value`, `pattern` or an inclusive range, as its key needs. */
+interface RuleTerm {
+  key: string;
+  value?: string;
+  pattern?: string;
+  min?: number;
+  max?: number;
+  /** Whether it asks for the time up to now. */
+  isRecent?: boolean;
+}
+
+type RuleExpression = RuleTerm | { operator: "and" | "or" | "not"; operands: RuleExpression[] };
+
+interface ParsedRule {
+  expression: RuleExpression;
+  /** A term is positive if it is outside every negation. */
+  terms: (RuleTerm & { isPositive: boolean })[];
+}
+
+/** See the device's `OutlineEncoder`. */
+interface Outline {
+  /** Each after its descendants. */
+  nodes: OutlineNode[];
+  scoped: boolean;
+  reference_date: string;
+  path_folder_ids: string[];
+  /** The offset before each transition, and then that after the last one. */
+  zone_offsets: { transitions: number[]; millis: number[] };
+}
 
 /** See the device's `FolderOutline`. */
 interface OutlineNode {

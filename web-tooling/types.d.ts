@@ -91,7 +91,6 @@ interface EntryPage extends Page<Entry> {
   clutter_count?: number;
   rule_warnings?: string[];
   /** Whether a phone has searched only its stored names. */
-  name_search?: boolean;
   reference_date?: string;
 }
 

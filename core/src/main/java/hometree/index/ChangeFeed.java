@@ -37,12 +37,17 @@ public final class ChangeFeed {
     return snapshot.covers(position) ? new ChangeFeed(snapshot, position) : null;
   }
 
+  /** Returns whether the position does not cover {@code revision}. */
+  public boolean contains(Id revision) {
+    return sequencesByStream.get(revision.stream()) < revision.sequence();
+  }
+
   /** Returns those of {@code rows} whose winners the position does not cover, in their order. */
   public int[] selectChangedRows(int[] rows) {
     Id[] revisions = table.readRevisionIds(rows);
     IntArrayList changedRows = new IntArrayList();
     for (int index = 0; index < rows.length; index++) {
-      if (sequencesByStream.get(revisions[index].stream()) < revisions[index].sequence()) {
+      if (contains(revisions[index])) {
         changedRows.add(rows[index]);
       }
     }

@@ -12,6 +12,7 @@ import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -48,7 +49,7 @@ public final class RandomTree {
 
   /** Adds files of one device, with names that test each part of the natural order. */
   public void addFiles(int count) {
-    List<Id> directories = listDirectories();
+    List<Id> directories = listEntities(RecordType.DIRECTORY);
     for (int number = 0; number < count; number++) {
       Id parent = directories.get(number / 100 % directories.size());
       bulkFiles.add(household.log.create(0, createFile(parent)));
@@ -57,7 +58,7 @@ public final class RandomTree {
 
   /** Replaces, deletes or annotates files of {@link #addFiles}. */
   public void changeFiles(int count) {
-    List<Id> directories = listDirectories();
+    List<Id> directories = listEntities(RecordType.DIRECTORY);
     for (int number = 0; number < count; number++) {
       Id id = bulkFiles.get(random.nextInt(bulkFiles.size()));
       Body file = createFile(directories.get(random.nextInt(directories.size())));
@@ -70,6 +71,24 @@ public final class RandomTree {
                 Body.ofText("a\n".repeat(1 + random.nextInt(900))));
         default -> household.log.put(random.nextInt(3), RecordKey.ofEntity(id), file);
       }
+    }
+  }
+
+  /** Rates, tags or annotates any files, also those that have copies. */
+  public void annotateFiles(int count) {
+    List<Id> files = listEntities(RecordType.FILE);
+    for (int number = 0; number < count; number++) {
+      Id id = files.get(random.nextInt(Math.min(files.size(), 200)));
+      Map.Entry<String, String> annotation =
+          switch (random.nextInt(3)) {
+            case 0 -> Map.entry(Fields.RATING, Integer.toString(random.nextInt(6)));
+            case 1 -> Map.entry(Fields.TAG_PREFIX + "Red a", "");
+            default -> Map.entry(Fields.NOTE, "Caf\u00e9 b");
+          };
+      household.log.put(
+          random.nextInt(3),
+          new RecordKey(id, annotation.getKey()),
+          Body.ofText(annotation.getValue()));
     }
   }
 
@@ -92,9 +111,9 @@ public final class RandomTree {
     return new TreeIndex(getSnapshot, Runnable::run, InstantSource.fixed(Instant.EPOCH), 1L << 30);
   }
 
-  private List<Id> listDirectories() {
+  private List<Id> listEntities(RecordType type) {
     return household.log.winners.values().stream()
-        .filter(winner -> winner.body().type() == RecordType.DIRECTORY)
+        .filter(winner -> winner.body().type() == type)
         .map(winner -> winner.key().subject())
         .toList();
   }

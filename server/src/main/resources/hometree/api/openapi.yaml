@@ -1047,8 +1047,9 @@ paths:
               properties:
                 vectors: { type: array, items: { type: string }, description: Version vectors of earlier responses }
                 parts: { type: array, items: { type: string }, description: "For each stored part: its key, its digest and optionally an index into vectors, separated by spaces" }
+                token: { type: string, description: The session token of the stored tree. A device that does not cover it refuses }
       responses:
-        "200": { description: "A header and the parts that differ, always in gzip", content: { application/octet-stream: {} } }
+        "200": { description: "A header and the parts that differ, always in the content coding `deflate`", content: { application/octet-stream: {} } }
         default: { $ref: "#/components/responses/Problem" }
   /v1/offline/edits:
     post:

@@ -1,5 +1,6 @@
 package hometree.api;
 
+import static hometree.testing.Waiting.waitUntil;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,6 +11,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -19,9 +21,10 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import java.util.zip.GZIPInputStream;
+import java.util.zip.InflaterInputStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** What the page stores of a device's tree, and how it shows queued edits on top of that. */
 @RequiresPrograms("node")
@@ -77,7 +80,7 @@ class StoredTreeApiTest extends PairedClientFixture {
           .requireJson();
     }
     syncPage(owner);
-    assertThat(receivedText.toString().split("annotations:", -1)).hasSize(3);
+    assertThat(receivedText).as("several buckets").containsPattern("annotations:[^/]+/[2-9]/1");
     receivedText.setLength(0);
 
     for (int index = 0; index < 5; index++) {
@@ -107,6 +110,66 @@ class StoredTreeApiTest extends PairedClientFixture {
     assertThat(page.runCommand("listStoredIds", Map.of())).hasSize(rowCount + 1);
     assertThat(page.runCommand("stat", Map.of("path", STORY_FILE)).path("size").asInt())
         .isEqualTo(26);
+  }
+
+  @Test
+  void anotherMemberContinuesTheTreeOnceItCoversIt(@TempDir Path directory) throws IOException {
+    try (TestDevice laptop = device.enrolDevice(directory.resolve("laptop"), "laptop")) {
+      TestClient other = laptop.getClient();
+      other.send("POST", "/v1/sync/pause", "").requireJson();
+      setNote(owner, STORY_FILE, "bedtime").requireJson();
+      syncPage(owner);
+      int rowCount = page.runCommand("listStoredIds", Map.of()).size();
+      String token =
+          owner.get("/v1/status").response().headers().firstValue("Hometree-Session").orElseThrow();
+      String request = "{'token':'" + token + "'}";
+
+      other.sendJson("POST", "/v1/offline/delta", request).assertProblem(503, "replica_behind");
+
+      other.send("POST", "/v1/sync/resume", "").requireJson();
+      waitUntil(
+          "the laptop covers the token",
+          () -> other.sendJson("POST", "/v1/offline/delta", request).getStatus() == 200);
+      setNote(other, SONG_FILE, "lullaby").requireJson();
+      receivedText.setLength(0);
+      syncPage(other);
+
+      assertThat(receivedText).contains("lullaby").doesNotContain("bedtime", "block:.");
+      assertThat(page.runCommand("listStoredIds", Map.of())).hasSize(rowCount);
+      assertThat(
+              page.runCommand("stat", Map.of("path", STORY_FILE))
+                  .at("/details/attributes/note")
+                  .asText())
+          .isEqualTo("bedtime");
+    }
+  }
+
+  @Test
+  void searchSeesQueuedEdits() throws IOException {
+    owner
+        .sendJson(
+            "POST",
+            "/v1/edits",
+            "{'edits':[{'id':'%s','add_tags':['Old']}]}".formatted(getId(SONG_FILE)))
+        .requireJson();
+    syncPage(owner);
+    assertThat(listStoredNames("rule", "tag:old")).containsExactly("song.mp3");
+
+    queueEdits(
+        Map.of("action", "annotate", "id", getId(SONG_FILE), "remove_tags", List.of("old")),
+        Map.of(
+            "action",
+            "annotate",
+            "id",
+            getId(STORY_FILE),
+            "add_tags",
+            List.of("old"),
+            "set",
+            Map.of("rating", "4")));
+
+    assertThat(listStoredNames("rule", "tag:old rating:>3")).containsExactly("story.txt");
+    assertThat(listStoredNames("rule", "tag:old")).containsExactly("story.txt");
+    assertThat(page.runCommand("list", Map.of("rule", "path:kids")).has("isRefused")).isTrue();
   }
 
   @Test
@@ -194,7 +257,7 @@ class StoredTreeApiTest extends PairedClientFixture {
     boolean isComplete =
         page.syncTree(request -> {
           byte[] compressed = client.send("POST", "/v1/offline/delta", request).response().body();
-          try (InputStream input = new GZIPInputStream(new ByteArrayInputStream(compressed))) {
+          try (InputStream input = new InflaterInputStream(new ByteArrayInputStream(compressed))) {
             byte[] response = input.readAllBytes();
             receivedText.append(new String(response, ISO_8859_1));
             return response;

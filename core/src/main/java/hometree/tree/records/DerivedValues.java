@@ -3,23 +3,21 @@ package hometree.tree.records;
 import hometree.index.RecordTable;
 import hometree.model.Fields;
 import hometree.model.Id;
-import hometree.tree.column.Kind;
 import hometree.tree.column.Names;
 import hometree.tree.copies.CopyGroups;
 import hometree.tree.identity.Component;
 import hometree.tree.listing.LivePhotos;
 import hometree.tree.listing.TreeState;
 import hometree.tree.name.DeviceNamespace;
-import hometree.tree.order.Bitmaps;
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.HexFormat;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The values of visible rows that change without a new revision, as text. Most rows have the empty
@@ -34,8 +32,9 @@ public final class DerivedValues {
   private final CopyGroups groups;
   private final Int2ObjectMap<String> directoriesByRow = new Int2ObjectOpenHashMap<>();
 
-  /** For a limited client: the results of {@link #hashStem} that several of its files have. */
-  private final @Nullable LongSet sharedStemHashes;
+  private final Int2ObjectMap<int[]> membersByRow = new Int2ObjectOpenHashMap<>();
+  private final Int2IntMap indexesByRow = new Int2IntOpenHashMap();
+  private final ListedNames names;
 
   private int recentContainer = RecordTable.NONE;
   private String recentDevice = "";
@@ -44,7 +43,7 @@ public final class DerivedValues {
     this.view = view;
     state = view.getState();
     groups = state.getCopyGroups();
-    sharedStemHashes = view.source.scopeRows() == null ? null : findSharedStemHashes();
+    names = new ListedNames(state);
   }
 
   /** Returns {@link hometree.tree.Entry#device}. */
@@ -68,7 +67,7 @@ public final class DerivedValues {
   /** Returns the ID that orders equal display names, a space, and the display name. */
   public String formatDisplayName(int row) {
     int nameRow = state.displayNames.getNameRow(state.snapshot, row);
-    return nameRow == row ? "" : view.getId(nameRow) + " " + readListedName(row);
+    return nameRow == row ? "" : view.getId(nameRow) + " " + names.readName(row);
   }
 
   /**
@@ -91,59 +90,69 @@ public final class DerivedValues {
    * its files adjacent.
    */
   public String formatCopyDirectories(int row) {
-    if (!groups.isGrouped(row) || !isPairable(row)) {
+    if (!groups.isGrouped(row) || !names.isPairable(row)) {
       return "";
     }
     String cached = directoriesByRow.get(row);
     if (cached != null) {
       return cached;
     }
+    ScopeFacts scopeFacts = view.scopeFacts;
     int[] members = groups.getMembers(row);
     Set<Id> directories = new TreeSet<>();
     for (int copy : members) {
-      if (sharedStemHashes == null || sharedStemHashes.contains(hashStem(row, copy))) {
+      if (scopeFacts == null || scopeFacts.isSharedStem(names.hashStem(row, copy))) {
         directories.add(state.table.getRecordId(state.table.getParentRecord(copy)));
       }
     }
     String text = directories.stream().map(Id::toString).collect(Collectors.joining(" "));
-    if (sharedStemHashes == null && members.length > MAX_UNCACHED_GROUP_SIZE) {
+    if (scopeFacts == null && members.length > MAX_UNCACHED_GROUP_SIZE) {
       IntStream.of(members).forEach(member -> directoriesByRow.put(member, text));
     }
     return text;
   }
 
-  private LongSet findSharedStemHashes() {
-    LongSet seenHashes = new LongOpenHashSet();
-    LongSet sharedHashes = new LongOpenHashSet();
-    for (int row : groups.isEmpty() ? Bitmaps.EMPTY : view.getVisibleRows()) {
-      if (isPairable(row)) {
-        IntStream.of(groups.getMembers(row))
-            .mapToLong(copy -> hashStem(row, copy))
-            .distinct()
-            .filter(hash -> !seenHashes.add(hash))
-            .forEach(sharedHashes::add);
+  /**
+   * Returns what identifies the visible copies of {@code row}, if it has any, and its index in
+   * their order of preference. The first is named by its stream and by the distance of its sequence
+   * number, which is the same for the neighbors in a mirrored directory.
+   */
+  public String formatCopyGroup(int row) {
+    int[] members = membersByRow.get(row);
+    if (members == null) {
+      members =
+          IntStream.of(groups.getMembers(row)).filter(view.getVisibleRows()::contains).toArray();
+      for (int index = 0; index < members.length; index++) {
+        membersByRow.put(members[index], members);
+        indexesByRow.put(members[index], index);
       }
     }
-    return sharedHashes;
+    if (members.length < 2) {
+      return "";
+    }
+    Id first = view.getId(members[0]);
+    long distance = first.sequence() - view.getId(row).sequence();
+    return HexFormat.of().toHexDigits(first.stream())
+        + " "
+        + distance
+        + " "
+        + indexesByRow.get(row);
   }
 
-  /** Hashes the stem of the name of {@code row} with the directory of {@code copy}. */
-  private long hashStem(int row, int copy) {
-    String name = readListedName(row);
-    byte[] stem = Names.foldToBytes(name.substring(0, Names.findExtensionDot(name)));
-    return Names.computeLongHash(stem, 0, stem.length) + state.table.getParentRecord(copy);
-  }
-
-  private boolean isPairable(int row) {
-    Kind kind = state.classifyFile(row);
-    return (kind == Kind.PHOTO
-            || kind == Kind.VIDEO
-            || state.displayNames.getRenamedRows().contains(row))
-        && LivePhotos.hasPairableExtension(readListedName(row));
-  }
-
-  private String readListedName(int row) {
-    return Names.decodeName(
-        state.table.readData(state.displayNames.getNameRow(state.snapshot, row)));
+  /** Returns the ID of the nearest visible directory above {@code row}, unless it is the parent. */
+  public String formatVisibleAncestor(int row) {
+    int parent = state.table.getParentRecord(row);
+    for (int container = parent;
+        container != RecordTable.NONE;
+        container = state.layout.getParentContainer(container)) {
+      int containerRow =
+          state.layout.isContainer(container)
+              ? state.snapshot.findRow(container)
+              : RecordTable.NONE;
+      if (containerRow != RecordTable.NONE && view.getVisibleRows().contains(containerRow)) {
+        return container == parent ? "" : view.getId(containerRow).toString();
+      }
+    }
+    return "";
   }
 }

@@ -81,6 +81,12 @@ public final class FolderOutline {
     return nodes;
   }
 
+  /** Returns the IDs of {@link RecordSource#pathFolders}. */
+  public List<String> listPathFolderIds() {
+    EntryFactory factory = new EntryFactory(state);
+    return source.pathFolders().stream().map(each -> factory.createEntry(each).id()).toList();
+  }
+
   /** Returns the linked members of {@code location} and of its groups. */
   private RoaringBitmap addSubtree(Location location, @Nullable String parentId) {
     Entry entry = new EntryFactory(state).createEntry(location);

@@ -4,6 +4,7 @@ import hometree.tree.TreeReader;
 import hometree.tree.listing.Contents;
 import hometree.tree.listing.Location;
 import hometree.tree.listing.TreeState;
+import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
@@ -15,10 +16,13 @@ import org.roaringbitmap.RoaringBitmap;
  * @param findMatches the rows of a search, as {@code reader} lists them
  * @param scopeRows a limited client's disk entries with the directories that lead to them; null for
  *     the whole tree
+ * @param pathFolders a limited client's folders and groups; the first that lists an entry gives it
+ *     its path
  */
 public record RecordSource(
     TreeState state,
     TreeReader reader,
     Function<Location, @Nullable Contents> findContents,
     Function<String, RoaringBitmap> findMatches,
-    @Nullable RoaringBitmap scopeRows) {}
+    @Nullable RoaringBitmap scopeRows,
+    List<Location> pathFolders) {}

@@ -9,22 +9,22 @@ import hometree.model.Id;
 import hometree.model.RecordType;
 import hometree.tree.Entry;
 import hometree.tree.EntryDetails;
-import hometree.tree.column.Names;
 import hometree.tree.copies.CopyGroups;
 import hometree.tree.identity.AnnotationIndex;
 import hometree.tree.identity.Component;
-import hometree.tree.listing.CanonicalPaths;
 import hometree.tree.listing.Location;
 import hometree.tree.listing.TreeState;
 import hometree.tree.order.Bitmaps;
+import hometree.tree.order.SharedBitmaps;
 import hometree.tree.structure.DiskLayout;
 import hometree.tree.view.EntryFactory;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 import org.roaringbitmap.RoaringBitmapWriter;
@@ -48,8 +48,17 @@ public final class RecordView {
   private final TreeState state;
   private final FolderOutline outline;
   private final RoaringBitmap visibleRows;
+
+  /** The visible rows that have or had an annotation, and their copies. */
   private final RoaringBitmap annotatedRows;
+
+  private final RoaringBitmap conflictedRows = new RoaringBitmap();
+  private final RoaringBitmap namedRows;
   private final SortedMap<String, RoaringBitmap> rowSets = new TreeMap<>();
+
+  /** Null for the whole tree. */
+  final @Nullable ScopeFacts scopeFacts;
+
   private final @Nullable Difference difference;
 
   /** {@code previous} is any view of the same client's folders, or null. */
@@ -57,38 +66,50 @@ public final class RecordView {
     this.source = source;
     state = source.state();
     outline = new FolderOutline(source);
-    RoaringBitmap changedRows = previous == null ? null : findChangedRows(previous.state);
+    RoaringBitmap changedRows = previous == null ? null : findChangedRows(previous);
+    RecordView base = changedRows == null ? null : previous;
     RoaringBitmap scopeRows = source.scopeRows();
     if (scopeRows != null) {
       visibleRows = scopeRows;
-    } else if (previous == null || changedRows == null) {
+    } else if (base == null || changedRows == null) {
       visibleRows = selectShownRows(RoaringBitmap.bitmapOfRange(0, state.getRowCount()));
     } else {
-      // A deleted directory is shown, and a cycle is cut, without a change of its own row.
-      previous.state.layout.getAdoptedRowsByContainer().values().forEach(changedRows::or);
-      state.layout.getAdoptedRowsByContainer().values().forEach(changedRows::or);
-      visibleRows = RoaringBitmap.andNot(previous.visibleRows, changedRows);
-      visibleRows.or(selectShownRows(changedRows));
+      visibleRows =
+          SharedBitmaps.unite(
+              SharedBitmaps.subtract(base.visibleRows, changedRows), selectShownRows(changedRows));
     }
-    annotatedRows = RoaringBitmap.and(findAnnotatedRows(), visibleRows);
-    RoaringBitmap hiddenRows = findRows(state, state.annotations.getHiddenRecords());
-    rowSets.putAll(outline.rowSets);
-    rowSets.put("annotated", annotatedRows);
-    rowSets.put("hidden", RoaringBitmap.and(hiddenRows, visibleRows));
-    rowSets.put(
-        "lost", RoaringBitmap.and(state.layout.getAdoptedRows(DiskLayout.LOST), visibleRows));
-    rowSets.put("searchable", source.findMatches().apply(SEARCHABLE_RULE));
-    rowSets.put(
-        "directories", Bitmaps.intersectWords(visibleRows, state.getColumns()::getDirectoryWord));
-    if (scopeRows != null) {
-      rowSets.put("suffixed", selectSuffixedRows(scopeRows));
+    scopeFacts =
+        scopeRows == null
+            ? null
+            : new ScopeFacts(state, scopeRows, base == null ? null : base.scopeFacts, changedRows);
+    for (int row = state.snapshot.nextConflictedRow(0);
+        row != NONE;
+        row = state.snapshot.nextConflictedRow(row + 1)) {
+      conflictedRows.add(row);
     }
-    difference =
-        previous == null || changedRows == null ? null : compareWith(previous, changedRows);
+    namedRows = findRows(state, state.annotations.getCandidates(Fields.DISPLAY_NAME));
+    addRowSets();
+    if (base == null || changedRows == null) {
+      annotatedRows = findRows(state, state.annotations.computeAllCandidates());
+      annotatedRows.and(visibleRows); // A copy outside the scope must not show as an annotation.
+      addCopies(annotatedRows);
+      annotatedRows.and(visibleRows);
+      difference = null;
+    } else {
+      RoaringBitmap regroupedRows = findRegroupedRows(base, changedRows);
+      RoaringBitmap editedRows = RoaringBitmap.or(findEditedRows(changedRows), regroupedRows);
+      addCopies(editedRows);
+      annotatedRows = updateAnnotatedRows(base, editedRows);
+      difference = compareWith(base, regroupedRows, editedRows);
+    }
   }
 
   public TreeState getState() {
     return state;
+  }
+
+  public boolean isScoped() {
+    return scopeFacts != null;
   }
 
   public FolderOutline getOutline() {
@@ -99,7 +120,7 @@ public final class RecordView {
     return visibleRows;
   }
 
-  /** Returns subsets of {@link #getVisibleRows} by name. */
+  /** Returns sets by name, of which only the visible rows count. */
   public SortedMap<String, RoaringBitmap> getRowSets() {
     return rowSets;
   }
@@ -111,7 +132,19 @@ public final class RecordView {
 
   /** Returns whether {@code row} has a conflict, or it or a copy was ever annotated. */
   public boolean isAnnotated(int row) {
-    return annotatedRows.contains(row);
+    return annotatedRows.contains(row) || conflictedRows.contains(row);
+  }
+
+  /** Returns at least the rows whose component has a display name. */
+  public RoaringBitmap getNamedRows() {
+    return namedRows;
+  }
+
+  /** Visits the winner of each property of the entry {@code row}. */
+  public void forEachPropertyRevision(int row, Consumer<Id> action) {
+    state.snapshot.forEachProperty(
+        state.table.getRecord(row),
+        propertyRow -> action.accept(state.table.getRevisionId(propertyRow)));
   }
 
   /** Returns the details of {@code row} by its ID, without its path and its copies. */
@@ -120,15 +153,16 @@ public final class RecordView {
     return source.reader().findDetails(entry);
   }
 
-  /** Returns the IDs of {@link EntryDetails#annotatedCopies}. */
-  public List<Id> listAnnotatedCopies(int row) {
+  /** Returns the rows of {@link EntryDetails#annotatedCopies}. */
+  public int[] listAnnotatedCopies(int row) {
     CopyGroups groups = state.getCopyGroups();
-    return IntStream.of(groups.getMembers(row))
-        .filter(copy -> copy != row && groups.isAnnotated(copy))
-        .limit(EntryDetails.MAX_ANNOTATED_COPIES)
-        .filter(visibleRows::contains)
-        .mapToObj(this::getId)
-        .toList();
+    return !groups.isGrouped(row)
+        ? new int[0]
+        : IntStream.of(groups.getMembers(row))
+            .filter(copy -> copy != row && groups.isAnnotated(copy))
+            .limit(EntryDetails.MAX_ANNOTATED_COPIES)
+            .filter(visibleRows::contains)
+            .toArray();
   }
 
   /** Returns the ID of the entity of {@code row}, or of the subject of a property. */
@@ -141,15 +175,50 @@ public final class RecordView {
         records.stream().map(state.snapshot::findRow).filter(row -> row != NONE).toArray());
   }
 
-  /** Returns null for a scope, which is derived anew, and after a change that affects all rows. */
-  private @Nullable RoaringBitmap findChangedRows(TreeState old) {
-    return source.scopeRows() == null
-            && old.placementEpoch == state.placementEpoch
-            && old.namespace.equals(state.namespace)
-            && old.getZone().equals(state.getZone())
-            && old.household.members().equals(state.household.members())
-        ? ChangeFeed.findChangedRows(old.snapshot, state.snapshot)
-        : null;
+  private void addRowSets() {
+    rowSets.putAll(outline.rowSets);
+    rowSets.put("searchable", source.findMatches().apply(SEARCHABLE_RULE));
+    rowSets.put(
+        "directories", Bitmaps.intersectWords(visibleRows, state.getColumns()::getDirectoryWord));
+    // A block has only visible rows, so these sets may have others too.
+    rowSets.put("hidden", findRows(state, state.annotations.getHiddenRecords()));
+    rowSets.put("lost", state.layout.getAdoptedRows(DiskLayout.LOST));
+    rowSets.put("clutter", state.getClutter().getRows());
+    if (scopeFacts != null) {
+      rowSets.put("suffixed", scopeFacts.suffixedRows);
+    }
+  }
+
+  /**
+   * Returns the rows that are new, replaced, or may have changed their visibility since {@code
+   * previous}; null after a change that can affect any row.
+   */
+  private @Nullable RoaringBitmap findChangedRows(RecordView previous) {
+    TreeState old = previous.state;
+    RoaringBitmap rows =
+        old.placementEpoch == state.placementEpoch
+                && old.namespace.equals(state.namespace)
+                && old.getZone().equals(state.getZone())
+                && old.household.members().equals(state.household.members())
+            ? ChangeFeed.findChangedRows(old.snapshot, state.snapshot)
+            : null;
+    if (rows == null) {
+      return null;
+    }
+    // A deleted directory is shown, and a cycle is cut, without a change of its own row.
+    old.layout.getAdoptedRowsByContainer().values().forEach(rows::or);
+    state.layout.getAdoptedRowsByContainer().values().forEach(rows::or);
+    RoaringBitmap scopeRows = source.scopeRows();
+    if (scopeRows == null) {
+      return rows;
+    }
+    rows.or(RoaringBitmap.xor(previous.visibleRows, scopeRows));
+    // A directory decides which ancestors of other rows are in the scope.
+    boolean hasMovedDirectory =
+        rows.stream()
+            .anyMatch(
+                row -> row < old.getRowCount() && state.table.getType(row) == RecordType.DIRECTORY);
+    return hasMovedDirectory ? null : rows;
   }
 
   private RoaringBitmap selectShownRows(RoaringBitmap rows) {
@@ -162,65 +231,70 @@ public final class RecordView {
     return shownRows.get();
   }
 
-  /** A limited client cannot derive these, because it may lack the other entry of a clash. */
-  private RoaringBitmap selectSuffixedRows(RoaringBitmap rows) {
-    CanonicalPaths paths = new CanonicalPaths(state, rows.toArray());
-    return RoaringBitmap.bitmapOf(
-        rows.stream()
-            .filter(row -> !paths.getName(row).equals(Names.decodeName(state.table.readData(row))))
-            .toArray());
-  }
-
-  private RoaringBitmap findAnnotatedRows() {
-    RoaringBitmap rows = findRows(state, state.annotations.computeAllCandidates());
-    rows.and(visibleRows); // A copy outside the scope must not show as an annotation.
-    addCopies(rows);
-    for (int row = state.snapshot.nextConflictedRow(0);
-        row != NONE;
-        row = state.snapshot.nextConflictedRow(row + 1)) {
-      rows.add(row);
-    }
-    return rows;
-  }
-
   private void addCopies(RoaringBitmap rows) {
     CopyGroups groups = state.getCopyGroups();
     groups.forEachGroupOf(
         RoaringBitmap.bitmapOf(rows.stream().filter(groups::isGrouped).toArray()), rows::add);
   }
 
-  private Difference compareWith(RecordView old, RoaringBitmap changedRows) {
-    RoaringBitmap knownRows = RoaringBitmap.or(old.visibleRows, visibleRows);
-    RoaringBitmap derivedRows =
+  /** Returns {@code changedRows} and the rows whose group of copies has changed. */
+  private RoaringBitmap findRegroupedRows(RecordView old, RoaringBitmap changedRows) {
+    RoaringBitmap rows =
         RoaringBitmap.or(
             changedRows,
             state.getCopyGroups().findChangedRows(old.state.getCopyGroups().getVersion()));
-    derivedRows.and(knownRows);
-    addCopies(derivedRows);
+    rows.remove(state.getRowCount(), (long) Integer.MAX_VALUE);
+    addCopies(rows);
+    return rows;
+  }
 
-    RoaringBitmap annotationRows = findEditedRows(changedRows);
-    addCopies(annotationRows);
-    annotationRows.or(derivedRows);
+  /** {@code editedRows} has whole groups of copies. */
+  private RoaringBitmap updateAnnotatedRows(RecordView old, RoaringBitmap editedRows) {
+    RoaringBitmap rows =
+        RoaringBitmap.bitmapOf(
+            RoaringBitmap.and(editedRows, visibleRows).stream()
+                .filter(row -> state.annotations.isCandidate(state.table.getRecord(row)))
+                .toArray());
+    addCopies(rows);
+    rows.and(visibleRows);
+    return SharedBitmaps.unite(SharedBitmaps.subtract(old.annotatedRows, editedRows), rows);
+  }
+
+  private Difference compareWith(
+      RecordView old, RoaringBitmap regroupedRows, RoaringBitmap editedRows) {
+    RoaringBitmap annotationRows = editedRows.clone();
     if (!old.outline.folderStates.equals(outline.folderStates)) {
       annotationRows.or(outline.linkedRows);
     }
-    annotationRows.and(annotatedRows);
-    annotationRows.or(RoaringBitmap.xor(old.annotatedRows, annotatedRows));
-
-    RoaringBitmap renamedRows = state.displayNames.getRenamedRows();
-    RoaringBitmap namedRows = findRows(state, state.annotations.getCandidates(Fields.DISPLAY_NAME));
-    derivedRows.or(RoaringBitmap.and(annotationRows, namedRows));
-    derivedRows.or(RoaringBitmap.xor(old.state.displayNames.getRenamedRows(), renamedRows));
+    RoaringBitmap derivedRows =
+        RoaringBitmap.or(regroupedRows, RoaringBitmap.and(editedRows, namedRows));
+    addDifferences(
+        old.state.displayNames.getRenamedRows(), state.displayNames.getRenamedRows(), derivedRows);
+    if (scopeFacts != null && old.scopeFacts != null && !scopeFacts.hasSameStems(old.scopeFacts)) {
+      derivedRows.or(visibleRows);
+    }
     Set<String> names = new HashSet<>(rowSets.keySet());
     names.addAll(old.rowSets.keySet());
     for (String name : names) {
-      derivedRows.or(
-          RoaringBitmap.xor(
-              old.rowSets.getOrDefault(name, Bitmaps.EMPTY),
-              rowSets.getOrDefault(name, Bitmaps.EMPTY)));
+      addDifferences(
+          old.rowSets.getOrDefault(name, Bitmaps.EMPTY),
+          rowSets.getOrDefault(name, Bitmaps.EMPTY),
+          derivedRows);
     }
-    derivedRows.and(knownRows);
-    return new Difference(derivedRows, annotationRows);
+    return new Difference(
+        selectMembers(derivedRows, old.visibleRows, visibleRows),
+        selectMembers(
+            annotationRows, old.annotatedRows, annotatedRows, old.conflictedRows, conflictedRows));
+  }
+
+  private static void addDifferences(RoaringBitmap old, RoaringBitmap rows, RoaringBitmap target) {
+    target.or(SharedBitmaps.subtract(old, rows));
+    target.or(SharedBitmaps.subtract(rows, old));
+  }
+
+  /** Returns those of {@code rows} that are in any of {@code sets}. */
+  private static RoaringBitmap selectMembers(RoaringBitmap rows, RoaringBitmap... sets) {
+    return RoaringBitmap.or(Stream.of(sets).map(set -> RoaringBitmap.and(rows, set)).iterator());
   }
 
   /** Returns the subjects of {@code changedRows}, and the entries that share their annotations. */

@@ -124,7 +124,8 @@ final class ScopedView extends AbstractView {
         this,
         this::findContents,
         rule -> Objects.requireNonNull(getMatches(rule).listing()).rows,
-        scope.computeShownRows());
+        scope.computeShownRows(),
+        scope.getFolderListings().stream().map(Scope.FolderListing::location).toList());
   }
 
   @Override

@@ -98,7 +98,8 @@ public final class SnapshotView extends AbstractView implements TreeView {
         this,
         new Navigator(state, false)::findContents,
         rule -> new ListingLoader(state, false).loadMatchesWithCopies(Rule.parseSearch(rule)),
-        null);
+        null,
+        List.of());
   }
 
   @Override

@@ -14,7 +14,7 @@ class PhoneClaimsIT extends PairedPhoneFixture {
     writeFile("trip/hotel.txt", "room 7");
     client.rescanVolumes();
     pinEntry(TICKET);
-    browser.waitForText("main", "search their names", "Every pinned file is on this phone");
+    browser.waitForText("main", "search the saved list", "Every pinned file is on this phone");
 
     selectEntry(VOLUME + "/trip/hotel.txt");
     browser.waitForExactTexts(".entry .availability", "On nas", "Saved here");

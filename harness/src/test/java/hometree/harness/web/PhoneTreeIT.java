@@ -108,6 +108,20 @@ class PhoneTreeIT extends PairedPhoneFixture {
     browser.waitForExactTexts(".entry-name", "ticket.txt");
   }
 
+  @Test
+  void listsTheStoredTreeWhileARequestToTheDeviceHangs() {
+    runScript(
+        """
+        const send = fetch;
+        window.fetch = (url, options) =>
+          /^v1.(list|search)/.test(url) ? new Promise(() => {}) : send(url, options)
+        """);
+    browser.openPath(VOLUME + "/trip");
+    browser.waitForExactTexts(".entry-name", "ticket.txt");
+    browser.openPage("files?rule=trip");
+    browser.waitForExactTexts(".entry-name", "ticket.txt", "trip");
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {
@@ -119,7 +133,8 @@ class PhoneTreeIT extends PairedPhoneFixture {
     reloadOffline();
     runScript(
         """
-        const key = [...(await database.readKeys("chunks"))].find((each) => each.endsWith(" page0"));
+        const { parts } = await (await import(new URL("offline/tree-sync.js", location))).loadManifest();
+        const key = `${Object.values(parts).find((part) => part.segments).segments[0].id} bundle`;
         const [value] = await database.readValues("chunks", key);
         """
             + damageScript);

@@ -2,9 +2,10 @@ package hometree.api.offline;
 
 import hometree.codec.ByteWriter;
 import hometree.model.Id;
+import hometree.tree.copies.CopyGroups;
+import hometree.tree.listing.TreeState;
 import hometree.tree.records.DerivedValues;
 import hometree.tree.records.RecordView;
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HexFormat;
@@ -12,7 +13,6 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.IntFunction;
-import org.roaringbitmap.RoaringBitmap;
 
 /**
  * Encodes the derived values of one block: the checksum of its rows, the IDs of its live entries,
@@ -30,33 +30,43 @@ final class BlockEncoder {
 
   /** {@code rows} is the result of {@link BlockKey#listRows}. */
   byte[] encodeBlock(int[] rows) {
-    ByteWriter output = new ByteWriter();
-    output.writeSignedVarint(SegmentEncoder.computeChecksum(view.getState(), rows));
-    writeIds(output, view.getState().table.readRecordIds(rows));
-    writeTexts(output, "device", rows, values::formatDevice);
-    writeTexts(output, "copy count", rows, values::formatCopyCount);
-    writeTexts(output, "copy directories", rows, values::formatCopyDirectories);
-    writeTexts(output, "display name", rows, values::formatDisplayName);
-    writeTexts(output, "inherited name", rows, values::formatInheritedName);
-    RoaringBitmap blockRows = RoaringBitmap.bitmapOfUnordered(rows.clone());
-    Int2IntOpenHashMap indexesByRow = new Int2IntOpenHashMap(rows.length);
-    for (int index = 0; index < rows.length; index++) {
-      indexesByRow.put(rows[index], index);
+    TreeState state = view.getState();
+    ByteWriter output =
+        encodeIds(SegmentEncoder.computeChecksum(state, rows), state.table.readRecordIds(rows));
+    RankTable ranks = new RankTable(rows);
+    BitSet allRanks = new BitSet();
+    allRanks.set(0, rows.length);
+    BitSet groupedRanks = new BitSet();
+    CopyGroups groups = state.getCopyGroups();
+    for (int rank = 0; rank < rows.length && !groups.isEmpty(); rank++) {
+      groupedRanks.set(rank, groups.isGrouped(rows[rank]));
     }
+    BitSet namedRanks = ranks.findRanks(view.getNamedRows());
+    writeTexts(output, "device", rows, allRanks, values::formatDevice);
+    writeTexts(output, "copy count", rows, groupedRanks, values::formatCopyCount);
+    writeTexts(output, "copy directories", rows, groupedRanks, values::formatCopyDirectories);
+    writeTexts(output, "copy group", rows, groupedRanks, values::formatCopyGroup);
+    if (view.isScoped()) {
+      writeTexts(output, "visible ancestor", rows, allRanks, values::formatVisibleAncestor);
+    }
+    writeTexts(output, "display name", rows, namedRanks, values::formatDisplayName);
+    writeTexts(output, "inherited name", rows, namedRanks, values::formatInheritedName);
     view.getRowSets()
         .forEach((name, members) -> {
-          BitSet indexes = new BitSet();
-          RoaringBitmap.and(members, blockRows)
-              .forEach((int row) -> indexes.set(indexesByRow.get(row)));
-          if (!indexes.isEmpty()) {
-            output.writeString(name).writeBytes(encodeRuns(indexes));
+          BitSet memberRanks = ranks.findRanks(members);
+          if (!memberRanks.isEmpty()) {
+            output.writeString(name).writeBytes(encodeRuns(memberRanks));
           }
         });
     return output.toByteArray();
   }
 
-  /** Writes each stream with its first sequence number and the set of the distances from that. */
-  private static void writeIds(ByteWriter output, Id[] ids) {
+  /**
+   * Writes {@code checksum}, and each stream of the ascending {@code ids} with its first sequence
+   * number and the set of the distances from that.
+   */
+  static ByteWriter encodeIds(int checksum, Id[] ids) {
+    ByteWriter output = new ByteWriter().writeSignedVarint(checksum);
     Map<Id, BitSet> distancesByFirstId = new LinkedHashMap<>();
     Id first = Id.NONE;
     BitSet distances = new BitSet();
@@ -75,6 +85,7 @@ final class BlockEncoder {
             .writeVarint(id.sequence())
             .writeVarint(set.cardinality())
             .writeBytes(encodeRuns(set)));
+    return output;
   }
 
   /** Returns the length of each gap, and of the run that follows it. */
@@ -88,11 +99,17 @@ final class BlockEncoder {
     return runs.toByteArray();
   }
 
-  /** Writes the distinct texts, then each run's length and text index, unless all are empty. */
+  /**
+   * Writes the distinct texts, then each run's length and text index, unless all are empty. Only
+   * {@code ranks} can have a text.
+   */
   private static void writeTexts(
-      ByteWriter output, String name, int[] rows, IntFunction<String> formatValue) {
+      ByteWriter output, String name, int[] rows, BitSet ranks, IntFunction<String> formatValue) {
+    if (ranks.isEmpty()) {
+      return;
+    }
     String[] texts = new String[rows.length];
-    Arrays.setAll(texts, index -> formatValue.apply(rows[index]));
+    Arrays.setAll(texts, rank -> ranks.get(rank) ? formatValue.apply(rows[rank]) : "");
     Map<String, Integer> indexesByText = new LinkedHashMap<>();
     ByteWriter runs = new ByteWriter();
     for (int start = 0, end = 1; start < texts.length; end++) {

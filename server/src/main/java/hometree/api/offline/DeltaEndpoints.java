@@ -3,12 +3,14 @@ package hometree.api.offline;
 import hometree.http.Endpoints;
 import hometree.http.Exchange;
 import hometree.http.Grant;
+import hometree.http.JsonObject;
 import hometree.http.Route;
 import hometree.index.ReplicaSnapshot;
 import hometree.node.Node;
 import hometree.node.SessionGate;
 import hometree.store.DirectoryTrees;
 import hometree.tree.TreeReader;
+import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.List;
@@ -16,7 +18,6 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
-import java.util.zip.GZIPOutputStream;
 import org.eclipse.jetty.http.HttpStatus;
 import org.jspecify.annotations.Nullable;
 
@@ -31,12 +32,17 @@ public final class DeltaEndpoints implements Endpoints {
   private static final class IndexCache {
     private final AtomicReference<@Nullable PartIndex> latest = new AtomicReference<>();
 
-    /** Calls {@code openView} once any other derivation has finished. */
-    synchronized PartIndex loadIndex(Supplier<TreeReader> openView) {
-      TreeReader view = openView.get();
+    /**
+     * Returns an index that is at least as new as {@code required}. The requests that have waited
+     * for one derivation therefore share the next one.
+     */
+    synchronized PartIndex loadIndex(ReplicaSnapshot required, Supplier<TreeReader> openView) {
       PartIndex index = latest.get();
-      if (index == null || !index.view.getState().snapshot.equals(view.getSnapshot())) {
-        index = new PartIndex(view.getRecordSource(), index);
+      if (index == null
+          || !index.view.getState().table.equals(required.getTable())
+          || index.view.getState().getRowCount() < required.getRowCount()
+          || !index.view.getState().snapshot.covers(required.getVector())) {
+        index = new PartIndex(openView.get().getRecordSource(), index);
         latest.set(index);
       }
       return index;
@@ -70,27 +76,32 @@ public final class DeltaEndpoints implements Endpoints {
   }
 
   private void sendDelta(Exchange exchange) throws IOException {
-    DeltaRequest request = DeltaRequest.parseJson(exchange.readJson("vectors", "parts"));
+    JsonObject body = exchange.readJson("vectors", "parts", "token");
+    DeltaRequest request = DeltaRequest.parseJson(body);
+    // The stored tree may be newer than the session, whose token is in the request's header.
+    node.getSessionGate().awaitReadable(body.findString("token"), /* allowStale= */ false);
     Grant grant = exchange.getGrant();
     // Issued before the snapshot is taken, unlike the token in the response's header.
     String sessionToken = node.getSessionGate().issueToken(exchange.findHeader(SessionGate.HEADER));
     PartIndex index =
         cachesByFolderIds
             .computeIfAbsent(grant.folderIds(), _ -> new IndexCache())
-            .loadIndex(() -> exchange.openTree(node.getTree()));
+            .loadIndex(node.getReplica().getSnapshot(), () -> exchange.openTree(node.getTree()));
     DeltaWriter writer = new DeltaWriter(index, request);
     String deviceName = node.getStatus().name();
-    exchange.getResponseHeaders().put("Content-Encoding", "gzip");
-    OutputStream body = exchange.openBody(HttpStatus.OK_200, "application/octet-stream");
-    try (OutputStream output = new GZIPOutputStream(body, BUFFER_BYTES, true)) {
-      writer.writeDelta(
-          output,
-          json -> {
-            json.writeStringField("session_token", sessionToken);
-            json.writeStringField("device_name", deviceName);
-            json.writeBooleanField("read_only", grant.isReadOnly());
-            json.writeBooleanField("scoped", grant.isScoped());
-          });
-    }
+    exchange.getResponseHeaders().put("Content-Encoding", "deflate");
+    // After a failure, closing would throw the same exception again.
+    OutputStream output =
+        new BufferedOutputStream(
+            exchange.openBody(HttpStatus.OK_200, "application/octet-stream"), BUFFER_BYTES);
+    writer.writeDelta(
+        output,
+        json -> {
+          json.writeStringField("session_token", sessionToken);
+          json.writeStringField("device_name", deviceName);
+          json.writeBooleanField("read_only", grant.isReadOnly());
+          json.writeBooleanField("scoped", grant.isScoped());
+        });
+    output.close();
   }
 }

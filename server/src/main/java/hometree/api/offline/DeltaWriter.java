@@ -8,120 +8,103 @@ import hometree.tree.records.RecordView;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Objects;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writes what a phone lacks of one snapshot: a header, and then each part whose digest differs.
- * Each is a <i>frame</i>: its length in 4 bytes, its key, its digest and its bytes. The frame of a
- * block also has the rows that are newer than the phone's vector. {@code web/offline/tree-delta.js}
- * reads them.
+ * Writes what a phone lacks of one snapshot: a header, and then a {@link CompressedFrame frame} for
+ * each part whose digest differs. That of a block, or of a bucket of annotations, also has a
+ * segment with the entries that are newer than the phone's vector. {@code
+ * web/offline/tree-delta.js} reads them.
  */
 final class DeltaWriter {
   /** Increases with each change of an encoding. */
-  private static final int FORMAT = 1;
-
-  /** A flush starts new Huffman codes, which pays only for a column of about this length. */
-  private static final int MIN_FLUSHED_BYTES = 256;
+  private static final int FORMAT = 2;
 
   private static final Part FOLDING = new Part(FoldingTable.JSON);
+  private static final VersionVector NO_POSITION = VersionVector.of(List.of());
 
-  private record Frame(String key, String digest, Supplier<List<byte[]>> encodeSections) {}
+  /** Returns a part's segment: the entries that {@code changes} has, or all if that is null. */
+  private interface SegmentSource {
+    List<byte[]> encodeSegment(@Nullable ChangeFeed changes);
+  }
 
   private final RecordView view;
   private final DeltaRequest request;
-  private final List<Frame> frames = new ArrayList<>();
+  private final Map<String, Supplier<CompressedFrame>> frames = new LinkedHashMap<>();
   private final Set<String> removedKeys;
-  private @Nullable BlockEncoder blockEncoder;
-  private @Nullable VersionVector feedPosition;
-  private @Nullable ChangeFeed feed;
+  private final Map<VersionVector, ChangeFeed> feedsByPosition = new HashMap<>();
 
   DeltaWriter(PartIndex index, DeltaRequest request) {
     this.request = request;
     view = index.view;
     removedKeys = new TreeSet<>(request.digestsByKey().keySet());
-    addFrame("folding", FOLDING, () -> List.of(FoldingTable.JSON));
+    addFrame("folding", FOLDING, _ -> List.of());
     index.blocks.forEach((key, block) -> {
-      addFrame("block:" + key, block.values(), () -> encodeBlock(key, block.values()));
-      for (AnnotationPart annotations : block.annotations()) {
+      addFrame("block:" + key, block.values(), changes -> encodeRows(key, changes));
+      List<Part> buckets = block.annotations().buckets;
+      for (int bucket = 0; bucket < buckets.size(); bucket++) {
+        int remainder = bucket;
         addFrame(
-            "annotations:" + view.getId(annotations.rows().getInt(0)),
-            annotations.part(),
-            () -> List.of(annotations.loadBytes(view)));
+            "annotations:" + key + "/" + buckets.size() + "/" + remainder,
+            buckets.get(remainder),
+            changes -> block.annotations().encodeSegment(view, remainder, changes));
       }
     });
-    addFrame(
-        "outline",
-        index.outline,
-        () -> List.of(index.outline.loadBytes(() -> PartIndex.encodeOutline(view))));
+    addFrame("outline", index.outline, _ -> List.of());
   }
 
-  /** {@code headerWriter} adds members to the header. */
+  /** Writes a zlib stream. {@code headerWriter} adds members to the header. */
   void writeDelta(OutputStream output, Json.MemberWriter headerWriter) throws IOException {
     byte[] header =
         Json.encodeObject(json -> {
           json.writeNumberField("format", FORMAT);
           json.writeStringField(
               "vector", DeltaRequest.formatVector(view.getState().snapshot.getVector()));
-          json.writeNumberField("frame_count", frames.size());
+          Json.writeStrings(json, "frame_keys", frames.keySet());
           Json.writeStrings(json, "removed_keys", removedKeys);
           headerWriter.writeMembers(json);
         });
-    writeFrame(output, new Frame("header", "", () -> List.of(header)));
-    for (Frame frame : frames) {
-      writeFrame(output, frame);
+    CompressedFrame.ZlibWriter writer = new CompressedFrame.ZlibWriter(output);
+    writer.writeFrame(new CompressedFrame("header", "", List.of(header)));
+    for (Supplier<CompressedFrame> frame : frames.values()) {
+      writer.writeFrame(frame.get());
     }
+    writer.writeTrailer();
   }
 
-  private void addFrame(String key, Part part, Supplier<List<byte[]>> encodeSections) {
+  private void addFrame(String key, Part part, SegmentSource source) {
     removedKeys.remove(key);
-    if (!part.getDigest().equals(request.digestsByKey().get(key))) {
-      frames.add(new Frame(key, part.getDigest(), encodeSections));
+    if (!part.digest.equals(request.digestsByKey().get(key))) {
+      frames.put(key, () -> loadFrame(key, part, source));
     }
   }
 
-  private List<byte[]> encodeBlock(BlockKey key, Part values) {
+  private CompressedFrame loadFrame(String key, Part part, SegmentSource source) {
+    VersionVector position = request.vectorsByKey().get(key);
+    ChangeFeed changes =
+        position == null
+            ? null
+            : feedsByPosition.computeIfAbsent(
+                position, _ -> ChangeFeed.openAfter(view.getState().snapshot, position));
+    return part.loadFrame(
+        position == null || changes == null ? NO_POSITION : position,
+        () -> {
+          List<byte[]> sections = new ArrayList<>(source.encodeSegment(changes));
+          sections.addFirst(new ByteWriter().writeBytes(part.bytes).toByteArray());
+          return new CompressedFrame(key, part.digest, sections);
+        });
+  }
+
+  private List<byte[]> encodeRows(BlockKey key, @Nullable ChangeFeed changes) {
     int[] rows = key.listRows(view);
-    byte[] bytes = values.loadBytes(() -> getBlockEncoder().encodeBlock(rows));
-    ChangeFeed changes = openFeed(request.vectorsByKey().get("block:" + key));
-    List<byte[]> sections = new ArrayList<>();
-    sections.add(new ByteWriter().writeBytes(bytes).toByteArray());
-    sections.addAll(
-        SegmentEncoder.encodeSegment(
-            view.getState(), changes == null ? rows : changes.selectChangedRows(rows)));
-    return sections;
-  }
-
-  private BlockEncoder getBlockEncoder() {
-    if (blockEncoder == null) {
-      blockEncoder = new BlockEncoder(view);
-    }
-    return blockEncoder;
-  }
-
-  private @Nullable ChangeFeed openFeed(@Nullable VersionVector position) {
-    if (position != null && !Objects.equals(position, feedPosition)) {
-      feedPosition = position;
-      feed = ChangeFeed.openAfter(view.getState().snapshot, position);
-    }
-    return position == null ? null : feed;
-  }
-
-  private static void writeFrame(OutputStream output, Frame frame) throws IOException {
-    List<byte[]> sections = frame.encodeSections().get();
-    byte[] names =
-        new ByteWriter().writeString(frame.key()).writeString(frame.digest()).toByteArray();
-    int length = names.length + sections.stream().mapToInt(section -> section.length).sum();
-    output.write(new ByteWriter().writeInt(length).writeRaw(names, 0, names.length).toByteArray());
-    for (byte[] section : sections) {
-      output.write(section);
-      if (section.length >= MIN_FLUSHED_BYTES) {
-        output.flush();
-      }
-    }
+    return SegmentEncoder.encodeSegment(
+        view.getState(), changes == null ? rows : changes.selectChangedRows(rows));
   }
 }

@@ -1,35 +1,46 @@
 package hometree.api.offline;
 
 import hometree.model.Sha256;
+import hometree.model.VersionVector;
 import java.lang.ref.SoftReference;
 import java.util.Arrays;
 import java.util.Base64;
-import java.util.Objects;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
 import java.util.function.Supplier;
 
 /**
- * Bytes that a phone stores, and fetches again when their digest differs. They are kept while the
- * heap has room, so that phones share one encoding. Immutable.
+ * Bytes that a phone stores, and fetches again when their digest differs. Its recent frames are
+ * kept while the heap has room, so that phones at the same position share them. Thread-safe.
  */
 final class Part {
-  private static final int DIGEST_BYTES = 12;
+  private static final int DIGEST_BYTES = 9;
+  private static final int MAX_CACHED_FRAMES = 4;
 
-  private final String digest;
-  private final SoftReference<byte[]> cachedBytes;
+  final byte[] bytes;
+  final String digest;
+  private final SequencedMap<VersionVector, SoftReference<CompressedFrame>> framesByPosition =
+      new LinkedHashMap<>(0);
 
   Part(byte[] bytes) {
+    this.bytes = bytes;
     digest =
         Base64.getEncoder()
             .encodeToString(Arrays.copyOf(Sha256.computeDigest(bytes), DIGEST_BYTES));
-    cachedBytes = new SoftReference<>(bytes);
   }
 
-  String getDigest() {
-    return digest;
-  }
-
-  /** {@code encodeAgain} must return the bytes of the constructor. */
-  byte[] loadBytes(Supplier<byte[]> encodeAgain) {
-    return Objects.requireNonNullElseGet(cachedBytes.get(), encodeAgain);
+  /** Returns the frame for a phone at {@code position}; a second caller waits for the first. */
+  synchronized CompressedFrame loadFrame(
+      VersionVector position, Supplier<CompressedFrame> encodeFrame) {
+    SoftReference<CompressedFrame> reference = framesByPosition.get(position);
+    CompressedFrame frame = reference == null ? null : reference.get();
+    if (frame == null) {
+      frame = encodeFrame.get();
+      framesByPosition.putLast(position, new SoftReference<>(frame));
+      if (framesByPosition.size() > MAX_CACHED_FRAMES) {
+        framesByPosition.pollFirstEntry();
+      }
+    }
+    return frame;
   }
 }

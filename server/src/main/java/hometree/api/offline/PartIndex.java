@@ -1,16 +1,8 @@
 package hometree.api.offline;
 
-import com.fasterxml.jackson.core.JsonGenerator;
-import hometree.api.endpoint.EntryWriter;
-import hometree.http.Json;
-import hometree.tree.Entry;
-import hometree.tree.EntryDetails;
-import hometree.tree.records.FolderOutline;
 import hometree.tree.records.RecordSource;
 import hometree.tree.records.RecordView;
-import java.io.IOException;
-import java.util.List;
-import java.util.Locale;
+import java.util.Arrays;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -25,7 +17,7 @@ import org.roaringbitmap.RoaringBitmap;
  */
 final class PartIndex {
   /** {@code values} is the result of {@link BlockEncoder}. */
-  record Block(Part values, List<AnnotationPart> annotations) {}
+  record Block(Part values, BlockAnnotations annotations) {}
 
   final RecordView view;
   final Part outline;
@@ -35,7 +27,8 @@ final class PartIndex {
 
   PartIndex(RecordSource source, @Nullable PartIndex previous) {
     view = new RecordView(source, previous == null ? null : previous.view);
-    outline = new Part(encodeOutline(view));
+    outline =
+        reusePart(previous == null ? null : previous.outline, OutlineEncoder.encodeOutline(view));
     RecordView.Difference difference = view.getDifference();
     if (previous == null || difference == null) {
       updateBlocks(new RecordView.Difference(view.getVisibleRows(), new RoaringBitmap()));
@@ -45,25 +38,9 @@ final class PartIndex {
     }
   }
 
-  static byte[] encodeOutline(RecordView view) {
-    return Json.encodeObject(json ->
-        Json.writeObjects(json, "nodes", view.getOutline().getNodes(), PartIndex::writeNode));
-  }
-
-  private static void writeNode(JsonGenerator json, FolderOutline.Node node) throws IOException {
-    Entry entry = node.entry();
-    json.writeStringField("id", entry.id());
-    json.writeStringField("name", entry.name());
-    json.writeStringField("parent_id", node.parentId());
-    json.writeStringField("members", node.members().name().toLowerCase(Locale.ROOT));
-    Json.writeText(json, "revision", entry.revision().isNone() ? null : entry.revision());
-    json.writeStringField("device", entry.device().isEmpty() ? null : entry.device());
-    EntryDetails details = node.details();
-    if (details != null) {
-      json.writeObjectFieldStart("details");
-      EntryWriter.writeAnnotations(json, details);
-      json.writeEndObject();
-    }
+  /** An equal part keeps its frames. */
+  private static Part reusePart(@Nullable Part old, byte[] bytes) {
+    return old != null && Arrays.equals(old.bytes, bytes) ? old : new Part(bytes);
   }
 
   private void updateBlocks(RecordView.Difference difference) {
@@ -77,14 +54,11 @@ final class PartIndex {
       if (rows.length > 0) {
         Part values =
             old == null || derivedKeys.contains(key)
-                ? new Part(encoder.encodeBlock(rows))
+                ? reusePart(old == null ? null : old.values(), encoder.encodeBlock(rows))
                 : old.values();
-        List<AnnotationPart> oldParts = old == null ? List.of() : old.annotations();
+        BlockAnnotations annotations = old == null ? BlockAnnotations.EMPTY : old.annotations();
         blocks.put(
-            key,
-            new Block(
-                values,
-                AnnotationPart.splitRows(view, rows, oldParts, difference.annotationRows())));
+            key, new Block(values, annotations.advanceTo(view, rows, difference.annotationRows())));
       }
     }
   }

@@ -98,7 +98,7 @@ final class SegmentEncoder {
     return sum;
   }
 
-  private static int mixHash(int hash, int value) {
+  static int mixHash(int hash, int value) {
     int product = (hash ^ value) * HASH_MULTIPLIER;
     return product ^ (product >>> 15);
   }

@@ -27,7 +27,6 @@ export function createListingNotes(signal) {
       createRuleWarnings(shownPage),
       shownPage.reference_date && createReferenceDateNote(shownPage.reference_date),
       shownPage.clutter_count ? createClutterNote(shownSource, shownPage.clutter_count) : null,
-      shownPage.name_search && createHint("Offline, only names are searched."),
       missing && shownSource.path && createMissingNote(shownSource.path, missing),
     );
   }

@@ -12,6 +12,8 @@ const AVAILABILITY_INTERVAL_MILLIS = 15_000;
 export const liveState = {
   status: /** @type {Status | null} */ (null),
   errorCode: /** @type {string | null} */ (null),
+  /** A phone shows a change of the records only once it is stored, so its sync reports that. */
+  hasStoredTree: false,
 };
 
 const events = new EventTarget();
@@ -73,7 +75,7 @@ function handleChangeEvent(event) {
   const previousDigest = treeDigest;
   treeDigest = JSON.parse(event.data).tree_digest;
   if (treeDigest !== previousDigest) notifyRecords();
-  notifyChange();
+  if (treeDigest === previousDigest || !liveState.hasStoredTree) notifyChange();
 }
 
 function notifyConnection() {

@@ -31,7 +31,6 @@ let changeCount = 0;
 let syncedChangeCount = -1;
 /** Counts the reconnections and the returns to the page, before which changes went unnoticed. */
 let resumeCount = 0;
-let lastDerivationMillis = 0;
 let lastPinSync = { key: "", millis: 0 };
 
 export function startOfflineSupport() {
@@ -84,6 +83,7 @@ async function refreshState() {
   phoneState.pendingCount = edits.filter(isPending).length;
   phoneState.refusedCount = edits.filter((edit) => edit.error).length;
   const manifest = (phoneState.manifest = await loadManifest());
+  liveState.hasStoredTree = manifest !== null;
   const { status } = liveState;
   document.body.classList.toggle("read-only", Boolean(status?.read_only ?? manifest?.isReadOnly));
   document.body.classList.toggle("scoped", Boolean(status?.scoped ?? manifest?.isScoped));
@@ -100,12 +100,9 @@ async function updateTree() {
     (await listDeliveredSequences()).length === 0;
   if (isCurrent && pinState.isTreeCurrent && syncedChangeCount === startCount) return;
   const startResumeCount = resumeCount;
-  const derivationMillis = await syncTree();
+  await syncTree();
   syncedChangeCount = startCount;
   pinState.isTreeCurrent = resumeCount === startResumeCount;
-  // A phone must not keep the device busy all the time, but one slow sync needs no pause.
-  await sleep(Math.min(derivationMillis, lastDerivationMillis));
-  lastDerivationMillis = derivationMillis;
 }
 
 async function updatePins() {

@@ -1,7 +1,7 @@
 // Reads the derived values of one block, which the device's `BlockEncoder` writes. A rank is an index
 // into the block's live IDs; a slot is an index into the concatenation of its segments.
 import { ByteReader } from "./byte-reader.js";
-import { forEachRowId } from "./row-segment.js";
+import { BLOCK_LENGTH, readSegmentIds } from "./segment-ids.js";
 import { countBelow } from "./sorted-arrays.js";
 
 const NO_BYTES = new Uint8Array(0);
@@ -52,10 +52,23 @@ export class BlockValues {
     throw new RangeError(`rank ${rank} is not below the block's count ${this.liveCount}`);
   }
 
+  /**
+   * Visits the ranges of ranks of a set.
+   * @param {string} name
+   * @param {(start: number, end: number) => unknown} visitRun
+   */
+  forEachRun(name, visitRun) {
+    const reader = new ByteReader(this.#columns.get(name) ?? NO_BYTES);
+    for (let end = 0; reader.hasRemaining();) {
+      const start = end + reader.readVarint();
+      visitRun(start, (end = start + reader.readVarint()));
+    }
+  }
+
   /** @param {string} name of a set */
   countMembers(name) {
     let count = 0;
-    forEachRun(this.#columns.get(name), (start, end) => (count += end - start));
+    this.forEachRun(name, (start, end) => (count += end - start));
     return count;
   }
 
@@ -75,9 +88,14 @@ export class BlockValues {
    * @param {number} rank
    */
   hasMember(name, rank) {
-    let isMember = false;
-    forEachRun(this.#columns.get(name), (start, end) => (isMember ||= start <= rank && rank < end));
-    return isMember;
+    const runs = this.#columns.get(name);
+    if (!runs) return false;
+    const reader = new ByteReader(runs);
+    for (let end = 0; reader.hasRemaining();) {
+      if (rank < (end += reader.readVarint())) return false;
+      if (rank < (end += reader.readVarint())) return true;
+    }
+    return false;
   }
 
   /**
@@ -95,6 +113,7 @@ export class BlockValues {
    * @param {(rank: number, text: string) => unknown} visitText
    */
   forEachText(name, visitText) {
+    if (!this.#columns.has(name)) return;
     const { texts, ends, textIndexes } = this.#getTextColumn(name);
     ends.forEach((end, run) => {
       const text = texts[textIndexes[run] ?? 0];
@@ -102,33 +121,45 @@ export class BlockValues {
     });
   }
 
+  /** @param {(rank: number, streamIndex: number, sequence: number) => unknown} visitId */
+  forEachId(visitId) {
+    this.listStreams().forEach((stream, streamIndex) => {
+      const { firstRank, firstSequence, distances } = this.#getIds(stream);
+      distances.forEach((distance, index) =>
+        visitId(firstRank + index, streamIndex, firstSequence + distance),
+      );
+    });
+  }
+
   /**
-   * Finds the newest slot of each live ID. Returns null unless those are exactly the device's rows.
-   * @param {ArrayBuffer[]} idColumns of the block's segments, oldest first
+   * Finds the newest slot of each live ID. Returns null unless those are exactly the device's entries.
+   * @param {StoredValue[]} idColumns of the part's segments, oldest first
    */
   matchSegments(idColumns) {
     const slots = new Int32Array(this.liveCount).fill(-1);
-    const hashes = new Int32Array(this.liveCount);
-    let [slotCount, hasRemovedRows] = [0, false];
-    for (const column of idColumns) {
-      let [currentStream, ids, index] = ["", this.#getIds(""), 0];
-      forEachRowId(column, (_, stream, sequence, hash) => {
-        if (stream !== currentStream)
-          [currentStream, ids, index] = [stream, this.#getIds(stream), 0];
-        const distance = sequence - ids.firstSequence;
-        while (index < ids.distances.length && (ids.distances[index] ?? 0) < distance) index++;
-        if (ids.distances[index] === distance) {
-          slots[ids.firstRank + index] = slotCount;
-          hashes[ids.firstRank + index] = hash;
-        } else hasRemovedRows = true;
-        slotCount++;
-      });
+    const liveHashes = new Int32Array(this.liveCount);
+    let [slotCount, matchCount] = [0, 0];
+    for (const { stream, remainders, hashes } of idColumns.flatMap(readSegmentIds)) {
+      const { firstRank, firstSequence, distances } = this.#getIds(stream);
+      const firstRemainder = firstSequence % BLOCK_LENGTH;
+      for (let index = 0, liveIndex = 0; index < remainders.length; index++) {
+        const distance = (remainders[index] ?? 0) - firstRemainder;
+        while (liveIndex < distances.length && (distances[liveIndex] ?? 0) < distance) liveIndex++;
+        if (liveIndex === distances.length || distances[liveIndex] !== distance) continue;
+        slots[firstRank + liveIndex] = slotCount + index;
+        liveHashes[firstRank + liveIndex] = hashes[index] ?? 0;
+        matchCount++;
+      }
+      slotCount += remainders.length;
     }
-    const checksum = hashes.reduce((sum, hash) => (sum + hash) | 0, 0);
+    let checksum = 0;
+    for (let rank = 0; rank < liveHashes.length; rank++)
+      checksum = (checksum + (liveHashes[rank] ?? 0)) | 0;
     if (checksum !== this.checksum || slots.includes(-1)) return null;
+    const hasRemovedRows = matchCount < slotCount;
     // No slots stand for the ranks themselves.
-    const isIdentity = idColumns.length === 1 && !hasRemovedRows;
-    return { slots: isIdentity ? new Int32Array(0) : slots, hasRemovedRows };
+    const isIdentity = idColumns.length <= 1 && !hasRemovedRows;
+    return { slots: isIdentity ? new Int32Array(0) : slots, slotCount, hasRemovedRows };
   }
 
   /** @param {string} stream */
@@ -154,18 +185,6 @@ export class BlockValues {
       this.#textColumns.set(name, column);
     }
     return column;
-  }
-}
-
-/**
- * @param {Uint8Array | undefined} runs
- * @param {(start: number, end: number) => unknown} visitRun
- */
-function forEachRun(runs, visitRun) {
-  const reader = new ByteReader(runs ?? NO_BYTES);
-  for (let end = 0; reader.hasRemaining();) {
-    const start = end + reader.readVarint();
-    visitRun(start, (end = start + reader.readVarint()));
   }
 }
 

@@ -1,4 +1,5 @@
 // Decodes what the device's `ByteWriter` writes.
+const MIN_DECODED_LENGTH = 64;
 const decoder = new TextDecoder("utf-8", { ignoreBOM: true });
 
 /** @param {Uint8Array} bytes in UTF-8 */
@@ -20,6 +21,13 @@ export class ByteReader {
 
   /** A value beyond 2^53 is rounded once, as `JSON.parse` would round it. */
   readVarint() {
+    const first = this.bytes[this.offset] ?? 0x80;
+    if (first >= 0x80) return this.#readLongVarint();
+    this.offset++;
+    return first;
+  }
+
+  #readLongVarint() {
     let low = 0;
     for (let shift = 0; shift < 28; shift += 7) {
       const byte = this.#readByte();
@@ -35,7 +43,18 @@ export class ByteReader {
 
   readSignedVarint() {
     const value = this.readVarint();
+    if (value < 0x40000000) return (value >>> 1) ^ -(value & 1);
     return value & 1 ? -(value + 1) / 2 : value / 2;
+  }
+
+  readLong() {
+    const { buffer, byteOffset } = this.readBytes(8);
+    return new DataView(buffer).getBigInt64(byteOffset);
+  }
+
+  readId() {
+    const stream = BigInt.asUintN(64, this.readLong()).toString(16).padStart(16, "0");
+    return `${stream}-${this.readVarint()}`;
   }
 
   readBytes(length = this.readVarint()) {
@@ -44,7 +63,11 @@ export class ByteReader {
   }
 
   readString() {
-    return decodeText(this.readBytes());
+    const bytes = this.readBytes();
+    // The decoder has a high cost for each call.
+    return bytes.length < MIN_DECODED_LENGTH && bytes.every((byte) => byte < 0x80)
+      ? String.fromCharCode.apply(null, /** @type {any} */ (bytes))
+      : decodeText(bytes);
   }
 
   readStrings() {
@@ -62,23 +85,4 @@ export class ByteReader {
   #createEndError() {
     return new RangeError(`a value extends beyond the end of its ${this.bytes.length} bytes`);
   }
-}
-
-/**
- * Returns a function that finds the first `pattern` from an offset, or -1: Horspool's algorithm.
- * @param {Uint8Array} pattern not empty
- */
-export function createByteFinder(pattern) {
-  const last = pattern.length - 1;
-  const shifts = new Uint32Array(256).fill(pattern.length);
-  pattern.subarray(0, last).forEach((byte, index) => (shifts[byte] = last - index));
-  return (/** @type {Uint8Array} */ bytes, offset = 0) => {
-    for (let start = offset; start + last < bytes.length;) {
-      let index = last;
-      while (index >= 0 && bytes[start + index] === pattern[index]) index--;
-      if (index < 0) return start;
-      start += shifts[bytes[start + last] ?? 0] ?? 1;
-    }
-    return -1;
-  };
 }

@@ -16,11 +16,13 @@ export class EditedTree {
   #displayNames = new Map();
   /** @type {Map<string, Map<number, boolean>>} by folder and row, whether it is listed */
   #memberships = new Map();
+  /** @type {Map<number, RuleValues>} by row */
+  #values = new Map();
 
   /** @param {StoredTree} tree */
   constructor(tree) {
     this.tree = tree;
-    tree.nodes.forEach((node) => this.#addNode(node));
+    tree.outline.nodes.forEach((node) => this.#addNode(node));
   }
 
   /**
@@ -35,13 +37,13 @@ export class EditedTree {
       return;
     }
     const displayName = request.set?.display_name;
-    if (request.action === "annotate" && displayName === undefined) return;
     const { id = "" } = request;
     const row = await this.tree.findRow(id);
     if (row < 0) return;
     if (request.action === "annotate") {
+      await this.#changeValues(row, request);
       const name = String(displayName ?? "").trim();
-      if (!name || isValidName(name))
+      if (displayName !== undefined && (!name || isValidName(name)))
         this.#displayNames.set(row, name ? { name, orderId: id } : null);
       return;
     }
@@ -115,6 +117,51 @@ export class EditedTree {
       else names.delete(row);
     }
     return names;
+  }
+
+  /**
+   * Visits the display names that a search matches, also those that an entry only inherits.
+   * @param {(row: number, name: string) => unknown} visitName
+   */
+  async forEachSearchedName(visitName) {
+    await this.tree.mapBlocks(({ values }, { firstRow }) => {
+      const visitStored = (/** @type {number} */ rank, /** @type {string} */ name) =>
+        this.#displayNames.has(firstRow + rank) || visitName(firstRow + rank, name);
+      values.forEachText("inherited name", visitStored);
+      values.forEachText("display name", (rank, text) =>
+        visitStored(rank, text.slice(text.indexOf(" ") + 1)),
+      );
+    });
+    this.#displayNames.forEach((display, row) => display && visitName(row, display.name));
+  }
+
+  /**
+   * Visits the attributes and tags of every entry that has any.
+   * @param {(row: number, values: RuleValues) => unknown} visitEntry
+   */
+  async forEachAnnotated(visitEntry) {
+    await this.tree.forEachAnnotated(
+      (row, values) => this.#values.has(row) || visitEntry(row, values),
+    );
+    this.#values.forEach((values, row) => visitEntry(row, values));
+  }
+
+  /**
+   * @param {number} row
+   * @param {QueuedEdit["request"]} request
+   */
+  async #changeValues(row, { id = "", set = {}, add_tags: added = [], remove_tags: removed = [] }) {
+    const { attributes = {}, tags = [] } =
+      this.#values.get(row) ?? (await this.tree.readAnnotations(id)) ?? {};
+    const removedKeys = new Set(removed.map((tag) => foldCase(tag.trim())));
+    const entries = Object.entries({ ...attributes, ...set }).filter(([, value]) => value);
+    this.#values.set(row, {
+      attributes: Object.fromEntries(entries.map(([field, value]) => [field, String(value)])),
+      tags: [
+        ...tags.filter((tag) => !removedKeys.has(foldCase(tag))),
+        ...added.map((tag) => tag.trim()),
+      ],
+    });
   }
 
   /** @param {OutlineNode} node */

@@ -1,5 +1,6 @@
 // Reads one page of a folder, directory or search, with the parameters of the device's `/v1/list`.
 /** @import { TreeView } from "./tree-view.js" */
+import { CopyGroups } from "./copy-groups.js";
 import { RowOrder } from "./row-order.js";
 import { hasRow, partitionRows } from "./sorted-arrays.js";
 
@@ -26,7 +27,11 @@ export async function readListingPage(view, parent, contents, query) {
 
   /** @param {string} id */
   async function findIndex(id) {
-    const row = await tree.findRow(id);
+    let row = await tree.findRow(id);
+    if (row < 0) return subfolders.findIndex((node) => node.id === id);
+    // A rule may list a copy instead of the entry.
+    if (!hasRow(rows, row) && !contents.isDirectory)
+      row = (await CopyGroups.load(tree)).listMembers(row).find((copy) => hasRow(rows, copy)) ?? -1;
     let start = subfolders.length;
     for (const section of sections) {
       if (hasRow(section, row)) {
@@ -35,7 +40,7 @@ export async function readListingPage(view, parent, contents, query) {
       }
       start += section.length;
     }
-    return subfolders.findIndex((node) => node.id === id);
+    return -1;
   }
 
   const shift = await findAnchorShift(String(query.anchors ?? ""), findIndex);

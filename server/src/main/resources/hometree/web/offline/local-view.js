@@ -3,8 +3,8 @@
 import { ApiError } from "../core/api.js";
 import { getRating, getTags, scopeDetails } from "../details/entry-edits.js";
 import { readListingPage } from "./listing-page.js";
-import { hasRuleSyntax } from "./name-search.js";
 import { applyQueuedEdits, readEdits, selectLaterEdits } from "./outbox.js";
+import { UnsupportedRuleError } from "./rule-parser.js";
 import { checkStoredContent } from "./stored-files.js";
 import { openTreeView, resolveLocation } from "./stored-listing.js";
 
@@ -40,14 +40,14 @@ export class LocalView {
 
   /** @param {Query} query */
   async searchPage(query) {
-    if (hasRuleSyntax(String(query.rule))) {
+    const matches = await this.#view.loadMatches(String(query.rule)).catch((error) => {
+      if (!(error instanceof UnsupportedRuleError)) throw error;
       throw new ApiError(
         "unreachable",
-        `this rule needs device "${this.#deviceName}", which is unreachable: offline, search for words in names`,
+        `this rule needs device "${this.#deviceName}", which is unreachable: offline, a search cannot use ${error.message}`,
       );
-    }
-    const matches = await this.#view.loadMatches(String(query.rule));
-    return { ...(await this.#readPage(null, matches, query)), name_search: true };
+    });
+    return this.#readPage(null, matches, query);
   }
 
   /** @param {Query} target `id` or `path` */
@@ -120,6 +120,7 @@ export class LocalView {
   #createDetails(entry, path, annotations) {
     const { type, name, revision, device, modified } = entry;
     const winner = { revision: revision ?? "", device: device ?? "", timestamp: modified };
+    const current = { field: type, value: name, ...winner };
     return applyQueuedEdits(
       {
         ...entry,
@@ -129,9 +130,9 @@ export class LocalView {
         tags: [],
         links: [],
         conflicts: [],
-        history: [{ field: type, value: name, ...winner }],
         annotated_copies: [],
         ...annotations,
+        history: [...(annotations?.history ?? []), ...(entry.contentVersion ? [current] : [])],
       },
       this.#edits,
     );

@@ -1,12 +1,13 @@
 // The keys by which names are compared, searched and ordered, as on a device: see its `Names`,
 // `SearchFolding` and `NaturalKey`.
+/** @import { NameCursor } from "./name-cursor.js" */
+/** @import { ValueCache } from "./value-cache.js" */
 import { foldCase } from "../core/paths.js";
-import { decodeText } from "./byte-reader.js";
+import { memoizeResult } from "./memoize.js";
 
 /** A number holds this many bytes of a key exactly. */
 const WORD_BYTES = 6;
-const [APOSTROPHE, ZERO, NINE, UPPER_A, UPPER_Z] = [0x27, 0x30, 0x39, 0x41, 0x5a];
-const LOWER_CASE_BIT = 0x20;
+const [ZERO, NINE] = [0x30, 0x39];
 const TIE_BREAKER_START = 1;
 const MIN_LONG_DIGIT_COUNT = 9;
 const MAX_COUNT = 254;
@@ -23,58 +24,91 @@ export function hashString(text) {
   return hash;
 }
 
+/** @type {Map<string, Promise<NameKeys>>} by the ID of the latest folding table */
+const recentKeys = new Map();
+
+/**
+ * @param {ValueCache} cache
+ * @param {StoredPart} part the folding table
+ */
+export function loadNameKeys(cache, part) {
+  return memoizeResult(
+    recentKeys,
+    part.id,
+    async () => new NameKeys(await cache.readJson(part)),
+    1,
+  );
+}
+
 /** Holds the forms of one name at a time. A name in ASCII needs no allocation. */
 export class NameKeys {
   #foldingTable;
-  #buffer = new Uint8Array(256);
-  #key = new Uint8Array(0);
-  #folded = this.#buffer;
+  /** The first `#foldedLength` bytes are the folded name, and zeros fill its last word. */
+  #folded = new Uint8Array(256);
+  #foldedWords = new Int32Array(this.#folded.buffer);
   #foldedLength = 0;
+  #key = new Uint8Array(0);
   /** The first `searchLength` bytes are the search form of the loaded name. */
-  searchForm = this.#buffer;
+  searchForm = this.#folded;
   searchLength = 0;
 
   /** @param {Record<string, string>} foldingTable the device's `FoldingTable` */
   constructor(foldingTable) {
-    this.#foldingTable = new Map(Object.entries(foldingTable));
+    this.#foldingTable = foldingTable;
   }
 
   /** @param {string} name */
   loadText(name) {
     const folded = foldCase(name);
-    let simplified = "";
-    for (const character of folded) simplified += this.#foldingTable.get(character) ?? character;
-    this.#folded = encoder.encode(folded);
-    this.#foldedLength = this.#folded.length;
-    this.searchForm = simplified === folded ? this.#folded : encoder.encode(simplified);
-    this.searchLength = this.searchForm.length;
+    const simplified = this.#simplifyText(folded);
+    const bytes = encoder.encode(folded);
+    this.#reserveBytes(bytes.length);
+    this.#foldedWords[bytes.length >> 2] = 0;
+    this.#folded.set(bytes);
+    this.#foldedLength = this.searchLength = bytes.length;
+    this.searchForm = this.#folded;
+    if (simplified !== folded)
+      this.searchLength = (this.searchForm = encoder.encode(simplified)).length;
     return this;
   }
 
   /**
-   * @param {Uint8Array} bytes in UTF-8
-   * @param {number} length
+   * Returns the search form of `text`.
+   * @param {string} text
    */
-  loadBytes(bytes, length) {
-    const buffer = this.#buffer;
-    for (let index = 0; index < length; index++) {
-      const byte = bytes[index] ?? 0;
-      if (byte >= 0x80 || byte === APOSTROPHE || index === buffer.length)
-        return this.loadText(decodeText(bytes.subarray(0, length)));
-      buffer[index] = byte >= UPPER_A && byte <= UPPER_Z ? byte | LOWER_CASE_BIT : byte;
-    }
-    this.#folded = this.searchForm = buffer;
+  foldText(text) {
+    return this.#simplifyText(foldCase(text));
+  }
+
+  /** @param {NameCursor} cursor */
+  loadName(cursor) {
+    const { length } = cursor;
+    this.#reserveBytes(length);
+    if (cursor.foldAscii(this.#foldedWords, 0) < 0) return this.loadText(cursor.getName());
+    this.searchForm = this.#folded;
     this.#foldedLength = this.searchLength = length;
     return this;
   }
 
+  /** @param {number} length */
+  #reserveBytes(length) {
+    if (length + 4 <= this.#folded.length) return;
+    this.#foldedWords = new Int32Array(length);
+    this.#folded = new Uint8Array(this.#foldedWords.buffer);
+  }
+
+  /** @param {string} folded */
+  #simplifyText(folded) {
+    return folded.replace(/[^\0-&(-\x7f]/gu, (each) => this.#foldingTable[each] ?? each);
+  }
+
   /** Returns 53 bits that are equal for names that clash. */
   computeHash() {
-    const folded = this.#folded;
-    let low = 1;
+    const words = this.#foldedWords;
+    let low = this.#foldedLength;
     let high = 2;
-    for (let index = 0; index < this.#foldedLength; index++) {
-      low = Math.imul(low ^ (folded[index] ?? 0), 0x9e3779b1);
+    for (let index = 0, count = (this.#foldedLength + 3) >> 2; index < count; index++) {
+      low = Math.imul(low ^ (words[index] ?? 0), 0x9e3779b1);
       low ^= low >>> 15;
       high = Math.imul(high ^ low, 0x85ebca6b);
       high ^= high >>> 13;
@@ -134,7 +168,7 @@ export class NameKeys {
         key[length++] = encodeCount(this.#skipDigits(index, ZERO) - index);
     }
     if (text === this.#folded) return length;
-    key.set(this.#folded, length);
+    key.set(this.#folded.subarray(0, this.#foldedLength), length);
     return length + this.#foldedLength;
   }
 

@@ -1,9 +1,11 @@
-// Decodes the columns that the device's `SegmentEncoder` writes, one row at a time.
-import { ByteReader, decodeText } from "./byte-reader.js";
+// Decodes the numeric columns that the device's `SegmentEncoder` writes, one row at a time.
+import { ByteReader } from "./byte-reader.js";
 
 /** The first row of a page depends on no other. */
 export const PAGE_ROWS = 512;
-export const COLUMN_COUNT = 17;
+export const NUMBER_COLUMN_COUNT = 13;
+
+let keyBuffer = new Float64Array(0);
 
 /** The current value of one column of IDs. */
 class IdCursor {
@@ -38,10 +40,6 @@ export class RowCursor {
   seconds = 0;
   millis = 0;
   takenOffset = 0;
-  /** The first `nameLength` bytes are the name in UTF-8. */
-  name = new Uint8Array(64);
-  nameLength = 0;
-  #previousName = new Uint8Array(64);
   #readers;
 
   /**
@@ -65,10 +63,6 @@ export class RowCursor {
       seconds: takeColumn(),
       millis: takeColumn(),
       takenOffset: takeColumn(),
-      prefixLength: takeColumn(),
-      suffixLength: takeColumn(),
-      middleLength: takeColumn(),
-      middle: takeColumn(),
     };
   }
 
@@ -89,10 +83,9 @@ export class RowCursor {
     this.seconds += readers.seconds.readSignedVarint();
     this.millis = readers.millis.readVarint();
     this.takenOffset += readers.takenOffset.readSignedVarint();
-    this.#readName();
   }
 
-  /** @returns {StoredRow} */
+  /** @returns {StoredRow} without its name */
   getRow() {
     const formatId = (/** @type {IdCursor} */ id) =>
       `${this.streams[id.streamIndex]}-${id.sequence}`;
@@ -101,7 +94,7 @@ export class RowCursor {
       parentId: formatId(this.parent),
       revision: formatId(this.revision),
       contentVersion: formatId(this.contentVersion),
-      name: decodeText(this.name.subarray(0, this.nameLength)),
+      name: "",
       kind: this.kinds[this.kindIndex] ?? "",
       size: this.size,
       modified: this.seconds * 1000 + this.millis,
@@ -109,20 +102,26 @@ export class RowCursor {
     };
   }
 
-  #readName() {
-    const { prefixLength, suffixLength, middleLength, middle } = this.#readers;
-    const middleStart = prefixLength.readVarint();
-    const middleEnd = middleStart + middleLength.readVarint();
-    const length = middleEnd + suffixLength.readVarint();
-    const previous = this.name;
-    const name = this.#previousName.length < length ? new Uint8Array(length) : this.#previousName;
-    const shift = this.nameLength - length;
-    let index = 0;
-    for (; index < middleStart; index++) name[index] = previous[index] ?? 0;
-    for (; index < middleEnd; index++) name[index] = middle.bytes[middle.offset++] ?? 0;
-    for (; index < length; index++) name[index] = previous[index + shift] ?? 0;
-    this.#previousName = previous;
-    this.name = name;
-    this.nameLength = length;
+  /**
+   * Reads one key of all rows, from the first on. The result is valid until the next call.
+   * @param {string} name `size`, `modified`, `taken`, or `kind` for an index into `kinds`
+   * @param {number} rowCount
+   */
+  readKeys(name, rowCount) {
+    if (keyBuffer.length < rowCount) keyBuffer = new Float64Array(rowCount);
+    const keys = keyBuffer.subarray(0, rowCount);
+    const { kind, size, seconds, millis, takenOffset } = this.#readers;
+    if (name === "size" || name === "kind") {
+      const column = name === "size" ? size : kind;
+      for (let index = 0; index < rowCount; index++) keys[index] = column.readVarint();
+      return keys;
+    }
+    const isTaken = name === "taken";
+    for (let index = 0, sum = 0; index < rowCount; index++) {
+      if (index % PAGE_ROWS === 0) sum = 0;
+      sum += seconds.readSignedVarint() + (isTaken ? takenOffset.readSignedVarint() : 0);
+      keys[index] = isTaken ? sum : sum * 1000 + millis.readVarint();
+    }
+    return keys;
   }
 }

@@ -2,7 +2,6 @@
 // sequence of numbers, its words; each further word is read only for the rows that tie at a page's end.
 /** @import { StoredTree } from "./stored-tree.js" */
 import { padId, splitId } from "./name-suffix.js";
-import { STORED_NAME_WORDS } from "./row-segment.js";
 import { countBelow, createRowSet } from "./sorted-arrays.js";
 
 /** Reading this many further rows costs less than another pass. */
@@ -106,10 +105,10 @@ export class RowOrder {
    */
   async #readWords(rows, level) {
     const tree = this.#tree;
-    const isStored = level >= 0 && level < STORED_NAME_WORDS;
-    const words = isStored
-      ? await tree.readKeys(this.#sort === "name" ? `name${level}` : this.#sort, rows)
-      : await this.#computeWords(rows, level);
+    const words =
+      level === 0
+        ? await tree.readKeys(this.#sort === "name" ? "name0" : this.#sort, rows)
+        : await this.#computeWords(rows, level);
     for (const [row, { name, orderId }] of this.#displayNames) {
       const index = countBelow(rows, row);
       if (rows[index] !== row) continue;
@@ -138,8 +137,8 @@ export class RowOrder {
           start,
         );
       else {
-        await block.visitRows(ranks, ({ name, nameLength }, index) => {
-          words[start + index] = nameKeys.loadBytes(name, nameLength).computeWord(level);
+        await block.visitNames(ranks, (cursor, index) => {
+          words[start + index] = nameKeys.loadName(cursor).computeWord(level);
         });
       }
     }, rows);

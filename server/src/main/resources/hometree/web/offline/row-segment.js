@@ -1,199 +1,134 @@
-// A segment is an immutable list of rows in ascending order of ID. It is stored twice: in small pages
-// of whole rows, for the entries on the screen, and as one array for each key that a listing scans.
+// A segment is an immutable list of rows in ascending order of ID. Its values `numbers` and `names`
+// are the device's columns, with the offset of each page. `ids`, `parents`, `hash` and `name0` are
+// derived from them, for the scans that would otherwise decode everything.
 /** @import { NameKeys } from "./name-keys.js" */
-import { ByteReader, decodeText } from "./byte-reader.js";
+import { ByteReader } from "./byte-reader.js";
+import { NAME_COLUMN_COUNT, NameCursor } from "./name-cursor.js";
 import { hashString } from "./name-keys.js";
-import { COLUMN_COUNT, PAGE_ROWS, RowCursor } from "./row-cursor.js";
-import { findFirstIndex } from "./sorted-arrays.js";
+import { ParentRunBuilder } from "./parent-runs.js";
+import { NUMBER_COLUMN_COUNT, PAGE_ROWS, RowCursor } from "./row-cursor.js";
+import { SegmentIdBuilder } from "./segment-ids.js";
 import { mixHash, packSections, viewSection } from "./stored-value.js";
 
-/** The words of each natural key that have a column, `name0` and so on. */
-export const STORED_NAME_WORDS = 2;
-/** A packed ID is the index of its stream times this, plus its sequence number. */
-const STREAM_FACTOR = 2 ** 32;
+/** The first section of `numbers` and of `names` that is a column. */
+const FIRST_COLUMN = 2;
 
 /**
  * Returns the values to store, by name, of the segment that `reader` has next.
  * @param {ByteReader} reader
  * @param {NameKeys} nameKeys
+ * @returns {DecodedSegment}
  */
 export function decodeSegment(reader, nameKeys) {
   const rowCount = reader.readVarint();
+  if (rowCount === 0) return { rowCount, values: new Map() };
   const dictionariesStart = reader.offset;
   const [streams, kinds] = [reader.readStrings(), reader.readStrings()];
   const dictionaries = reader.bytes.subarray(dictionariesStart, reader.offset);
   const lengths = Array.from({ length: reader.readVarint() }, () => reader.readVarint());
-  const columns = lengths.map((length) => reader.readBytes(length));
-  const cursor = new RowCursor(streams, kinds, columns);
-  const builder = new ColumnBuilder(cursor, rowCount, nameKeys);
-  /** @type {Map<string, ArrayBuffer>} */
-  const values = new Map();
-  for (let start = 0; start < rowCount; start += PAGE_ROWS) {
-    const offsets = cursor.columns.map(({ offset }) => offset);
-    cursor.startPage();
-    builder.addRows(start, Math.min(rowCount, start + PAGE_ROWS));
-    const slices = cursor.columns.map(({ bytes, offset }, index) =>
-      bytes.subarray(offsets[index], offset),
-    );
-    values.set(`page${start / PAGE_ROWS}`, packSections([dictionaries, ...slices]));
-  }
-  for (const [name, sections] of Object.entries(builder.buildColumns()))
-    values.set(name, packSections(sections));
-  return { rowCount, values };
+  const numbers = lengths.map((length) => reader.readBytes(length));
+  const names = numbers.splice(NUMBER_COLUMN_COUNT);
+  const rows = scanNumbers(new RowCursor(streams, kinds, numbers), rowCount);
+  const keys = scanNames(new NameCursor(names), rowCount, nameKeys);
+  const sectionsByName = {
+    numbers: [dictionaries, rows.pageOffsets, ...numbers],
+    names: [new Uint8Array(0), keys.pageOffsets, ...names],
+    ids: rows.ids.buildSections(),
+    parents: rows.parents.buildSections(rowCount),
+    hash: [keys.hashes],
+    name0: [keys.firstWords],
+  };
+  const entries = Object.entries(sectionsByName);
+  return { rowCount, values: new Map(entries.map(([name, each]) => [name, packSections(each)])) };
 }
 
-/** @param {ArrayBuffer} value a page */
-export function openPage(value) {
+/** @param {StoredValue} value `numbers` */
+export function openNumbers(value) {
   const dictionaries = new ByteReader(viewSection(value, 0, Uint8Array));
-  const columns = [];
-  for (let index = 1; index <= COLUMN_COUNT; index++)
-    columns.push(viewSection(value, index, Uint8Array));
+  const columns = viewColumns(value, NUMBER_COLUMN_COUNT);
   return new RowCursor(dictionaries.readStrings(), dictionaries.readStrings(), columns);
 }
 
+/** @param {StoredValue} value `names` */
+export function openNames(value) {
+  return new NameCursor(viewColumns(value, NAME_COLUMN_COUNT));
+}
+
 /**
- * Visits each row's ID, and its share of the checksum of its block.
- * @param {ArrayBuffer} value `ids`
- * @param {(index: number, stream: string, sequence: number, hash: number) => void} visitRow
+ * Moves `cursor`, which reads `value`, to each of the ascending `indexes` and calls `visitRow`.
+ * @param {StoredValue} value
+ * @param {RowCursor | NameCursor} cursor
+ * @param {number[]} indexes
+ * @param {(position: number) => unknown} visitRow gets an index into `indexes`
  */
-export function forEachRowId(value, visitRow) {
-  const streams = readStreams(value);
-  const ids = viewSection(value, 1, Float64Array);
-  const hashes = viewSection(value, 2, Int32Array);
-  for (let index = 0; index < ids.length; index++) {
-    const id = ids[index] ?? 0;
-    visitRow(index, streams[Math.floor(id / STREAM_FACTOR)] ?? "", id >>> 0, hashes[index] ?? 0);
-  }
+export function seekRows(value, cursor, indexes, visitRow) {
+  const pageOffsets = viewSection(value, 1, Uint32Array);
+  const { columns } = cursor;
+  let [currentPage, nextIndex] = [-1, 0];
+  indexes.forEach((index, position) => {
+    const page = Math.floor(index / PAGE_ROWS);
+    if (page !== currentPage) {
+      columns.forEach((column, each) => {
+        column.offset = pageOffsets[page * columns.length + each] ?? 0;
+      });
+      if (cursor instanceof RowCursor) cursor.startPage();
+      [currentPage, nextIndex] = [page, page * PAGE_ROWS];
+    }
+    for (; nextIndex <= index; nextIndex++) cursor.readNext();
+    visitRow(position);
+  });
 }
 
-/** The runs of one segment's rows that have the same parent. */
-export class ParentRuns {
-  /** @param {ArrayBuffer} value `parents` */
-  constructor(value) {
-    this.streams = readStreams(value);
-    this.parents = viewSection(value, 1, Float64Array);
-    /** Ends with the number of rows. */
-    this.starts = viewSection(value, 2, Uint32Array);
-    this.runsByParent = viewSection(value, 3, Uint32Array);
-  }
-
-  /** @param {number} index of a row */
-  getParentId(index) {
-    const run = findFirstIndex(this.parents.length, (each) => (this.starts[each + 1] ?? 0) > index);
-    const parent = this.parents[run] ?? 0;
-    return `${this.streams[Math.floor(parent / STREAM_FACTOR)]}-${parent >>> 0}`;
-  }
-
-  /** @param {{stream: string, sequence: number}} parentId */
-  listChildren({ stream, sequence }) {
-    const { parents, starts, runsByParent } = this;
-    const parent = this.streams.indexOf(stream) * STREAM_FACTOR + sequence;
-    const indexes = /** @type {number[]} */ ([]);
-    if (parent < 0) return indexes;
-    const getParent = (/** @type {number} */ rank) => parents[runsByParent[rank] ?? -1] ?? Infinity;
-    let rank = findFirstIndex(parents.length, (each) => getParent(each) >= parent);
-    for (; getParent(rank) === parent; rank++) {
-      const run = runsByParent[rank] ?? 0;
-      for (let index = starts[run] ?? 0; index < (starts[run + 1] ?? 0); index++)
-        indexes.push(index);
-    }
-    return indexes;
-  }
+/**
+ * @param {StoredValue} value
+ * @param {number} count
+ */
+function viewColumns(value, count) {
+  return Array.from({ length: count }, (_, index) =>
+    viewSection(value, FIRST_COLUMN + index, Uint8Array),
+  );
 }
 
-/** @param {ArrayBuffer} value */
-function readStreams(value) {
-  return decodeText(viewSection(value, 0, Uint8Array)).split(",");
+/**
+ * @param {RowCursor} cursor
+ * @param {number} rowCount
+ */
+function scanNumbers(cursor, rowCount) {
+  const { streams, id, parent, revision } = cursor;
+  const streamHashes = Int32Array.from(streams, (stream) => parseInt(stream.slice(8), 16));
+  const kindHashes = Int32Array.from(cursor.kinds, hashString);
+  const ids = new SegmentIdBuilder(streams, rowCount);
+  const parents = new ParentRunBuilder(streams);
+  const pageOffsets = [];
+  for (let index = 0; index < rowCount; index++) {
+    if (index % PAGE_ROWS === 0) {
+      pageOffsets.push(...cursor.columns.map(({ offset }) => offset));
+      cursor.startPage();
+    }
+    cursor.readNext();
+    // As the device's `SegmentEncoder.computeChecksum`.
+    let hash = mixHash(mixHash(0, streamHashes[revision.streamIndex] ?? 0), revision.sequence);
+    hash = mixHash(hash, (cursor.seconds + cursor.takenOffset) | 0);
+    ids.addId(id.streamIndex, id.sequence, mixHash(hash, kindHashes[cursor.kindIndex] ?? 0));
+    parents.addRow(index, parent.streamIndex, parent.sequence);
+  }
+  return { ids, parents, pageOffsets: new Uint32Array(pageOffsets) };
 }
 
-class ColumnBuilder {
-  runParents = /** @type {number[]} */ ([]);
-  runStarts = /** @type {number[]} */ ([]);
-  /** The search forms of the names, each followed by a zero. */
-  text = new Uint8Array(0);
-  textLength = 0;
-
-  /**
-   * @param {RowCursor} cursor
-   * @param {number} rowCount
-   * @param {NameKeys} nameKeys
-   */
-  constructor(cursor, rowCount, nameKeys) {
-    const createColumn = () => new Float64Array(rowCount);
-    this.cursor = cursor;
-    this.nameKeys = nameKeys;
-    this.streamHashes = cursor.streams.map((stream) => parseInt(stream.slice(8), 16) | 0);
-    this.kindHashes = cursor.kinds.map(hashString);
-    this.ids = createColumn();
-    this.rowHashes = new Int32Array(rowCount);
-    this.textLengths = new Uint16Array(rowCount);
-    this.keys = {
-      size: createColumn(),
-      modified: createColumn(),
-      taken: createColumn(),
-      name0: createColumn(),
-      name1: createColumn(),
-      hash: createColumn(),
-    };
+/**
+ * @param {NameCursor} cursor
+ * @param {number} rowCount
+ * @param {NameKeys} nameKeys
+ */
+function scanNames(cursor, rowCount, nameKeys) {
+  const [hashes, firstWords] = [new Float64Array(rowCount), new Float64Array(rowCount)];
+  const pageOffsets = [];
+  for (let index = 0; index < rowCount; index++) {
+    if (index % PAGE_ROWS === 0) pageOffsets.push(...cursor.columns.map(({ offset }) => offset));
+    cursor.readNext();
+    nameKeys.loadName(cursor);
+    hashes[index] = nameKeys.computeHash();
+    firstWords[index] = nameKeys.computeWord(0);
   }
-
-  /**
-   * @param {number} start
-   * @param {number} end
-   */
-  addRows(start, end) {
-    const { cursor, nameKeys, keys, runParents } = this;
-    for (let index = start; index < end; index++) {
-      cursor.readNext();
-      const taken = cursor.seconds + cursor.takenOffset;
-      this.ids[index] = cursor.id.streamIndex * STREAM_FACTOR + cursor.id.sequence;
-      const parent = cursor.parent.streamIndex * STREAM_FACTOR + cursor.parent.sequence;
-      if (index === 0 || parent !== runParents[runParents.length - 1]) {
-        runParents.push(parent);
-        this.runStarts.push(index);
-      }
-      let hash = mixHash(0, this.streamHashes[cursor.revision.streamIndex] ?? 0);
-      hash = mixHash(mixHash(hash, cursor.revision.sequence), taken | 0);
-      this.rowHashes[index] = mixHash(hash, this.kindHashes[cursor.kindIndex] ?? 0);
-      nameKeys.loadBytes(cursor.name, cursor.nameLength);
-      keys.size[index] = cursor.size;
-      keys.modified[index] = cursor.seconds * 1000 + cursor.millis;
-      keys.taken[index] = taken;
-      keys.name0[index] = nameKeys.computeWord(0);
-      keys.name1[index] = nameKeys.computeWord(1);
-      keys.hash[index] = nameKeys.computeHash();
-      this.#appendSearchForm(index);
-    }
-  }
-
-  /** @returns {Record<string, ArrayBufferView[]>} */
-  buildColumns() {
-    const streams = new TextEncoder().encode(this.cursor.streams.join());
-    const parents = new Float64Array(this.runParents);
-    const runsByParent = new Uint32Array(parents.length)
-      .map((_, run) => run)
-      .sort((left, right) => (parents[left] ?? 0) - (parents[right] ?? 0));
-    const starts = new Uint32Array([...this.runStarts, this.ids.length]);
-    return {
-      ...Object.fromEntries(Object.entries(this.keys).map(([name, column]) => [name, [column]])),
-      ids: [streams, this.ids, this.rowHashes],
-      parents: [streams, parents, starts, runsByParent],
-      search: [this.text.subarray(0, this.textLength), this.textLengths],
-    };
-  }
-
-  /** @param {number} index */
-  #appendSearchForm(index) {
-    const { searchForm, searchLength } = this.nameKeys;
-    const start = this.textLength;
-    this.textLength += this.textLengths[index] = searchLength + 1;
-    if (this.textLength > this.text.length) {
-      const grown = new Uint8Array(Math.max(2 * this.textLength, 24 * this.ids.length));
-      grown.set(this.text);
-      this.text = grown;
-    }
-    const { text } = this;
-    for (let offset = 0; offset < searchLength; offset++)
-      text[start + offset] = searchForm[offset] ?? 0;
-  }
+  return { hashes, firstWords, pageOffsets: new Uint32Array(pageOffsets) };
 }

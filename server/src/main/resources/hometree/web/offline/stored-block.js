@@ -1,10 +1,19 @@
-// Reads one block: its derived values, and its live rows, each from the segment that has its winner.
-/** @import { RowCursor } from "./row-cursor.js" */
+// Reads one block, or one bucket of annotations: its values, and its live entries, each from the
+// segment that has its newest version.
 /** @import { ValueCache } from "./value-cache.js" */
 import { BlockValues } from "./block-values.js";
-import { PAGE_ROWS } from "./row-cursor.js";
-import { openPage } from "./row-segment.js";
+import { openNames, openNumbers, seekRows } from "./row-segment.js";
 import { viewSection } from "./stored-value.js";
+
+const MAX_SHORT_SLOTS = 0x10000;
+
+/**
+ * Returns the type of the slots of a part.
+ * @param {number} slotCount
+ */
+export function selectSlotType(slotCount) {
+  return slotCount <= MAX_SHORT_SLOTS ? Uint16Array : Uint32Array;
+}
 
 export class StoredBlock {
   #cache;
@@ -17,86 +26,132 @@ export class StoredBlock {
   /**
    * @param {ValueCache} cache
    * @param {InventoryPart} part
-   * @param {ArrayBuffer} value of `part`
+   * @param {StoredValue} value of `part`
    */
   constructor(cache, { segments = [] }, value) {
     this.#cache = cache;
     this.segments = segments;
-    this.values = new BlockValues(viewSection(value, 0, Uint8Array));
-    this.#slots = viewSection(value, 1, Int32Array);
     let slotCount = 0;
     for (const { rowCount } of segments) this.firstSlots.push((slotCount += rowCount));
+    this.values = new BlockValues(viewSection(value, 0, Uint8Array));
+    /** @type {ArrayType<Uint16Array | Uint32Array>} */
+    const slotType = selectSlotType(slotCount);
+    this.#slots = viewSection(value, 1, slotType);
   }
 
   /**
-   * Returns -1 for a row that is replaced or removed.
+   * Returns -1 for an entry that is replaced or removed.
    * @param {number} segmentIndex
    * @param {number} index in that segment
    */
   findRank(segmentIndex, index) {
-    if (this.#slots.length === 0) return index;
+    const slots = this.#slots;
+    if (slots.length === 0) return index;
     if (!this.#ranksBySlot) {
       const ranks = (this.#ranksBySlot = new Int32Array(this.firstSlots.at(-1) ?? 0).fill(-1));
-      this.#slots.forEach((slot, rank) => (ranks[slot] = rank));
+      for (let rank = 0; rank < slots.length; rank++) ranks[slots[rank] ?? 0] = rank;
     }
     return this.#ranksBySlot[(this.firstSlots[segmentIndex] ?? 0) + index] ?? -1;
   }
 
   /**
    * Writes the key `name` of each of `rows` to `target`.
-   * @param {string} name
+   * @param {string} name `hash`, `name0`, or a key of `RowCursor.readKeys`
    * @param {Uint32Array} rows
    * @param {number} firstRow the row of rank 0
    * @param {Float64Array} target
    */
   async readKeys(name, rows, firstRow, target) {
+    const isStored = name === "hash" || name === "name0";
     const values = await Promise.all(
-      this.segments.map((each) => this.#cache.loadValue(each, name)),
+      this.segments.map((each) => this.#cache.loadValue(each, isStored ? name : "numbers")),
     );
-    const slots = this.#slots;
     values.forEach((value, segmentIndex) => {
-      const keys = viewSection(value, 0, Float64Array);
-      const firstSlot = this.firstSlots[segmentIndex] ?? 0;
-      for (let index = 0; index < rows.length; index++) {
-        const rank = (rows[index] ?? 0) - firstRow;
-        const offset = (slots.length > 0 ? (slots[rank] ?? 0) : rank) - firstSlot;
-        if (offset >= 0 && offset < keys.length) target[index] = keys[offset] ?? 0;
-      }
+      const keys = isStored
+        ? viewSection(value, 0, Float64Array)
+        : openNumbers(value).readKeys(name, this.segments[segmentIndex]?.rowCount ?? 0);
+      copyKeys(keys, this.#slots, this.firstSlots[segmentIndex] ?? 0, rows, firstRow, target);
     });
   }
 
   /**
-   * Visits the row of each of `ranks`, in no order.
-   * @param {number[]} ranks distinct
-   * @param {(cursor: RowCursor, index: number) => unknown} visitRow gets an index into `ranks`
+   * Resolves to the row of each of `ranks`.
+   * @param {number[]} ranks ascending
    */
-  async visitRows(ranks, visitRow) {
-    /** @type {Map<string, {segment: StoredSegment, name: string, indexesByOffset: Map<number, number>}>} */
-    const pages = new Map();
-    ranks.forEach((rank, rankIndex) => {
-      const { segment, index } = this.locateRank(rank);
-      const name = `page${Math.floor(index / PAGE_ROWS)}`;
-      const page = pages.get(segment.id + name) ?? { segment, name, indexesByOffset: new Map() };
-      pages.set(segment.id + name, page);
-      page.indexesByOffset.set(index % PAGE_ROWS, rankIndex);
-    });
-    await Promise.all(
-      Array.from(pages.values(), async ({ segment, name, indexesByOffset }) => {
-        const cursor = openPage(await this.#cache.loadValue(segment, name));
-        for (let offset = 0, last = Math.max(...indexesByOffset.keys()); offset <= last; offset++) {
-          cursor.readNext();
-          const rankIndex = indexesByOffset.get(offset);
-          if (rankIndex !== undefined) visitRow(cursor, rankIndex);
-        }
+  async readRows(ranks) {
+    const rows = /** @type {StoredRow[]} */ (new Array(ranks.length));
+    const names = /** @type {string[]} */ (new Array(ranks.length));
+    await Promise.all([
+      this.#visitEntries("numbers", openNumbers, ranks, (cursor, index) => {
+        rows[index] = cursor.getRow();
       }),
-    );
+      this.visitNames(ranks, (cursor, index) => (names[index] = cursor.getName())),
+    ]);
+    rows.forEach((row, index) => (row.name = names[index] ?? ""));
+    return rows;
+  }
+
+  /**
+   * Visits the name of each of `ranks`, in no order.
+   * @param {number[]} ranks ascending
+   * @param {(cursor: ReturnType<typeof openNames>, index: number) => unknown} visitName gets an
+   *     index into `ranks`
+   */
+  visitNames(ranks, visitName) {
+    return this.#visitEntries("names", openNames, ranks, visitName);
   }
 
   /** @param {number} rank */
   locateRank(rank) {
-    const slot = this.#slots[rank] ?? rank;
-    const segmentIndex = this.firstSlots.findLastIndex((firstSlot) => firstSlot <= slot);
+    const slot = this.#slots.length > 0 ? (this.#slots[rank] ?? 0) : rank;
+    let segmentIndex = 0;
+    while ((this.firstSlots[segmentIndex + 1] ?? Infinity) <= slot) segmentIndex++;
     const segment = /** @type {StoredSegment} */ (this.segments[segmentIndex]);
-    return { segment, index: slot - (this.firstSlots[segmentIndex] ?? 0) };
+    return { segment, segmentIndex, index: slot - (this.firstSlots[segmentIndex] ?? 0) };
+  }
+
+  /**
+   * @template {Parameters<typeof seekRows>[1]} Cursor
+   * @param {string} name of a segment's value
+   * @param {(value: StoredValue) => Cursor} openCursor
+   * @param {number[]} ranks ascending
+   * @param {(cursor: Cursor, index: number) => unknown} visitRow
+   */
+  async #visitEntries(name, openCursor, ranks, visitRow) {
+    const groups = this.segments.map((segment) => ({
+      segment,
+      indexes: /** @type {number[]} */ ([]),
+      positions: /** @type {number[]} */ ([]),
+    }));
+    ranks.forEach((rank, position) => {
+      const { segmentIndex, index } = this.locateRank(rank);
+      groups[segmentIndex]?.indexes.push(index);
+      groups[segmentIndex]?.positions.push(position);
+    });
+    await Promise.all(
+      groups.map(async ({ segment, indexes, positions }) => {
+        if (indexes.length === 0) return;
+        const value = await this.#cache.loadValue(segment, name);
+        const cursor = openCursor(value);
+        seekRows(value, cursor, indexes, (each) => visitRow(cursor, positions[each] ?? 0));
+      }),
+    );
+  }
+}
+
+/**
+ * Copies the keys of those of `rows` that one segment has.
+ * @param {Float64Array} keys
+ * @param {Uint16Array | Uint32Array} slots
+ * @param {number} firstSlot
+ * @param {Uint32Array} rows
+ * @param {number} firstRow
+ * @param {Float64Array} target
+ */
+function copyKeys(keys, slots, firstSlot, rows, firstRow, target) {
+  for (let index = 0; index < rows.length; index++) {
+    const rank = (rows[index] ?? 0) - firstRow;
+    const offset = (slots.length > 0 ? (slots[rank] ?? 0) : rank) - firstSlot;
+    if (offset >= 0 && offset < keys.length) target[index] = keys[offset] ?? 0;
   }
 }

@@ -1,7 +1,8 @@
 // Opens views of a stored snapshot, and walks its listings without the queued edits.
 import { ApiError } from "../core/api.js";
+import { memoizeResult } from "./memoize.js";
 import { hasRow } from "./sorted-arrays.js";
-import { StoredTree, memoizeResult } from "./stored-tree.js";
+import { StoredTree } from "./stored-tree.js";
 import { valueCache } from "./tree-store.js";
 import { TreeView } from "./tree-view.js";
 
@@ -149,7 +150,7 @@ async function findListing(view, id) {
     const { values, rank } = await tree.locateRow(row);
     if (!values.hasMember("lost", rank)) parentIds.push(await tree.readParentId(row));
     parentIds.push(
-      ...tree.nodes.map((node) => node.id).filter((each) => values.hasMember(each, rank)),
+      ...tree.outline.nodes.map((node) => node.id).filter((each) => values.hasMember(each, rank)),
     );
   }
   for (const parentId of parentIds) {

@@ -2,36 +2,38 @@
 // in this snapshot: the ranks of its blocks, one block after another.
 /** @import { ValueCache } from "./value-cache.js" */
 import { mapConcurrently } from "../core/tasks.js";
-import { createByteFinder, decodeText } from "./byte-reader.js";
-import { NameKeys } from "./name-keys.js";
-import { padId, splitId } from "./name-suffix.js";
-import { ParentRuns } from "./row-segment.js";
+import { AnnotationReader } from "./annotation-segment.js";
+import { Hierarchy } from "./hierarchy.js";
+import { memoizeResult } from "./memoize.js";
+import { NameKeys, loadNameKeys } from "./name-keys.js";
+import { splitId } from "./name-suffix.js";
+import { ParentRuns } from "./parent-runs.js";
+import { BLOCK_LENGTH } from "./segment-ids.js";
 import { countBelow, createRowSet, findFirstIndex } from "./sorted-arrays.js";
 import { StoredBlock } from "./stored-block.js";
-import { viewSection } from "./stored-value.js";
 
 /** As in the device's `BlockKey`. */
-const [BLOCK_LENGTH, SHARED_LENGTH, SHARED_INDEX_BITS] = [8192, 1024, 6];
+const [SHARED_LENGTH, SHARED_INDEX_BITS] = [1024, 6];
 const CONCURRENT_BLOCKS = 64;
-const ANNOTATIONS_PREFIX = "annotations:";
-const LINE_FEED = 10;
+const BUCKET_KEY = /^annotations:(.*)\/\d+\/(\d+)$/;
 
 /** @typedef {{part: InventoryPart, firstRow: number, endRow: number}} BlockRange */
 
 export class StoredTree {
   /** @type {BlockRange[]} */
   ranges = [];
-  /** @type {OutlineNode[]} each after its descendants */
-  nodes = [];
+  outline = /** @type {Outline} */ ({});
   nameKeys = new NameKeys({});
   /** @type {Map<string, BlockRange>} */
   #rangesByKey = new Map();
-  /** @type {Map<string, {firstId: string, part: StoredPart}[]>} by the key of their block */
-  #annotationParts = new Map();
-  /** @type {Map<string, Promise<any>>} by the ID of a part, its decoded form */
+  /** @type {Map<string, InventoryPart[]>} by the key of their block and by remainder */
+  #annotationBuckets = new Map();
+  /** @type {Map<string, Promise<any>>} by the ID of a part, its decoded values */
   #decodedParts = new Map();
-  /** @type {ParentRuns[][] | null} by block and segment */
-  #parentRuns = null;
+  /** @type {Map<string, Promise<ParentRuns>>} by the ID of a segment */
+  #decodedParents = new Map();
+  /** @type {Map<null, Promise<Hierarchy>>} */
+  #hierarchy = new Map();
 
   /**
    * @param {ValueCache} cache
@@ -42,14 +44,16 @@ export class StoredTree {
     const tree = new StoredTree(cache);
     for (const [key, part] of Object.entries(parts)) {
       tree.#addPart(key, part);
-      for (const { id } of [part, ...(part.segments ?? [])]) {
-        const decoded = previous && previous.#decodedParts.get(id);
-        if (decoded) tree.#decodedParts.set(id, decoded);
+      const decoded = previous && previous.#decodedParts.get(part.id);
+      if (decoded) tree.#decodedParts.set(part.id, decoded);
+      for (const { id } of part.segments ?? []) {
+        const parents = previous && previous.#decodedParents.get(id);
+        if (parents) tree.#decodedParents.set(id, parents);
       }
     }
     const { folding, outline } = /** @type {Record<"folding" | "outline", StoredPart>} */ (parts);
-    [tree.nameKeys, { nodes: tree.nodes }] = await Promise.all([
-      tree.#decodePart(folding, async () => new NameKeys(await cache.readJson(folding))),
+    [tree.nameKeys, tree.outline] = await Promise.all([
+      loadNameKeys(cache, folding),
       tree.#decodePart(outline, () => cache.readJson(outline)),
     ]);
     return tree;
@@ -118,28 +122,16 @@ export class StoredTree {
    * @param {string} containerId
    */
   async listChildren(containerId) {
-    this.#parentRuns ??= await Promise.all(
-      this.ranges.map(({ part: { segments = [] } }) =>
-        Promise.all(segments.map((segment) => this.#loadParentRuns(segment))),
-      ),
-    );
-    const parentId = splitId(containerId);
-    /** @type {{range: BlockRange, segmentIndex: number, indexes: number[]}[]} */
-    const matches = [];
-    this.ranges.forEach((range, blockIndex) =>
-      this.#parentRuns?.[blockIndex]?.forEach((runs, segmentIndex) => {
-        const indexes = runs.listChildren(parentId);
-        if (indexes.length > 0) matches.push({ range, segmentIndex, indexes });
-      }),
-    );
-    const rows = await mapConcurrently(matches, 8, async ({ range, segmentIndex, indexes }) => {
-      const block = await this.#loadBlock(range);
-      return indexes
-        .map((index) => block.findRank(segmentIndex, index))
-        .filter((rank) => rank >= 0 && !block.values.hasMember("lost", rank))
-        .map((rank) => range.firstRow + rank);
-    });
-    return createRowSet(rows.flat());
+    return createRowSet((await this.#loadHierarchy()).listChildren(containerId));
+  }
+
+  /**
+   * Visits the entries below the directories `ids`.
+   * @param {string[]} ids
+   * @param {(row: number) => unknown} visitRow
+   */
+  async forEachDescendant(ids, visitRow) {
+    if (ids.length > 0) (await this.#loadHierarchy()).forEachDescendant(ids, visitRow);
   }
 
   /**
@@ -162,14 +154,14 @@ export class StoredTree {
    */
   async readRows(rows) {
     const listed = new Array(rows.length);
-    await this.mapBlocks((block, { firstRow, endRow }) => {
+    await this.mapBlocks(async (block, { firstRow, endRow }) => {
       const start = countBelow(rows, firstRow);
       const ranks = Array.from(
         rows.subarray(start, countBelow(rows, endRow)),
         (row) => row - firstRow,
       );
-      return block.visitRows(ranks, (cursor, index) => {
-        listed[start + index] = { ...cursor.getRow(), row: rows[start + index] };
+      (await block.readRows(ranks)).forEach((stored, index) => {
+        listed[start + index] = { ...stored, row: rows[start + index] };
       });
     }, rows);
     return listed;
@@ -192,19 +184,39 @@ export class StoredTree {
    * @returns {Promise<StoredAnnotations | null>}
    */
   async readAnnotations(id) {
-    const row = await this.findRow(id);
-    const location = row >= 0 && (await this.locateRow(row));
-    if (!location || !location.values.hasMember("annotated", location.rank)) return null;
-    const [nearest] = (this.#annotationParts.get(getBlockKey(id)) ?? [])
-      .filter(({ firstId }) => firstId <= padId(id))
-      .sort((left, right) => (left.firstId < right.firstId ? 1 : -1));
-    if (!nearest) return null;
-    const bytes = viewSection(await this.cache.loadValue(nearest.part), 0, Uint8Array);
-    const prefix = new TextEncoder().encode(`\n${id} `);
-    const start = createByteFinder(prefix)(bytes);
-    if (start < 0) return null;
-    const end = bytes.indexOf(LINE_FEED, start + 1);
-    return JSON.parse(decodeText(bytes.subarray(start + prefix.length, end < 0 ? undefined : end)));
+    const { stream, sequence } = splitId(id);
+    const buckets = this.#annotationBuckets.get(getBlockKey(id)) ?? [];
+    const part = buckets[sequence % buckets.length];
+    const bucket = part && (await this.#loadBlock({ part }));
+    const rank = bucket?.values.findRank(stream, sequence) ?? -1;
+    if (!bucket || rank < 0) return null;
+    const { segment, index } = bucket.locateRank(rank);
+    return new AnnotationReader(await this.cache.loadValue(segment, "entries")).readEntry(index);
+  }
+
+  /**
+   * Visits the attributes and tags of every entry that has annotations.
+   * @param {(row: number, values: RuleValues) => unknown} visitEntry
+   */
+  async forEachAnnotated(visitEntry) {
+    await mapConcurrently([...this.#annotationBuckets], 8, async ([key, parts]) => {
+      const range = /** @type {BlockRange} */ (this.#rangesByKey.get(key));
+      const { values } = await this.#loadBlock(range);
+      for (const part of parts) {
+        const bucket = await this.#loadBlock({ part });
+        const stored = bucket.segments.map((each) => this.cache.readValue(each, "entries"));
+        const readers = (await Promise.all(stored)).map((value) => new AnnotationReader(value));
+        const streams = bucket.values.listStreams();
+        bucket.values.forEachId((rank, streamIndex, sequence) => {
+          const { segmentIndex, index } = bucket.locateRank(rank);
+          const row = range.firstRow + values.findRank(streams[streamIndex] ?? "", sequence);
+          visitEntry(
+            row,
+            /** @type {AnnotationReader} */ (readers[segmentIndex]).readValues(index),
+          );
+        });
+      }
+    });
   }
 
   /**
@@ -212,15 +224,16 @@ export class StoredTree {
    * @param {InventoryPart} part
    */
   #addPart(key, part) {
-    if (part.liveCount) {
+    const [, blockName, remainder] = BUCKET_KEY.exec(key) ?? [];
+    if (remainder) {
+      const buckets = this.#annotationBuckets.get(`block:${blockName}`) ?? [];
+      this.#annotationBuckets.set(`block:${blockName}`, buckets);
+      buckets[Number(remainder)] = part;
+    } else if (part.liveCount) {
       const firstRow = this.ranges.at(-1)?.endRow ?? 0;
       const range = { part, firstRow, endRow: firstRow + part.liveCount };
       this.ranges.push(range);
       this.#rangesByKey.set(key, range);
-    } else if (key.startsWith(ANNOTATIONS_PREFIX)) {
-      const id = key.slice(ANNOTATIONS_PREFIX.length);
-      const others = this.#annotationParts.get(getBlockKey(id)) ?? [];
-      this.#annotationParts.set(getBlockKey(id), [...others, { firstId: padId(id), part }]);
     }
   }
 
@@ -231,7 +244,7 @@ export class StoredTree {
     return /** @type {BlockRange} */ (ranges[index]);
   }
 
-  /** @param {BlockRange} range */
+  /** @param {{part: InventoryPart}} range */
   #loadBlock({ part }) {
     return this.#decodePart(
       part,
@@ -239,10 +252,20 @@ export class StoredTree {
     );
   }
 
+  #loadHierarchy() {
+    const loadBlocks = () =>
+      this.mapBlocks(async (block, { firstRow }) => {
+        const parents = await Promise.all(block.segments.map((each) => this.#loadParentRuns(each)));
+        return { block, firstRow, parents };
+      });
+    return memoizeResult(this.#hierarchy, null, async () => new Hierarchy(await loadBlocks()));
+  }
+
   /** @param {StoredSegment} segment */
   #loadParentRuns(segment) {
-    return this.#decodePart(
-      segment,
+    return memoizeResult(
+      this.#decodedParents,
+      segment.id,
       async () => new ParentRuns(await this.cache.readValue(segment, "parents")),
     );
   }
@@ -256,25 +279,6 @@ export class StoredTree {
   #decodePart({ id }, decode) {
     return memoizeResult(this.#decodedParts, id, decode);
   }
-}
-
-/**
- * Returns the promise that `results` has for `key`, or else that of `compute`. Forgets a failure.
- * @template Key, Result
- * @param {Map<Key, Promise<Result>>} results
- * @param {Key} key
- * @param {() => Promise<Result>} compute
- * @param {number} maxCount beyond it, the oldest result is removed
- */
-export function memoizeResult(results, key, compute, maxCount = Infinity) {
-  let result = results.get(key);
-  if (!result) {
-    results.set(key, (result = compute()));
-    result.catch(() => results.delete(key));
-    const [oldestKey = key] = results.keys();
-    if (results.size > maxCount) results.delete(oldestKey);
-  }
-  return result;
 }
 
 /** @param {string} id */

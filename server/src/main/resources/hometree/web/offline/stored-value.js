@@ -12,7 +12,10 @@ export function mixHash(hash, value) {
   return product ^ (product >>> 15);
 }
 
-/** @param {ArrayBufferView[]} sections */
+/**
+ * @param {ArrayBufferView[]} sections
+ * @returns {StoredValue}
+ */
 export function packSections(sections) {
   let offset = alignLength(4 * (2 + sections.length));
   const buffer = new ArrayBuffer(
@@ -26,11 +29,11 @@ export function packSections(sections) {
     offset += alignLength(section.byteLength);
   }
   words[0] = computeChecksum(words);
-  return buffer;
+  return bytes;
 }
 
 /**
- * Returns whether `value` is an intact result of `packSections`.
+ * Returns whether `value` is the intact buffer of a result of `packSections`.
  * @param {unknown} value
  * @returns {value is ArrayBuffer}
  */
@@ -42,15 +45,15 @@ export function isIntact(value) {
 
 /**
  * @template View
- * @param {ArrayBuffer} value
+ * @param {StoredValue} value
  * @param {number} index
- * @param {{BYTES_PER_ELEMENT: number, new (buffer: ArrayBuffer, offset: number, length: number): View}} type
+ * @param {ArrayType<View>} type
  */
-export function viewSection(value, index, type) {
-  const words = new Int32Array(value);
-  let offset = alignLength(4 * (2 + (words[1] ?? 0)));
+export function viewSection({ buffer, byteOffset, length }, index, type) {
+  const words = new Int32Array(buffer, byteOffset, length / 4);
+  let offset = byteOffset + alignLength(4 * (2 + (words[1] ?? 0)));
   for (let other = 0; other < index; other++) offset += alignLength(words[2 + other] ?? 0);
-  return new type(value, offset, (words[2 + index] ?? 0) / type.BYTES_PER_ELEMENT);
+  return new type(buffer, offset, (words[2 + index] ?? 0) / type.BYTES_PER_ELEMENT);
 }
 
 /** @param {number} length */
@@ -58,9 +61,16 @@ function alignLength(length) {
   return Math.ceil(length / ALIGNMENT) * ALIGNMENT;
 }
 
-/** @param {Int32Array} words */
+/**
+ * Two chains of multiplications run at once, and a value has an even number of words.
+ * @param {Int32Array} words
+ */
 function computeChecksum(words) {
-  let hash = words.length + 1;
-  for (let index = 1; index < words.length; index++) hash = mixHash(hash, words[index] ?? 0);
-  return hash;
+  let even = words.length + 1;
+  let odd = words[1] ?? 0;
+  for (let index = 2; index < words.length; index += 2) {
+    even = mixHash(even, words[index] ?? 0);
+    odd = mixHash(odd, words[index + 1] ?? 0);
+  }
+  return mixHash(mixHash(0, even), odd);
 }

@@ -2,20 +2,22 @@
 // parts, and is written with them, so an interrupted sync resumes. It is the device's tree only when a
 // whole response has been applied.
 /** @import { ValueCache } from "./value-cache.js" */
+import { decodeAnnotationSegment } from "./annotation-segment.js";
 import { BlockValues } from "./block-values.js";
 import { ByteReader, decodeText } from "./byte-reader.js";
-import { NameKeys } from "./name-keys.js";
+import { loadNameKeys } from "./name-keys.js";
 import { decodeSegment } from "./row-segment.js";
+import { selectSlotType } from "./stored-block.js";
 import { packSections } from "./stored-value.js";
-import { getValueKey } from "./value-cache.js";
 
-const FORMAT = 1;
+const FORMAT = 2;
 const LENGTH_BYTES = 4;
 const MAX_UNSTORED_BYTES = 8 << 20;
-const MAX_UNSTORED_MILLIS = 500;
+const MAX_UNSTORED_MILLIS = 1500;
 /** A shorter last segment is fetched again with the next change, which merges the two. */
 const MIN_RETAINED_ROWS = 256;
-const MAX_SEGMENTS = 4;
+/** Blocks change together, so different limits keep one sync from merging all of them. */
+const [MIN_SEGMENT_LIMIT, SEGMENT_LIMIT_SPREAD] = [6, 10];
 /** The last response needs nothing that is stored, unless a second change of the pairing precedes it. */
 const MAX_REQUEST_COUNT = 3;
 
@@ -28,13 +30,13 @@ export function listStoredParts(inventory) {
  * Stores what `inventory` lacks of one snapshot, updates it, and resolves to that snapshot's header.
  * @param {ValueCache} cache
  * @param {Inventory} inventory
- * @param {(body: string) => Promise<ReadableStream<Uint8Array>>} sendRequest
+ * @param {(request: object) => Promise<ReadableStream<Uint8Array>>} sendRequest
  * @param {{storedCount: number, totalCount: number}} progress
  */
 export async function fetchDelta(cache, inventory, sendRequest, progress) {
   for (let requestCount = 0; requestCount < MAX_REQUEST_COUNT; requestCount++) {
     const delta = new StagedDelta(cache, inventory, requestCount === 0);
-    const header = await delta.applyResponse(await sendRequest(delta.formatRequest()), progress);
+    const header = await delta.applyResponse(await sendRequest(delta.createRequest()), progress);
     if (header) return header;
   }
   throw new Error("The device's list of files does not match its checksums.");
@@ -45,11 +47,10 @@ class StagedDelta {
   #inventory;
   /** @type {Map<string, StoredSegment[]>} by key, the segments that the response adds to */
   #baseSegments = new Map();
-  /** @type {Map<string, ArrayBuffer>} */
+  /** @type {Map<string, StoredValue>} */
   #unstoredValues = new Map();
   #unstoredBytes = 0;
   #lastWrite = { millis: performance.now(), completion: Promise.resolve() };
-  #nameKeys = /** @type {NameKeys | null} */ (null);
   #vectorId = createPartId();
   #isComplete = true;
 
@@ -65,16 +66,16 @@ class StagedDelta {
       this.#baseSegments.set(key, selectBaseSegments(part));
   }
 
-  formatRequest() {
+  createRequest() {
     const { parts, vectors } = this.#inventory;
     const indexesById = new Map(Object.keys(vectors).map((id, index) => [id, index]));
-    return JSON.stringify({
+    return {
       vectors: Object.values(vectors),
       parts: Object.entries(parts).map(([key, { digest }]) => {
         const segment = this.#baseSegments.get(key)?.at(-1);
         return `${key} ${digest}${segment ? ` ${indexesById.get(segment.vectorId)}` : ""}`;
       }),
-    });
+    };
   }
 
   /**
@@ -88,15 +89,18 @@ class StagedDelta {
     try {
       for await (const reader of iterateFrames(body)) {
         const [key, digest] = [reader.readString(), reader.readString()];
-        const bytes = reader.bytes.subarray(reader.offset);
-        if (!header) header = this.#applyHeader(JSON.parse(decodeText(bytes)));
-        else if (key.startsWith("block:")) await this.#applyBlock(key, digest, reader, header);
-        else this.#applyPart(key, digest, bytes);
-        Object.assign(progress, { storedCount: frameCount++, totalCount: header.frame_count });
+        if (!header)
+          header = this.#applyHeader(JSON.parse(decodeText(reader.bytes.subarray(reader.offset))));
+        else if (key.includes(":")) await this.#applyBlock(key, digest, reader, header);
+        else this.#applyPart(key, digest, reader.readBytes());
+        Object.assign(progress, {
+          storedCount: frameCount++,
+          totalCount: header.frame_keys.length,
+        });
         const isDue = performance.now() - this.#lastWrite.millis > MAX_UNSTORED_MILLIS;
         if (isDue || this.#unstoredBytes > MAX_UNSTORED_BYTES) await this.#startWrite();
       }
-      if (header?.frame_count !== frameCount - 1)
+      if (header?.frame_keys.length !== frameCount - 1)
         throw new Error("The device's list of files has ended early.");
       // An entry that has left a limited phone's folders must not stay in a segment.
       if (header.scoped) this.#discardParts((part) => part.hasRemovedRows);
@@ -112,6 +116,9 @@ class StagedDelta {
     if (header.format !== FORMAT)
       throw new Error("The device has another version of this page. Close it and open it again.");
     header.removed_keys.forEach((key) => delete this.#inventory.parts[key]);
+    // These reads share a transaction, and overlap with the download.
+    for (const segment of header.frame_keys.flatMap((key) => this.#baseSegments.get(key) ?? []))
+      this.#cache.loadValue(segment, "ids").catch(() => null); // The frame's own read reports it.
     this.#lastWrite.millis = performance.now();
     return header;
   }
@@ -122,12 +129,12 @@ class StagedDelta {
    * @param {Uint8Array} bytes
    */
   #applyPart(key, digest, bytes) {
-    if (key === "folding") {
-      this.#nameKeys = new NameKeys(JSON.parse(decodeText(bytes)));
-      // The keys of the stored names depend on the table.
-      this.#discardParts((part) => part.segments);
-    }
-    this.#inventory.parts[key] = { ...this.#stagePart([["bytes", packSections([bytes])]]), digest };
+    // The keys of the stored names depend on the table.
+    if (key === "folding") this.#discardParts((part) => part.segments);
+    this.#inventory.parts[key] = {
+      ...this.#stagePart(new Map([["bytes", packSections([bytes])]])),
+      digest,
+    };
   }
 
   /**
@@ -139,13 +146,14 @@ class StagedDelta {
   async #applyBlock(key, digest, reader, header) {
     const { parts, vectors } = this.#inventory;
     if (!parts.folding) throw new Error("The device has sent names before their folding table.");
-    this.#nameKeys ??= new NameKeys(await this.#cache.readJson(parts.folding));
     const segments = [...(this.#baseSegments.get(key) ?? [])];
-    const storedIds = Promise.all(segments.map((segment) => this.#cache.readValue(segment, "ids")));
+    const storedIds = Promise.all(segments.map((segment) => this.#cache.loadValue(segment, "ids")));
     const bytes = reader.readBytes();
-    const { rowCount, values } = decodeSegment(reader, this.#nameKeys);
+    const { rowCount, values } = key.startsWith("block:")
+      ? decodeSegment(reader, await loadNameKeys(this.#cache, parts.folding))
+      : decodeAnnotationSegment(reader);
     const idColumns = await storedIds;
-    if (rowCount > 0) idColumns.push(/** @type {ArrayBuffer} */ (values.get("ids")));
+    if (rowCount > 0) idColumns.push(/** @type {StoredValue} */ (values.get("ids")));
     const block = new BlockValues(bytes);
     const match = block.matchSegments(idColumns);
     if (!match) {
@@ -154,12 +162,17 @@ class StagedDelta {
       this.#isComplete = false;
       return;
     }
+    const slots = new (selectSlotType(match.slotCount))(match.slots);
+    // The block's values are stored with its new segment, which may outlive them.
+    const part = this.#stagePart(
+      new Map([["bytes", packSections([bytes, slots])], ...(rowCount > 0 ? values : [])]),
+    );
     if (rowCount > 0) {
       vectors[this.#vectorId] = header.vector;
-      segments.push({ ...this.#stagePart([...values]), rowCount, vectorId: this.#vectorId });
+      segments.push({ ...part, rowCount, vectorId: this.#vectorId });
     }
     parts[key] = {
-      ...this.#stagePart([["bytes", packSections([bytes, match.slots])]]),
+      ...part,
       digest,
       segments,
       liveCount: block.liveCount,
@@ -177,14 +190,15 @@ class StagedDelta {
     }
   }
 
-  /** @param {[string, ArrayBuffer][]} namedValues */
-  #stagePart(namedValues) {
-    const part = { id: createPartId(), valueCount: namedValues.length };
-    for (const [name, value] of namedValues) {
-      this.#unstoredValues.set(getValueKey(part, name), value);
+  /** @param {Map<string, StoredValue>} valuesByName */
+  #stagePart(valuesByName) {
+    const id = createPartId();
+    const values = this.#cache.packPart(id, valuesByName);
+    for (const [key, value] of values) {
+      this.#unstoredValues.set(key, value);
       this.#unstoredBytes += value.byteLength;
     }
-    return part;
+    return { id, valueCount: values.size };
   }
 
   /** Waits for the previous write, so that decoding overlaps with only one. */
@@ -211,7 +225,8 @@ function selectBaseSegments({ segments = [], liveCount = 0 }) {
   const retained = segments.filter(
     ({ rowCount }, index) => index === 0 || rowCount >= MIN_RETAINED_ROWS,
   );
-  return retained.length < MAX_SEGMENTS ? retained : retained.slice(0, 1);
+  const limit = MIN_SEGMENT_LIMIT + ((segments[0]?.id.charCodeAt(0) ?? 0) % SEGMENT_LIMIT_SPREAD);
+  return retained.length < limit ? retained : retained.slice(0, 1);
 }
 
 function createPartId() {

@@ -11,16 +11,15 @@ export const syncProgress = { storedCount: 0, totalCount: 0 };
  * Stores what `inventory` lacks, and resolves to a manifest that the caller may publish.
  * @param {Inventory} inventory
  * @param {number[]} includedSequences of the edits that the device has confirmed
+ * @param {string | null} token that of the stored tree, which the device must cover
  * @param {(body: string) => Promise<Response>} sendRequest to `offline/delta`
  * @returns {Promise<Manifest>}
  */
-export async function downloadSnapshot(inventory, includedSequences, sendRequest) {
+export async function downloadSnapshot(inventory, includedSequences, token, sendRequest) {
   const syncMillis = Date.now();
-  let [coveringToken, derivationMillis] = [/** @type {string | null} */ (null), 0];
-  const openStream = async (/** @type {string} */ body) => {
-    const startMillis = performance.now();
-    const response = await sendRequest(body);
-    derivationMillis += performance.now() - startMillis;
+  let coveringToken = /** @type {string | null} */ (null);
+  const openStream = async (/** @type {object} */ request) => {
+    const response = await sendRequest(JSON.stringify({ ...request, token: token ?? undefined }));
     coveringToken = response.headers.get("Hometree-Session");
     return /** @type {ReadableStream<Uint8Array>} */ (response.body);
   };
@@ -31,7 +30,6 @@ export async function downloadSnapshot(inventory, includedSequences, sendRequest
     coveringToken,
     syncMillis,
     includedSequences,
-    derivationMillis,
     deviceName: header.device_name,
     isReadOnly: header.read_only,
     isScoped: header.scoped,

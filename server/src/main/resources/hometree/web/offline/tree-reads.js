@@ -3,6 +3,7 @@
 /** @import { LocalView } from "./local-view.js" */
 import { ApiError, SESSION_HEADER, hasErrorCode, sendToDevice } from "../core/api.js";
 import { isReachable, liveState } from "../core/live.js";
+import { sleep } from "../core/tasks.js";
 import { startDownload } from "./download.js";
 import { openLocalView } from "./local-view.js";
 import { applyQueuedEdits, isPending, readEdits, selectLaterEdits } from "./outbox.js";
@@ -10,6 +11,7 @@ import { findStoredFile } from "./stored-files.js";
 import { FIRST_SYNC_LOCK, SNAPSHOT_LOCK, loadManifest, syncTree } from "./tree-sync.js";
 
 const TREE_OPERATIONS = ["list", "search", "stat"];
+const HEDGE_DELAY_MILLIS = 1500;
 
 /**
  * Resolves to null if a snapshot has been stored in the meantime.
@@ -27,14 +29,32 @@ export async function readBeforeFirstSync(operation, options) {
 }
 
 /**
- * Uses the device's answer if it is of the stored snapshot. If the device is ahead, the snapshot
- * answers, or else the device's answer waits for a sync.
+ * Asks the device, and the snapshot too once that takes long: a connection may have died silently.
  * @param {Manifest} manifest
  * @param {string} operation
  * @param {RequestOptions} options
  */
 export async function readOnline(manifest, operation, options) {
   if (!TREE_OPERATIONS.includes(operation)) return sendToDevice("GET", operation, options);
+  const request = new AbortController();
+  const signal = AbortSignal.any([request.signal, options.signal ?? request.signal]);
+  const answer = readFromDevice(manifest, operation, { ...options, signal });
+  const readStored = async () => {
+    await sleep(HEDGE_DELAY_MILLIS);
+    const stored = signal.aborted ? null : await readLocally(operation, options).catch(() => null);
+    return stored ? Response.json(copyAvailability(null, await stored.json())) : answer;
+  };
+  return Promise.race([answer, readStored()]).finally(() => request.abort());
+}
+
+/**
+ * Uses the device's answer if it is of the stored snapshot. If the device is ahead, the snapshot
+ * answers, or else the device's answer waits for a sync.
+ * @param {Manifest} manifest
+ * @param {string} operation
+ * @param {RequestOptions} options
+ */
+async function readFromDevice(manifest, operation, options) {
   const edits = selectLaterEdits(await readEdits(), manifest);
   let response;
   try {
@@ -52,7 +72,7 @@ export async function readOnline(manifest, operation, options) {
   try {
     if (!isCovered) await syncTree();
   } catch (error) {
-    // Full storage has deleted the snapshot. After any other failure, names can still be searched.
+    // Full storage has deleted the snapshot. After any other failure, it can still answer.
     if (await loadManifest())
       return readLocally(operation, options).catch(() => Promise.reject(error));
   }
@@ -106,14 +126,14 @@ export function createOfflineError({ deviceName }) {
 
 /**
  * Availability is no part of a snapshot, so the device's is used.
- * @param {EntryPage | Details} source
+ * @param {EntryPage | Details | null} source
  * @param {EntryPage | Details} target
  */
 function copyAvailability(source, target) {
   const listEntries = (/** @type {EntryPage | Details} */ json) =>
     "entries" in json ? json.entries : [json];
   const availabilityById = new Map(
-    listEntries(source).map(({ id, availability }) => [id, availability]),
+    (source ? listEntries(source) : []).map(({ id, availability }) => [id, availability]),
   );
   for (const entry of listEntries(target)) {
     const peer = liveState.status?.peers?.find(({ name }) => name === entry.device);

@@ -24,7 +24,7 @@ const store = {
   async writeValues(values, inventory) {
     const text = JSON.stringify(inventory);
     await runTransaction("chunks", "readwrite", (chunks) => {
-      values.forEach((value, key) => chunks.put(value, key));
+      values.forEach((value, key) => chunks.put(value.buffer, key));
       chunks.put(text, INVENTORY_KEY);
     });
   },

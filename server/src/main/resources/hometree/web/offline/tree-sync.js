@@ -1,6 +1,6 @@
 // Keeps the stored tree current. The manifest is replaced last and in one transaction, so the tree that
 // readers see is always one complete snapshot.
-import { SESSION_HEADER, getSessionToken, hasErrorCode } from "../core/api.js";
+import { SESSION_HEADER, hasErrorCode } from "../core/api.js";
 import { notifyChange } from "../core/live.js";
 import { deleteValues, isStorageFull, readValues, runTransaction } from "./database.js";
 import { startDownload } from "./download.js";
@@ -44,32 +44,30 @@ export function deleteManifest() {
   return deleteValues("state", [MANIFEST_KEY, LISTINGS_MANIFEST_KEY, "sync-millis"]);
 }
 
-/**
- * Stores a snapshot that is at least as new as the device is now, and resolves to the milliseconds
- * that the device took to derive it.
- */
+/** Stores a snapshot that is at least as new as the device is now, and notifies the views. */
 export async function syncTree() {
   const requestMillis = Date.now();
   const initialMillis = (await loadManifest())?.syncMillis;
   return navigator.locks.request(SYNC_LOCK, async () => {
     const previous = await loadManifest();
     if (previous && previous.syncMillis !== initialMillis && previous.syncMillis > requestMillis)
-      return 0;
+      return void notifyChange();
     try {
       if (previous) {
         // The device rejects the snapshot's token if another household has taken over its address.
-        const millis = await replaceSnapshot(previous).catch((error) => {
-          if (!(hasErrorCode(error, "invalid_request") && error.message.includes(SESSION_HEADER)))
-            throw error;
-          return null;
+        const isForeign = await replaceSnapshot(previous).catch((error) => {
+          if (hasErrorCode(error, "invalid_request") && error.message.includes(SESSION_HEADER))
+            return true;
+          throw error;
         });
-        if (millis !== null) return millis;
+        if (!isForeign) return;
       }
       await deleteManifest();
       // The page shows newer states during the long first download, so a short second one follows.
       await stageSnapshot(null);
-      return await navigator.locks.request(FIRST_SYNC_LOCK, () => replaceSnapshot(null));
+      await navigator.locks.request(FIRST_SYNC_LOCK, () => replaceSnapshot(null));
     } catch (error) {
+      notifyChange(); // Reports are live, and the listings may be so from now on.
       if (!isStorageFull(error)) throw error;
       // A snapshot that cannot be replaced would freeze the view. Without one, the page is live.
       await deleteManifest();
@@ -94,7 +92,6 @@ async function replaceSnapshot(previous) {
     await deleteUnusedParts(oldPartIds, manifest);
   });
   hasSynced = true;
-  return manifest.derivationMillis;
 }
 
 /**
@@ -111,12 +108,11 @@ async function stageSnapshot(previous) {
   hasSynced = false;
   const oldPartIds = inventories.flatMap(listStoredParts).map(({ id }) => id);
   const includedSequences = await listDeliveredSequences();
-  const token = previous?.coveringToken;
-  // A request carries one token, and the session's is the one that covers the delivered edits.
-  if (token && token !== getSessionToken())
-    await (await startDownload("stat", { query: { path: "/" } })).json();
-  const manifest = await downloadSnapshot(inventory, includedSequences, (body) =>
-    startDownload("offline/delta", { body, headers: token ? { [SESSION_HEADER]: token } : {} }),
+  const manifest = await downloadSnapshot(
+    inventory,
+    includedSequences,
+    previous?.coveringToken ?? null,
+    (body) => startDownload("offline/delta", { body }),
   );
   return { manifest, oldPartIds };
 }

@@ -13,8 +13,7 @@ export async function upgradeStoredTree() {
     const old = await readManifest(LISTINGS_MANIFEST_KEY);
     if (!old || (await readManifest())) return;
     const sendRequest = async (/** @type {string} */ body) => {
-      const headers = { "Hometree-Session": old.coveringToken ?? "" };
-      const response = await fetch("v1/offline/delta", { method: "POST", body, headers });
+      const response = await fetch("v1/offline/delta", { method: "POST", body });
       if (!response.ok) throw new Error(`offline/delta has returned status ${response.status}`);
       return response;
     };
@@ -22,7 +21,7 @@ export async function upgradeStoredTree() {
       const inventory = await readInventory();
       await verifyInventory(inventory);
       // Without the page's session token, no delivered edit is known to be included.
-      const manifest = await downloadSnapshot(inventory, [], sendRequest);
+      const manifest = await downloadSnapshot(inventory, [], old.coveringToken, sendRequest);
       await writeValue("state", JSON.stringify(manifest), MANIFEST_KEY);
     } catch (error) {
       // Only the new page can make room, by deleting the listings.

@@ -4,17 +4,16 @@
 import { getParentPath, joinPath, splitPath } from "../core/paths.js";
 import { EditedTree, ROOT_ID } from "./edited-tree.js";
 import { ListingNames } from "./listing-names.js";
-import { findNameMatches } from "./name-search.js";
+import { memoizeResult } from "./memoize.js";
 import { appendSuffix } from "./name-suffix.js";
+import { findMatches } from "./rule-evaluator.js";
 import { partitionRows } from "./sorted-arrays.js";
-import { memoizeResult } from "./stored-tree.js";
+import { formatMillis } from "./time-format.js";
 
 const MAX_CACHED_FOLDERS = 8;
 const MAX_CACHED_DIRECTORIES = 1000;
 const MAX_CACHED_PATHS = 10_000;
 const LOST_ID = "lost";
-/** The years 1 to 9999, as in the API. */
-const [MIN_MILLIS, MAX_MILLIS] = [-62_135_596_800_000, 253_402_300_799_999];
 
 export class TreeView {
   /** @type {Map<string, Promise<ListingContents>>} */
@@ -64,7 +63,7 @@ export class TreeView {
    * @returns {Promise<TreeLocation>}
    */
   async locateNode(node) {
-    const row = node.device ? await this.tree.findRow(node.id) : -1;
+    const row = await this.tree.findRow(node.id);
     const listed = row < 0 ? undefined : await this.tree.readRow(row);
     return { name: node.name, path: this.edited.getPath(node), node, listed };
   }
@@ -118,9 +117,9 @@ export class TreeView {
     return { ...contents, rows };
   }
 
-  /** @param {string} text words and quoted phrases */
+  /** @param {string} text a rule */
   loadMatches(text) {
-    return this.#loadFolder(`search ${text}`, () => findNameMatches(this.edited, text));
+    return this.#loadFolder(`search ${text}`, () => findMatches(this.edited, text));
   }
 
   /**
@@ -249,18 +248,12 @@ export class TreeView {
         ? this.#loadPath(parentRow)
         : { path: parentNode ? edited.getPath(parentNode) : "/", isCanonical: Boolean(parentNode) },
     ]);
-    const folder =
-      !parent.isCanonical &&
-      tree.nodes.find(({ id, members }) => members === "set" && values.hasMember(id, rank));
+    const folderId =
+      !parent.isCanonical && tree.outline.path_folder_ids.find((id) => values.hasMember(id, rank));
+    const folder = folderId && edited.nodesById.get(folderId);
     if (!folder)
       return { path: joinPath(parent.path, diskName), diskName, isCanonical: parent.isCanonical };
     const name = await getName(this.#loadFolder(folder.id, () => edited.listMembers(folder)));
     return { path: joinPath(edited.getPath(folder), name), diskName, isCanonical: false };
   }
-}
-
-/** @param {number} millis */
-function formatMillis(millis) {
-  const clamped = Math.max(MIN_MILLIS, Math.min(MAX_MILLIS, millis));
-  return new Date(clamped).toISOString().replace(/(\.000)?Z/, "");
 }

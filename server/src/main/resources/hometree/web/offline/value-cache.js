@@ -1,8 +1,11 @@
 // Reads and verifies the values of stored parts, and keeps the recent ones. A part never changes.
+// IndexedDB takes as long for one value as for 30 KB, so the values of a small part share a bundle.
 import { decodeText } from "./byte-reader.js";
-import { isIntact, viewSection } from "./stored-value.js";
+import { isIntact, packSections, viewSection } from "./stored-value.js";
 
 const MAX_CACHED_BYTES = 72 << 20;
+const MAX_BUNDLE_BYTES = 128 << 10;
+const BUNDLE = "bundle";
 
 export class DamagedTreeError extends Error {
   constructor() {
@@ -10,16 +13,8 @@ export class DamagedTreeError extends Error {
   }
 }
 
-/**
- * @param {StoredPart} part
- * @param {string} name
- */
-export function getValueKey(part, name) {
-  return `${part.id} ${name}`;
-}
-
 export class ValueCache {
-  /** @type {Map<string, {value: Promise<ArrayBuffer>, byteCount: number}>} oldest first */
+  /** @type {Map<string, {value: Promise<StoredValue>, byteCount: number}>} oldest first */
   #entries = new Map();
   #byteCount = 0;
 
@@ -29,15 +24,31 @@ export class ValueCache {
   }
 
   /**
-   * Bypasses the cache. Reports a damaged or missing value to the store, and rejects.
+   * Returns the values to store for a new part, by key. A bundle is cached, because a listing reads
+   * it next.
+   * @param {string} id of the part
+   * @param {Map<string, StoredValue>} valuesByName
+   */
+  packPart(id, valuesByName) {
+    const values = [...valuesByName.values()];
+    if (values.length > 1 && values.reduce((sum, { length }) => sum + length, 0) > MAX_BUNDLE_BYTES)
+      return new Map(Array.from(valuesByName, ([name, value]) => [`${id} ${name}`, value]));
+    const names = new TextEncoder().encode([...valuesByName.keys()].join());
+    const bundle = packSections([names, ...values]);
+    this.#loadKey(`${id} ${BUNDLE}`, async () => bundle);
+    return new Map([[`${id} ${BUNDLE}`, bundle]]);
+  }
+
+  /**
+   * Resolves to a value that the caller may retain, and that takes no room in the cache. Reports a
+   * damaged or missing value to the store, and rejects.
    * @param {StoredPart} part
    * @param {string} name
    */
   async readValue(part, name = "bytes") {
-    const value = await this.store.readValue(getValueKey(part, name));
-    if (isIntact(value)) return value;
-    await this.store.reportDamage(getValueKey(part, name));
-    throw new DamagedTreeError();
+    if (part.valueCount === 1) return (await this.loadValue(part, name)).slice();
+    const key = `${part.id} ${name}`;
+    return this.#entries.get(key)?.value ?? this.#readKey(key);
   }
 
   /** @param {StoredPart} part */
@@ -46,13 +57,33 @@ export class ValueCache {
   }
 
   /**
+   * As `readValue`, but caches the value.
    * @param {StoredPart} part
    * @param {string} name
    */
-  loadValue(part, name = "bytes") {
-    const key = getValueKey(part, name);
+  async loadValue(part, name = "bytes") {
+    const key = `${part.id} ${part.valueCount === 1 ? BUNDLE : name}`;
+    const value = await this.#loadKey(key, () => this.#readKey(key));
+    if (part.valueCount > 1) return value;
+    const names = decodeText(viewSection(value, 0, Uint8Array)).split(",");
+    return viewSection(value, 1 + names.indexOf(name), Uint8Array);
+  }
+
+  /** @param {string} key */
+  async #readKey(key) {
+    const value = await this.store.readValue(key);
+    if (isIntact(value)) return new Uint8Array(value);
+    await this.store.reportDamage(key);
+    throw new DamagedTreeError();
+  }
+
+  /**
+   * @param {string} key
+   * @param {() => Promise<StoredValue>} readValue
+   */
+  #loadKey(key, readValue) {
     const known = this.#entries.get(key);
-    const entry = known ?? { value: this.readValue(part, name), byteCount: 0 };
+    const entry = known ?? { value: readValue(), byteCount: 0 };
     this.#entries.delete(key);
     this.#entries.set(key, entry);
     if (!known) {

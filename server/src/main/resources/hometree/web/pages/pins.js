@@ -61,7 +61,7 @@ export function createPinsPage(_parameters, signal) {
     ];
   }
   const description = IS_PAIRED
-    ? "With no network, you can browse the saved list of files, search their names and open pinned files."
+    ? "With no network, you can browse and search the saved list of files, and open pinned files."
     : "You can always browse and search everything. Pinned files also open with no network.";
   return createReportPage({
     title: "Offline",

@@ -2,9 +2,10 @@ package hometree.api.offline;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import hometree.api.endpoint.EntryWriter;
 import hometree.http.Json;
 import hometree.http.Timestamps;
@@ -18,6 +19,8 @@ import hometree.tree.RandomTree;
 import hometree.tree.SortKey;
 import hometree.tree.TreeReader;
 import hometree.tree.name.TreePaths;
+import hometree.tree.rule.Rule;
+import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -33,6 +36,7 @@ import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import java.util.zip.InflaterInputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -45,13 +49,16 @@ import org.junit.jupiter.params.provider.MethodSource;
 @RequiresPrograms("node")
 class StoredTreePropertyTest {
   private static final int STEP_COUNT = 14;
+  private static final int MAX_PAGE_SIZE = 10_000;
   private static final int BULK_FILE_COUNT = 12_000;
 
   /** The page orders times that are further from 1970 as equal. */
   private static final long MAX_EXACT_MILLIS = 1000L << 42;
 
   private final Random random = new Random();
+  private final RandomRules rules = new RandomRules(new Random());
   private final Map<List<String>, PartIndex> indexesByFolderIds = new HashMap<>();
+  private final List<PartIndex> earlierIndexes = new ArrayList<>();
   private final List<String> directoryIds = new ArrayList<>();
 
   static IntStream getSeeds() {
@@ -65,6 +72,7 @@ class StoredTreePropertyTest {
   @MethodSource("getSeeds")
   void pageAnswersAsTheDevice(int seed) throws IOException {
     random.setSeed(seed * 7919L);
+    rules.random.setSeed(seed);
     RandomTree tree = new RandomTree(random, seed % 2 == 0 ? 150 : 25);
     boolean isLarge = seed % 6 == 0;
     tree.addFiles(isLarge ? BULK_FILE_COUNT : 30);
@@ -74,20 +82,28 @@ class StoredTreePropertyTest {
         if (step > 0 && seed % 4 < 2 && random.nextInt(3) == 0) {
           folderIds = Stream.generate(() -> pick(directoryIds)).limit(random.nextInt(4)).toList();
         }
+        if (!earlierIndexes.isEmpty() && random.nextInt(4) == 0) {
+          // A member that is behind may serve a page that has published no tree yet.
+          PartIndex earlier = pick(earlierIndexes);
+          syncPage(page, earlier, earlier.view.isScoped());
+        }
         TreeReader view;
         PartIndex index;
         do {
           tree.applyRandomChanges(random.nextInt(random.nextBoolean() ? 3 : 40));
+          tree.annotateFiles(random.nextInt(4));
           tree.changeFiles(isLarge && random.nextBoolean() ? random.nextInt(1500) : 0);
           view = random.nextInt(8) == 0 ? tree.openPeerView(folderIds) : tree.openView(folderIds);
           index = new PartIndex(view.getRecordSource(), indexesByFolderIds.get(folderIds));
           indexesByFolderIds.put(folderIds, index);
+          earlierIndexes.add(index);
           assertThat(listDigests(index))
               .as("the updated index in step %d", step)
               .isEqualTo(listDigests(new PartIndex(view.getRecordSource(), null)));
         } while (!syncPage(page, index, !folderIds.isEmpty()));
-        compareListings(page, view, folderIds.size());
+        compareListings(page, view);
         compareSearch(page, view, pick(List.of("b", "CAFE", "img 2019", "ete", "alpha")));
+        compareRules(page, view, isLarge ? 5 : 40);
         for (JsonNode id :
             folderIds.isEmpty()
                 ? List.<JsonNode>of()
@@ -136,25 +152,22 @@ class StoredTreePropertyTest {
               index,
               DeltaRequest.parseJson(Json.parseObject(request.getBytes(UTF_8), "the request")))
           .writeDelta(output, json -> json.writeBooleanField("scoped", isScoped));
+      return new InflaterInputStream(new ByteArrayInputStream(output.toByteArray())).readAllBytes();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    return output.toByteArray();
   }
 
   private static List<String> listDigests(PartIndex index) {
     List<String> digests = new ArrayList<>();
     index.blocks.forEach((key, block) -> {
-      digests.add(key + " values " + block.values().getDigest());
-      block
-          .annotations()
-          .forEach(each -> digests.add(key + " annotations " + each.part().getDigest()));
+      digests.add(key + " values " + block.values().digest);
+      block.annotations().buckets.forEach(each -> digests.add(key + " annotations " + each.digest));
     });
     return digests;
   }
 
-  private void compareListings(PageProcess page, TreeReader view, int folderCount)
-      throws IOException {
+  private void compareListings(PageProcess page, TreeReader view) throws IOException {
     Deque<String> paths = new ArrayDeque<>(List.of("/"));
     while (!paths.isEmpty()) {
       String path = paths.remove();
@@ -173,18 +186,46 @@ class StoredTreePropertyTest {
             .as(childPath)
             .isEqualTo(entry.id());
         if (!entry.recordId().isNone()) {
-          // With several folders, the order of the grant chooses among an entry's paths.
-          compareDetails(page, view.statById(entry.id()), folderCount < 2);
+          compareDetails(page, view.statById(entry.id()));
         }
       }
     }
   }
 
-  private void compareSearch(PageProcess page, TreeReader view, String words) throws IOException {
-    String rule = words.replaceAll("\\S+", "name:*$0*") + " show:copies";
+  private void compareSearch(PageProcess page, TreeReader view, String rule) throws IOException {
     PageRequest request =
         createRequest(view.search(rule, PageRequest.ofFirst(SortKey.NAME, false, 300)).entries());
-    assertPage(page, "rule", words, request, view.search(rule, request));
+    Page<Entry> expected = view.search(rule, request);
+    JsonNode count = page.runCommand("list", Map.of("rule", rule, "limit", 0)).path("totalCount");
+    if (count.isInt() && count.asInt() != expected.totalCount()) {
+      // This names the entries that differ.
+      assertThat(
+              page.runCommand("list", Map.of("rule", rule, "limit", MAX_PAGE_SIZE))
+                  .findValuesAsText("path"))
+          .withRepresentation(
+              value -> value instanceof List<?> list && list.size() > 20 ? "..." : "" + value)
+          .as(rule)
+          .containsExactlyInAnyOrderElementsOf(
+              view
+                  .search(rule, PageRequest.ofFirst(SortKey.NAME, false, MAX_PAGE_SIZE))
+                  .entries()
+                  .stream()
+                  .map(Entry::path)
+                  .toList());
+    }
+    assertPage(page, "rule", rule, request, expected);
+  }
+
+  /** The page may refuse a mutated rule. Whatever it answers, the device must answer too. */
+  private void compareRules(PageProcess page, TreeReader view, int ruleCount) throws IOException {
+    for (int index = 0; index < ruleCount; index++) {
+      compareSearch(page, view, rules.createSupportedRule());
+      String rule = rules.createAnyRule();
+      if (!page.runCommand("list", Map.of("rule", rule, "limit", 0)).has("isRefused")) {
+        assertThatCode(() -> Rule.parseSearch(rule)).as(rule).doesNotThrowAnyException();
+        compareSearch(page, view, rule);
+      }
+    }
   }
 
   private PageRequest createRequest(List<Entry> entries) {
@@ -276,19 +317,15 @@ class StoredTreePropertyTest {
         entry.copyCount() == 0 ? "" : Integer.toString(entry.copyCount()));
   }
 
-  private static void compareDetails(PageProcess page, EntryDetails expected, boolean comparesPaths)
-      throws IOException {
+  private static void compareDetails(PageProcess page, EntryDetails expected) throws IOException {
     JsonNode actual = page.runCommand("stat", Map.of("id", expected.entry().id()));
     JsonNode annotations =
         PageProcess.MAPPER.readTree(
             Json.encodeObject(json -> EntryWriter.writeAnnotations(json, expected)));
-    if (comparesPaths) {
-      assertThat(actual.path("path").asText()).isEqualTo(expected.path());
-    } else {
-      Stream.of(annotations, actual.path("details"))
-          .flatMap(json -> json.findParents("path").stream())
-          .forEach(copy -> ((ObjectNode) copy).remove("path"));
-    }
+    // The page stores only the current version of a file.
+    ((ArrayNode) annotations.path("history"))
+        .removeIf(each -> each.path("field").asText().matches("file|directory|symlink"));
+    assertThat(actual.path("path").asText()).isEqualTo(expected.path());
     if (actual.path("details").isNull()) {
       // The page stores no history of an entry that has nothing else.
       assertThat(expected.revisions()).isEmpty();

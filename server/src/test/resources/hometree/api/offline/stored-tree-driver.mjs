@@ -8,7 +8,8 @@ const { ValueCache, DamagedTreeError } = await loadModule("value-cache");
 const { StoredTree } = await loadModule("stored-tree");
 const { TreeView } = await loadModule("tree-view");
 const { readListingPage } = await loadModule("listing-page");
-const { forEachRowId } = await loadModule("row-segment");
+const { UnsupportedRuleError } = await loadModule("rule-parser");
+const { openNumbers, seekRows } = await loadModule("row-segment");
 
 const lines = createInterface({ input: process.stdin })[Symbol.asyncIterator]();
 const values = new Map();
@@ -17,14 +18,14 @@ let [tree, view] = [null, null];
 const cache = new ValueCache({
   readValue: async (key) => values.get(key),
   async writeValues(newValues, inventory) {
-    newValues.forEach((value, key) => values.set(key, value));
+    newValues.forEach((value, key) => values.set(key, value.buffer));
     inventoryText = JSON.stringify(inventory);
   },
   reportDamage: () => Promise.reject(new DamagedTreeError()),
 });
 
 async function sendRequest(request) {
-  console.log(JSON.stringify({ request }));
+  console.log(JSON.stringify({ request: JSON.stringify(request) }));
   const bytes = Buffer.from((await lines.next()).value, "base64");
   return new ReadableStream({
     start(controller) {
@@ -64,7 +65,10 @@ const commands = {
   async list(query) {
     const parent = query.rule ? null : await view.findPath(query.path);
     if (!parent && !query.rule) return null;
-    const contents = await (parent ? view.loadContents(parent) : view.loadMatches(query.rule));
+    const contents = await (parent ? view.loadContents(parent) : view.loadMatches(query.rule)).catch(
+      (error) => (error instanceof UnsupportedRuleError ? null : Promise.reject(error)),
+    );
+    if (!contents) return { isRefused: true };
     const { locations, ...page } = await readListingPage(view, parent, contents, query);
     return { ...page, entries: await Promise.all(locations.map(describeEntry)) };
   },
@@ -74,11 +78,12 @@ const commands = {
     return { ...(await describeEntry(location)), details: await view.loadAnnotations(location, true) };
   },
   /** Includes the rows that are replaced or removed. */
-  listStoredIds() {
+  async listStoredIds() {
     const ids = [];
-    for (const [key, value] of values) {
-      if (key.endsWith(" ids"))
-        forEachRowId(value, (_, stream, sequence) => ids.push(`${stream}-${sequence}`));
+    for (const segment of tree.ranges.flatMap(({ part }) => part.segments)) {
+      const value = await cache.readValue(segment, "numbers");
+      const cursor = openNumbers(value);
+      seekRows(value, cursor, [...Array(segment.rowCount).keys()], () => ids.push(cursor.getRow().id));
     }
     return ids;
   },

@@ -1,0 +1,29 @@
+package hometree.tree.records;
+
+import hometree.tree.column.Kind;
+import hometree.tree.column.Names;
+import hometree.tree.listing.LivePhotos;
+import hometree.tree.listing.TreeState;
+
+/** Reads the names under which folders list rows, and what they mean for {@link LivePhotos}. */
+record ListedNames(TreeState state) {
+  String readName(int row) {
+    return Names.decodeName(
+        state.table.readData(state.displayNames.getNameRow(state.snapshot, row)));
+  }
+
+  boolean isPairable(int row) {
+    Kind kind = state.classifyFile(row);
+    return (kind == Kind.PHOTO
+            || kind == Kind.VIDEO
+            || state.displayNames.getRenamedRows().contains(row))
+        && LivePhotos.hasPairableExtension(readName(row));
+  }
+
+  /** Hashes the stem of the name of {@code row} with the directory of {@code copy}. */
+  long hashStem(int row, int copy) {
+    String name = readName(row);
+    byte[] stem = Names.foldToBytes(name.substring(0, Names.findExtensionDot(name)));
+    return Names.computeLongHash(stem, 0, stem.length) + state.table.getParentRecord(copy);
+  }
+}

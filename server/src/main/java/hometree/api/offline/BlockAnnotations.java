@@ -1,0 +1,126 @@
+package hometree.api.offline;
+
+import hometree.codec.ByteReader;
+import hometree.codec.ByteWriter;
+import hometree.index.ChangeFeed;
+import hometree.model.Id;
+import hometree.tree.records.RecordView;
+import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.lang.ref.SoftReference;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
+
+/**
+ * The annotations of one block, in <i>buckets</i> by the remainder of each entry's sequence number.
+ * A bucket is synced as a block is: by its live IDs, a checksum, and a segment of what has changed.
+ * Immutable.
+ */
+final class BlockAnnotations {
+  static final BlockAnnotations EMPTY = new BlockAnnotations(new int[0], List.of(), new byte[0]);
+
+  /** The number of buckets doubles when their mean size exceeds this. */
+  private static final int MAX_MEAN_BUCKET_BYTES = 256 << 10;
+
+  /** Entries beyond this many bytes of a block are not kept, but encoded again for each use. */
+  private static final int MAX_RETAINED_BYTES = 4 << 20;
+
+  /** The checksum and live IDs of each bucket. Their number is a power of two, or 0. */
+  final List<Part> buckets;
+
+  private final int[] rows;
+  private final SoftReference<byte[]> retainedEntries;
+
+  private BlockAnnotations(int[] rows, List<Part> buckets, byte[] entries) {
+    this.rows = rows;
+    this.buckets = buckets;
+    retainedEntries = new SoftReference<>(entries);
+  }
+
+  /**
+   * Returns the annotations of {@code blockRows} in {@code view}, in which only those of {@code
+   * changedRows} differ from these.
+   */
+  BlockAnnotations advanceTo(RecordView view, int[] blockRows, RoaringBitmap changedRows) {
+    int[] newRows = IntStream.of(blockRows).filter(view::isAnnotated).toArray();
+    if (Arrays.equals(rows, newRows) && IntStream.of(rows).noneMatch(changedRows::contains)) {
+      return this;
+    }
+    Int2ObjectMap<EncodedAnnotations> known = indexRetainedEntries();
+    ByteWriter retained = new ByteWriter();
+    List<Id> ids = new ArrayList<>();
+    IntArrayList hashes = new IntArrayList();
+    long byteCount = 0;
+    for (int row : newRows) {
+      EncodedAnnotations entry =
+          known.containsKey(row) && !changedRows.contains(row)
+              ? known.get(row)
+              : EncodedAnnotations.encodeRow(view, row);
+      if (entry != null) {
+        ids.add(entry.id);
+        hashes.add(entry.hash);
+        byteCount += entry.bytes.length;
+        if (byteCount <= MAX_RETAINED_BYTES) {
+          entry.writeTo(retained);
+        }
+      }
+    }
+    int bucketCount =
+        ids.isEmpty()
+            ? 0
+            : HashCommon.nextPowerOfTwo((int) Math.ceilDiv(byteCount, MAX_MEAN_BUCKET_BYTES));
+    List<Part> newBuckets =
+        IntStream.range(0, bucketCount)
+            .mapToObj(bucket -> encodeBucket(ids, hashes, bucketCount, bucket))
+            .toList();
+    return new BlockAnnotations(newRows, newBuckets, retained.toByteArray());
+  }
+
+  /** Returns the segment of the entries of {@code bucket} that {@code changes} has, or of all. */
+  List<byte[]> encodeSegment(RecordView view, int bucket, @Nullable ChangeFeed changes) {
+    Int2ObjectMap<EncodedAnnotations> known = indexRetainedEntries();
+    List<EncodedAnnotations> entries =
+        IntStream.of(rows)
+            .filter(row -> view.getId(row).sequence() % buckets.size() == bucket)
+            .mapToObj(row ->
+                known.containsKey(row) ? known.get(row) : EncodedAnnotations.encodeRow(view, row))
+            .filter(Objects::nonNull)
+            .filter(entry ->
+                changes == null || entry.sourceRevisions.stream().anyMatch(changes::contains))
+            .toList();
+    Id[] ids = entries.stream().map(entry -> entry.id).toArray(Id[]::new);
+    ByteWriter contents = new ByteWriter();
+    entries.forEach(entry -> contents.writeBytes(entry.bytes));
+    return List.of(
+        new ByteWriter().writeBytes(BlockEncoder.encodeIds(0, ids).toByteArray()).toByteArray(),
+        contents.toByteArray());
+  }
+
+  private static Part encodeBucket(List<Id> ids, IntArrayList hashes, int bucketCount, int bucket) {
+    int[] indexes =
+        IntStream.range(0, ids.size())
+            .filter(index -> ids.get(index).sequence() % bucketCount == bucket)
+            .toArray();
+    int checksum = IntStream.of(indexes).map(hashes::getInt).sum();
+    Id[] bucketIds = IntStream.of(indexes).mapToObj(ids::get).toArray(Id[]::new);
+    return new Part(BlockEncoder.encodeIds(checksum, bucketIds).toByteArray());
+  }
+
+  private Int2ObjectMap<EncodedAnnotations> indexRetainedEntries() {
+    Int2ObjectMap<EncodedAnnotations> entriesByRow = new Int2ObjectOpenHashMap<>(rows.length);
+    ByteReader input =
+        new ByteReader(Objects.requireNonNullElse(retainedEntries.get(), new byte[0]));
+    while (input.hasRemaining()) {
+      EncodedAnnotations entry = EncodedAnnotations.readFrom(input);
+      entriesByRow.put(entry.row, entry);
+    }
+    return entriesByRow;
+  }
+}

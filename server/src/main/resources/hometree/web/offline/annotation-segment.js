@@ -1,0 +1,100 @@
+// A segment of annotations: the bytes that the device's `EncodedAnnotations` writes for each entry.
+import { BlockValues } from "./block-values.js";
+import { ByteReader } from "./byte-reader.js";
+import { SegmentIdBuilder } from "./segment-ids.js";
+import { formatMillis } from "./time-format.js";
+import { mixHash, packSections, viewSection } from "./stored-value.js";
+
+/**
+ * Returns the values `ids` and `entries` of the segment that `reader` has next.
+ * @param {ByteReader} reader
+ * @returns {DecodedSegment}
+ */
+export function decodeAnnotationSegment(reader) {
+  const header = new BlockValues(reader.readBytes());
+  const rowCount = header.liveCount;
+  const entries = new ByteReader(reader.bytes.subarray(reader.offset));
+  const offsets = new Uint32Array(rowCount);
+  const ids = new SegmentIdBuilder(header.listStreams(), rowCount);
+  header.forEachId((rank, streamIndex, sequence) => {
+    const length = entries.readVarint();
+    const { bytes, offset } = entries;
+    let hash = sequence | 0;
+    for (let index = offset; index < offset + length; index++)
+      hash = mixHash(hash, bytes[index] ?? 0);
+    ids.addId(streamIndex, sequence, hash);
+    offsets[rank] = offset;
+    entries.offset += length;
+  });
+  const values = new Map([
+    ["ids", packSections(ids.buildSections())],
+    ["entries", packSections([entries.bytes, offsets])],
+  ]);
+  return { rowCount, values };
+}
+
+/** Reads the entries of one stored segment. */
+export class AnnotationReader {
+  #reader;
+  #offsets;
+
+  /** @param {StoredValue} value `entries` */
+  constructor(value) {
+    this.#reader = new ByteReader(viewSection(value, 0, Uint8Array));
+    this.#offsets = viewSection(value, 1, Uint32Array);
+  }
+
+  /**
+   * Returns the part of an entry that rules test.
+   * @param {number} index
+   */
+  readValues(index) {
+    const reader = this.#reader;
+    reader.offset = this.#offsets[index] ?? 0;
+    return { attributes: this.#readMap(() => reader.readString()), tags: reader.readStrings() };
+  }
+
+  /**
+   * @param {number} index
+   * @returns {StoredAnnotations}
+   */
+  readEntry(index) {
+    const readId = () => this.#reader.readId();
+    const values = this.readValues(index);
+    const folderIds = this.#readMap(readId);
+    const links = Object.keys(folderIds);
+    return {
+      ...values,
+      links,
+      ...(links.length > 0 && { link_folder_ids: folderIds }),
+      copy_ids: this.#readList(readId),
+      attribute_revisions: this.#readMap(readId),
+      conflicts: this.#readList(() => this.#readRevision()),
+      history: this.#readList(() => this.#readRevision()),
+    };
+  }
+
+  #readRevision() {
+    const reader = this.#reader;
+    const [field, revision] = [reader.readString(), reader.readId()];
+    const [hasValue, text] = [reader.readVarint(), reader.readString()];
+    const [device, millis] = [reader.readString(), Number(reader.readLong())];
+    const timestamp = `${formatMillis(millis)}Z`;
+    return { field, value: hasValue ? text : null, revision, device, timestamp };
+  }
+
+  /** @param {() => string} readValue */
+  #readMap(readValue) {
+    return Object.fromEntries(this.#readList(() => [this.#reader.readString(), readValue()]));
+  }
+
+  /**
+   * @template Item
+   * @param {() => Item} readItem
+   */
+  #readList(readItem) {
+    const items = [];
+    for (let count = this.#reader.readVarint(); count > 0; count--) items.push(readItem());
+    return items;
+  }
+}

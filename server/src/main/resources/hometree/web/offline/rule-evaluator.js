@@ -1,0 +1,180 @@
+// Finds the results of a search in an edited tree, as the device's `FilterCompiler` and `ListingLoader`
+// do. A mask has one byte for each row. The device has decided what is hidden, clutter or a copy.
+/** @import { EditedTree } from "./edited-tree.js" */
+import { CopyGroups } from "./copy-groups.js";
+import { MaskSource } from "./rule-masks.js";
+import { parseRule } from "./rule-parser.js";
+
+const DIRECTORY_KEYS = ["text", "name", "tag", "note"];
+const FILE_KEYS = ["kind", "ext", "size", "modified", "taken"];
+const BROWSING_KEYS = ["kind", "text", "taken", "modified"];
+
+/**
+ * Resolves to the rows that a device would list. Rejects with an `UnsupportedRuleError`.
+ * @param {EditedTree} edited
+ * @param {string} text
+ */
+export async function findMatches(edited, text) {
+  const { tree } = edited;
+  const { expression, terms } = parseRule(text, tree.outline.reference_date);
+  const findValue = (/** @type {string} */ key) => terms.find((term) => term.key === key)?.value;
+  const hasPositiveKey = (/** @type {string[]} */ keys) =>
+    terms.some(({ key, isPositive }) => isPositive && keys.includes(key));
+  const showsCopies = Boolean(findValue("show"));
+  const masks = new MaskSource(edited);
+  const candidates = await masks.loadSet("searchable");
+  if (!hasPositiveKey(DIRECTORY_KEYS) || terms.some(({ key }) => FILE_KEYS.includes(key)))
+    subtractMask(candidates, await masks.loadSet("directories"));
+  const isBrowsing = hasPositiveKey(BROWSING_KEYS) && !asksForClutter(expression);
+  const clutterMode = findValue("clutter") ?? (isBrowsing ? "exclude" : "include");
+  if (clutterMode !== "include") {
+    const clutter = await masks.loadSet("clutter");
+    (clutterMode === "only" ? intersectMask : subtractMask)(candidates, clutter);
+  }
+  const groups = await CopyGroups.load(tree);
+  const evaluator = new RuleEvaluator(masks, tree.outline.scoped ? null : groups, showsCopies);
+  const matches = await evaluator.selectRows(expression, candidates, false);
+  if (!showsCopies) groups.retainPreferred(matches);
+  return listRows(matches);
+}
+
+/**
+ * Returns whether every match has a tag, a note or a rating.
+ * @param {RuleExpression} expression
+ * @returns {boolean}
+ */
+function asksForClutter(expression) {
+  if ("key" in expression) {
+    const { key, min = 0 } = expression;
+    return key === "tag" || key === "note" || (key === "rating" && min > 0);
+  }
+  const { operator, operands } = expression;
+  return operator !== "not" && operands[operator === "and" ? "some" : "every"](asksForClutter);
+}
+
+class RuleEvaluator {
+  #masks;
+  #groups;
+  #showsCopies;
+
+  /**
+   * @param {MaskSource} masks
+   * @param {CopyGroups | null} groups null if the copies of a file do not exclude it
+   * @param {boolean} showsCopies
+   */
+  constructor(masks, groups, showsCopies) {
+    this.#masks = masks;
+    this.#groups = groups;
+    this.#showsCopies = showsCopies;
+  }
+
+  /**
+   * Resolves to a new mask of those of `candidates` that match.
+   * @param {RuleExpression} expression
+   * @param {Uint8Array} candidates
+   * @param {boolean} isExcluding whether a match counts against a file, and so against its copies
+   * @returns {Promise<Uint8Array>}
+   */
+  async selectRows(expression, candidates, isExcluding) {
+    if ("key" in expression)
+      return intersectMask(await this.#selectTerm(expression, candidates, isExcluding), candidates);
+    const { operator, operands } = expression;
+    let remaining = copyMask(candidates);
+    for (const operand of operands) {
+      const matches = await this.selectRows(
+        operand,
+        remaining,
+        isExcluding !== (operator === "not"),
+      );
+      remaining = operator === "and" ? matches : subtractMask(remaining, matches);
+    }
+    return operator === "or" ? subtractMask(copyMask(candidates), remaining) : remaining;
+  }
+
+  /**
+   * Resolves to a new mask, which may have rows that are no candidates.
+   * @param {RuleTerm} term
+   * @param {Uint8Array} candidates
+   * @param {boolean} isExcluding
+   * @returns {Promise<Uint8Array>}
+   */
+  async #selectTerm(term, candidates, isExcluding) {
+    const masks = this.#masks;
+    const { key, min = 0, max = 0 } = term;
+    const selectAnnotated = async () => {
+      const mask = await masks.selectAnnotated(term);
+      if (isExcluding) this.#groups?.addCopies(mask);
+      return mask;
+    };
+    if (key === "show" || key === "clutter") return copyMask(candidates);
+    if (key === "rating" && min === 0) {
+      const higher = { key, min: max + 1, max: Infinity };
+      return subtractMask(
+        copyMask(candidates),
+        await this.#selectTerm(higher, candidates, !isExcluding),
+      );
+    }
+    if (key === "rating" || key === "tag" || key === "note") return selectAnnotated();
+    if (key === "text") return uniteMask(await masks.selectWord(term), await selectAnnotated());
+    if (key === "name" || key === "ext") return masks.selectName(term, candidates);
+    if (key !== "modified" || !term.isRecent || this.#showsCopies || !this.#groups)
+      return masks.selectNumber(term, candidates);
+    // Making a copy is no recent change.
+    const files = copyMask(candidates);
+    this.#groups.addCopies(files);
+    const recent = intersectMask(await masks.selectNumber(term, files), files);
+    this.#groups.addCopies(subtractMask(files, recent));
+    return subtractMask(recent, files);
+  }
+}
+
+/**
+ * A mask's length is a multiple of 4.
+ * @param {Uint8Array} mask
+ */
+function viewWords(mask) {
+  return new Int32Array(mask.buffer);
+}
+
+/**
+ * @param {Uint8Array} mask
+ * @returns {Uint8Array}
+ */
+function copyMask(mask) {
+  return mask.slice();
+}
+
+/** @type {(target: Uint8Array, mask: Uint8Array) => Uint8Array} */
+function intersectMask(target, mask) {
+  const [words, others] = [viewWords(target), viewWords(mask)];
+  for (let index = 0; index < words.length; index++)
+    words[index] = (words[index] ?? 0) & (others[index] ?? 0);
+  return target;
+}
+
+/** @type {(target: Uint8Array, mask: Uint8Array) => Uint8Array} */
+function subtractMask(target, mask) {
+  const [words, others] = [viewWords(target), viewWords(mask)];
+  for (let index = 0; index < words.length; index++)
+    words[index] = (words[index] ?? 0) & ~(others[index] ?? 0);
+  return target;
+}
+
+/** @type {(target: Uint8Array, mask: Uint8Array) => Uint8Array} */
+function uniteMask(target, mask) {
+  const [words, others] = [viewWords(target), viewWords(mask)];
+  for (let index = 0; index < words.length; index++)
+    words[index] = (words[index] ?? 0) | (others[index] ?? 0);
+  return target;
+}
+
+/** @param {Uint8Array} mask */
+function listRows(mask) {
+  const words = viewWords(mask);
+  let count = 0;
+  for (let index = 0; index < words.length; index++)
+    count += Math.imul(words[index] ?? 0, 0x01010101) >>> 24;
+  const rows = new Uint32Array(count);
+  for (let row = 0, offset = 0; offset < count; row++) if (mask[row]) rows[offset++] = row;
+  return rows;
+}
