@@ -4,6 +4,7 @@ import hometree.index.RecordTable;
 import hometree.model.Fields;
 import hometree.model.Id;
 import hometree.tree.column.Names;
+import hometree.tree.column.RowColumns;
 import hometree.tree.copies.CopyGroups;
 import hometree.tree.identity.Component;
 import hometree.tree.listing.LivePhotos;
@@ -34,6 +35,8 @@ public final class DerivedValues {
 
   private final Int2ObjectMap<int[]> membersByRow = new Int2ObjectOpenHashMap<>();
   private final Int2IntMap indexesByRow = new Int2IntOpenHashMap();
+  private final Int2ObjectMap<String> devicesByContainer = new Int2ObjectOpenHashMap<>();
+  private final RowColumns columns;
   private final ListedNames names;
 
   private int recentContainer = RecordTable.NONE;
@@ -43,19 +46,33 @@ public final class DerivedValues {
     this.view = view;
     state = view.getState();
     groups = state.getCopyGroups();
+    columns = state.getColumns();
     names = new ListedNames(state);
   }
 
   /** Returns {@link hometree.tree.Entry#device}. */
   public String formatDevice(int row) {
-    int container = state.layout.getContainer(row);
+    // Only a directory can be the cut of a cycle.
+    int container =
+        (columns.getDirectoryWord(row / Long.SIZE) >>> row & 1) != 0
+            ? state.layout.getContainer(row)
+            : state.table.getParentRecord(row);
     if (container != recentContainer) {
-      Id volumeId = state.table.getRecordId(state.layout.findVolume(container));
-      DeviceNamespace.VolumeNode volume = state.namespace.volumes().get(volumeId);
       recentContainer = container;
-      recentDevice = volume == null ? "" : volume.deviceName();
+      recentDevice = findDevice(container);
     }
     return recentDevice;
+  }
+
+  private String findDevice(int container) {
+    String device = devicesByContainer.get(container);
+    if (device == null) {
+      Id volumeId = state.table.getRecordId(state.layout.findVolume(container));
+      DeviceNamespace.VolumeNode volume = state.namespace.volumes().get(volumeId);
+      device = volume == null ? "" : volume.deviceName();
+      devicesByContainer.put(container, device);
+    }
+    return device;
   }
 
   /** Returns the number of copies unless it is 1. */

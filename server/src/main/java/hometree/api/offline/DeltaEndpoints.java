@@ -13,10 +13,12 @@ import hometree.tree.TreeReader;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import org.eclipse.jetty.http.HttpStatus;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +29,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class DeltaEndpoints implements Endpoints {
   private static final int BUFFER_BYTES = 16 << 10;
+  private static final int MAX_UNAWAITED_CHANGES = 1000;
+  private static final Duration BACKLOG_POLL_INTERVAL = Duration.ofMillis(20);
 
   /** The latest index of the clients that are limited to the same folders. */
   private static final class IndexCache {
@@ -75,11 +79,24 @@ public final class DeltaEndpoints implements Endpoints {
     return List.of(Route.of("POST", "/v1/offline/delta", this::sendDelta));
   }
 
+  /**
+   * Lets a peer's backlog arrive first. A delta of a part of it would touch the same blocks as the
+   * next one. A long crawl is urgent only for its first seconds, which bounds the wait.
+   */
+  private void awaitBacklog() {
+    while (node.getSyncStatus().missingChanges() > MAX_UNAWAITED_CHANGES
+        && node.getScheduler().getLoad().hasUrgentBacklog()
+        && !Thread.currentThread().isInterrupted()) {
+      LockSupport.parkNanos(BACKLOG_POLL_INTERVAL.toNanos());
+    }
+  }
+
   private void sendDelta(Exchange exchange) throws IOException {
     JsonObject body = exchange.readJson("vectors", "parts", "token");
     DeltaRequest request = DeltaRequest.parseJson(body);
     // The stored tree may be newer than the session, whose token is in the request's header.
     node.getSessionGate().awaitReadable(body.findString("token"), /* allowStale= */ false);
+    awaitBacklog();
     Grant grant = exchange.getGrant();
     // Issued before the snapshot is taken, unlike the token in the response's header.
     String sessionToken = node.getSessionGate().issueToken(exchange.findHeader(SessionGate.HEADER));

@@ -47,7 +47,10 @@ final class DeltaWriter {
     removedKeys = new TreeSet<>(request.digestsByKey().keySet());
     addFrame("folding", FOLDING, _ -> List.of());
     index.blocks.forEach((key, block) -> {
-      addFrame("block:" + key, block.values(), changes -> encodeRows(key, changes));
+      addFrame(
+          "block:" + key,
+          block.values(),
+          changes -> encodeRows(block.loadRows(key, view), changes));
       List<Part> buckets = block.annotations().buckets;
       for (int bucket = 0; bucket < buckets.size(); bucket++) {
         int remainder = bucket;
@@ -102,8 +105,7 @@ final class DeltaWriter {
         });
   }
 
-  private List<byte[]> encodeRows(BlockKey key, @Nullable ChangeFeed changes) {
-    int[] rows = key.listRows(view);
+  private List<byte[]> encodeRows(int[] rows, @Nullable ChangeFeed changes) {
     return SegmentEncoder.encodeSegment(
         view.getState(), changes == null ? rows : changes.selectChangedRows(rows));
   }

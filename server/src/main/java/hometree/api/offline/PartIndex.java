@@ -1,8 +1,12 @@
 package hometree.api.offline;
 
+import hometree.tree.column.ParallelBlocks;
 import hometree.tree.records.RecordSource;
 import hometree.tree.records.RecordView;
+import java.lang.ref.SoftReference;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -16,8 +20,17 @@ import org.roaringbitmap.RoaringBitmap;
  * the snapshot alone, with the same result. Immutable.
  */
 final class PartIndex {
-  /** {@code values} is the result of {@link BlockEncoder}. */
-  record Block(Part values, BlockAnnotations annotations) {}
+  private static final int BLOCKS_PER_TASK = 4;
+
+  /**
+   * @param values the result of {@link BlockEncoder}
+   * @param rows the result of {@link BlockKey#listRows}, while the heap has room
+   */
+  record Block(Part values, BlockAnnotations annotations, SoftReference<int[]> rows) {
+    int[] loadRows(BlockKey key, RecordView view) {
+      return Objects.requireNonNullElseGet(rows.get(), () -> key.listRows(view));
+    }
+  }
 
   final RecordView view;
   final Part outline;
@@ -47,19 +60,49 @@ final class PartIndex {
     Set<BlockKey> derivedKeys = BlockKey.collectKeys(view, difference.derivedRows());
     Set<BlockKey> keys = new TreeSet<>(derivedKeys);
     keys.addAll(BlockKey.collectKeys(view, difference.annotationRows()));
-    BlockEncoder encoder = new BlockEncoder(view);
-    for (BlockKey key : keys) {
-      Block old = blocks.remove(key);
-      int[] rows = key.listRows(view);
-      if (rows.length > 0) {
-        Part values =
-            old == null || derivedKeys.contains(key)
-                ? reusePart(old == null ? null : old.values(), encoder.encodeBlock(rows))
-                : old.values();
-        BlockAnnotations annotations = old == null ? BlockAnnotations.EMPTY : old.annotations();
-        blocks.put(
-            key, new Block(values, annotations.advanceTo(view, rows, difference.annotationRows())));
-      }
+    List<BlockKey> orderedKeys = List.copyOf(keys);
+    @Nullable Block[] updated = new Block[orderedKeys.size()];
+    ParallelBlocks.processRange(
+        view.getState().getColumns().getExecutor(),
+        0,
+        updated.length,
+        BLOCKS_PER_TASK,
+        () -> {
+          BlockEncoder encoder = new BlockEncoder(view);
+          return (from, to) -> {
+            for (int index = from; index < to; index++) {
+              BlockKey key = orderedKeys.get(index);
+              updated[index] =
+                  updateBlock(
+                      key, derivedKeys.contains(key) ? encoder : null, difference.annotationRows());
+            }
+          };
+        });
+    for (int index = 0; index < updated.length; index++) {
+      Block block = updated[index];
+      blocks.compute(orderedKeys.get(index), (_, _) -> block);
     }
+  }
+
+  /** Returns null for an empty block. {@code encoder} is null if only annotations have changed. */
+  private @Nullable Block updateBlock(
+      BlockKey key, @Nullable BlockEncoder encoder, RoaringBitmap annotationRows) {
+    Block old = blocks.get(key);
+    if (encoder == null) {
+      return old == null
+          ? null
+          : new Block(
+              old.values(),
+              old.annotations().advanceTo(view, old.loadRows(key, view), annotationRows),
+              old.rows());
+    }
+    int[] rows = key.listRows(view);
+    BlockAnnotations annotations = old == null ? BlockAnnotations.EMPTY : old.annotations();
+    return rows.length == 0
+        ? null
+        : new Block(
+            reusePart(old == null ? null : old.values(), encoder.encodeBlock(rows)),
+            annotations.advanceTo(view, rows, annotationRows),
+            new SoftReference<>(rows));
   }
 }
