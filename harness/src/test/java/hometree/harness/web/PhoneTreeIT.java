@@ -119,7 +119,7 @@ class PhoneTreeIT extends PairedPhoneFixture {
     browser.openPath(VOLUME + "/trip");
     browser.waitForExactTexts(".entry-name", "ticket.txt");
     browser.openPage("files?rule=trip");
-    browser.waitForExactTexts(".entry-name", "ticket.txt", "trip");
+    browser.waitForExactTexts(".entry-name", "trip", "ticket.txt");
   }
 
   @ParameterizedTest
