@@ -1,11 +1,9 @@
 """A directory of a mergerfs pool keeps its ID when it is moved to another parent, also if it holds no file.
 
-Cause: mergerfs derives a directory's inode from its path, and PoolDirectoryMoves searches only its siblings.
+Cause: mergerfs derives a directory's inode from its path, and PoolDirectoryMoves searched only its siblings.
 --control puts a file into the directory.
 Found by: the developer of the volume guard, by reading the code.
 """
-
-# Expected failure: the moved directory has a new ID
 
 from disk_support import IS_CONTROL, create_drive, enter_mount_namespace, run_case, start_household, write_file
 from pool_support import mount_pool

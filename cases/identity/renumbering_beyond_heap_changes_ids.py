@@ -1,12 +1,10 @@
 """Renumbering the files of a volume while the device is stopped keeps their IDs, however many they are.
 
-Cause: beyond MAX_PENDING_REPLACEMENTS, one for each 2 KiB of heap, ReplacementResolver settles the names before the
-listing has shown where the other inodes went.
+Cause: beyond MAX_PENDING_REPLACEMENTS, one for each 2 KiB of heap, ReplacementResolver settled the names before the
+listing had shown where the other inodes went, and took recent files for temporary ones.
 --control: a heap of 512 MB.
 Found by: the developer of the scanner, by reading the code.
 """
-
-# Expected failure: IDs changed
 
 import random
 

@@ -60,6 +60,7 @@ class MountsTest extends ScanTestBase {
         "bindMountOfPoolWithHiddenBranchesIsGuarded",
         "reinstalledDeviceKnowsPoolBranches",
         "renamedPoolDirectoryKeepsItsId",
+        "emptiedPoolDirectoryKeepsItsIdInAnotherParent",
         "poolDirectoryThatReceivesFilesGetsNewId",
         "lookupFailureOnBranchDeletesNothing",
         "poolSharesTheStorageOfItsBranch"
@@ -278,6 +279,24 @@ class MountsTest extends ScanTestBase {
 
     assertMatchesDisk(laptop);
     assertThat(laptop.listIds().values()).containsExactlyElementsOf(expectedIds);
+  }
+
+  void emptiedPoolDirectoryKeepsItsIdInAnotherParent() throws Exception {
+    Path drive = createDrive("drive", "Import/photo");
+    createDrive("drive", "Trips/other");
+    mountPool("", drive.toString());
+    attachFiles();
+    Id expected = laptop.getId("Import");
+    Files.delete(disk.resolve("Import/photo"));
+    setModifiedMillis("Import", 1_234_567);
+    laptop.rescan();
+
+    moveEntry("Import", "Trips/Italy");
+    Files.createDirectory(disk.resolve("Unrelated"));
+    laptop.rescan();
+
+    assertMatchesDisk(laptop);
+    assertThat(laptop.getId("Trips/Italy")).isEqualTo(expected);
   }
 
   void poolDirectoryThatReceivesFilesGetsNewId() throws Exception {

@@ -100,6 +100,7 @@ final class DirectoryComparison implements EditBatch.CommitListener {
   /** Ends a complete listing: the records that it did not contain are missing. */
   void finishListing() {
     getKnownEntries().forEachUnseen(findings::addMissing);
+    matcher.finishDirectory(directory);
     context.report().removeProblem(directory.getPath());
     if (context.unlistedDirectories().remove(directory.findId())) {
       findings.changedDirectories.add(directory.getCommittedId());
@@ -112,6 +113,7 @@ final class DirectoryComparison implements EditBatch.CommitListener {
     try {
       compareEntries(
           readEntries(names, directory.loadIgnoreScope(rules, DirectoryTraits.SIGNATURE_NAMES)));
+      matcher.finishDirectory(directory);
     } catch (IOException e) {
       context.reportUnreadable(directory.getPath(), e);
     } catch (UncheckedIOException e) {

@@ -7,6 +7,7 @@ import hometree.model.Revision;
 import hometree.scan.baseline.Baseline;
 import hometree.scan.disk.FileName;
 import hometree.scan.disk.FileStatus;
+import hometree.scan.record.Directory;
 import hometree.scan.record.DiskEntry;
 import hometree.scan.record.KnownEntries;
 import hometree.scan.record.Records;
@@ -24,18 +25,26 @@ final class EntryMatcher {
   private final EntryRecorder recorder;
   private final MoveDetector moves;
   private final UnindexedLinks links;
+  private final EmptyPoolDirectories emptyDirectories;
 
   EntryMatcher(
       ScanContext context,
       Findings findings,
       EntryRecorder recorder,
       MoveDetector moves,
-      UnindexedLinks links) {
+      UnindexedLinks links,
+      EmptyPoolDirectories emptyDirectories) {
+    this.emptyDirectories = emptyDirectories;
     this.context = context;
     this.findings = findings;
     this.recorder = recorder;
     this.moves = moves;
     this.links = links;
+  }
+
+  /** Notes that the entries of {@code directory} have been compared. */
+  void finishDirectory(Directory directory) {
+    emptyDirectories.addObservation(directory);
   }
 
   /** Handles an entry whose directory has a record with its name and type in {@code row}. */

@@ -40,9 +40,11 @@ final class MoveDetector {
   private final Set<VolumePath> clonePaths = new HashSet<>();
 
   private final UnindexedLinks links;
+  private final EmptyPoolDirectories emptyDirectories;
   private final boolean isFirstCrawl;
 
-  MoveDetector(ScanContext context, UnindexedLinks links) {
+  MoveDetector(ScanContext context, UnindexedLinks links, EmptyPoolDirectories emptyDirectories) {
+    this.emptyDirectories = emptyDirectories;
     this.context = context;
     this.links = links;
     isFirstCrawl = context.baselines().find(context.volume()) == null;
@@ -122,7 +124,7 @@ final class MoveDetector {
           return winner;
         }
       }
-      Id empty = PoolDirectoryMoves.findEmptySource(context, entry);
+      Id empty = emptyDirectories.findSource(entry);
       return empty == null || context.batch().isPending(empty)
           ? null
           : Records.findLiveWinner(context.getSnapshot(), empty);

@@ -76,6 +76,7 @@ public final class Pass {
   private final Findings findings = new Findings();
   private final EntryMatcher matcher;
   private final UnindexedLinks links;
+  private final EmptyPoolDirectories emptyDirectories;
   private final NameChecker checker;
   private final ReplacementResolver resolver;
   private final MissingEntries missingEntries;
@@ -125,8 +126,9 @@ public final class Pass {
     context.clockHistory().recordReading(context.environment());
     EntryRecorder recorder = new EntryRecorder(context, findings, kind == Kind.ACCEPTING, isFull);
     links = new UnindexedLinks(context);
-    MoveDetector moves = new MoveDetector(context, links);
-    matcher = new EntryMatcher(context, findings, recorder, moves, links);
+    emptyDirectories = new EmptyPoolDirectories(context);
+    MoveDetector moves = new MoveDetector(context, links, emptyDirectories);
+    matcher = new EntryMatcher(context, findings, recorder, moves, links, emptyDirectories);
     checker = new NameChecker(context, findings, matcher, rules);
     resolver = new ReplacementResolver(context, findings, moves, recorder, rules);
     missingEntries =
@@ -245,6 +247,7 @@ public final class Pass {
       return Progress.BUSY;
     }
     if (!findings.hasMissing()) {
+      emptyDirectories.recordChangedTimes();
       return Progress.FINISHED;
     }
     if ((state instanceof PassState.Searching(long lastStepNanos)

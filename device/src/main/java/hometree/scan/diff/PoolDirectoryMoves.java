@@ -1,13 +1,10 @@
 package hometree.scan.diff;
 
-import hometree.index.RecordTable;
 import hometree.index.ReplicaSnapshot;
 import hometree.model.Id;
-import hometree.model.RecordType;
 import hometree.model.Revision;
 import hometree.scan.disk.FileName;
 import hometree.scan.disk.VolumePath;
-import hometree.scan.record.DiskEntry;
 import hometree.scan.record.Records;
 import hometree.scan.volume.RecordedFiles;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -66,38 +63,6 @@ final class PoolDirectoryMoves {
   }
 
   /**
-   * Returns the only recorded sibling with the mtime of {@code entry}, which a rename keeps, if it
-   * has no files, is gone from the disk, and records every name in {@code entry}.
-   */
-  static @Nullable Id findEmptySource(ScanContext context, DiskEntry entry) throws IOException {
-    Id parent = entry.directory().findId();
-    if (parent == null) {
-      return null;
-    }
-    ReplicaSnapshot snapshot = context.getSnapshot();
-    RecordTable table = snapshot.getTable();
-    int[] rows =
-        Records.listChildRows(snapshot, parent)
-            .intStream()
-            .filter(row ->
-                table.getType(row) == RecordType.DIRECTORY
-                    && table.getModifiedMillis(row) == entry.status().modifiedMillis())
-            .limit(2)
-            .toArray();
-    if (rows.length != 1) {
-      return null;
-    }
-    Id source = Records.getId(table, rows[0]);
-    VolumePath oldPath = context.findPath(source);
-    return oldPath != null
-            && context.fileSystem().readStatus(oldPath) == null
-            && !RecordedFiles.hasFiles(snapshot, source)
-            && hasRecordedNames(context, source, entry.getPath(), /* requiresAll= */ true)
-        ? source
-        : null;
-  }
-
-  /**
    * Returns whether {@code path} has most files of {@code candidate}, and mostly its names. A
    * directory that has only received some of its files is another one.
    */
@@ -108,7 +73,10 @@ final class PoolDirectoryMoves {
         && hasRecordedNames(context, candidate, path, /* requiresAll= */ false);
   }
 
-  private static boolean hasRecordedNames(
+  /**
+   * Returns whether most, or all, names below {@code path} are recorded below {@code candidate}.
+   */
+  static boolean hasRecordedNames(
       ScanContext context, Id candidate, VolumePath path, boolean requiresAll) throws IOException {
     ReplicaSnapshot snapshot = context.getSnapshot();
     long nameCount = 0;

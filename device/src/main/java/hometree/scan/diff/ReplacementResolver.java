@@ -112,7 +112,7 @@ final class ReplacementResolver {
     context.batch().commit();
     List<Replacement> replacements = takeCurrentReplacements();
     deferNestedReplacements(replacements);
-    Map<Replacement, Id> sources = findSources(replacements);
+    Map<Replacement, Id> sources = findSources(replacements, defersAllSaves);
     sources.putAll(ExchangedNames.findSources(context, replacements, sources));
     Set<Id> movedIds = new HashSet<>(sources.values());
     sources.keySet().stream()
@@ -270,8 +270,11 @@ final class ReplacementResolver {
     }
   }
 
-  /** Returns, for each name that the inode of another record has taken, that record. */
-  private Map<Replacement, Id> findSources(List<Replacement> replacements) {
+  /**
+   * Returns, for each name that the inode of another record has taken, that record. Unless {@code
+   * areComplete}, a chain of renames may go on at a name that is not listed yet.
+   */
+  private Map<Replacement, Id> findSources(List<Replacement> replacements, boolean areComplete) {
     Map<Replacement, Revision> winners = new LinkedHashMap<>();
     Set<Id> movedIds = new HashSet<>();
     Set<Id> displacedIds = new HashSet<>();
@@ -294,7 +297,9 @@ final class ReplacementResolver {
     winners.forEach((replacement, source) -> {
       Revision target = Records.findLiveWinner(context.getSnapshot(), replacement.known());
       boolean isInChain =
-          movedIds.contains(replacement.known()) || displacedIds.contains(source.key().subject());
+          !areComplete
+              || movedIds.contains(replacement.known())
+              || displacedIds.contains(source.key().subject());
       if (target == null || isInChain || !TemporaryFiles.isTemporaryFor(context, source, target)) {
         sources.put(replacement, source.key().subject());
       }
