@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import hometree.model.Id;
 import hometree.testing.Waiting;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Annotated directories whose name or current sample points to the wrong successor. */
@@ -52,6 +54,20 @@ class DirectoryEvidenceTest extends IdentityTestBase {
         "mkdir b/scans; cd b/scans; for i in $(seq 30); do echo new > $i; done; touch -d '1 min' *");
 
     assertThat(listTaggedPaths(laptop, "kept")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"b/scans, old", "b/scans, new", "a/scans, old", "a/scans, new"})
+  void smallNamesakeWithoutMtimesMatchesOnlyWithTheContent(String path, String content)
+      throws Exception {
+    setRecordAge(Duration.ofDays(1));
+    attachTaggedDirectory(1);
+    runAndScan("rm -r a/scans; touch a/other");
+    setRecordAge(Duration.ZERO);
+    runAndScan("mkdir %s; echo %s > %1$s/1".formatted(path, content));
+
+    assertThat(listTaggedPaths(laptop, "kept"))
+        .isEqualTo(content.equals("old") ? List.of(path) : List.of());
   }
 
   @Test

@@ -1,6 +1,5 @@
 package hometree.scan;
 
-import static hometree.testing.KnownIssues.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hometree.model.Id;
@@ -243,17 +242,6 @@ class IdentityLimitsTest extends IdentityTestBase {
     runAndScan("cp -p b/all/photo a/selection", "rm -r a/selection");
 
     assertThat(listTaggedPaths(laptop, "deleted")).containsExactly("b/all");
-  }
-
-  /** A sample holds no digests. */
-  @Test
-  void smallNamesakeDirectoryIsToldFromACopyWithoutMtimes() throws Exception {
-    runScript("mkdir -p a/scans; echo old > a/scans/1; touch -d 2019-07-01 a/scans/1");
-    addVolumes(laptop, "a", "b");
-    addTag(laptop, "a/scans", "deleted");
-    runAndScan("true", "rm -r a/scans", "mkdir b/scans; echo new > b/scans/1");
-
-    expectFailure("b/scans", () -> assertThat(listTaggedPaths(laptop, "deleted")).isEmpty());
   }
 
   /** The next host was never connected to the one that dated the target, so it lacks its skew. */

@@ -384,6 +384,9 @@ final class DirectoryMatcher {
     if (presentCount * 2 <= files.size() || source.hasCoexistedWith(candidate)) {
       return hasSameName && hasSameTimes;
     }
+    if (SampledDigest.isRefuted(context, children, source, candidate.row())) {
+      return false;
+    }
     if (hasSameName) {
       return hasSameTimes
           || recentCount * 2 > files.size()

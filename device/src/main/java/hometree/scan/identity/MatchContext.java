@@ -30,6 +30,17 @@ record MatchContext(
     return digest == null ? null : HexFormat.of().formatHex(digest);
   }
 
+  /**
+   * Returns the current digest of {@code file}. Without one, requests it unless that is a download.
+   */
+  @Nullable String findOrRequestDigest(Candidate file) {
+    String digest = findDigest(file.getId(), file.getWinner().contentVersion());
+    if (digest == null && !disks.isPlaceholder(file.getId())) {
+      disks.requestDigest(file.getId());
+    }
+    return digest;
+  }
+
   /** Returns the history of {@code row} with the timestamps of {@link WriteTimes}. */
   EntryHistory readCorrectedHistory(int row) {
     return WriteTimes.correctTimestamps(snapshot, EntryHistory.readFrom(snapshot.getTable(), row));

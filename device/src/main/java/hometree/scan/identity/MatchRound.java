@@ -38,6 +38,7 @@ final class MatchRound {
   private final ReplicaSnapshot snapshot;
   private final ChangeTracker tracker;
   private final Consumer<Consumer<Transaction>> edits;
+  private final ChildIndex children;
   private final Matches matches;
   private final DirectoryMatcher directoryMatcher;
   private final ReplacedContentMatcher replacedContentMatcher;
@@ -58,6 +59,7 @@ final class MatchRound {
     this.snapshot = context.snapshot();
     this.tracker = tracker;
     this.edits = edits;
+    this.children = new ChildIndex(snapshot);
     this.matches = new Matches(context, tracker);
     this.replacedContentMatcher = new ReplacedContentMatcher(context, tracker, matches);
     this.keptOriginalMatcher = new KeptOriginalMatcher(context, tracker, refusals);
@@ -249,7 +251,7 @@ final class MatchRound {
       if (candidate != null) {
         matcher.matchCandidate(candidate);
         if (needsSuggestions && candidate.getWinner().body().size() == size) {
-          requestMissingDigest(candidate);
+          var _ = context.findOrRequestDigest(candidate);
         }
       }
     }
@@ -269,13 +271,6 @@ final class MatchRound {
     return source.isDigestCurrent()
         && component.isAnnotated()
         && component.listLiveMembers().isEmpty();
-  }
-
-  private void requestMissingDigest(Candidate file) {
-    if (context.findDigest(file.getId(), file.getWinner().contentVersion()) == null
-        && !context.disks().isPlaceholder(file.getId())) {
-      context.disks().requestDigest(file.getId());
-    }
   }
 
   private void updateEvidence(Revision entry) {
@@ -305,6 +300,7 @@ final class MatchRound {
     RecordTable table = snapshot.getTable();
     if (table.getType(row) == RecordType.DIRECTORY && context.roles().isCandidate(snapshot, row)) {
       Id id = table.getRecordId(table.getRecord(row));
+      SampledDigest.updateDigest(context, children, row, edits);
       DirectorySample sample = DirectorySample.sampleDirectory(snapshot, id);
       RecordState stored = snapshot.findState(new RecordKey(id, Fields.SAMPLE));
       if (sample.supersedes(stored)) {

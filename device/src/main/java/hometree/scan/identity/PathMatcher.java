@@ -267,7 +267,8 @@ final class PathMatcher {
             || (candidate.history().hasAppearedSince(vacatedMillis - MOVE_WINDOW_MILLIS)
                 && (hasSampledName(source, row)
                     || hadSampledFile(source, row)
-                    || isCopyOfEmptiedDirectory(source, candidate)))
+                    || isCopyOfEmptiedDirectory(source, candidate))
+                && !SampledDigest.isRefuted(context, children, source, row))
         ? candidate
         : null;
   }

@@ -79,9 +79,8 @@ final class RestoredContentMatcher {
     if (expectedDigest == null || context.disks().isPlaceholder(candidate.getId())) {
       return Source.isSameTime(winner.body().modifiedMillis(), anchor.getModifiedMillis());
     }
-    String digest = context.findDigest(candidate.getId(), winner.contentVersion());
+    String digest = context.findOrRequestDigest(candidate);
     if (digest == null) {
-      context.disks().requestDigest(candidate.getId());
       tracker.markAwaitingDigest(snapshot.getTable().getRecord(source.row()));
     }
     return expectedDigest.equals(digest);

@@ -9,6 +9,7 @@ import hometree.tree.identity.DirectorySample;
 import java.io.IOException;
 import java.util.HexFormat;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Recognizes a source that is back at its path with another inode, as after a branch switch or a
@@ -33,26 +34,28 @@ final class ReturnedEntries {
       return status.isDirectory()
           ? hasSampledName(snapshot, pathMatcher, source, fileSystem)
           : source.hasModifiedMillis(status.modifiedMillis())
-              || hasDigest(source, fileSystem, status);
+              || hasDigest(source.digest(), fileSystem, source.path(), status);
     } catch (IOException e) {
       // The entry gets a new ID, which can still be matched.
       return false;
     }
   }
 
-  private static boolean hasDigest(Source source, VolumeFileSystem fileSystem, FileStatus status)
+  private static boolean hasDigest(
+      @Nullable String digest, VolumeFileSystem fileSystem, VolumePath path, FileStatus status)
       throws IOException {
-    if (source.digest() == null || status.placeholder() || status.size() > MAX_HASHED_BYTES) {
+    if (digest == null || status.placeholder() || status.size() > MAX_HASHED_BYTES) {
       return false;
     }
-    return HexFormat.of()
-        .formatHex(DiskDigests.computeDigest(fileSystem, source.path()))
-        .equals(source.digest());
+    return HexFormat.of().formatHex(DiskDigests.computeDigest(fileSystem, path)).equals(digest);
   }
 
   private static boolean hasSampledName(
       ReplicaSnapshot snapshot, PathMatcher pathMatcher, Source source, VolumeFileSystem fileSystem)
       throws IOException {
+    SampledDigest hashed = SampledDigest.findStored(snapshot, source.id());
+    boolean hasSampledFile = false;
+    boolean isRefuted = false;
     for (DirectorySample.SampledFile file :
         DirectorySample.readStored(snapshot, source.id()).files()) {
       List<FileName> names = file.names().stream().map(FileName::new).toList();
@@ -64,10 +67,17 @@ final class ReturnedEntries {
         FileStatus status = fileSystem.readStatus(path);
         if (status != null
             && pathMatcher.isSampledFile(source, file, status.size(), status.modifiedMillis())) {
-          return true;
+          if (Source.isSameTime(status.modifiedMillis(), file.modifiedMillis())) {
+            return true;
+          }
+          hasSampledFile = true;
+          isRefuted |=
+              hashed != null
+                  && hashed.names().equals(names)
+                  && !hasDigest(hashed.digest(), fileSystem, path, status);
         }
       }
     }
-    return false;
+    return hasSampledFile && !isRefuted;
   }
 }
