@@ -10,7 +10,7 @@ A scanner sees names, inodes, sizes, times and bytes, at the moments at which it
 | `mv f f.1; write f`, a rotation | A save that keeps the original | Same calls | `rotationAndSaveThatKeepsTheOriginalTagBothFiles` |
 | `cp f b; rm f; write f` | `cp f b`, and a save by rename | Same disks: a copy, and a new inode at `f` | `moveWithANewFileAndCopyWithASaveTagBothFiles` |
 | `inbox/f` is archived and replaced within 10 ms | `rsync --backup-dir` | Same calls | `importInTheClockTickOfAMoveTagsBothFiles` |
-| `ln f g`, and a save of `f`, before a scan has seen both names | `mv f g; write f` | Same disks: a rename is a link and an unlink. That holds for `g` in another volume too | `renameAndUnscannedLinkWithASaveFollowTheInode` |
+| `ln f g`, and a save of `f`, before a scan has seen both names | `f` is archived as `g` and replaced without a vacancy: `ln f g; mv new f` | Same calls. Without notifications, `mv f g; write f` leaves the same disks too. That holds for `g` in another volume too | `renameAndUnscannedLinkWithASaveFollowTheInode` |
 | `rsync --backup-dir` of a top-level file | `mv f other; write f` | Same calls | `backupAndMoveToAnotherDirectoryFollowTheInode` |
 | `rsync --backup-dir` on FAT | A move, and a later import | Same disks: nothing dates either step | `backupByRsyncAndMoveWithoutCtimesFollowTheInode` |
 | `rmdir a/d; mkdir b/d`, perhaps with new files | A move of the empty `d`, and new files | Same calls, in either order within one scan | `movedAndNewDirectoryWithoutFilesMatchByName`, `PinnedDirectoryTest.pinOfAnEmptyDirectoryPassesToANewNamesake` |
@@ -23,10 +23,17 @@ A scanner sees names, inodes, sizes, times and bytes, at the moments at which it
 | Of two detached copies, one moves to another volume and one is deleted | The reverse | Same disks: the target's name, mtime and bytes fit both | `ContraryEvidenceTest.detachedCopiesOfWhichEitherMayHaveMovedAreBothMissing` |
 | The detached A is copied, and deleted after a scan | Its live duplicate C is copied, and A is deleted | Same disks at every step | `ContraryEvidenceTest.slowMoveOfADetachedFileCountsAsACopyOfTheOther`. The twin: `copiesOfAMovedFileKeepItsTagWhenADetachedBackupIsDeleted` |
 | An edit, and a move to another volume | A deletion, and a namesake | Same disks: the old inode is gone, and the new bytes were never read | `editWithAMoveAndDeletionWithANamesakeAreSuggested` |
-| A renaming move from a device whose clock is an hour ahead | The deletion of a file whose copy is an hour old | Same records. Only a connection measures the skew | `renamedMoveUnderUnmeasuredSkewAndOldCopyAreSuggested`, `renamedMoveToADriveUnderUnmeasuredSkewIsSuggested` |
+| A renaming move from a device whose clock is an hour ahead | The deletion of a file whose copy is an hour old | Same records, if they travel only by drive | `renamedMoveUnderUnmeasuredSkewAndOldCopyAreSuggested`, `renamedMoveToADriveUnderUnmeasuredSkewIsSuggested` |
 | A swap, both files are replaced or deleted, and the old bytes return later under the other name | A save, a deletion, and a new copy of a template | Same disks | `unscannedSwapWithASaveLeavesTheTagAtTheName` |
 | A swap with a new file, and the annotated inode is trashed | A save through that file | Same disks, until the inode returns | `swapWithANewFileIsASaveUntilTheInodeReturnsFromTheTrash` |
 | Without notifications, an unrelated file takes a path after a minute | A save that deletes first, and a second save after a minute | Same disks: the first version lived between two scans | `pathThatIsFilledAfterAMinuteIsASaveOnAnUnwatchedVolume`, `fileAtThePathOfOneThatMovedAndWasSavedUnscannedIsASaveOnAnUnwatchedVolume` |
+
+The review narrowed two proofs, and what they no longer cover is **open**:
+
+| Not covered | Unused evidence | Expected failure |
+|---|---|---|
+| The three rows without birth times, on ext2, ext3, ext4 with 128-byte inodes, XFS v4 and NFS | The inode's generation, which `name_to_handle_at` returns. FAT and FUSE have none | `cases/identity/reused_directory_inode_takes_id.py` |
+| The skew of two devices that only a third connects | That device's measurements, which no frame carries | `HostClockSkewTest.renamedMoveBetweenDevicesThatOnlyAThirdConnectsIsFollowed` |
 
 ## A rotation shares annotations with the new file
 

@@ -1,7 +1,7 @@
 # Wrong matches that the disk could have told
 
 [The table](identity-table.md) lost, so each known wrong match was examined for evidence that a scanner had and did not use.
-Those without any have [a defined outcome](bug-undecidable-moves.md). Each test here failed before its fix.
+Those without any have [a defined outcome](bug-undecidable-moves.md). Each symptom had a test or a case that failed before its fix.
 
 | Symptom | Unused evidence | Fix | Test |
 |---|---|---|---|
@@ -13,11 +13,30 @@ Those without any have [a defined outcome](bug-undecidable-moves.md). Each test 
 | A drive's next host missed a save that deleted first | The former host's time of the deletion | `WriteTimes` is a record, `vacated`, instead of a local key | `HostClockSkewTest.nextHostFollowsAFileThatWasDeletedAndWrittenAgain` |
 | A volume that was added again blocked an earlier move | The removed record continues no deleted file | Such a record displaces no source of the file's name | `ReaddedVolumeTest.annotatedTargetOfAMoveGetsTheTagDespiteClockSkew` |
 | A file that was swapped with an ignored copy of its size got that copy's annotations | The mtimes | They decide if the sizes are equal | `ContraryEvidenceTest.fileThatWasSwappedWithAnIgnoredCopyOfEqualSizeGetsNothingFromItsOriginal` |
+| A small directory got the annotations of a deleted namesake whose files had its names and sizes | The bytes | The owner hashes the smallest sampled file. It must be equal if no mtime is | `DirectoryEvidenceTest.smallNamesakeWithoutMtimesMatchesOnlyWithTheContent` |
+| A renumbering of more files than the heap holds changed IDs | The chain of renames goes on in the part that is not listed yet | In such a part no file counts as a temporary one | `cases/identity/renumbering_beyond_heap_changes_ids.py` |
+| A pool's directory without files lost its ID in another parent, or after its mtime had changed | The mtime, which a move keeps | `EmptyPoolDirectories` searches the volume, and keeps those mtimes current. If the mtime changes between the last scan and the move, `rmdir` and `mkdir` leave the same pool | `MountsTest`: `emptiedPoolDirectoryKeepsItsIdInAnotherParent`, and `cases/identity/moved_empty_pool_directory_loses_id.py` |
 | A renamed copy with a new mtime was not suggested | Its digest was never computed, and a tombstone hid the missing file's | Up to 16 files of the size are hashed. The stored anchor names the version | `IdentityLimitsTest.renamedMoveUnderUnmeasuredSkewAndOldCopyAreSuggested` |
 
 **What failed.** `RestoredContentMatcher` first took every earlier anchor. A scan that takes a new file for a save writes an anchor before it corrects that, so the new file got the annotations back. Only anchors from before the last content count now.
 Storing the time of `vacated` from the scanner's clock made it differ from the replica's in three tests; it is now the transaction's.
+The rule for subdirectories first applied to any ancestor, and `FILES` 221000037 then lost a directory that moved into its new backup. It now needs a subdirectory of that name in the sample, unless the sample is full.
 Giving unannotated directories the deletion and revival that annotated ones had would have renewed the content version of every file below them.
+
+## Other clocks
+
+The scenario `CLOCKS` runs one seed's actions with equal and with skewed clocks, and compares the tags after each. Two ordinary runs could not be compared, since timestamps decide conflicts and change the schedule.
+It therefore only adds tags, injects no fault, and lets the household converge after each action. All its devices are connected.
+
+3 of the first 300 seeds failed:
+
+| Seed | With skew | Fix |
+|---|---|---|
+| 17 | An empty directory was not followed to another device | Its window uses the measured skew too |
+| 224, 281 | An old copy under another name passed for the target of a move from a device whose clock was behind | Of the recorded and the corrected time of a deletion, the later one starts the window. The earlier one counts only within 10 minutes, for a clock that has jumped |
+
+Of the next 900, seed 767 failed. When a file moved, its editor's backups got the annotations with equal clocks only, because another device had stamped the anchor that dates an old content.
+An earlier content no longer matches a backup name. `matchUnretainedContent` still compares those timestamps, so a move and a new file that over four revisions follow before any match can depend on them.
 
 ## Three seeds of `FILES` on `54846531`
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import hometree.model.Id;
 import hometree.model.Revision;
 import hometree.scan.record.Records;
+import hometree.testing.KnownIssues;
 import hometree.tree.identity.Edges;
 import java.time.Duration;
 import java.util.List;
@@ -90,6 +91,29 @@ class HostClockSkewTest extends IdentityTestBase {
     scanAndHash(nas);
 
     assertThat(listTaggedPaths(nas, "kept")).containsExactly("a/trip");
+  }
+
+  /** Each device has measured only the skew of the relay, which does not pass its own on. */
+  @Test
+  void renamedMoveBetweenDevicesThatOnlyAThirdConnectsIsFollowed() throws Exception {
+    addTaggedFile(2);
+    TestDevice relay = createSyncedDevice("relay");
+    TestDevice nas = createSyncedDevice("nas");
+    putMeasuredSkew(relay, laptop, Duration.ofHours(2));
+    putMeasuredSkew(nas, relay, Duration.ZERO);
+    runScript("mkdir b; cp a/x/photo b/renamed; rm a/x/photo");
+    setRecordAge(Duration.ofHours(1));
+    addVolumes(nas, "b");
+    setRecordAge(Duration.ofHours(-1));
+    scanAndHash(laptop);
+    setRecordAge(Duration.ZERO);
+    relay.receiveFrom(laptop);
+    nas.receiveFrom(relay);
+    scanAndHash(nas);
+
+    assertThat(listSuggestedPaths(nas)).containsExactly("b/renamed");
+    KnownIssues.expectFailure(
+        "b/renamed", () -> assertThat(listTaggedPaths(nas, "kept")).containsExactly("b/renamed"));
   }
 
   /** The raised timestamp of the deletion does not tell its time. */

@@ -42,6 +42,14 @@ class SubdirectoryCopiesTest extends IdentityTestBase {
   }
 
   @Test
+  void directoryIsFollowedIntoItsNewBackup() throws Exception {
+    setRecordAge(Duration.ZERO);
+    runAndScan("cp -a a/trip b; cp -a a/trip b/trip/renamed; rm -r a/trip");
+
+    assertThat(listTaggedPaths(laptop, "directory")).containsExactly("b/trip", "b/trip/renamed");
+  }
+
+  @Test
   void subdirectoryGetsNoTagWhenItsParentFirstMoves() throws Exception {
     runAndScan("cd a/trip; mkdir print; cp -p photo second print");
     setRecordAge(Duration.ZERO);

@@ -17,8 +17,6 @@ import hometree.tree.identity.Anchor;
 import hometree.tree.identity.Component;
 import hometree.tree.identity.DirectorySample;
 import hometree.tree.identity.DirectorySample.SampledFile;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntList;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -107,8 +105,6 @@ final class DirectoryMatcher {
       return;
     }
     FileName name = source.path().getName();
-    long startMillis = source.deletionMillis() - EntryHistory.MOVE_WINDOW_MILLIS;
-    long endMillis = source.deletionMillis() + EntryHistory.MOVE_WINDOW_MILLIS;
     List<Candidate> candidates =
         tracker.findCandidateRecords(snapshot, SourceIndex.computeKey(name)).stream()
             .mapToObj(
@@ -125,12 +121,21 @@ final class DirectoryMatcher {
     if (selected.isEmpty()) {
       selected =
           candidates.stream()
-              .filter(candidate -> candidate.history().hasAppearedBetween(startMillis, endMillis))
+              .filter(candidate ->
+                  hasAppearedNear(candidate, source.deletionMillis())
+                      || hasAppearedNear(candidate, source.localDeletionMillis()))
               .toList();
     }
     if (selected.size() == 1) {
       matches.addMatch(source, selected.getFirst(), Matches.Evidence.NAME);
     }
+  }
+
+  private static boolean hasAppearedNear(Candidate candidate, long millis) {
+    return candidate
+        .history()
+        .hasAppearedBetween(
+            millis - EntryHistory.MOVE_WINDOW_MILLIS, millis + EntryHistory.MOVE_WINDOW_MILLIS);
   }
 
   private void matchSample(
@@ -231,16 +236,24 @@ final class DirectoryMatcher {
     if (candidate.getName().equals(source.path().getName())) {
       return false;
     }
-    IntList ancestors = new IntArrayList();
-    VolumeRoles.findVolume(
-        snapshot, snapshot.getTable().getParentRecord(candidate.row()), ancestors::add);
-    return ancestors
-        .intStream()
-        .mapToObj(record -> context.findCandidate(snapshot.findRow(record), RecordType.DIRECTORY))
-        .filter(Objects::nonNull)
-        .anyMatch(ancestor ->
-            !source.hasCoexistedWith(ancestor)
-                && isCopyOf(source, files, ancestor, latestArrivalMillis, deletionArrivalMillis));
+    boolean isFull = new DirectorySample(files).isFull();
+    Candidate child = candidate;
+    for (int depth = 0; depth < Records.MAX_DEPTH; depth++) {
+      int parentRow = snapshot.findRow(snapshot.getTable().getParentRecord(child.row()));
+      Candidate ancestor = context.findCandidate(parentRow, RecordType.DIRECTORY);
+      if (ancestor == null) {
+        break;
+      }
+      FileName name = child.getName();
+      // A sample that is not full names every subdirectory that has a file.
+      if ((isFull || files.stream().anyMatch(file -> listNames(file).indexOf(name) == 0))
+          && !source.hasCoexistedWith(ancestor)
+          && isCopyOf(source, files, ancestor, latestArrivalMillis, deletionArrivalMillis)) {
+        return true;
+      }
+      child = ancestor;
+    }
+    return false;
   }
 
   /** A member whose {@code sample} has only paths of {@code files} has not sorted them. */

@@ -278,6 +278,8 @@ final class ReplacedContentMatcher {
       Candidate candidate = context.findCandidate(row, RecordType.FILE);
       if (candidate != null
           && candidate.row() != source.row()
+          // An earlier content under a backup name shows a save.
+          && !BackupNames.isBackupName(candidate.getName().bytes())
           // The record of a hard link may not show a write in place yet.
           && !context
               .disks()

@@ -93,7 +93,15 @@ record Source(
             context.nowMillis()),
         snapshot.isLive(row)
             ? deletionMillis
-            : context.computeLocalMillis(history.revisions().getFirst()));
+            : computeLocalDeletionMillis(context, history.revisions().getFirst()));
+  }
+
+  /** A correction into the future shows that a clock has jumped since {@code deletion}. */
+  private static long computeLocalDeletionMillis(MatchContext context, Revision deletion) {
+    long correctedMillis = context.computeLocalMillis(deletion);
+    return correctedMillis > context.nowMillis() + EntryHistory.SAVE_WINDOW_MILLIS
+        ? Math.min(deletion.timestamp(), context.nowMillis())
+        : correctedMillis;
   }
 
   /** Returns whether two mtimes are equal, or a copy to FAT or over SMB rounds one to the other. */
@@ -109,15 +117,18 @@ record Source(
 
   /**
    * Returns whether {@code candidate} existed beside this entry for longer than a move takes. A
-   * clock may have jumped before its skew was measured, so the corrected times must be close.
+   * clock may have jumped before its skew was measured, so the earlier of the two times of the
+   * deletion counts only for a candidate that is close to it.
    */
   boolean hasCoexistedWith(Candidate candidate) {
+    long windowMillis = EntryHistory.MOVE_WINDOW_MILLIS;
+    EntryHistory other = candidate.history();
     return isPrecededBy(candidate)
-        || (!candidate
-                .history()
-                .mayHaveAppearedSince(deletionMillis - EntryHistory.MOVE_WINDOW_MILLIS)
-            && Math.abs(candidate.localRecordMillis() - localDeletionMillis)
-                > EntryHistory.MOVE_WINDOW_MILLIS);
+        || (!other.mayHaveAppearedSince(
+                Math.max(deletionMillis, localDeletionMillis) - windowMillis)
+            && !other.hasAppearedBetween(
+                deletionMillis - windowMillis, deletionMillis + windowMillis)
+            && Math.abs(candidate.localRecordMillis() - localDeletionMillis) > windowMillis);
   }
 
   /** Returns whether {@code other} appeared when this entry left, or later, and outlived it. */

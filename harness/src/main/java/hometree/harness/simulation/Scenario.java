@@ -13,7 +13,9 @@ public enum Scenario {
   /** As {@link #FILES}, while drives change hosts, disks are swapped, and edits keep the mtime. */
   DISKS,
   /** As {@link #DISKS}, while disks stop answering. */
-  BLOCKED_DISKS;
+  BLOCKED_DISKS,
+  /** The actions of {@link #FILES} without faults, once with equal clocks and once with skew. */
+  CLOCKS;
 
   /**
    * Runs the simulation that {@code seed} determines and returns what it exercised.
@@ -21,8 +23,10 @@ public enum Scenario {
    * @throws AssertionError if an invariant is violated
    */
   public Map<String, Long> runSeed(long seed, Set<Promise> promises) {
-    return this == RECORDS
-        ? Simulation.run(seed)
-        : SimulatedHousehold.runScenario(seed, promises, this);
+    return switch (this) {
+      case RECORDS -> Simulation.run(seed);
+      case CLOCKS -> OtherClocksChangeNothing.runSeed(seed);
+      case FILES, DISKS, BLOCKED_DISKS -> SimulatedHousehold.runScenario(seed, promises, this);
+    };
   }
 }

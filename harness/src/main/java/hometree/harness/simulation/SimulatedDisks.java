@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.random.RandomGenerator;
 
 /** The file systems of all machines, and the interleaving of programs with the scanners. */
 final class SimulatedDisks implements Disks {
@@ -32,8 +33,8 @@ final class SimulatedDisks implements Disks {
     blocker = new DiskBlocker(world);
   }
 
-  void createFileSystem(int device, String volume) {
-    fileSystems.put(volume, new SimulatedFileSystem(world, device));
+  void createFileSystem(int device, String volume, RandomGenerator random) {
+    fileSystems.put(volume, new SimulatedFileSystem(world, device, random));
   }
 
   /** Returns the file system of the volume whose name {@code path} starts with. */

@@ -12,6 +12,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** One volume as programs change it. Like ext4, it reuses a free inode number at once. */
@@ -39,17 +40,17 @@ final class SimulatedFileSystem {
   private final NavigableSet<Long> freeNumbers = new TreeSet<>();
   private long nextNumber = 2;
 
-  SimulatedFileSystem(World world, int device) {
+  SimulatedFileSystem(World world, int device, RandomGenerator random) {
     this.world = world;
     this.device = device;
-    isWatchable = world.random.nextInt(6) > 0;
-    hasBirthTimes = world.random.nextInt(6) > 0;
+    isWatchable = random.nextInt(6) > 0;
+    hasBirthTimes = random.nextInt(6) > 0;
     root = allocateInode(true);
   }
 
   /** Returns a new disk with the names of this one, and other files. */
   SimulatedFileSystem createLookalike() {
-    SimulatedFileSystem lookalike = new SimulatedFileSystem(world, device);
+    SimulatedFileSystem lookalike = new SimulatedFileSystem(world, device, world.random);
     lookalike.createLookalikeChildren(root, VolumePath.ROOT);
     return lookalike;
   }

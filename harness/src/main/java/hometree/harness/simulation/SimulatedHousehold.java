@@ -31,6 +31,7 @@ import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -57,6 +58,11 @@ final class SimulatedHousehold implements TestedHousehold, Drives {
   private final boolean hasDrives;
   private long healedAtMicros;
 
+  /**
+   * Set if the schedule must not affect the disks: it draws their kinds, and actions are atomic.
+   */
+  private @Nullable RandomGenerator settledRandom;
+
   private SimulatedHousehold(World world, boolean hasDrives) {
     this.hasDrives = hasDrives;
     this.world = world;
@@ -77,10 +83,7 @@ final class SimulatedHousehold implements TestedHousehold, Drives {
     if (kind == Scenario.BLOCKED_DISKS) {
       scenario.addBlockedDisks(household);
     }
-    world.addStartListener(process ->
-        household.devices.put(
-            process.machine.index, new SimulatedDevice(world, process, household.disks)));
-    Simulation.foundHousehold(world, world.random.nextInt(2, 5));
+    household.startDevices(world.random.nextInt(2, 5));
     for (Machine machine : world.machines) {
       if (world.random.nextInt(4) == 0) {
         machine.clockOffsetMillis = world.random.nextLong(-MAX_SKEW_MILLIS, MAX_SKEW_MILLIS);
@@ -100,6 +103,20 @@ final class SimulatedHousehold implements TestedHousehold, Drives {
     return world.counters.getCounts();
   }
 
+  /** Returns three devices for a {@link hometree.harness.identity.SettledScenario}. */
+  static SimulatedHousehold foundSettledHousehold(World world, RandomGenerator random) {
+    SimulatedHousehold household = new SimulatedHousehold(world, /* hasDrives= */ false);
+    household.settledRandom = random;
+    household.startDevices(3);
+    return household;
+  }
+
+  private void startDevices(int deviceCount) {
+    world.addStartListener(
+        process -> devices.put(process.machine.index, new SimulatedDevice(world, process, disks)));
+    Simulation.foundHousehold(world, deviceCount);
+  }
+
   @Override
   public int getDeviceCount() {
     return world.machines.size();
@@ -117,12 +134,16 @@ final class SimulatedHousehold implements TestedHousehold, Drives {
 
   @Override
   public void runSteps(List<Runnable> steps) {
-    disks.runSteps(steps);
+    if (settledRandom == null) {
+      disks.runSteps(steps);
+    } else {
+      steps.forEach(Runnable::run);
+    }
   }
 
   @Override
   public boolean createDisk(int device, String volume) {
-    disks.createFileSystem(device, volume);
+    disks.createFileSystem(device, volume, Objects.requireNonNullElse(settledRandom, world.random));
     SimulatedFileSystem fileSystem = disks.getFileSystem(volume);
     if (hasDrives) {
       fileSystem.isPortable = world.random.nextInt(3) > 0;
@@ -175,7 +196,9 @@ final class SimulatedHousehold implements TestedHousehold, Drives {
     SimulatedFileSystem fileSystem = disks.getFileSystem(volume);
     setSubstitute(
         fileSystem,
-        isEmpty ? new SimulatedFileSystem(world, fileSystem.device) : fileSystem.createLookalike());
+        isEmpty
+            ? new SimulatedFileSystem(world, fileSystem.device, world.random)
+            : fileSystem.createLookalike());
   }
 
   @Override

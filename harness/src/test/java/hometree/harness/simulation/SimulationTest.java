@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SimulationTest {
   private static final Logger PRODUCT_LOG = Logger.getLogger("hometree");
@@ -84,6 +85,18 @@ class SimulationTest {
             "action: overwrite, keeping size and mtime",
             "stable IDs")
         .allSatisfy(count -> assertThat(count).isPositive());
+  }
+
+  @Test
+  void otherClocksChangeNothingOnTheFixedSeeds() {
+    assertThat(runSeeds(Scenario.CLOCKS, 10).get("tagged entries compared")).isPositive();
+  }
+
+  /** Skew changed the match of an empty directory, of two old copies, and of a backup. */
+  @ParameterizedTest
+  @ValueSource(longs = {17, 224, 281, 767})
+  void otherClocksChangeNothingOnAFormerlyFailingSeed(long seed) {
+    assertThatCode(() -> Scenario.CLOCKS.runSeed(seed, PROMISES)).doesNotThrowAnyException();
   }
 
   @Test
