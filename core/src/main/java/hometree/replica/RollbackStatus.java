@@ -13,6 +13,8 @@ public final class RollbackStatus {
   private volatile boolean isSuspected;
   private volatile boolean isProven;
   private volatile boolean isLossAccepted;
+  private volatile boolean isBehindMarker;
+  private volatile boolean isScanAccepted;
 
   RollbackStatus() {}
 
@@ -22,11 +24,34 @@ public final class RollbackStatus {
   }
 
   /**
-   * Returns whether the store is a copy that neither a ready peer has checked nor the operator has
-   * accepted. It may then lack restrictions and receipts.
+   * Returns whether the store is a copy or a snapshot that neither a ready peer has checked nor the
+   * operator has accepted.
    */
   public boolean isSuspected() {
     return isSuspected && !isKnown;
+  }
+
+  /**
+   * Returns whether the store is suspected or has provably lost changes, and neither a ready peer
+   * has checked nor the operator has accepted it. It may then lack restrictions and receipts.
+   */
+  public boolean isRestricted() {
+    return isSuspected() || (isBehindMarker && !isKnown && !isLossAccepted);
+  }
+
+  /** Records that the marker of a volume names changes that the store has lost. */
+  public void markBehindMarker() {
+    isProven = true;
+    isBehindMarker = true;
+  }
+
+  /** Returns whether the operator has told this process to record a volume without its peers. */
+  public boolean isScanAccepted() {
+    return isScanAccepted;
+  }
+
+  public void markScanAccepted() {
+    isScanAccepted = true;
   }
 
   /**

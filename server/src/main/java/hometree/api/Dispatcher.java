@@ -14,6 +14,7 @@ import hometree.node.SessionGate;
 import hometree.replica.Replica;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.eclipse.jetty.http.HttpException;
@@ -39,6 +40,17 @@ final class Dispatcher extends Handler.Abstract {
 
   /** With these, a paired client follows and ends a recovery. They reveal no name during it. */
   private static final Set<String> RECOVERY_ROUTES = Set.of("GET /v1/status", "POST /v1/bundle");
+
+  /** They work while a restored device withholds its tree, to repair it or to read its disks. */
+  private static final List<String> TREELESS_PATHS =
+      List.of(
+          "/v1/content",
+          "/v1/volumes",
+          "/v1/devices",
+          "/v1/invitations",
+          "/v1/lan",
+          "/v1/sync",
+          "/v1/bundle");
 
   private final RouteTable routes;
   private final RequestGuard guard;
@@ -78,12 +90,16 @@ final class Dispatcher extends Handler.Abstract {
       routePath = route.path();
       Grant grant = authorizeRequest(request, route);
       if (route.requiredRole() != Route.Role.ANONYMOUS) {
+        sessions.detectRollback(requestToken);
         session = () -> sessions.issueToken(requestToken);
         callback = discardBodyBefore(completion, request, MAX_AUTHORIZED_DISCARD_BYTES);
       }
       Query query = new Query(request.getHttpURI().getQuery(), route.parameters());
       boolean allowStale = query.getBoolean(Query.ALLOW_STALE);
       if (route.checksSession() && !route.defersSessionCheck()) {
+        if (!allowStale && TREELESS_PATHS.stream().noneMatch(route.path()::startsWith)) {
+          sessions.awaitCurrentTree();
+        }
         sessions.awaitReadable(requestToken, allowStale);
       }
       Response target =

@@ -258,6 +258,7 @@ final class InvitationService {
 
   private void requireReadyInviter() {
     try {
+      gate.awaitWitnesses();
       gate.awaitReadable(null, false);
     } catch (HometreeException e) {
       throw new HometreeException(

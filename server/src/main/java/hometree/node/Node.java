@@ -163,6 +163,9 @@ public final class Node implements AutoCloseable {
                 engine::isRecovering,
                 drives,
                 Platform.detectPlatform()::openVolume));
+    RollbackWitness witness =
+        registerForClose(new RollbackWitness(replica, gate, volumes::listVolumes));
+    gate.setWitnessCheck(witness::hasReadFiles);
     comparer =
         registerForClose(
             new ComparerJob(
@@ -281,7 +284,7 @@ public final class Node implements AutoCloseable {
     List<DeviceStatus> all = devices.listDevices();
     DeviceStatus local = all.stream().filter(DeviceStatus::local).findAny().orElseThrow();
     List<String> warnings = new ArrayList<>(devices.findWarnings(all));
-    if (replica.getRollbackStatus().isSuspected()) {
+    if (replica.getRollbackStatus().isRestricted()) {
       warnings.add(SessionGate.SUSPECTED_ROLLBACK_MESSAGE);
     }
     warnings.addAll(recovery.findWarnings());

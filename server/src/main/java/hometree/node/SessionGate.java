@@ -7,8 +7,10 @@ import hometree.model.DeviceId;
 import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
 import hometree.model.Id;
+import hometree.model.StreamHeader;
 import hometree.model.VersionVector;
 import hometree.replica.Replica;
+import hometree.replica.RollbackStatus;
 import hometree.store.KeySpace;
 import hometree.sync.SyncEngine;
 import java.time.Duration;
@@ -27,9 +29,9 @@ public final class SessionGate {
   public static final String HEADER = "Hometree-Session";
 
   static final String SUSPECTED_ROLLBACK_MESSAGE =
-      "this device's state directory was restored or copied, so it refuses paired clients until it"
-          + " has synced with a peer: let it sync, or repeat any later \"hometree lan revoke\" and"
-          + " \"hometree volume edit\" and run \"hometree sync accept-stale\"";
+      "this device's state directory was restored or copied, so it is restricted until it"
+          + " has synced with a peer: let it sync, or repeat any later \"hometree lan revoke\","
+          + " \"volume edit\" and \"volume exclude\" and run \"hometree sync accept-stale\"";
 
   /** Longer than the start-up grace, so that a request right after a start succeeds. */
   static final Duration DEFAULT_TIMEOUT = Duration.ofMillis(1500);
@@ -48,6 +50,8 @@ public final class SessionGate {
   private final Duration timeout;
   private final Set<Thread> waiters = ConcurrentHashMap.newKeySet();
   private volatile VersionVector refused = VersionVector.EMPTY;
+  private VersionVector lost = VersionVector.EMPTY;
+  private volatile BooleanSupplier hasReadWitnesses = () -> true;
   private volatile VersionVector waived;
   private volatile IssuedToken lastIssued;
 
@@ -84,10 +88,63 @@ public final class SessionGate {
   /** As {@link #awaitReadable} without a token, and also waits while a rollback is suspected. */
   public void awaitConfirmedState() {
     // A peer that ends the suspicion has already started any recovery, so this wait comes first.
+    awaitWitnesses();
     awaitCondition(
-        () -> !replica.getRollbackStatus().isSuspected(),
+        () -> !replica.getRollbackStatus().isRestricted(),
         () -> new HometreeException(ErrorCode.REPLICA_BEHIND, SUSPECTED_ROLLBACK_MESSAGE));
     awaitVector(VersionVector.EMPTY);
+  }
+
+  /**
+   * Waits while the store is known to have lost changes that another member may hold. A copy
+   * without such evidence may merely have been moved.
+   */
+  public void awaitCurrentTree() {
+    RollbackStatus status = replica.getRollbackStatus();
+    if (status.isRestricted()
+        && status.isProven()
+        && !status.isScanAccepted()
+        && replica.getSnapshot().getHousehold().getActiveMembers().size() > 1) {
+      awaitConfirmedState();
+    }
+  }
+
+  /** Treats {@code token} as evidence of a rollback if it names a lost change of this device. */
+  public void detectRollback(@Nullable String token) {
+    if (token == null || replica.getRollbackStatus().isKnown()) {
+      return;
+    }
+    ReplicaSnapshot snapshot = replica.getSnapshot();
+    for (Id change : findMissing(snapshot, decodeTokenIfValid(token))) {
+      StreamHeader header = snapshot.findStreamHeader(change.stream());
+      if (header != null && header.device().equals(replica.getDeviceId())) {
+        reportHeldChanges(VersionVector.of(List.of(change)));
+      }
+    }
+  }
+
+  /** Restricts this device if it lacks a part of {@code held}, which its store once had. */
+  synchronized void reportHeldChanges(VersionVector held) {
+    List<Id> missing = findMissing(replica.getSnapshot(), held);
+    if (!missing.isEmpty()) {
+      lost = lost.join(VersionVector.of(missing));
+      replica.getRollbackStatus().markProven();
+      replica.getRollbackStatus().markSuspected();
+    }
+  }
+
+  void setWitnessCheck(BooleanSupplier hasReadWitnesses) {
+    this.hasReadWitnesses = hasReadWitnesses;
+  }
+
+  /** Waits until the volumes have been searched for evidence of a rollback, or a peer has. */
+  void awaitWitnesses() {
+    awaitCondition(
+        () -> replica.getRollbackStatus().isKnown() || hasReadWitnesses.getAsBoolean(),
+        () ->
+            new HometreeException(
+                ErrorCode.REPLICA_BEHIND,
+                "this device has just started and is waiting for a disk: try again"));
   }
 
   private void awaitVector(VersionVector required) {
@@ -138,7 +195,8 @@ public final class SessionGate {
 
   /** Ends recovery and waives {@code requestToken} and every token refused so far, durably. */
   public synchronized void acceptStale(@Nullable String requestToken) {
-    VersionVector requested = waived.join(refused).join(decodeTokenIfValid(requestToken));
+    VersionVector requested =
+        waived.join(refused).join(lost).join(decodeTokenIfValid(requestToken));
     ReplicaSnapshot snapshot = replica.getSnapshot();
     VersionVector waiver =
         VersionVector.of(

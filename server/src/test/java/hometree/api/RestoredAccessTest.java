@@ -1,14 +1,19 @@
 package hometree.api;
 
-import static hometree.testing.KnownIssues.expectFailure;
 import static hometree.testing.Waiting.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import hometree.codec.ByteReader;
+import hometree.codec.ByteWriter;
+import hometree.model.Body;
 import hometree.model.Fields;
+import hometree.model.Id;
 import hometree.model.RecordKey;
+import hometree.model.VersionVector;
 import hometree.node.Node;
+import hometree.node.SessionGate;
 import hometree.scan.ignore.IgnoreOptions;
 import hometree.store.DirectoryTrees;
 import java.io.IOException;
@@ -18,6 +23,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -177,8 +183,65 @@ class RestoredAccessTest extends PairedClientFixture {
     revokeTablet();
     rollBackSnapshot(backup);
 
-    int status = tablet.get("/v1/list").getStatus();
-    expectFailure("200", () -> assertThat(status).isIn(401, 503));
+    tablet.get("/v1/list").assertProblem(503, "replica_behind");
+    restartDevice();
+    tablet.get("/v1/list").assertProblem(503, "replica_behind");
+
+    revokeTablet();
+    owner.send("POST", "/v1/sync/accept-stale", "").requireJson();
+    restartDevice();
+    tablet.get("/v1/list").assertProblem(401, "unauthorized");
+    pairTablet(CHILD_FOLDERS).get("/v1/list").requireJson();
+  }
+
+  @Test
+  void rollbackOfEveryDiskWithoutAPeerContinuesFromTheSnapshot() throws IOException {
+    TestClient tablet = pairTablet(CHILD_FOLDERS);
+    String code = device.node().createInvitation(Node.DEFAULT_INVITATION_LIFETIME);
+    Files.writeString(Files.createDirectory(disk.resolve(".ssh")).resolve("id_rsa"), "key");
+    setCredentialsIncluded(true);
+    device.close();
+    copyFiles(disk.resolve(".hometree"), temporary.resolve("marker"));
+    Path backup = createBackup();
+    Node.join(temporary.resolve("laptop"), code, "laptop");
+    revokeTablet();
+    setCredentialsIncluded(false);
+    device.close();
+    copyFiles(temporary.resolve("marker"), disk.resolve(".hometree"));
+    rollBackSnapshot(backup);
+    owner.sendJson("POST", "/v1/volumes/rescan", "{}").requireJson();
+
+    tablet.get("/v1/list").requireJson();
+    assertThat(owner.get("/v1/content?path=" + VOLUME + "/.ssh/id_rsa").getText()).isEqualTo("key");
+    Node.join(temporary.resolve("other"), code, "other");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void tokenProvesARollbackOnlyByAChangeOfThisDevice(boolean isOwnChange) {
+    TestClient tablet = pairTablet(CHILD_FOLDERS);
+    Id last =
+        device
+            .node()
+            .getReplica()
+            .write(transaction -> transaction.put(RecordKey.ofHousehold("test"), Body.ofText("")));
+    Id lost = new Id(isOwnChange ? last.stream() : last.stream() + 1, last.sequence() + 1000);
+    ByteReader issued =
+        new ByteReader(
+            Base64.getUrlDecoder().decode(owner.get("/v1/status").getHeader(SessionGate.HEADER)));
+    byte[] token =
+        new ByteWriter()
+            .writeByte(issued.readByte())
+            .writeInt(issued.readInt())
+            .writeVector(VersionVector.of(List.of(lost)))
+            .toChecksummedArray();
+
+    owner
+        .withHeader(SessionGate.HEADER, Base64.getUrlEncoder().encodeToString(token))
+        .get("/v1/status")
+        .requireJson();
+
+    assertThat(tablet.get("/v1/list").getStatus()).isEqualTo(isOwnChange ? 503 : 200);
   }
 
   @Test
@@ -188,15 +251,15 @@ class RestoredAccessTest extends PairedClientFixture {
     Node.join(temporary.resolve("laptop"), code, "laptop");
     rollBackSnapshot(backup);
 
-    expectFailure(
-        "to raise a throwable",
-        () -> assertThatThrownBy(() -> Node.join(temporary.resolve("other"), code, "other")));
+    assertThatThrownBy(() -> Node.join(temporary.resolve("other"), code, "other"))
+        .hasMessageContaining("restored");
   }
 
   @Test
   void credentialsStayExcludedAfterTheRollbackOfAFileSystemSnapshot() throws IOException {
     Files.writeString(Files.createDirectory(disk.resolve(".ssh")).resolve("id_rsa"), "key");
     setCredentialsIncluded(true);
+    device.addVolume(Files.createDirectory(temporary.resolve("second")), "second");
     device.close();
     copyFiles(disk.resolve(".hometree"), temporary.resolve("marker"));
     Path backup = createBackup();
@@ -207,7 +270,7 @@ class RestoredAccessTest extends PairedClientFixture {
     owner.sendJson("POST", "/v1/volumes/rescan", "{}").requireJson();
 
     int status = owner.get("/v1/content?path=" + VOLUME + "/.ssh/id_rsa").getStatus();
-    expectFailure("200", () -> assertThat(status).isIn(404, 503));
+    assertThat(status).isIn(404, 503);
   }
 
   @Test
@@ -221,20 +284,53 @@ class RestoredAccessTest extends PairedClientFixture {
     rollBackSnapshot(backup);
 
     String response = tablet.sendJson("POST", "/v1/offline/edits", edit).getText();
-    expectFailure(
-        "\"duplicate\":false",
-        () -> assertThat(response).containsAnyOf("\"duplicate\":true", "replica_behind"));
+    assertThat(response).containsAnyOf("\"duplicate\":true", "replica_behind");
   }
 
-  @Test
-  void restoredDeviceWithoutAPeerShowsNoOlderFolderToAClientWithoutASession() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restoredDeviceWithoutAPeerShowsNoOlderFolderToAClientWithoutASession(boolean isSnapshot)
+      throws IOException {
+    device.enrolDevice(temporary.resolve("laptop"), "laptop").close();
     Path backup = createBackup();
     owner.send("DELETE", "/v1/folders?path=/Shared/Songs", "").requireJson();
     assertThat(owner.get("/v1/list?path=/Shared").requireJson().toString()).doesNotContain("Songs");
+    if (isSnapshot) {
+      rollBackSnapshot(backup);
+    } else {
+      restoreInPlace(backup);
+    }
+
+    owner.get("/v1/list?path=/Shared").assertProblem(503, "replica_behind");
+    assertThat(owner.withHeader("Depth", "1").send("PROPFIND", "/dav/Shared/", "").getStatus())
+        .isEqualTo(503);
+    assertThat(owner.get("/v1/content?path=" + STORY_FILE).getStatus()).isEqualTo(200);
+    assertThat(owner.get("/v1/list?allow_stale=true&path=/Shared").getText()).contains("Songs");
+
+    owner.send("POST", "/v1/sync/accept-stale", "").requireJson();
+    assertThat(owner.get("/v1/list?path=/Shared").getText()).contains("Songs");
+  }
+
+  @Test
+  void movedStateDirectoryShowsItsTreeWithoutAPeer() throws IOException {
+    device.enrolDevice(temporary.resolve("laptop"), "laptop").close();
+    device.close();
+    copyFiles(device.home(), temporary.resolve("moved"));
+    device =
+        new TestDevice(temporary.resolve("moved"), device.node(), device.server(), device.http());
+    restartDevice();
+
+    assertThat(owner.get("/v1/list?path=/Shared").getText()).contains("Songs");
+  }
+
+  @Test
+  void restoredDeviceThatIsTheOnlyMemberShowsItsBackup() throws IOException {
+    Path backup = createBackup();
+    owner.send("DELETE", "/v1/folders?path=/Shared/Songs", "").requireJson();
     restoreInPlace(backup);
 
-    String listing = owner.get("/v1/list?path=/Shared").getText();
-    expectFailure("Songs", () -> assertThat(listing).doesNotContain("Songs"));
+    assertThat(owner.get("/v1/list?path=/Shared").getText()).contains("Songs");
+    assertThat(owner.get("/v1/status").getText()).contains("restored");
   }
 
   @Test

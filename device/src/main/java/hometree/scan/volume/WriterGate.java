@@ -54,7 +54,7 @@ final class WriterGate {
         && isOwn(marker)
         && !volume.portable()
         && !marker.lastChange().isNone()) {
-      replica.getRollbackStatus().markProven();
+      replica.getRollbackStatus().markBehindMarker();
     }
     if (hasLostRestriction(marker)) {
       throw createWait(
@@ -114,6 +114,7 @@ final class WriterGate {
     writer.importCommits();
     writer.claimVolume(root, true);
     isAccepted = true;
+    replica.getRollbackStatus().markScanAccepted();
   }
 
   /** Returns whether a restore may have undone a restriction of the options. Thread-safe. */

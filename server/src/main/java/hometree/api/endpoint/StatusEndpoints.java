@@ -30,7 +30,7 @@ public final class StatusEndpoints implements Endpoints {
   }
 
   private void sendStatus(Exchange exchange) throws IOException {
-    boolean isRollbackSuspected = node.getReplica().getRollbackStatus().isSuspected();
+    boolean isRollbackSuspected = node.getReplica().getRollbackStatus().isRestricted();
     NodeStatus status = node.getStatus();
     boolean isRecovering = status.recovering() || (exchange.isSecure() && isRollbackSuspected);
     Grant grant = exchange.getGrant();

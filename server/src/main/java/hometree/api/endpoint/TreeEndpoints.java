@@ -159,6 +159,11 @@ public final class TreeEndpoints implements Endpoints {
     Query query = exchange.getQuery();
     String revision = query.findString("revision");
     Entry entry = resolveEntry(exchange.openTree(node.getTree()), query);
+    // Only a file of this device is checked against its disk.
+    if (!node.getReplica().getDeviceId().equals(entry.host())
+        && !query.getBoolean(Query.ALLOW_STALE)) {
+      node.getSessionGate().awaitCurrentTree();
+    }
     new ContentSender(node.getContentService(), exchange.createReadAuthorizer(node))
         .sendFile(
             exchange,

@@ -177,7 +177,7 @@ public final class LanAccess implements AutoCloseable {
       }
       return existing.withGrant(grant);
     }
-    if (node.getReplica().getRollbackStatus().isSuspected()) {
+    if (node.getReplica().getRollbackStatus().isRestricted()) {
       // The new client would be refused.
       node.getSessionGate().awaitConfirmedState();
     }

@@ -1,0 +1,35 @@
+# Evidence of a rollback
+
+## Problem
+
+The rollback of a snapshot keeps every inode, so the state directory does not look like a copy. The device admitted a phone that had been revoked since, and a used invitation.
+Even a detected restore showed its older tree to local clients without a session token, such as WebDAV.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Restrict every start until a peer answers | The only device that is awake would serve no phone after a reboot |
+| Any token that is ahead | A client that comes from another device is ahead of every device that has not synced. Only a known stream of this device counts |
+| The marker alone | Built first. A revocation or a join does not advance it, a phone was served before the scanner's first reading, and setting the flag of a copy made every volume wait, which failed 7 tests |
+| Write the vector to the volumes after every change | Wakes sleeping disks for each tag |
+| Write it when access changes, and at a stop | Chosen: `.hometree/witness`. Phones and joins wait for its reading, except on a disk that is unavailable. Local clients wait 250 ms, so that no disk holds up the start |
+
+The witness is not overwritten while the device is restricted, so it restricts the next start too. `sync accept-stale` waives what it names, in case the disk has become read-only.
+It follows a change at once but after the response, so a power cut in between, followed by a rollback, leaves no evidence. Nor do edits that a run made since its last change of access, if it ends in a crash.
+
+A device that provably lost changes also withholds its tree from local clients, if another member may have a newer one. Its own files stay readable by `/v1/content`, which checks them against the disk.
+The local `status` stays `ready` with a warning, because scripts wait for that before they run `sync accept-stale`. `volume accept` shows the tree too: it is a person's decision to continue without the peers.
+
+## What no rule can decide
+
+Take two histories. In the first, the device is switched off at t and started at u. In the second, a snapshot of all its disks is taken at t, a phone is revoked, and the snapshot is restored at u.
+Suppose that no peer is reachable and no client sends a newer token. Then every disk, the clock and every message are equal, so the device acts alike in both. The first history requires it to serve the phone, so it does in the second.
+The same holds for an invitation, an exclusion and the tree. `RestoredAccessTest.rollbackOfEveryDiskWithoutAPeerContinuesFromTheSnapshot` pins that.
+
+Withholding the tree of every copy was tried, and refused the release fixtures, which are copies that lost nothing. A directory that was moved and one that was restored leave the same inodes,
+so without a witness, a marker or a token both show their tree: `movedStateDirectoryShowsItsTreeWithoutAPeer`.
+
+A device that is the only member has no newer tree to wait for, since no copy of it remains: `restoredDeviceThatIsTheOnlyMemberShowsItsBackup`.
+
+A phone's edit that an undetected rollback has lost is applied again when the phone repeats it, which is what the phone asks for. If the first application had reached a peer, the two [count once](edits-through-any-member.md).
