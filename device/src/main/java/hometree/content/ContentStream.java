@@ -22,6 +22,15 @@ public interface ContentStream extends AutoCloseable {
     return false;
   }
 
+  /**
+   * Returns the recent round trip of probes on this stream's route, and sends another if one is
+   * due. The result is 0 before the first reply, and {@link Long#MAX_VALUE} if the route cannot be
+   * probed. Never blocks.
+   */
+  default long probeRoundTripNanos() {
+    return Long.MAX_VALUE;
+  }
+
   /** Reports that requested content has not arrived in time, so that another route is tried. */
   default void reportStall() {}
 

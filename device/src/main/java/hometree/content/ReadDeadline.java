@@ -2,6 +2,8 @@ package hometree.content;
 
 import hometree.content.peer.Protocol;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +28,15 @@ public final class ReadDeadline {
     startNanos = nowNanos - Math.min(nowNanos - arrivalNanos, maxQueueingNanos);
   }
 
+  private ReadDeadline(Duration elapsed) {
+    startNanos = System.nanoTime() - elapsed.toNanos();
+  }
+
+  /** Continues a read that has waited for {@code elapsed} and has received no content yet. */
+  public static ReadDeadline resumeAfter(Duration elapsed) {
+    return new ReadDeadline(Collections.min(List.of(elapsed, Protocol.REFUSAL_TIMEOUT)));
+  }
+
   public static ReadDeadline startNow() {
     return new ReadDeadline(System.nanoTime());
   }
@@ -37,6 +48,21 @@ public final class ReadDeadline {
   /** Returns until when a device that keeps answering may work on the read. */
   public Deadline getBusyDeadline() {
     return new Deadline(startNanos + Protocol.BUSY_TIMEOUT.toNanos());
+  }
+
+  public Duration getElapsed() {
+    return Duration.ofNanos(System.nanoTime() - startNanos);
+  }
+
+  /** Returns how long the stream of a holder may be silent. */
+  public Duration getHolderSilenceLimit() {
+    Duration remaining = Protocol.REFUSAL_TIMEOUT.minus(getElapsed());
+    return Collections.max(List.of(remaining, MIN_ANSWER_TIME));
+  }
+
+  /** Returns whether a holder that has stalled can be given another try before the refusal. */
+  public boolean allowsRetryOfHolder() {
+    return getElapsed().compareTo(Protocol.REFUSAL_TIMEOUT.plus(MIN_ANSWER_TIME.dividedBy(2))) < 0;
   }
 
   /** Returns until when holders may answer. The first call fixes it for the whole read. */

@@ -2,6 +2,7 @@ package hometree.content;
 
 import hometree.content.cache.ChunkRun;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 
 /**
  * Bounds the bytes that one stream has requested and not yet received.
@@ -10,6 +11,9 @@ import java.util.concurrent.TimeUnit;
  * of metadata. The window is therefore the measured rate times the unloaded round-trip time plus
  * {@link #TARGET_QUEUE_NANOS}. Each stream measures only its own share of the link, so the bound
  * also holds for the sum of concurrent streams, down to one chunk each.
+ *
+ * <p>On a long path, each lost packet delays the responses behind it by a round trip, which looks
+ * like a queue. There, probes on another connection tell the two apart.
  */
 public final class ReadWindow {
   static final long TARGET_QUEUE_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
@@ -26,13 +30,22 @@ public final class ReadWindow {
    */
   private static final int REQUESTS_PER_WINDOW = 16;
 
+  /** A delay of more round trips counts as queueing, whatever the probes show. */
+  private static final int MAX_RETRANSMISSION_COUNT = 3;
+
   private long windowBytes = INITIAL_BYTES;
   private long updatedNanos;
+
+  /**
+   * Whether the window doubles per round trip, as it does on a long path until it meets a queue.
+   */
+  private boolean isInSlowStart = true;
 
   /** Forgets a measurement that is too old to describe the link. Call when nothing is in flight. */
   public void expireIfIdle(long nowNanos) {
     if (nowNanos - updatedNanos > EXPIRY_NANOS) {
       windowBytes = Math.min(windowBytes, INITIAL_BYTES);
+      isInSlowStart = true;
     }
   }
 
@@ -48,19 +61,41 @@ public final class ReadWindow {
    *
    * @param inFlightBytes the bytes in flight once its request was sent, all of which have now
    *     arrived
+   * @param probeRoundTripNanos see {@link ContentStream#probeRoundTripNanos}
    */
   public void recordResponse(
-      int responseBytes, long inFlightBytes, long sentNanos, long nowNanos, long roundTripNanos) {
-    double scale =
-        (double) (Math.min(roundTripNanos, MAX_ROUND_TRIP_NANOS) + TARGET_QUEUE_NANOS)
-            / Math.max(1, nowNanos - sentNanos);
+      int responseBytes,
+      long inFlightBytes,
+      long sentNanos,
+      long nowNanos,
+      long roundTripNanos,
+      LongSupplier probeRoundTripNanos) {
+    long unloadedNanos = Math.min(roundTripNanos, MAX_ROUND_TRIP_NANOS);
+    long delayNanos = Math.max(1, nowNanos - sentNanos);
+    boolean isLongPath = unloadedNanos > TARGET_QUEUE_NANOS;
+    if (isLongPath) {
+      long maxRetransmissionNanos = MAX_RETRANSMISSION_COUNT * unloadedNanos;
+      delayNanos =
+          Math.clamp(
+              probeRoundTripNanos.getAsLong(),
+              Math.max(1, delayNanos - maxRetransmissionNanos),
+              delayNanos);
+    }
+    double scale = (double) (unloadedNanos + TARGET_QUEUE_NANOS) / delayNanos;
     if (scale < 1) {
+      isInSlowStart = false;
       // Rounded up, because the window is used in whole chunks.
       windowBytes = Math.min(windowBytes, ChunkRun.alignUp((long) (inFlightBytes * scale) + 1));
     } else if (inFlightBytes >= windowBytes / 4) {
       // Scales the window once per round trip. Doubling at most keeps a shaper's initial burst from
       // inflating it, and a request that left it mostly empty says nothing about a larger one.
-      long growth = (long) (responseBytes * Math.min(1, scale - 1));
+      double gain = Math.min(1, scale - 1);
+      if (isLongPath && isInSlowStart) {
+        gain = 1;
+      } else if (nowNanos - sentNanos > unloadedNanos + TARGET_QUEUE_NANOS) {
+        gain /= 4; // Only the probes say that there is no queue, and they lag behind it.
+      }
+      long growth = (long) (responseBytes * gain);
       windowBytes = Math.min(windowBytes + growth, MAX_BYTES);
     }
     updatedNanos = nowNanos;

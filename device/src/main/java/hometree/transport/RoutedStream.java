@@ -1,6 +1,7 @@
 package hometree.transport;
 
 import hometree.content.ContentStream;
+import hometree.content.cache.ChunkRun;
 import hometree.transport.channel.Connection;
 import hometree.transport.route.Route;
 import hometree.transport.route.Router;
@@ -55,7 +56,15 @@ final class RoutedStream implements ContentStream {
 
   @Override
   public void reportStall() {
-    router.recordStall(peer.getId(), connection.getRoute());
+    // A stream that has carried a chunk is more likely in TCP's backoff than in a black hole.
+    if (connection.getSocket().getReceivedBytes() < ChunkRun.CHUNK_BYTES) {
+      router.recordStall(peer.getId(), connection.getRoute());
+    }
+  }
+
+  @Override
+  public long probeRoundTripNanos() {
+    return router.probeRoundTripNanos(peer.getId(), connection.getRoute());
   }
 
   private boolean hasCheaperRoute(long nowNanos) {

@@ -112,7 +112,10 @@ final class StreamDialer {
       Duration roundTrip = router.getRoundTrip(device, routes.getFirst());
       ConnectionRace race =
           new ConnectionRace(executor, ROUTE_DELAY.plus(roundTrip.multipliedBy(6)));
-      routes.stream()
+      // More handshakes would only load the link of a device that answers on no route.
+      Stream.concat(
+              routes.stream().limit(1),
+              routes.stream().skip(1).filter(route -> !router.isSilent(device, route)))
           .limit(MAX_RACED_ROUTE_COUNT)
           .forEach(route -> race.addAttempt(child -> connect(peer, route, timeout, child)));
       connection = race.awaitWinner(scope, timeout, "device " + device);

@@ -66,8 +66,15 @@ final class ParallelRequests implements AutoCloseable {
     return !deferredResponses.isEmpty();
   }
 
-  Response takeDeferredResponse() {
-    return deferredResponses.removeFirst();
+  /** Returns the first deferred response of a device that passes {@code filter}, or null. */
+  @Nullable Response takeDeferredResponse(Predicate<DeviceId> filter) {
+    Response response =
+        deferredResponses.stream()
+            .filter(candidate -> filter.test(candidate.connection().getDevice()))
+            .findFirst()
+            .orElse(null);
+    deferredResponses.remove(response);
+    return response;
   }
 
   /** Releases the connection of each pending attempt once it has one. */

@@ -14,6 +14,7 @@ import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
 import java.io.IOException;
 import java.net.ProtocolException;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.function.Consumer;
@@ -95,10 +96,11 @@ final class PeerConnection implements AutoCloseable {
       long position,
       long end,
       IdleTimeout timeout,
+      Duration maxStreamSilence,
       Deadline deadline,
       Consumer<ChunkRun> sink)
       throws IOException {
-    input.setTimeout(timeout);
+    input.setTimeout(timeout, maxStreamSilence);
     while (true) {
       if (pendingReads.isEmpty()) {
         window.expireIfIdle(System.nanoTime());
@@ -178,7 +180,12 @@ final class PeerConnection implements AutoCloseable {
     }
     if (byteCount == read.length()) {
       window.recordResponse(
-          byteCount, read.inFlightBytes(), read.sentNanos(), System.nanoTime(), roundTripNanos);
+          byteCount,
+          read.inFlightBytes(),
+          read.sentNanos(),
+          System.nanoTime(),
+          roundTripNanos,
+          stream::probeRoundTripNanos);
     }
     midResponse = false;
     return run;

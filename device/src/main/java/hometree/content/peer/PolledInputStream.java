@@ -4,6 +4,7 @@ import hometree.content.ContentStream;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.net.SocketTimeoutException;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /** The input of a client's content stream, whose reads wait for as long as the device is heard. */
@@ -16,6 +17,7 @@ final class PolledInputStream extends FilterInputStream {
   private static final int MAX_POLL_COUNT = 18;
 
   private @Nullable IdleTimeout timeout;
+  private int maxPollCount = MAX_POLL_COUNT;
 
   PolledInputStream(ContentStream stream) throws IOException {
     super(stream.getInput());
@@ -23,7 +25,13 @@ final class PolledInputStream extends FilterInputStream {
   }
 
   void setTimeout(IdleTimeout timeout) {
+    setTimeout(timeout, Protocol.REFUSAL_TIMEOUT);
+  }
+
+  /** {@code maxSilence} can only shorten how long this one stream may be silent. */
+  void setTimeout(IdleTimeout timeout, Duration maxSilence) {
     this.timeout = timeout;
+    maxPollCount = Math.clamp(maxSilence.dividedBy(IdleTimeout.POLL_INTERVAL), 1, MAX_POLL_COUNT);
   }
 
   @Override
@@ -32,7 +40,7 @@ final class PolledInputStream extends FilterInputStream {
       try {
         return in.read(target, offset, length);
       } catch (SocketTimeoutException e) {
-        if (timeout == null || pollCount == MAX_POLL_COUNT) {
+        if (timeout == null || pollCount == maxPollCount) {
           throw e;
         }
         timeout.checkDevice();

@@ -14,6 +14,7 @@ import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
 import hometree.model.Id;
 import hometree.model.Revision;
+import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
@@ -78,7 +79,9 @@ public final class RemoteFiles {
           return cached.get() != null;
         };
     Response response = startSearch(file, deadline).findSource(request, isCached);
-    return response == null ? Objects.requireNonNull(cached.get()) : openResponse(file, response);
+    return response == null
+        ? Objects.requireNonNull(cached.get())
+        : openResponse(file, response, deadline);
   }
 
   /** Opens the revision of {@code file} if all of its bytes are cached, or else returns null. */
@@ -92,7 +95,8 @@ public final class RemoteFiles {
             /* isConfirmedByOwner= */ false,
             /* mayHideWrites= */ false,
             lease,
-            null);
+            null,
+            Duration.ZERO);
   }
 
   public SourceSearch startSearch(ListedFile file, ReadDeadline deadline) {
@@ -114,7 +118,7 @@ public final class RemoteFiles {
   }
 
   /** Opens the revision that the owner has named, or from a holder the listed one. */
-  private OpenedFile openResponse(ListedFile listed, Response response) {
+  private OpenedFile openResponse(ListedFile listed, Response response, ReadDeadline deadline) {
     PeerConnection connection = response.connection();
     try {
       ByteReader result = new ByteReader(response.result());
@@ -130,10 +134,13 @@ public final class RemoteFiles {
         lease.setPermissions(permissions);
         if (lease.isComplete()) {
           pool.releaseConnection(connection);
-          return createOpenedFile(current, permissions, isOwner, mayHideWrites, lease, null);
+          return createOpenedFile(
+              current, permissions, isOwner, mayHideWrites, lease, null, Duration.ZERO);
         }
       }
-      return createOpenedFile(current, permissions, isOwner, mayHideWrites, lease, connection);
+      Duration holderSearchTime = isOwner ? Duration.ZERO : deadline.getElapsed();
+      return createOpenedFile(
+          current, permissions, isOwner, mayHideWrites, lease, connection, holderSearchTime);
     } catch (RuntimeException e) {
       connection.close();
       throw e;
@@ -146,10 +153,19 @@ public final class RemoteFiles {
       boolean isConfirmedByOwner,
       boolean mayHideWrites,
       @Nullable CacheLease lease,
-      @Nullable PeerConnection connection) {
+      @Nullable PeerConnection connection,
+      Duration holderSearchTime) {
     return new OpenedFile(
         file.revision(),
         new RemoteReader(
-            this, pool, file, permissions, isConfirmedByOwner, mayHideWrites, lease, connection));
+            this,
+            pool,
+            file,
+            permissions,
+            isConfirmedByOwner,
+            mayHideWrites,
+            lease,
+            connection,
+            holderSearchTime));
   }
 }

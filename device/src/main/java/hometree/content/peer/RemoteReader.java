@@ -10,6 +10,7 @@ import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
 import java.io.IOException;
 import java.net.SocketTimeoutException;
+import java.time.Duration;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,9 @@ final class RemoteReader implements ChunkReader {
   /** False once the owner is unreachable, because the cache is then served unconfirmed. */
   private boolean mayHideWrites;
 
+  /** How long it took to find the holder that has opened the file. The first fetch counts it. */
+  private Duration holderSearchTime;
+
   /** Takes ownership of {@code lease} and of {@code connection}, on which the file is open. */
   RemoteReader(
       RemoteFiles remoteFiles,
@@ -39,7 +43,9 @@ final class RemoteReader implements ChunkReader {
       boolean isConfirmedByOwner,
       boolean mayHideWrites,
       @Nullable CacheLease lease,
-      @Nullable PeerConnection connection) {
+      @Nullable PeerConnection connection,
+      Duration holderSearchTime) {
+    this.holderSearchTime = holderSearchTime;
     this.remoteFiles = remoteFiles;
     this.pool = pool;
     this.file = file;
@@ -115,8 +121,10 @@ final class RemoteReader implements ChunkReader {
   }
 
   private ChunkRun fetchRun(long position, long end) {
+    ReadDeadline deadline = ReadDeadline.resumeAfter(holderSearchTime);
+    holderSearchTime = Duration.ZERO;
     try {
-      return fetchFromAnySource(position, end, ReadDeadline.startNow());
+      return fetchFromAnySource(position, end, deadline);
     } catch (HometreeException e) {
       remoteFiles.recordFailure(file, e);
       throw e;
@@ -135,7 +143,14 @@ final class RemoteReader implements ChunkReader {
       try {
         IdleTimeout timeout = pool.createFallbackTimeout(source.getDevice(), deadline);
         ChunkRun run =
-            source.read(key, position, end, timeout, deadline.getBusyDeadline(), this::storeRun);
+            source.read(
+                key,
+                position,
+                end,
+                timeout,
+                search.getStreamSilenceLimit(source.getDevice()),
+                deadline.getBusyDeadline(),
+                this::storeRun);
         if (run.getEnd() == key.size()) {
           releaseConnection();
         }

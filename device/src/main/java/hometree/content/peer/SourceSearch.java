@@ -84,6 +84,13 @@ public final class SourceSearch {
     return runAttempts(request, true, isCached);
   }
 
+  /** Returns how long a stream on which {@code device} has opened the file may be silent. */
+  Duration getStreamSilenceLimit(DeviceId device) {
+    return device.equals(owner)
+        ? Protocol.REFUSAL_TIMEOUT
+        : holderSearchDeadline.getHolderSilenceLimit();
+  }
+
   /** Like {@link #recordFailure}, for a stream on which {@code device} had opened the file. */
   void recordTransferFailure(DeviceId device, Throwable failure) {
     recordFailure(device, failure);
@@ -158,8 +165,12 @@ public final class SourceSearch {
           requests.deferResponse(attempt.response().resultNow());
         }
       }
-      if (requests.hasDeferredResponse()) {
-        return requests.takeDeferredResponse();
+      boolean allowsHolder =
+          (isExcluded(owner) ? deadline : holderSearchDeadline).allowsRetryOfHolder();
+      Response deferred =
+          requests.takeDeferredResponse(device -> allowsHolder || device.equals(owner));
+      if (deferred != null) {
+        return deferred;
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();

@@ -1,14 +1,16 @@
 package hometree.transport.route;
 
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
 /**
  * Which of the routes to one device answer probes. The cheapest route is probed first, and the
- * others only while it is silent. Not thread-safe.
+ * others only while it is silent, until one of them answers. Not thread-safe.
  */
 final class RouteHealth {
   /** A route is silent when a probe is unanswered for this long and two round trips. */
@@ -16,18 +18,31 @@ final class RouteHealth {
 
   private static final long PROBE_INTERVAL_NANOS = Duration.ofMillis(200).toNanos();
 
+  /**
+   * TCP repeats the earlier probe anyway, and more would only load a link that may be congested.
+   */
+  private static final long SILENT_PROBE_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
+
   /** How long a route that passed probes and no content is avoided. */
   private static final long STALL_PENALTY_NANOS = Duration.ofMinutes(2).toNanos();
+
+  /** A lost probe delays itself and the next one or two, so the shortest of this many counts. */
+  private static final int RECENT_SAMPLE_COUNT = 3;
+
+  private static final long SAMPLE_LIFETIME_NANOS = Duration.ofSeconds(2).toNanos();
+
+  private record Sample(long arrivalNanos, long roundTripNanos) {}
 
   private static final class State {
     long penaltyEndNanos;
     boolean isAwaitingReply;
     long firstUnansweredNanos;
-    long nextProbeNanos;
+    long lastProbeNanos;
     long roundTripNanos;
+    final Deque<Sample> recentSamples = new ArrayDeque<>();
 
     State(long nowNanos) {
-      nextProbeNanos = nowNanos;
+      lastProbeNanos = nowNanos - PROBE_INTERVAL_NANOS;
       penaltyEndNanos = nowNanos;
     }
   }
@@ -48,13 +63,21 @@ final class RouteHealth {
   /** Returns the routes that the caller must probe now. */
   List<Route> claimProbes(List<Route> routes, long nowNanos) {
     states.keySet().retainAll(routes);
-    List<Route> candidates =
-        routes.stream()
-            .min(Comparator.comparingInt(Route::cost))
-            .filter(cheapest -> !isSilent(cheapest, nowNanos))
-            .map(List::of)
-            .orElse(routes);
-    return candidates.stream().filter(route -> claimProbe(route, nowNanos)).toList();
+    Route best = routes.stream().min(Comparator.comparingInt(Route::cost)).orElse(null);
+    Route standby =
+        rankRoutes(routes, nowNanos).stream()
+            .filter(
+                route -> !isSilent(route, nowNanos) && getRecentRoundTripNanos(route, nowNanos) > 0)
+            .findFirst()
+            .orElse(null);
+    return routes.stream()
+        .filter(route ->
+            route.equals(best)
+                || (best != null
+                    && isSilent(best, nowNanos)
+                    && (standby == null || route.equals(standby))))
+        .filter(route -> claimProbe(route, nowNanos))
+        .toList();
   }
 
   void recordReply(Route route, long sentNanos, long nowNanos) {
@@ -62,6 +85,10 @@ final class RouteHealth {
     if (state != null) {
       long sampleNanos = Math.max(1, nowNanos - sentNanos);
       state.isAwaitingReply = false;
+      if (state.recentSamples.size() == RECENT_SAMPLE_COUNT) {
+        state.recentSamples.removeFirst();
+      }
+      state.recentSamples.add(new Sample(nowNanos, sampleNanos));
       state.roundTripNanos =
           state.roundTripNanos == 0 ? sampleNanos : Math.min(state.roundTripNanos, sampleNanos);
     }
@@ -86,6 +113,18 @@ final class RouteHealth {
     return state == null ? 0 : state.roundTripNanos;
   }
 
+  /** Returns the shortest of the latest round trips on {@code route}, or 0 if there is none. */
+  long getRecentRoundTripNanos(Route route, long nowNanos) {
+    State state = states.get(route);
+    return state == null
+        ? 0
+        : state.recentSamples.stream()
+            .filter(sample -> nowNanos - sample.arrivalNanos() < SAMPLE_LIFETIME_NANOS)
+            .mapToLong(Sample::roundTripNanos)
+            .min()
+            .orElse(0);
+  }
+
   boolean isSilent(Route route, long nowNanos) {
     State state = states.get(route);
     return state != null
@@ -93,12 +132,15 @@ final class RouteHealth {
         && nowNanos - state.firstUnansweredNanos > SILENCE_NANOS + 2 * state.roundTripNanos;
   }
 
-  private boolean claimProbe(Route route, long nowNanos) {
+  /** Returns whether the caller must probe {@code route} now. */
+  boolean claimProbe(Route route, long nowNanos) {
     State state = states.computeIfAbsent(route, _ -> new State(nowNanos));
-    if (nowNanos - state.nextProbeNanos < 0) {
+    long intervalNanos =
+        isSilent(route, nowNanos) ? SILENT_PROBE_INTERVAL_NANOS : PROBE_INTERVAL_NANOS;
+    if (nowNanos - state.lastProbeNanos < intervalNanos) {
       return false;
     }
-    state.nextProbeNanos = nowNanos + PROBE_INTERVAL_NANOS;
+    state.lastProbeNanos = nowNanos;
     if (!state.isAwaitingReply) {
       state.isAwaitingReply = true;
       state.firstUnansweredNanos = nowNanos;

@@ -81,12 +81,14 @@ public final class Router {
     return Duration.ofNanos(getHealth(device).getRoundTripNanos(route));
   }
 
+  /** Returns whether {@code route} has left a probe unanswered for too long. */
+  public synchronized boolean isSilent(DeviceId device, Route route) {
+    return getHealth(device).isSilent(route, clock.getMonotonicNanos());
+  }
+
   /** Returns the relays that have left a probe to {@code device} unanswered for too long. */
   public synchronized List<Route.Relayed> listSilentRelays(DeviceId device) {
-    long nowNanos = clock.getMonotonicNanos();
-    return listRelays(device).stream()
-        .filter(relay -> getHealth(device).isSilent(relay, nowNanos))
-        .toList();
+    return listRelays(device).stream().filter(relay -> isSilent(device, relay)).toList();
   }
 
   /** Adds or replaces the link to {@code neighbor}. Call it before passing the link's messages. */
@@ -171,13 +173,29 @@ public final class Router {
     if (routes.equals(List.of(Route.DIRECT))) {
       return; // There is nothing to choose, and the link has pings of its own.
     }
-    for (Route route : getHealth(device).claimProbes(routes, nowNanos)) {
-      if (route instanceof Route.Relayed relay) {
-        network.sendRelayedProbe(relay, device, nowNanos);
-      } else {
-        List<DeviceId> path = createPath(route, device);
-        network.sendMessage(path.get(1), new Probe(path, false, nowNanos));
-      }
+    getHealth(device)
+        .claimProbes(routes, nowNanos)
+        .forEach(route -> sendProbe(device, route, nowNanos));
+  }
+
+  /** See {@link hometree.content.ContentStream#probeRoundTripNanos}. */
+  public synchronized long probeRoundTripNanos(DeviceId device, Route route) {
+    long nowNanos = clock.getMonotonicNanos();
+    if (!listRoutes(device).contains(route)) {
+      return Long.MAX_VALUE;
+    }
+    if (getHealth(device).claimProbe(route, nowNanos)) {
+      sendProbe(device, route, nowNanos);
+    }
+    return getHealth(device).getRecentRoundTripNanos(route, nowNanos);
+  }
+
+  private void sendProbe(DeviceId device, Route route, long nowNanos) {
+    if (route instanceof Route.Relayed relay) {
+      network.sendRelayedProbe(relay, device, nowNanos);
+    } else {
+      List<DeviceId> path = createPath(route, device);
+      network.sendMessage(path.get(1), new Probe(path, false, nowNanos));
     }
   }
 
