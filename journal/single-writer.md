@@ -24,7 +24,16 @@ A local key remembers the last commit, so a marker that a crash or a full disk l
 A rollback stays undetected if the state directory keeps its inode and the marker names none of the lost changes: the disk was unwritable, or the process died between the commit and the marker, which in a crawl are up to 2 s apart. `ForkRepair` still merges those scans.
 
 A change that was given up can still arrive. In one of 3,000 `FILES` seeds, a device was reinstalled just after it had sent a scan to a member whose disk was full. That member reported that it lacked the scan, the new device recorded the volume, and the member then showed both.
-It probably saved the scan from memory once it had space. This is not fixed: a member's vector would have to include what it has received and not saved.
+`FILES` seed 910000120 on `ba71c54c` showed how: the member kept the batch in memory, and saved it at its next retry, up to 5 s after it had space.
+
+| Option (only the last was built) | Verdict |
+|---|---|
+| Discard the unapplied batches of a retired device | They may be the last copy of its edits, and a failed write may have stored them |
+| Put them into the member's vector | Peers would request what it cannot serve, and count it as a holder |
+| A flag for "has unapplied batches" | A batch whose dependency is lost for good would make the wait endless |
+| The status names what each stream's next batch waits for | Chosen. A member does not count while it waits for nothing but space, or for a change that this device holds |
+
+The names are compared with the current snapshot, so the order in which the members are met does not matter. `PendingBatchesTest` has both cases.
 
 ## Wrong guesses
 

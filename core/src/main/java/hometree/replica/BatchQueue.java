@@ -18,6 +18,7 @@ import java.util.SequencedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.LongUnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Batches that wait for earlier changes of their own stream or for their dependencies. */
@@ -118,6 +119,24 @@ public final class BatchQueue {
       }
     }
     return taken;
+  }
+
+  /**
+   * Returns for each stream the missing change that blocks its next batch, or {@link Id#NONE} if
+   * that batch is applicable.
+   */
+  Stream<Id> streamBlockers(LongUnaryOperator applied) {
+    return streams.entrySet().stream()
+        .flatMap(entry ->
+            Stream.ofNullable(entry.getValue().higherEntry(applied.applyAsLong(entry.getKey()))))
+        .map(entry -> findBlocker(entry.getValue(), applied));
+  }
+
+  private static Id findBlocker(Batch batch, LongUnaryOperator applied) {
+    Id previous = new Id(batch.getFirst().stream(), batch.getFirst().sequence() - 1);
+    return applied.applyAsLong(previous.stream()) < previous.sequence()
+        ? previous
+        : requireNonNullElse(findMissingDependency(batch, applied), Id.NONE);
   }
 
   private void removeFirst(NavigableMap<Long, Batch> batches) {

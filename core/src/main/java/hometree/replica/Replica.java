@@ -116,7 +116,7 @@ public final class Replica {
 
   private final DeviceId deviceId;
   private final DriveStreams driveStreams = new DriveStreams(this);
-  private final RollbackStatus rollbackStatus = new RollbackStatus();
+  private final RollbackStatus rollbackStatus = new RollbackStatus(this::getSnapshot);
 
   private final List<Consumer<ReplicaSnapshot>> listeners = new CopyOnWriteArrayList<>();
   private final Queue<WriteRequest<?>> writeRequests = new ConcurrentLinkedQueue<>();
@@ -640,6 +640,16 @@ public final class Replica {
     unsavedBatches.values().forEach(receivedBatches::add);
     unsavedBatches.clear();
     scheduleCommit();
+  }
+
+  /**
+   * Returns changes of which this replica needs at least one to apply any batch that it has
+   * received. {@link Id#NONE} means that it may need none. Runs on the apply thread.
+   */
+  public List<Id> listBlockers(int maxCount) {
+    List<Id> blockers =
+        receivedBatches.streamBlockers(snapshot::getSequence).limit(maxCount + 1L).toList();
+    return unsavedBatches.isEmpty() && blockers.size() <= maxCount ? blockers : List.of(Id.NONE);
   }
 
   private void abandonCommit(

@@ -1,14 +1,19 @@
 package hometree.replica;
 
+import hometree.index.ReplicaSnapshot;
 import hometree.model.DeviceId;
-import java.util.Set;
+import hometree.model.Id;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 
 /** What peers have told this process about changes that its store has lost. Thread-safe. */
 public final class RollbackStatus {
   private final AtomicLong reportCount = new AtomicLong();
-  private final Set<DeviceId> caughtUpPeers = ConcurrentHashMap.newKeySet();
+  private final Map<DeviceId, List<Id>> blockersByCaughtUpPeer = new ConcurrentHashMap<>();
+  private final Supplier<ReplicaSnapshot> snapshots;
   private volatile boolean isKnown;
   private volatile boolean isSuspected;
   private volatile boolean isProven;
@@ -16,7 +21,9 @@ public final class RollbackStatus {
   private volatile boolean isBehindMarker;
   private volatile boolean isScanAccepted;
 
-  RollbackStatus() {}
+  RollbackStatus(Supplier<ReplicaSnapshot> snapshots) {
+    this.snapshots = snapshots;
+  }
 
   /** Returns whether a ready peer's vector has been searched for lost changes. */
   public boolean isKnown() {
@@ -87,13 +94,18 @@ public final class RollbackStatus {
     reportCount.incrementAndGet();
   }
 
-  /** Returns whether this process has, at some time, held every change that {@code peer} held. */
+  /**
+   * Returns whether this process has, at some time, held every change that {@code peer} held, and
+   * knows of no change that would let it apply a batch that it had received.
+   */
   public boolean hasCaughtUpWith(DeviceId peer) {
-    return caughtUpPeers.contains(peer);
+    List<Id> blockers = blockersByCaughtUpPeer.get(peer);
+    return blockers != null && blockers.stream().noneMatch(snapshots.get()::covers);
   }
 
-  public void markCaughtUpWith(DeviceId peer) {
-    caughtUpPeers.add(peer);
+  /** {@code blockers} are the peer's {@link Replica#listBlockers}. */
+  public void markCaughtUpWith(DeviceId peer, List<Id> blockers) {
+    blockersByCaughtUpPeer.put(peer, blockers);
   }
 
   /** Returns whether the operator has told this process to continue without its lost changes. */

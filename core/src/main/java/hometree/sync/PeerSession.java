@@ -10,6 +10,7 @@ import hometree.sync.peer.MessageCodec;
 import hometree.sync.peer.PeerChannel;
 import hometree.sync.peer.PeerLink;
 import hometree.sync.peer.PeerVector;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 
 /**
@@ -114,6 +115,13 @@ public final class PeerSession {
   /** Returns whether the session is established and the peer is not recovering. */
   boolean isReady() {
     return state.get() instanceof Established established && !established.status().isRecovering();
+  }
+
+  /** Returns {@link Status#blockers} of the latest status; without one, anything may be pending. */
+  List<Id> getBlockers() {
+    return state.get() instanceof Established established
+        ? established.status().blockers()
+        : List.of(Id.NONE);
   }
 
   boolean reportsFastLink() {

@@ -65,7 +65,7 @@ final class Readiness {
       if (peer.isReady()
           && !replica.getRollbackStatus().hasCaughtUpWith(peer.device)
           && replica.getSnapshot().covers(peer.vector.getCompressed())) {
-        replica.getRollbackStatus().markCaughtUpWith(peer.device);
+        replica.getRollbackStatus().markCaughtUpWith(peer.device, peer.getBlockers());
       }
     }
     if (isInStartupGrace && graceDeadlineMillis != Long.MAX_VALUE) {

@@ -1,14 +1,17 @@
 package hometree.sync;
 
 import hometree.index.ReplicaSnapshot;
+import hometree.model.Id;
 import hometree.replica.Replica;
 import hometree.sync.peer.Message.Probe;
 import hometree.sync.peer.Message.Status;
 import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /** Sends this device's status, probes silent links with it, and closes those that are dead. */
@@ -29,6 +32,8 @@ final class StatusExchange {
 
   /** By peer, oldest first. */
   private final Map<PeerSession, Queue<PendingProbe>> pendingProbes = new HashMap<>();
+
+  private final Set<PeerSession> peersToldOfBlockers = new HashSet<>();
 
   StatusExchange(
       Replica replica, List<PeerSession> sessions, Announcer announcer, Recovery recovery) {
@@ -75,15 +80,32 @@ final class StatusExchange {
   void removePeer(PeerSession peer) {
     getPendingProbes(peer).forEach(probe -> probe.reply().complete(null));
     pendingProbes.remove(peer);
+    peersToldOfBlockers.remove(peer);
   }
 
   /** A recovering peer takes the vector that is announced before a status as its target. */
   void sendStatus(PeerSession peer, Probe probe) {
     announcer.announceVector(peer);
-    peer.send(createStatus(probe));
+    peer.send(createStatus(peer, probe));
   }
 
-  Status createStatus(Probe probe) {
+  /** A peer that was told of pending batches may be waiting for them to be applied. */
+  void reportAppliedBatches() {
+    if (!peersToldOfBlockers.isEmpty() && replica.listBlockers(Status.MAX_BLOCKERS).isEmpty()) {
+      sessions.stream()
+          .filter(peersToldOfBlockers::contains)
+          .forEach(peer -> sendStatus(peer, Probe.NONE));
+    }
+  }
+
+  /** The caller must send the result to {@code peer}. */
+  Status createStatus(PeerSession peer, Probe probe) {
+    List<Id> blockers = replica.listBlockers(Status.MAX_BLOCKERS);
+    if (blockers.isEmpty()) {
+      peersToldOfBlockers.remove(peer);
+    } else {
+      peersToldOfBlockers.add(peer);
+    }
     ReplicaSnapshot snapshot = replica.getSnapshot();
     return new Status(
         replica.environment.wallClockMillis().getAsLong(),
@@ -91,6 +113,7 @@ final class StatusExchange {
         hasFastLink(),
         snapshot.getLeafHashSum(),
         snapshot.getChangeCount(),
+        blockers,
         probe);
   }
 

@@ -298,7 +298,10 @@ public final class SyncEngine {
     VersionVector confirmed = confirmations.get(peer.device).intersect(replica.getSnapshot());
     peer.send(
         new Hello(
-            vector, confirmed, announcer.getRunId(), statusExchange.createStatus(Probe.NONE)));
+            vector,
+            confirmed,
+            announcer.getRunId(),
+            statusExchange.createStatus(peer, Probe.NONE)));
     peer.measureRoundTrip(environment.monotonicNanos().getAsLong());
   }
 
@@ -434,6 +437,7 @@ public final class SyncEngine {
     readiness.updateRecovery();
     announcer.tick(now);
     sessions.forEach(peer -> statusExchange.checkLiveness(peer, now));
+    statusExchange.reportAppliedBatches();
     readiness.checkStartupGrace();
     readiness.salvageIfDue();
     replica.settleFailedWrites(now);

@@ -286,7 +286,7 @@ class RestoredStateTest extends IdentityTestBase {
     laptop.startFrom(backup);
     assertThat(laptop.rescan().state()).isEqualTo(State.WAITING);
 
-    laptop.replica.getRollbackStatus().markCaughtUpWith(nas.replica.getDeviceId());
+    laptop.replica.getRollbackStatus().markCaughtUpWith(nas.replica.getDeviceId(), List.of());
 
     assertThat(laptop.rescan().state()).isEqualTo(State.IDLE);
     laptop.close();

@@ -46,6 +46,8 @@ public sealed interface Message {
    *     slow link cannot measure that itself
    * @param leafHashSum the digest of the sender's records at the vector that it has announced
    * @param changeCount the number of changes in that vector
+   * @param blockers what the batches wait for that the sender has received and not applied, at most
+   *     {@link #MAX_BLOCKERS} changes; {@link Id#NONE} if one of them may wait for none
    */
   record Status(
       long wallClockMillis,
@@ -53,8 +55,11 @@ public sealed interface Message {
       boolean hasFastLink,
       long leafHashSum,
       long changeCount,
+      List<Id> blockers,
       Probe probe)
-      implements Message {}
+      implements Message {
+    public static final int MAX_BLOCKERS = 16;
+  }
 
   /** The role of a {@link Status} in a round trip. Each request gets exactly one reply. */
   enum Probe {

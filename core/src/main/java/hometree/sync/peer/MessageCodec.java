@@ -188,6 +188,7 @@ public final class MessageCodec {
         .writeBoolean(status.hasFastLink())
         .writeLong(status.leafHashSum())
         .writeVarint(status.changeCount())
+        .writeList(status.blockers(), ByteWriter::writeId)
         .writeVarint(status.probe().ordinal());
   }
 
@@ -198,6 +199,7 @@ public final class MessageCodec {
         in.readBoolean(),
         in.readLong(),
         in.readVarint(),
+        in.readList(ByteReader::readId),
         Probe.values()[in.readCount(Probe.values().length - 1)]);
   }
 
