@@ -25,6 +25,7 @@ interface InventoryPart extends StoredPart {
 }
 
 interface Inventory {
+  format: number;
   vectors: Record<string, string>;
   /** By the device's keys. */
   parts: Record<string, InventoryPart>;

@@ -4,24 +4,14 @@ import hometree.codec.ByteReader;
 import hometree.codec.ByteWriter;
 import hometree.model.Id;
 import hometree.tree.EntryDetails;
-import hometree.tree.RevisionInfo;
 import hometree.tree.records.RecordView;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
-import java.util.TreeMap;
-import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The annotations of one entry with their history, and its conflicts. {@code
- * web/offline/annotation-segment.js} reads them. Immutable.
- */
+/** The result of {@link AnnotationEncoder} for one entry. Immutable. */
 final class EncodedAnnotations {
-  /** The row has the current version, and a phone keeps no earlier one. */
-  private static final Set<String> ENTITY_FIELDS = Set.of("file", "directory", "symlink");
-
   final int row;
   final Id id;
   final byte[] bytes;
@@ -67,41 +57,17 @@ final class EncodedAnnotations {
     if (!details.conflicts().isEmpty()) {
       sources.add(details.entry().revision());
     }
-    ByteWriter output = new ByteWriter();
-    writeMap(output, details.attributes(), ByteWriter::writeString);
-    output.writeList(details.tags(), ByteWriter::writeString);
-    writeMap(output, details.linkFolderIds(), ByteWriter::writeId);
-    output.writeVarint(copies.length);
     for (int copy : copies) {
-      output.writeId(view.getId(copy));
       view.forEachPropertyRevision(copy, sources::add);
     }
-    writeMap(output, details.revisions(), ByteWriter::writeId);
-    output.writeList(details.conflicts(), EncodedAnnotations::writeRevision);
-    output.writeList(
-        details.history().stream().filter(each -> !ENTITY_FIELDS.contains(each.field())).toList(),
-        EncodedAnnotations::writeRevision);
     Id id = details.entry().recordId();
-    byte[] bytes = output.toByteArray();
+    byte[] bytes =
+        AnnotationEncoder.encodeDetails(
+            details, IntStream.of(copies).mapToObj(view::getId).toList());
     int hash = (int) id.sequence();
     for (byte value : bytes) {
       hash = SegmentEncoder.mixHash(hash, value & 0xff);
     }
     return new EncodedAnnotations(row, id, bytes, hash, sources);
-  }
-
-  private static <T> void writeMap(
-      ByteWriter output, Map<String, T> map, BiConsumer<ByteWriter, T> valueWriter) {
-    output.writeVarint(map.size());
-    (map.size() < 2 ? map : new TreeMap<>(map))
-        .forEach((key, value) -> valueWriter.accept(output.writeString(key), value));
-  }
-
-  private static void writeRevision(ByteWriter output, RevisionInfo revision) {
-    String value = revision.value();
-    output.writeString(revision.field()).writeId(revision.revision());
-    output.writeBoolean(value != null).writeString(value == null ? "" : value);
-    // The high bytes come first, because they repeat.
-    output.writeString(revision.device()).writeLong(revision.timestampMillis());
   }
 }

@@ -1,9 +1,12 @@
-// A segment of annotations: the bytes that the device's `EncodedAnnotations` writes for each entry.
+// A segment of annotations: the bytes that the device's `AnnotationEncoder` writes for each entry.
 import { BlockValues } from "./block-values.js";
 import { ByteReader } from "./byte-reader.js";
 import { SegmentIdBuilder } from "./segment-ids.js";
 import { formatMillis } from "./time-format.js";
 import { mixHash, packSections, viewSection } from "./stored-value.js";
+
+const TAG_PREFIX = "tag:";
+const [NO_VALUE, TAG_VALUE] = [0, 2];
 
 /**
  * Returns the values `ids` and `entries` of the segment that `reader` has next.
@@ -37,6 +40,8 @@ export function decodeAnnotationSegment(reader) {
 export class AnnotationReader {
   #reader;
   #offsets;
+  /** The texts, IDs and streams of the current entry so far. */
+  #sharedValues = /** @type {string[]} */ ([]);
 
   /** @param {StoredValue} value `entries` */
   constructor(value) {
@@ -49,9 +54,12 @@ export class AnnotationReader {
    * @param {number} index
    */
   readValues(index) {
-    const reader = this.#reader;
-    reader.offset = this.#offsets[index] ?? 0;
-    return { attributes: this.#readMap(() => reader.readString()), tags: reader.readStrings() };
+    this.#reader.offset = this.#offsets[index] ?? 0;
+    this.#sharedValues.length = 0;
+    return {
+      attributes: this.#readMap(() => this.#readText()),
+      tags: this.#readList(() => this.#readText().slice(TAG_PREFIX.length)),
+    };
   }
 
   /**
@@ -59,7 +67,7 @@ export class AnnotationReader {
    * @returns {StoredAnnotations}
    */
   readEntry(index) {
-    const readId = () => this.#reader.readId();
+    const readId = () => this.#readId();
     const values = this.readValues(index);
     const folderIds = this.#readMap(readId);
     const links = Object.keys(folderIds);
@@ -75,17 +83,40 @@ export class AnnotationReader {
   }
 
   #readRevision() {
-    const reader = this.#reader;
-    const [field, revision] = [reader.readString(), reader.readId()];
-    const [hasValue, text] = [reader.readVarint(), reader.readString()];
-    const [device, millis] = [reader.readString(), Number(reader.readLong())];
-    const timestamp = `${formatMillis(millis)}Z`;
-    return { field, value: hasValue ? text : null, revision, device, timestamp };
+    const [field, revision, device] = [this.#readText(), this.#readId(), this.#readText()];
+    const timestamp = `${formatMillis(Number(this.#reader.readLong()))}Z`;
+    const form = this.#reader.readVarint();
+    const value =
+      form === TAG_VALUE
+        ? field.slice(TAG_PREFIX.length)
+        : form === NO_VALUE
+          ? null
+          : this.#readText();
+    return { field, value, revision, device, timestamp };
+  }
+
+  #readText() {
+    return this.#readShared(() => this.#reader.readString());
+  }
+
+  #readId() {
+    const readStream = () =>
+      BigInt.asUintN(64, this.#reader.readLong()).toString(16).padStart(16, "0");
+    return this.#readShared(() => `${this.#readShared(readStream)}-${this.#reader.readVarint()}`);
+  }
+
+  /** @param {() => string} readValue */
+  #readShared(readValue) {
+    const number = this.#reader.readVarint();
+    if (number > 0) return this.#sharedValues[number - 1] ?? "";
+    const value = readValue();
+    this.#sharedValues.push(value);
+    return value;
   }
 
   /** @param {() => string} readValue */
   #readMap(readValue) {
-    return Object.fromEntries(this.#readList(() => [this.#reader.readString(), readValue()]));
+    return Object.fromEntries(this.#readList(() => [this.#readText(), readValue()]));
   }
 
   /**

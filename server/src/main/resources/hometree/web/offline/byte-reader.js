@@ -52,11 +52,6 @@ export class ByteReader {
     return new DataView(buffer).getBigInt64(byteOffset);
   }
 
-  readId() {
-    const stream = BigInt.asUintN(64, this.readLong()).toString(16).padStart(16, "0");
-    return `${stream}-${this.readVarint()}`;
-  }
-
   readBytes(length = this.readVarint()) {
     if (this.offset + length > this.bytes.length) throw this.#createEndError();
     return this.bytes.subarray(this.offset, (this.offset += length));

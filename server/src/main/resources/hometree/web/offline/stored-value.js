@@ -28,12 +28,21 @@ export function packSections(sections) {
     bytes.set(new Uint8Array(section.buffer, section.byteOffset, section.byteLength), offset);
     offset += alignLength(section.byteLength);
   }
-  words[0] = computeChecksum(words);
   return bytes;
 }
 
 /**
- * Returns whether `value` is the intact buffer of a result of `packSections`.
+ * Writes the checksum of a value that is stored by itself, and returns that value.
+ * @param {StoredValue} value
+ */
+export function sealValue(value) {
+  const words = new Int32Array(value.buffer);
+  words[0] = computeChecksum(words);
+  return value;
+}
+
+/**
+ * Returns whether `value` is the intact buffer of a result of `sealValue`.
  * @param {unknown} value
  * @returns {value is ArrayBuffer}
  */

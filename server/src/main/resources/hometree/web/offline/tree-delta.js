@@ -10,7 +10,8 @@ import { decodeSegment } from "./row-segment.js";
 import { selectSlotType } from "./stored-block.js";
 import { packSections } from "./stored-value.js";
 
-const FORMAT = 2;
+/** That of the device's `DeltaWriter`, and of the stored values. */
+export const FORMAT = 3;
 const LENGTH_BYTES = 4;
 const MAX_UNSTORED_BYTES = 8 << 20;
 const MAX_UNSTORED_MILLIS = 1500;

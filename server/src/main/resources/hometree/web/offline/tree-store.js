@@ -1,7 +1,7 @@
 // Keeps the tree in IndexedDB. The object store "chunks" has the values of all parts and the inventory
 // of the running sync; the manifest in "state" is the inventory of the last complete one.
 import { readKeys, readValues, runTransaction } from "./database.js";
-import { listStoredParts } from "./tree-delta.js";
+import { FORMAT, listStoredParts } from "./tree-delta.js";
 import { ValueCache } from "./value-cache.js";
 
 export const MANIFEST_KEY = "tree";
@@ -66,13 +66,18 @@ export async function isStoreVerified() {
 /** @returns {Promise<Inventory>} */
 export async function readInventory() {
   const [text] = await readValues("chunks", INVENTORY_KEY).catch(ignoreLostValue);
-  return parseStoredJson(text) ?? { vectors: {}, parts: {} };
+  const inventory = parseStoredJson(text);
+  return inventory?.format === FORMAT ? inventory : { format: FORMAT, vectors: {}, parts: {} };
 }
 
-/** @returns {Promise<Manifest | null>} */
+/**
+ * A tree in another format counts as none, and is fetched again.
+ * @returns {Promise<Manifest | null>}
+ */
 export async function readManifest(key = MANIFEST_KEY) {
   const [text] = await readValues("state", key).catch(ignoreLostValue);
-  return parseStoredJson(text);
+  const manifest = parseStoredJson(text);
+  return key !== MANIFEST_KEY || manifest?.format === FORMAT ? manifest : null;
 }
 
 /**

@@ -1,7 +1,7 @@
 // Reads and verifies the values of stored parts, and keeps the recent ones. A part never changes.
 // IndexedDB takes as long for one value as for 30 KB, so the values of a small part share a bundle.
 import { decodeText } from "./byte-reader.js";
-import { isIntact, packSections, viewSection } from "./stored-value.js";
+import { isIntact, packSections, sealValue, viewSection } from "./stored-value.js";
 
 const MAX_CACHED_BYTES = 72 << 20;
 const MAX_BUNDLE_BYTES = 128 << 10;
@@ -32,9 +32,11 @@ export class ValueCache {
   packPart(id, valuesByName) {
     const values = [...valuesByName.values()];
     if (values.length > 1 && values.reduce((sum, { length }) => sum + length, 0) > MAX_BUNDLE_BYTES)
-      return new Map(Array.from(valuesByName, ([name, value]) => [`${id} ${name}`, value]));
+      return new Map(
+        Array.from(valuesByName, ([name, value]) => [`${id} ${name}`, sealValue(value)]),
+      );
     const names = new TextEncoder().encode([...valuesByName.keys()].join());
-    const bundle = packSections([names, ...values]);
+    const bundle = sealValue(packSections([names, ...values]));
     this.#loadKey(`${id} ${BUNDLE}`, async () => bundle);
     return new Map([[`${id} ${BUNDLE}`, bundle]]);
   }
