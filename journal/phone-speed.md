@@ -1,0 +1,62 @@
+# Making real phones catch up
+
+`./hometree bench-phones` made all figures: 3 million files, 200 rule folders, a NAS on two cores, and Chromium with a quarter of one core for all its processes, at 20 Mbit/s.
+Other work kept the 32 cores at load averages of 40 to 90, so CPU times are inflated and wall times vary by a third. [The design](phone-records.md) is described separately.
+
+## The roofline
+
+| Stage of a backlog of 300,000 changes | Least time | Measured at the end |
+|---|---|---|
+| The NAS applies it | 1 s, measured | 1 to 2 s |
+| The NAS derives 200 blocks and 200 folders | 0.3 s, at 100 ns for each row of a touched block, on two cores | About 2.5 s |
+| The link carries 4.2 MB | 1.7 s | Overlaps with the phone |
+| The phone: TLS and inflating | 0.22 CPU-seconds, measured, so 0.9 s | The same |
+| The phone: storing 18 MB in IndexedDB | 0.3 CPU-seconds at 16 ns a byte, so 1.2 s | 2.4 to 3.4 s for the browser process alone |
+| The phone: decoding, and the page's other work | About 0.2 CPU-seconds, so 0.8 s | 5 to 6 s |
+
+So about 4.5 s is the limit with IndexedDB under this quota, and the phone's CPU is the bottleneck, not the link. A worker would not help, because the quota covers all threads.
+
+## What each change gained
+
+The intermediate runs were single, on one growing household, without the launcher's AOT cache. Their profiles say more than their wall times.
+
+| Change | Gain by itself |
+|---|---|
+| Rows instead of rendered listings, as first written | Backlog: 56 s and 7.8 MB, against 67 s and 28 MB for the first backlog of the release. The first sync became slower: 124 s against 90 s |
+| Seven values for a block instead of 25, and the device's own columns instead of arrays of doubles | First sync: the browser process from 14.8 to 5.9 CPU-seconds, storage from 220 to 126 MB. Backlog: that process from 5.4 to 2.3 |
+| Annotations for each entry, in binary, instead of whole parts in JSON | In the same run as the previous change: 7.8 to 6.5 MB, although there were twice as many annotations |
+| The edits of a backlog are read once for all rules | Rule updates from 20 to 4 CPU-seconds. Each rule had followed the components of 54,000 files, and then discarded the result as too large |
+| A rule skips the tags that it cannot match | From 4 to 0.7 CPU-seconds |
+| Frames are compressed once, as independent DEFLATE blocks | Six phones cost the NAS 11 to 13 CPU-seconds, and one phone 9 to 14 |
+| A delta waits for an arriving backlog; blocks are derived in parallel | Not measured alone. With a fresh household and the AOT cache, the backlog went from 30 to 10 s |
+| Each text of an entry's annotations once | Bytes of the first three backlogs from 4.2, 4.6 and 5.5 MB to 4.1, 4.2 and 4.7 MB |
+| No reload of a listing before its sync, and no pause after a slow one | Not measured alone |
+
+## Storage in Chromium
+
+CPU time of all processes for 100 MB, from `experiments/browser-storage/storage.mjs`:
+
+| | Write | Read | 500 scattered pieces of 20 KB |
+|---|---|---|---|
+| IndexedDB, values of 20 KB | 2.4 s | 1.2 s | 0.12 s |
+| IndexedDB, values of 500 KB | 1.6 s | 0.48 s | |
+| IndexedDB, blobs of 4 MB | 0.8 s | 0.26 s | 0.41 s |
+| Origin private file system, streams | 0.8 s | 0.33 s | 0.49 s |
+| The same, synchronous handles in a worker | 0.19 s | 0.19 s | 0.11 s |
+
+Synchronous handles are the next step: they would take most of the browser process's share out of every figure. They were not built, because they exclude other tabs while open,
+a service worker cannot use them for the upgrade, and they need a second commit protocol beside the manifest. WebKit's private sessions refuse blobs in IndexedDB.
+
+## Wrong guesses
+
+- The link was expected to be the limit. Under a quota on the whole browser, signing in and showing an empty page already takes 5 to 8 s.
+- Small pages of rows were expected to make listings cheap. Each value costs 0.5 ms to write and 0.2 ms to read, whatever its size.
+- Verifying the index once for all new rules would have saved 11 s after a restart. Verification by block made it unnecessary before it was committed.
+- The first benchmark runs shared two cores with a run of the release, and later ones with the NAS's search for copies, which takes an hour on generated files.
+
+## What remains
+
+- The first request after a restart or a compaction derives every block and folder, which takes seconds. Stored digests would not avoid the rules.
+- A search decodes every name, and a large folder reads its whole sort column and its name hashes. Neither has an index.
+- The device derives all changed blocks before it sends the first. Streaming them would overlap about 2 s.
+- An entry's annotations are sent whole, so each further tag on the same file costs more.
