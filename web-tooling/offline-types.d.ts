@@ -36,6 +36,7 @@ interface QueuedEdit {
     folder_id?: string;
     seen_ancestor?: { id: string; path: string };
     base_revisions?: string[];
+    edited_at?: string;
     base_deliveries?: string[];
   };
   deliveredMillis?: number;

@@ -92,7 +92,8 @@ public final class SalvagedEdits {
   public static boolean isCovered(
       ReplicaSnapshot snapshot, VersionVector vector, Id subject, Id revision) {
     return vector.covers(revision)
-        || streamDuplicates(snapshot, subject, revision).anyMatch(vector::covers);
+        || streamDuplicates(snapshot, subject, revision).anyMatch(vector::covers)
+        || DeliveredEdits.isDuplicateCovered(snapshot, vector, subject, revision);
   }
 
   /** Returns whether {@code folder} is a copy that has been merged into its original. */
@@ -101,11 +102,13 @@ public final class SalvagedEdits {
     return provenance != null && provenance.body().deleted();
   }
 
-  /** Returns the leaves of {@code state} whose original or copy has been superseded. */
+  /** Returns the leaves of {@code state} whose duplicate, salvaged or delivered, is superseded. */
   static List<Revision> findSupersededDuplicates(ReplicaSnapshot snapshot, RecordState state) {
+    List<Revision> redelivered = DeliveredEdits.findSupersededDuplicates(snapshot, state);
     return state.leaves().stream()
         .filter(leaf ->
-            state.history().stream().anyMatch(other -> isSameEdit(snapshot, leaf, other))
+            redelivered.contains(leaf)
+                || state.history().stream().anyMatch(other -> isSameEdit(snapshot, leaf, other))
                 || hasSupersededDuplicate(snapshot, state, leaf))
         .toList();
   }
@@ -123,9 +126,7 @@ public final class SalvagedEdits {
 
   /** The state of a component can hold an entry's revisions and their copies on a substitute. */
   private static Stream<Id> streamSubjects(RecordState state) {
-    return Stream.concat(state.leaves().stream(), state.history().stream())
-        .map(revision -> revision.key().subject())
-        .distinct();
+    return state.streamRevisions().map(revision -> revision.key().subject()).distinct();
   }
 
   private static boolean isParentOfSalvagedEdit(

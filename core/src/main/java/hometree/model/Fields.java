@@ -68,9 +68,13 @@ public final class Fields {
 
   /**
    * Followed by the ID of a client's queue: the last of its offline edits of the subject that was
-   * applied, and the revisions that it wrote. The subject of a new folder is the household.
+   * applied, and the revisions that it wrote. The subject of a new folder is the household. Each
+   * other entry or folder that the edit changed has a copy.
    */
   public static final String DELIVERY_PREFIX = "delivery:";
+
+  /** On a virtual folder that a client's offline edit created: the ID of that client's queue. */
+  public static final String CREATING_QUEUE = "creating_queue";
 
   /** On a virtual folder: replaces the rule that the folder was created with. */
   public static final String RULE = "rule";

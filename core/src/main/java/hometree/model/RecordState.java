@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * Everything a replica retains of one record. It depends only on the set of changes applied, not on
@@ -48,6 +49,11 @@ public record RecordState(List<Revision> leaves, List<Revision> history) {
 
   public RecordKey key() {
     return winner().key();
+  }
+
+  /** Returns the leaves, and then the history. */
+  public Stream<Revision> streamRevisions() {
+    return Stream.concat(leaves.stream(), history.stream());
   }
 
   /** Returns the losing leaves whose body differs from the winner's, except markers. */

@@ -58,6 +58,7 @@ public final class Transaction {
   private final Set<Id> verifiedSubjects = new HashSet<>();
 
   private @Nullable Predicate<Id> baseTest;
+  private @Nullable Long clientEditMillis;
   private boolean keepsLosers;
   private long minTimestamp = Long.MIN_VALUE;
 
@@ -203,14 +204,56 @@ public final class Transaction {
   /**
    * Runs {@code function} for a client that had seen only the revisions that {@code isBase}
    * accepts. Its edits of annotations are concurrent with all other leaves.
+   *
+   * @param editMillis the client's clock for {@link #putEdit}; null for this device's
    */
-  public <T> T runWithBase(Predicate<Id> isBase, Function<Transaction, T> function) {
+  public <T> T runWithBase(
+      Predicate<Id> isBase, @Nullable Long editMillis, Function<Transaction, T> function) {
     baseTest = isBase;
+    clientEditMillis = editMillis;
     try {
       return function.apply(this);
     } finally {
       baseTest = null;
+      clientEditMillis = null;
     }
+  }
+
+  /**
+   * Returns the greatest retained revision of {@code keys} that a client with its own clock had
+   * seen. Every member that applies the client's edit finds an equal one.
+   */
+  public @Nullable Revision findClientBase(List<RecordKey> keys) {
+    Predicate<Id> isBase = baseTest;
+    return isBase == null || clientEditMillis == null
+        ? null
+        : keys.stream()
+            .flatMap(key -> Stream.ofNullable(snapshot.findState(key)))
+            .flatMap(RecordState::streamRevisions)
+            .filter(revision -> isBase.test(revision.id()) && !revision.body().isMarker())
+            .max(Revision::compareTo)
+            .orElse(null);
+  }
+
+  /**
+   * Returns the timestamp of a client's edit of {@code keys}, or null if this device's clock
+   * applies. It depends only on the client's clock and base, so that the edit's duplicates on other
+   * members lose to the same edits.
+   */
+  public @Nullable Long findClientTimestamp(List<RecordKey> keys) {
+    Revision base = findClientBase(keys);
+    return clientEditMillis == null || base == null
+        ? clientEditMillis
+        : Long.valueOf(Math.max(clientEditMillis, base.timestamp() + 1));
+  }
+
+  /**
+   * Writes a revision with {@code timestamp} that supersedes the leaves {@code parents}, but none
+   * with an equal body.
+   */
+  public Id putWithTimestamp(RecordKey key, Body body, List<Id> parents, long timestamp) {
+    RecordState state = findState(key);
+    return addRevision(key, state, body, addOmittedLeaves(key, state, body, parents), timestamp);
   }
 
   /**
@@ -337,10 +380,15 @@ public final class Transaction {
     if (state == null && key.isEntity()) {
       throw new HometreeException(ErrorCode.NOT_FOUND, "no record has the ID " + key.subject());
     }
+    return addRevision(key, state, body, addOmittedLeaves(key, state, body, parents));
+  }
+
+  private List<Id> addOmittedLeaves(
+      RecordKey key, @Nullable RecordState state, Body body, List<Id> parents) {
     RecordState committed =
         state == null || parents.size() == state.leaves().size() ? null : snapshot.findState(key);
     if (state == null || committed == null) {
-      return addRevision(key, state, body, parents);
+      return parents;
     }
     // A duplicate would become a conflict once its original has left the bounded history.
     // A marker loses to every value, so any omitted leaf would become the winner.
@@ -349,13 +397,17 @@ public final class Transaction {
             ? snapshot.findSupersededLeaves(committed)
             : snapshot.findSupersededDuplicates(committed);
     Stream<Id> omittedIds = omitted.stream().filter(state.leaves()::contains).map(Revision::id);
-    return addRevision(
-        key, state, body, Stream.concat(parents.stream(), omittedIds).distinct().toList());
+    return Stream.concat(parents.stream(), omittedIds).distinct().toList();
   }
 
   private Id addRevision(RecordKey key, @Nullable RecordState state, Body body, List<Id> parents) {
+    return addRevision(key, state, body, parents, computeTimestamp(state));
+  }
+
+  private Id addRevision(
+      RecordKey key, @Nullable RecordState state, Body body, List<Id> parents, long timestamp) {
     requireKnown(key.subject());
-    Change change = addChange(key, body, computeTimestamp(state), parents);
+    Change change = addChange(key, body, timestamp, parents);
     trackChange(state, change);
     return change.revision().id();
   }

@@ -163,7 +163,7 @@ class PinRetentionTest extends CopyTestBase {
         .tree
         .getEditor()
         .deliverEdit(
-            new Delivery(new DeliveryId(new UUID(1, 1), 1), Id.NONE, Set.of(), null, null),
+            new Delivery(new DeliveryId(new UUID(1, 1), 1), Id.NONE, Set.of(), null, null, null),
             editor -> editor.createFolder("/Trip/1970/Best", "", List.of()));
     waitForRelease(laptop);
 

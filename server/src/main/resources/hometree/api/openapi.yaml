@@ -1063,6 +1063,7 @@ paths:
               required: [delivery_id, action]
               properties:
                 delivery_id: { type: string, description: "`UUID/N`: the client's queue, and a number that increases with each edit. Use a new UUID after each start, so that restored client data repeats no ID" }
+                edited_at: { type: string, format: date-time, description: "The client's clock at the edit. With it, an edit that is sent to several members counts once, and ranks among concurrent edits by this time" }
                 action: { enum: [annotate, link, unlink, create_folder] }
                 base_revisions: { type: array, items: { type: string }, description: "The values of `attribute_revisions` that the client had seen" }
                 base_deliveries: { type: array, items: { type: string }, description: "The `delivery_id`s of earlier edits of `id` whose values the client had shown. If absent, all earlier ones of its queue" }

@@ -1,7 +1,8 @@
 package hometree.tree.edit;
 
 import hometree.codec.ByteReader;
-import hometree.codec.ByteWriter;
+import hometree.index.DeliveredEdits;
+import hometree.index.DeliveredEdits.Range;
 import hometree.index.ReplicaSnapshot;
 import hometree.model.Body;
 import hometree.model.ErrorCode;
@@ -10,7 +11,6 @@ import hometree.model.HometreeException;
 import hometree.model.Id;
 import hometree.model.RecordKey;
 import hometree.model.RecordState;
-import hometree.model.RecordType;
 import hometree.model.Revision;
 import hometree.replica.Transaction;
 import hometree.store.KeySpace;
@@ -20,6 +20,8 @@ import hometree.tree.DeliveryId;
 import hometree.tree.identity.Anchor;
 import hometree.tree.listing.TreeState;
 import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -34,25 +36,6 @@ import org.jspecify.annotations.Nullable;
  * other.
  */
 final class DeliveryReceipt {
-  /** The delivery {@code sequence} wrote {@code count} revisions, starting at {@code first}. */
-  private record Range(long sequence, Id first, long count) {
-    static Range decodeBody(Body body) {
-      ByteReader reader = new ByteReader(body.data());
-      return new Range(reader.readVarint(), reader.readId(), reader.readVarint());
-    }
-
-    Body encodeBody() {
-      ByteWriter writer = new ByteWriter().writeVarint(sequence).writeId(first).writeVarint(count);
-      return Body.of(RecordType.PROPERTY, Id.NONE, writer.toByteArray());
-    }
-
-    boolean containsRevision(Id id) {
-      return id.stream() == first.stream()
-          && id.sequence() >= first.sequence()
-          && id.sequence() < first.sequence() + count;
-    }
-  }
-
   /** What version 0.2.0 applied of a queue, which it stored on the device alone. */
   private record LegacyReceipt(long lastSequence, List<Range> ranges) {}
 
@@ -76,11 +59,12 @@ final class DeliveryReceipt {
   }
 
   static @Nullable Id findCreatedFolder(TreeState state, DeliveryId id) {
-    return readRanges(state.snapshot, new RecordKey(Id.NONE, Fields.DELIVERY_PREFIX + id.queueId()))
+    return DeliveredEdits.readRanges(
+            state.snapshot, new RecordKey(Id.NONE, Fields.DELIVERY_PREFIX + id.queueId()))
         .filter(range -> range.sequence() == id.sequence())
-        .flatMap(range -> Stream.iterate(range.first(), Id::next).limit(range.count()))
+        .flatMap(Range::streamRevisions)
         .filter(revision -> state.folders.records.contains(state.table.findRecord(revision)))
-        .max(Id::compareTo)
+        .max(Comparator.comparing(state.folders::isLive).thenComparing(Comparator.naturalOrder()))
         .orElse(null);
   }
 
@@ -118,14 +102,35 @@ final class DeliveryReceipt {
             id ->
                 delivery.baseRevisions().contains(id)
                     || baseRanges.stream().anyMatch(range -> range.containsRevision(id)),
+            delivery.editMillis(),
             edit);
-    checkQueueOrder(transaction, transaction.listRevisionsFrom(first));
-    long count = transaction.getNextId().sequence() - first.sequence();
-    transaction.putResolved(
-        createKey(delivery.id().queueId()),
-        new Range(delivery.id().sequence(), first, count).encodeBody());
+    List<Revision> revisions = transaction.listRevisionsFrom(first);
+    checkQueueOrder(transaction, revisions);
+    writeReceipts(
+        transaction, revisions, new Range(delivery.id().sequence(), first, revisions.size()));
     isWritten = true;
     return result;
+  }
+
+  /** Makes the receipt reachable from each record whose duplicates {@link DeliveredEdits} finds. */
+  private void writeReceipts(Transaction transaction, List<Revision> revisions, Range range) {
+    RecordKey key = createKey(delivery.id().queueId());
+    Set<Id> otherSubjects = new LinkedHashSet<>();
+    for (Revision revision : revisions) {
+      Id subject = revision.key().subject();
+      String field = revision.key().field();
+      if (subject.equals(revision.id()) && delivery.subject().isNone()) {
+        transaction.put(
+            new RecordKey(subject, Fields.CREATING_QUEUE),
+            Body.ofText(delivery.id().queueId().toString()));
+      } else if (Fields.isAnnotation(field) || field.equals(Fields.EDITED)) {
+        otherSubjects.add(subject);
+      }
+    }
+    otherSubjects.remove(key.subject());
+    otherSubjects.forEach(subject ->
+        transaction.putResolved(new RecordKey(subject, key.field()), range.encodeBody()));
+    transaction.putResolved(key, range.encodeBody());
   }
 
   /** Refuses {@code revisions} if a later delivery of the queue has written the same annotation. */
@@ -138,7 +143,7 @@ final class DeliveryReceipt {
       if (revisions.stream()
           .filter(revision -> Fields.isAnnotation(revision.key().field()))
           .map(revision -> Objects.requireNonNull(transaction.findState(revision.key())))
-          .flatMap(state -> Stream.concat(state.leaves().stream(), state.history().stream()))
+          .flatMap(RecordState::streamRevisions)
           .anyMatch(revision -> later.containsRevision(revision.id()))) {
         throw new HometreeException(
             ErrorCode.INVALID_REQUEST,
@@ -160,15 +165,7 @@ final class DeliveryReceipt {
 
   /** A base that has left the bounded history is not superseded, and so stays as a conflict. */
   private Stream<Range> readRanges(UUID queueId) {
-    return readRanges(snapshot, createKey(queueId));
-  }
-
-  private static Stream<Range> readRanges(ReplicaSnapshot snapshot, RecordKey key) {
-    RecordState state = snapshot.findState(key);
-    return state == null
-        ? Stream.empty()
-        : Stream.concat(state.leaves().stream(), state.history().stream())
-            .map(revision -> Range.decodeBody(revision.body()));
+    return DeliveredEdits.readRanges(snapshot, createKey(queueId));
   }
 
   private RecordKey createKey(UUID queueId) {

@@ -14,12 +14,14 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes a person's edits of one entry's annotations into one transaction.
  *
  * <p>An edit is a revision of the record that holds the component's winner, so its timestamp
- * exceeds that of every leaf. Leaves in other records are superseded by markers.
+ * exceeds that of every leaf. Leaves in other records are superseded by markers. A phone's edit has
+ * its own timestamp instead, and loses to later ones that it had not seen.
  */
 public final class AnnotationWriter {
   public static final Body REMOVAL = Body.ofTombstone(RecordType.PROPERTY);
@@ -80,10 +82,12 @@ public final class AnnotationWriter {
     supersedeLeaves(field, body, transaction.selectParents(readLeaves(field), body));
   }
 
-  /** Removes the value of {@code field}, if it has one. */
+  /** Removes the value of {@code field}, if it has one here or in a phone's base. */
   public void removeValue(String field) {
     List<Revision> leaves = readLeaves(field);
-    if (!leaves.isEmpty() && !leaves.getFirst().body().deleted()) {
+    Revision base = transaction.findClientBase(listKeys(field));
+    if ((!leaves.isEmpty() && !leaves.getFirst().body().deleted())
+        || (base != null && !base.body().deleted())) {
       putValue(field, REMOVAL);
     }
   }
@@ -112,12 +116,19 @@ public final class AnnotationWriter {
     if (needsAnchor && !body.deleted()) {
       writeAnchor();
     }
+    Long timestamp = transaction.findClientTimestamp(listKeys(field));
     if (leaves.isEmpty()) {
-      transaction.put(new RecordKey(entry, field), body, List.of());
+      putRevision(new RecordKey(entry, field), body, List.of(), timestamp);
       return;
     }
     Revision winner = leaves.getFirst();
-    List<Revision> superseded = Transaction.selectEqualLeaves(leaves, parents);
+    List<Revision> superseded =
+        Transaction.selectEqualLeaves(leaves, parents).stream()
+            .filter(leaf ->
+                timestamp == null
+                    || leaf.timestamp() < timestamp
+                    || !transaction.getSnapshot().covers(leaf.id()))
+            .toList();
     List<Revision> foreign =
         superseded.stream().filter(leaf -> !leaf.key().equals(winner.key())).toList();
     if (!foreign.isEmpty()) {
@@ -126,9 +137,21 @@ public final class AnnotationWriter {
       component.listEdgeRevisions().forEach(transaction::addDependency);
       writeMarkers(transaction, foreign);
     }
-    Id revision =
-        transaction.put(winner.key(), body, superseded.stream().map(Revision::id).toList());
+    Id revision = putRevision(winner.key(), body, superseded, timestamp);
     EditOrigins.writeOrigin(transaction, winner.key(), revision, origin);
+  }
+
+  private Id putRevision(
+      RecordKey key, Body body, List<Revision> superseded, @Nullable Long timestamp) {
+    List<Id> parents =
+        superseded.stream().filter(leaf -> leaf.key().equals(key)).map(Revision::id).toList();
+    return timestamp == null
+        ? transaction.put(key, body, parents)
+        : transaction.putWithTimestamp(key, body, parents, timestamp);
+  }
+
+  private List<RecordKey> listKeys(String field) {
+    return members.stream().map(member -> new RecordKey(member, field)).toList();
   }
 
   /** Supersedes {@code leaves}, and their records' earlier markers, with one marker per record. */

@@ -100,6 +100,7 @@ public final class Changes {
       folderRecords.add(table.getParentRecord(row));
     } else if (old != null
         && (field.startsWith(Fields.SALVAGED_PREFIX)
+            || (field.startsWith(Fields.DELIVERY_PREFIX) && table.hasLosers(row))
             || field.startsWith(Fields.SUPERSEDED_PREFIX))) {
       // Provenance can put an earlier link, into any folder, under that folder's deletion.
       folderRecords.or(old.folders.records);
@@ -129,6 +130,10 @@ public final class Changes {
       }
     } else if (type == RecordType.FOLDER) {
       folderRecords.add(record);
+      if (old != null && snapshot.findPropertyRow(record, Fields.CREATING_QUEUE) != NONE) {
+        // The status of its duplicates depends on it.
+        folderRecords.or(old.folders.records);
+      }
     } else if (type == RecordType.VOLUME) {
       hasDeletedVolume |= table.isDeleted(row);
     }

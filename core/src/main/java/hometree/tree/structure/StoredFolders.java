@@ -2,6 +2,7 @@ package hometree.tree.structure;
 
 import static hometree.index.RecordTable.NONE;
 
+import hometree.index.DeliveredEdits;
 import hometree.index.RecordTable;
 import hometree.index.ReplicaSnapshot;
 import hometree.index.SalvagedEdits;
@@ -144,6 +145,9 @@ public final class StoredFolders {
           VectorProperties.listVectors(
               snapshot.findState(new RecordKey(folder.id(), Fields.DELETED_EDITS))));
     }
+    if (isSupersededDuplicate(folder)) {
+      return new Status(false, true, deletions);
+    }
     VersionVector seen = joinVectors(deletions);
     Predicate<Id> isSeen = edit -> SalvagedEdits.isCovered(snapshot, seen, folder.id(), edit);
     VersionVector inert =
@@ -170,6 +174,20 @@ public final class StoredFolders {
                     SalvagedEdits.isCovered(snapshot, inertLinks, link.key().subject(), link.id()))
         ? new Status(false, true, deletions)
         : new Status(true, isCovered, List.of());
+  }
+
+  /**
+   * Returns whether {@code folder} only repeats a phone's edits, whose first result has since been
+   * renamed, moved or deleted.
+   */
+  private boolean isSupersededDuplicate(FolderRecord folder) {
+    return folder.revision().equals(folder.id())
+        && DeliveredEdits.hasChangedDuplicate(snapshot, folder.id())
+        && folder.arePropertiesCovered(_ -> false)
+        && links
+            .streamRevisions(table, folder.id())
+            .allMatch(
+                link -> DeliveredEdits.hasDuplicate(snapshot, link.key().subject(), link.id()));
   }
 
   /**

@@ -15,7 +15,9 @@ public enum Scenario {
   /** As {@link #DISKS}, while disks stop answering. */
   BLOCKED_DISKS,
   /** The actions of {@link #FILES} without faults, once with equal clocks and once with skew. */
-  CLOCKS;
+  CLOCKS,
+  /** Phones send each edit to any member, and lose responses: it must count once. */
+  PHONES;
 
   /**
    * Runs the simulation that {@code seed} determines and returns what it exercised.
@@ -27,6 +29,7 @@ public enum Scenario {
       case RECORDS -> Simulation.run(seed);
       case CLOCKS -> OtherClocksChangeNothing.runSeed(seed);
       case FILES, DISKS, BLOCKED_DISKS -> SimulatedHousehold.runScenario(seed, promises, this);
+      case PHONES -> PhoneSimulation.runSeed(seed);
     };
   }
 }

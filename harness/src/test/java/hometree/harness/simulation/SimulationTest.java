@@ -115,6 +115,12 @@ class SimulationTest {
             "fault: full_disk");
   }
 
+  @Test
+  void editsOfPhonesCountOnceOnTheFixedSeeds() {
+    assertThat(runSeeds(Scenario.PHONES, 60))
+        .containsKeys("edits applied by a further member", "delayed requests", "changed albums");
+  }
+
   /** These fail on commit 54846531, for unknown causes: see journal/rare-identity-failures.md. */
   @ParameterizedTest
   @CsvSource({"FILES, 156201071", "DISKS, 500167", "DISKS, 170002508"})

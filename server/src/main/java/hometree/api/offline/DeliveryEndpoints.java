@@ -41,6 +41,8 @@ public final class DeliveryEndpoints implements Endpoints {
   private static final Pattern DELIVERY_ID =
       Pattern.compile("(\\p{XDigit}{8}(?:-\\p{XDigit}{4}){3}-\\p{XDigit}{12})/([1-9][0-9]{0,14})");
 
+  private static final long MAX_EDIT_MILLIS = Instant.parse("9999-12-31T23:59:59Z").toEpochMilli();
+
   private final Tree tree;
   private final SessionGate sessions;
   private final EditLeases leases;
@@ -60,6 +62,7 @@ public final class DeliveryEndpoints implements Endpoints {
     JsonObject body =
         exchange.readJson(
             "delivery_id",
+            "edited_at",
             "base_revisions",
             "base_deliveries",
             "seen_entry",
@@ -278,7 +281,18 @@ public final class DeliveryEndpoints implements Endpoints {
                 .map(text -> parseDeliveryId("base_deliveries", text))
                 .collect(Collectors.toSet())
             : null,
-        grant.isScoped() ? null : parseSeenEntry(body.getScalars("seen_entry")));
+        grant.isScoped() ? null : parseSeenEntry(body.getScalars("seen_entry")),
+        body.hasMember("edited_at") ? parseEditMillis(body.requireString("edited_at")) : null);
+  }
+
+  private static long parseEditMillis(String text) {
+    try {
+      return Objects.checkIndex(Instant.parse(text).toEpochMilli(), MAX_EDIT_MILLIS);
+    } catch (DateTimeException | ArithmeticException | IndexOutOfBoundsException _) {
+      throw new HometreeException(
+          ErrorCode.INVALID_REQUEST,
+          "\"edited_at\" is \"%s\": expected an RFC 3339 time from 1970 to 9999".formatted(text));
+    }
   }
 
   private static DeliveryId parseDeliveryId(String memberName, String text) {

@@ -9,8 +9,8 @@ import { readOutbox, writeOutbox } from "./outbox-store.js";
 const DELIVERY_TIMEOUT_MILLIS = 30_000;
 /** Storing outcomes rereads the whole queue. An edit without one is only sent again. */
 const MAX_UNSTORED_OUTCOMES = 200;
-/** The device retains this many receipts per entry and queue, and needs that of an edit's base. */
-const MAX_RECEIPTS_PER_ENTRY = 32;
+/** Members retain 32 receipts per entry and queue, duplicates included, and need those of a base. */
+const MAX_RECEIPTS_PER_ENTRY = 16;
 /** After any other failure, the edit is sent again. */
 const FINAL_ERROR_CODES = [
   "already_exists",
@@ -69,10 +69,33 @@ function createDeliveryId(entryId) {
   return `${queueId}/${++lastDeliveryNumber}`;
 }
 
+/**
+ * With it, the members that apply the same edit give it the same timestamp.
+ * @template {NewEdit} Edit
+ * @param {Edit} edit
+ * @returns {Edit}
+ */
+function addEditTime(edit) {
+  return { ...edit, request: { ...edit.request, edited_at: new Date().toISOString() } };
+}
+
+/** Version 0.3.0 stored no time. If the storage is full, the member's clock applies as then. */
+async function storeMissingEditTimes() {
+  const edits = (await readEdits()).filter((edit) => isPending(edit) && !edit.request.edited_at);
+  try {
+    if (edits.length > 0)
+      await writeOutbox((store) => edits.forEach((edit) => store.put(addEditTime(edit))));
+  } catch (error) {
+    if (!isStorageFull(error)) throw error;
+  }
+}
+
 /** @param {NewEdit[]} edits */
 export function appendEdits(edits) {
   return writeOutbox((store) =>
-    edits.map((edit) => store.add({ ...edit, deliveryId: createDeliveryId(edit.request.id) })),
+    edits.map((edit) =>
+      store.add({ ...addEditTime(edit), deliveryId: createDeliveryId(edit.request.id) }),
+    ),
   );
 }
 
@@ -93,6 +116,7 @@ export function sendEdit(request, deliveryId, isSilent) {
 export function deliverEdits() {
   return navigator.locks.request("outbox", async () => {
     try {
+      await storeMissingEditTimes();
       const edits = await readEdits();
       const editsById = new Map(edits.map((edit) => [edit.deliveryId, edit]));
       for (const [index, queued] of edits.filter(isPending).entries()) {
