@@ -50,6 +50,13 @@ type NewEdit = Omit<QueuedEdit, "sequence" | "deliveryId">;
 type AnnotationEdit = Changes & { id: string; base_revisions: Record<string, string | null> };
 
 /** TypeScript's libraries for windows and for workers exclude each other. */
+/** As in `GET /v1/lan/members`. */
+interface StoredMember {
+  id: string;
+  urls: string[];
+  token: string;
+}
+
 interface WorkerScope {
   registration: ServiceWorkerRegistration;
   clients: { claim(): Promise<void> };

@@ -314,7 +314,16 @@ interface Lan {
   enabled: boolean;
   urls: string[];
   error: string | null;
-  clients: { name: string; paired_at: string; folders: string[]; read_only: boolean }[];
+  shared_authority: boolean;
+  clients: {
+    name: string;
+    device?: string;
+    paired_at: string;
+    folders: string[];
+    read_only: boolean;
+  }[];
+  other_clients: Lan["clients"];
+  unconfirmed_revocations: { name: string; devices: string[] }[];
 }
 
 interface Pairing {

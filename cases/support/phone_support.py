@@ -156,6 +156,7 @@ class Phone:
         self.home_directory, self.device, self.session_id, self.page_url = home_directory, device, None, None
         self.profile_directory = home_directory / "profile"
         self.proxy = TcpProxy(lan_port)
+        self.host_rules = [f"MAP {HOST_NAME} 127.0.0.1:{self.proxy.port}", "EXCLUDE 127.0.0.1"]
         database = home_directory / ".pki/nssdb"
         database.mkdir(parents=True)
         (home_directory / "authority.crt").write_bytes(device.send_request("GET", "lan/authority.crt")[1])
@@ -205,7 +206,7 @@ class Phone:
             *CHROMIUM_ARGUMENTS,
             f"--user-data-dir={self.profile_directory}",
             *(["--no-sandbox"] if os.geteuid() == 0 else []),
-            f"--host-resolver-rules=MAP {HOST_NAME} 127.0.0.1:{self.proxy.port}, MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
+            f"--host-resolver-rules={', '.join(self.host_rules)}, MAP * ~NOTFOUND",
         ]
         capabilities = {
             "goog:chromeOptions": {"binary": shutil.which("chromium"), "args": arguments},

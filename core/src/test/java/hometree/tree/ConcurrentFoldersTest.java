@@ -342,6 +342,7 @@ class ConcurrentFoldersTest {
             desktop.replica.write(transaction ->
                 transaction.runWithBase(
                     _ -> false,
+                    null,
                     _ ->
                         transaction.runKeepingLosers(_ ->
                             IntStream.range(0, Transaction.MAX_OWN_LOSERS + 2)

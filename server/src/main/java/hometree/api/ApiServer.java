@@ -175,7 +175,7 @@ public final class ApiServer implements AutoCloseable {
     Credential processOwner = new Credential(Credential.generateSecret(), Route.Role.OWNER);
     List<Credential> credentials =
         List.of(owner, processOwner, Credential.deriveReader(owner.token()));
-    startListener(listener, new RequestGuard(HostPolicy.LOOPBACK, () -> credentials));
+    startListener(listener, new RequestGuard(HostPolicy.LOOPBACK, () -> credentials, null));
     addressFile.publishContent(
         listener.getPort(),
         Json.encodeObject(json -> {

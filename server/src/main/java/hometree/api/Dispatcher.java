@@ -1,5 +1,6 @@
 package hometree.api;
 
+import hometree.api.access.CrossOriginRequests;
 import hometree.api.access.RequestGuard;
 import hometree.api.endpoint.RequestMetrics;
 import hometree.api.endpoint.TreeEndpoints;
@@ -83,8 +84,13 @@ final class Dispatcher extends Handler.Abstract {
     String requestToken = request.getHeaders().get(SessionGate.HEADER);
     Supplier<String> session = () -> sessions.echoToken(requestToken);
     try {
-      Responses.addDefaultHeaders(response);
       guard.checkHostAndOrigin(request);
+      Responses.addDefaultHeaders(response);
+      if (CrossOriginRequests.isPreflight(request)) {
+        response.setStatus(HttpStatus.NO_CONTENT_204);
+        callback.succeeded();
+        return true;
+      }
       String path = RequestGuard.getRoutePath(request);
       Route route = routes.resolveRoute(request.getMethod(), path);
       routePath = route.path();

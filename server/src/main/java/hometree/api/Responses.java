@@ -1,5 +1,6 @@
 package hometree.api;
 
+import hometree.api.access.CrossOriginRequests;
 import hometree.http.HeaderException;
 import hometree.http.Json;
 import hometree.model.ErrorCode;
@@ -32,6 +33,7 @@ final class Responses {
 
   static void addDefaultHeaders(Response response) {
     DEFAULT_HEADERS.forEach(response.getHeaders()::add);
+    CrossOriginRequests.addHeaders(response);
   }
 
   /** Replaces whatever {@code response}, which must not be committed, holds so far. */

@@ -35,6 +35,9 @@ import org.jspecify.annotations.Nullable;
 public final class Exchange implements AutoCloseable {
   public static final int MAX_BODY_BYTES = 16 << 20;
 
+  /** The request attribute that holds the token of the credential that authorized it. */
+  public static final String TOKEN_ATTRIBUTE = "hometree.token";
+
   /** Covers a body, its parsed form and the changes that it makes. */
   private static final int HEAP_BYTES_PER_BODY_BYTE = 16;
 
@@ -84,6 +87,11 @@ public final class Exchange implements AutoCloseable {
 
   public Query getQuery() {
     return query;
+  }
+
+  /** Returns the token of the client, also if it has sent a cookie; null on an anonymous route. */
+  public @Nullable String findClientToken() {
+    return (String) request.getAttribute(TOKEN_ATTRIBUTE);
   }
 
   public Grant getGrant() {

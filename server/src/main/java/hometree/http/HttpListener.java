@@ -5,10 +5,16 @@ import hometree.model.HometreeException;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.Map;
+import java.util.WeakHashMap;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLEngine;
 import org.eclipse.jetty.http.UriCompliance;
 import org.eclipse.jetty.io.EndPoint;
+import org.eclipse.jetty.io.ssl.SslConnection;
 import org.eclipse.jetty.server.ConnectionFactory;
+import org.eclipse.jetty.server.Connector;
 import org.eclipse.jetty.server.Handler;
 import org.eclipse.jetty.server.HttpConfiguration;
 import org.eclipse.jetty.server.HttpConnectionFactory;
@@ -54,6 +60,10 @@ public final class HttpListener implements AutoCloseable {
           UriCompliance.Violation.AMBIGUOUS_PATH_PARAMETER,
           UriCompliance.Violation.ILLEGAL_PATH_CHARACTERS,
           UriCompliance.Violation.SUSPICIOUS_PATH_CHARACTERS);
+
+  /** An engine does not know its socket. */
+  private static final Map<SSLEngine, String> LOCAL_HOSTS =
+      Collections.synchronizedMap(new WeakHashMap<>());
 
   static {
     // Jetty would start the platform MBean server, for 100 ms, to learn the size of a reference.
@@ -104,6 +114,11 @@ public final class HttpListener implements AutoCloseable {
     LifeCycle.start(server);
   }
 
+  /** Returns the IP address at which the connection of {@code engine} was accepted, or "". */
+  public static String getLocalHost(SSLEngine engine) {
+    return LOCAL_HOSTS.getOrDefault(engine, "");
+  }
+
   public int getPort() {
     return connector.getLocalPort();
   }
@@ -150,6 +165,17 @@ public final class HttpListener implements AutoCloseable {
     configuration.addCustomizer(new SecureRequestCustomizer(false));
     SslContextFactory.Server tlsFactory = new SslContextFactory.Server();
     tlsFactory.setSslContext(tls);
-    return new ConnectionFactory[] {new SslConnectionFactory(tlsFactory, http.getProtocol()), http};
+    SslConnectionFactory tlsConnections =
+        new SslConnectionFactory(tlsFactory, http.getProtocol()) {
+          @Override
+          protected SslConnection newSslConnection(
+              Connector connector, EndPoint endPoint, SSLEngine engine) {
+            if (endPoint.getLocalSocketAddress() instanceof InetSocketAddress local) {
+              LOCAL_HOSTS.put(engine, local.getAddress().getHostAddress());
+            }
+            return super.newSslConnection(connector, endPoint, engine);
+          }
+        };
+    return new ConnectionFactory[] {tlsConnections, http};
   }
 }

@@ -86,6 +86,11 @@ final class DeviceRegistry {
     return membership.retired().contains(replica.getDeviceId()) || transport.isReportedRetired();
   }
 
+  boolean isRetired(DeviceId device) {
+    return membership.retired().contains(device)
+        || replica.getSnapshot().getHousehold().retiredDevices().contains(device);
+  }
+
   /** Throws {@code device_retired} if no member would accept a change of this device. */
   void requireActive() {
     if (isRetired()) {

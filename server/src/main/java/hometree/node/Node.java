@@ -6,6 +6,7 @@ import hometree.content.pin.PinManager;
 import hometree.index.FileImageStore;
 import hometree.index.OffHeapPageAllocator;
 import hometree.index.ReplicaSnapshot;
+import hometree.model.DeviceId;
 import hometree.node.bundle.BundleService;
 import hometree.node.bundle.PortableDrives;
 import hometree.platform.Platform;
@@ -330,6 +331,11 @@ public final class Node implements AutoCloseable {
   /** Returns whether this device knows that it is retired, and therefore refuses changes. */
   public boolean isRetired() {
     return devices.isRetired();
+  }
+
+  /** Also knows a retirement that a full disk has kept from the records. */
+  public boolean isRetired(DeviceId device) {
+    return devices.isRetired(device);
   }
 
   public Scheduler getScheduler() {

@@ -47,6 +47,7 @@ public final class StateDirectory implements AutoCloseable {
           "identity",
           "index",
           RestoreDetector.FILE_NAME,
+          "lan-authority",
           "lan.json",
           "lan.p12",
           "paused",

@@ -974,7 +974,7 @@ paths:
               properties:
                 listen: { type: string, default: "0.0.0.0:7443" }
                 names: { type: array, maxItems: 16, items: { type: string }, description: Host names of this device. Absent keeps the current ones }
-                new_authority: { type: boolean, description: Replace the household's certificate authority }
+                new_authority: { type: boolean, description: Replace this device's certificate authority, and a shared one }
       responses:
         "200": { description: The listener's state, content: { application/json: { schema: { $ref: "#/components/schemas/Lan" } } } }
         default: { $ref: "#/components/responses/Problem" }
@@ -987,11 +987,25 @@ paths:
         default: { $ref: "#/components/responses/Problem" }
   /v1/lan/authority.crt:
     get:
-      summary: The certificate of the household's certificate authority
+      summary: The certificate of this device's certificate authority
       security: []
       x-always-answers: true
       responses:
         "200": { description: DER, content: { application/x-x509-ca-cert: {} } }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/lan/members:
+    get:
+      summary: The other members that a paired client can call
+      responses:
+        "200":
+          description: "`members` is empty unless this device paired the client"
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  members: { type: array, items: { type: object, properties: { id: { type: string }, urls: { type: array, items: { type: string } }, token: { type: string, description: "A bearer token for that member alone, also across origins" } } } }
+                  retired_ids: { type: array, items: { type: string }, description: Members that the client must no longer call }
         default: { $ref: "#/components/responses/Problem" }
   /v1/lan/clients:
     post:
@@ -1029,7 +1043,7 @@ paths:
                   fingerprint: { type: string }
         default: { $ref: "#/components/responses/Problem" }
     delete:
-      summary: Revoke a client's token and cookie, and abort its open responses
+      summary: Revoke the clients of that name on every member, and abort their open responses. Waits up to 5 s for the other members to confirm
       x-owner-only: true
       x-always-answers: true
       parameters: [{ name: name, in: query, required: true, schema: { type: string } }]
@@ -1403,6 +1417,9 @@ components:
         fingerprint: { type: [string, "null"], description: SHA-256 of the authority's certificate }
         names: { type: array, items: { type: string } }
         error: { type: [string, "null"], description: Why it is not listening }
+        shared_authority: { type: boolean, description: "Every member holds the authority's key, as up to version 0.3.0" }
+        other_clients: { type: array, items: { type: object }, description: "Those of the other members: as in `clients`, with the `device` that paired each" }
+        unconfirmed_revocations: { type: array, items: { type: object, properties: { name: { type: string }, devices: { type: array, items: { type: string }, description: The members that may still accept it } } } }
         clients: { type: array, items: { type: object, properties: { name: { type: string }, paired_at: { type: string, format: date-time }, folders: { type: array, items: { type: string } }, read_only: { type: boolean } } } }
     Device:
       type: object

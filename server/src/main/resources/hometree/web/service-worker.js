@@ -1,4 +1,7 @@
-// Serves the page's own files, and pinned content for elements such as <video>, without a network.
+// Serves the page's own files, and pinned content for elements such as <video>, without a network,
+// and forwards requests to the other members.
+import { forwardRequest } from "./offline/member-proxy.js";
+import { parseMemberPath } from "./offline/member-store.js";
 import { findStoredFile } from "./offline/stored-files.js";
 import { upgradeStoredTree } from "./offline/tree-upgrade.js";
 
@@ -12,16 +15,20 @@ const cacheName = `${scope} ${RELEASE.version}`;
 worker.addEventListener("install", (event) => event.waitUntil(installRelease()));
 worker.addEventListener("activate", (event) => event.waitUntil(activateRelease()));
 worker.addEventListener("fetch", (event) => {
-  const { origin, pathname, searchParams } = new URL(event.request.url);
+  const { origin, pathname, search, searchParams } = new URL(event.request.url);
   const name = (origin + pathname).replace(scope, "") || "index.html";
   const id = searchParams.get("id");
   const revision = searchParams.get("revision");
+  const { url, route } = parseMemberPath(name);
+  const send = () =>
+    url ? forwardRequest(event.request, url, route + search) : fetch(event.request);
   const respond = (/** @type {Promise<Response | null | undefined>} */ stored) =>
-    event.respondWith(stored.then((response) => response ?? fetch(event.request)));
+    event.respondWith(stored.then((response) => response ?? send()));
   // The cache comes first, because on a foreign network a connection hangs instead of failing.
   if (RELEASE.files.includes(name)) respond(caches.match(name, { cacheName }));
-  else if (name === "v1/content" && id && revision && !searchParams.has("download"))
+  else if (route === "v1/content" && id && revision && !searchParams.has("download"))
     respond(findStoredFile("content", { id, revision }, event.request.headers.get("Range")));
+  else if (url) event.respondWith(send());
 });
 
 async function installRelease() {

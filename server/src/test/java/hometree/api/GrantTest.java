@@ -102,6 +102,7 @@ class GrantTest extends PairedClientFixture {
             "/v1/content",
             "/v1/digest",
             "/v1/events",
+            "/v1/lan/members",
             "/v1/list",
             "/v1/offline/delta",
             "/v1/search",

@@ -1,6 +1,5 @@
 package hometree.api;
 
-import static hometree.testing.Waiting.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -137,43 +136,22 @@ class LanTest {
   }
 
   @Test
-  void householdSharesOneAuthorityUntilItIsReplaced(@TempDir Path directory) {
-    String publicName = "'listen':'127.0.0.1:0','names':['nas.vpn.example']";
-    try (TestDevice nas = device.enrolDevice(directory.resolve("nas"), "nas")) {
-      TestClient owner = nas.getClient();
-      JsonNode status =
-          owner
-              .sendJson("PUT", "/v1/lan", "{'listen':'127.0.0.1:0','names':['NAS.home.arpa']}")
-              .requireJson();
-      assertThat(status.path("fingerprint")).isEqualTo(pairing.path("fingerprint"));
-      assertThat(status.at("/urls/0").asText()).startsWith("https://nas.home.arpa:");
-      new TestClient(anonymous.http(), status.at("/urls/1").asText(), Map.of())
-          .get("/v1/list")
-          .assertProblem(401, "unauthorized");
+  void nameWithAPublicEndingNeedsANewAuthority() {
+    String publicName = "'names':['nas.vpn.example']";
+    TestClient owner = device.getClient();
+    owner
+        .sendJson("PUT", "/v1/lan", "{'names':['https://nas.lan']}")
+        .assertProblem(400, "invalid_request");
+    assertThat(
+            owner
+                .sendJson("PUT", "/v1/lan", "{" + publicName + "}")
+                .assertProblem(400, "invalid_request"))
+        .contains("--new-authority");
 
-      owner
-          .sendJson("PUT", "/v1/lan", "{'names':['https://nas.lan']}")
-          .assertProblem(400, "invalid_request");
-      assertThat(
-              owner
-                  .sendJson("PUT", "/v1/lan", "{" + publicName + "}")
-                  .assertProblem(400, "invalid_request"))
-          .contains("--new-authority");
-      JsonNode fingerprint =
-          owner
-              .sendJson("PUT", "/v1/lan", "{'new_authority':true," + publicName + "}")
-              .requireJson()
-              .path("fingerprint");
-      assertThat(fingerprint).isNotEqualTo(pairing.path("fingerprint"));
-      waitUntil(
-          "the laptop uses the new authority",
-          () ->
-              device
-                  .getClient()
-                  .get("/v1/lan")
-                  .requireJson()
-                  .path("fingerprint")
-                  .equals(fingerprint));
-    }
+    JsonNode status =
+        owner.sendJson("PUT", "/v1/lan", "{'new_authority':true," + publicName + "}").requireJson();
+
+    assertThat(status.path("fingerprint")).isNotEqualTo(pairing.path("fingerprint"));
+    assertThat(status.at("/urls/0").asText()).startsWith("https://nas.vpn.example:");
   }
 }

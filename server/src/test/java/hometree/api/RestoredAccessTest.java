@@ -12,6 +12,7 @@ import hometree.model.Fields;
 import hometree.model.Id;
 import hometree.model.RecordKey;
 import hometree.model.VersionVector;
+import hometree.api.lan.SharedAuthorities;
 import hometree.node.Node;
 import hometree.node.SessionGate;
 import hometree.scan.ignore.IgnoreOptions;
@@ -424,6 +425,9 @@ class RestoredAccessTest extends PairedClientFixture {
 
   @Test
   void recoveringDeviceWaitsForTheAuthorityAndThenListens() throws Exception {
+    SharedAuthorities.writeAuthority(device.node().getReplica(), 0);
+    Files.delete(device.home().resolve("lan-authority"));
+    restartDevice();
     String expected = owner.get("/v1/lan").requireJson().path("fingerprint").asText();
     String url = owner.get("/v1/lan").requireJson().at("/urls/0").asText();
     Path home = temporary.resolve("laptop");
@@ -477,17 +481,6 @@ class RestoredAccessTest extends PairedClientFixture {
         }
       }
     }
-  }
-
-  @Test
-  void pairingMarksTheAuthorityAsUsed() {
-    pairTablet(CHILD_FOLDERS);
-    String fingerprint = owner.get("/v1/lan").requireJson().path("fingerprint").asText();
-    RecordKey key =
-        RecordKey.ofHousehold(Fields.LAN_PREFIX + "used:" + Fields.AUTHORITY_PREFIX + fingerprint);
-    waitUntil(
-        "the record exists",
-        () -> device.node().getReplica().getSnapshot().findWinner(key) != null);
   }
 
   private void setCredentialsIncluded(boolean isIncluded) {

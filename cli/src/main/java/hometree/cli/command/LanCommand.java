@@ -40,7 +40,7 @@ final class LanCommand {
       @Option(
               names = "--new-authority",
               description =
-                  "Replace the household's certificate authority. Every phone must install the new one.")
+                  "Replace this device's certificate authority. Its phones must install the new one.")
           boolean replacesAuthority) {
     ObjectNode body =
         Json.createObject().put("listen", listen).put("new_authority", replacesAuthority);
@@ -60,7 +60,10 @@ final class LanCommand {
     printStatus(ApiRequest.get("/v1/lan"));
   }
 
-  @Command(name = "revoke", description = "Refuse a paired client from now on.")
+  @Command(
+      name = "revoke",
+      description =
+          "Make every member refuse a paired client, and name those that have not confirmed.")
   void revokeClient(@Parameters(paramLabel = "NAME", description = "Its name.") String name) {
     printStatus(new ApiRequest("DELETE", "/v1/lan/clients").withParameter("name", name));
   }
@@ -111,14 +114,33 @@ final class LanCommand {
     if (status.hasNonNull("error")) {
       table.addRow("Error:", status.path("error").asText());
     }
-    for (JsonNode client : status.path("clients")) {
+    if (status.path("shared_authority").asBoolean()) {
       table.addRow(
-          "Client:",
-          client.path("name").asText()
-              + ", paired "
-              + Formats.formatTime(client.path("paired_at"))
-              + ", "
-              + describeAccess(client));
+          "Warning:",
+          "every member holds this authority's key, also a stolen one: replace it with"
+              + " \"hometree lan enable --new-authority\"");
+    }
+    for (String list : List.of("clients", "other_clients")) {
+      for (JsonNode client : status.path(list)) {
+        table.addRow(
+            "Client:",
+            client.path("name").asText()
+                + ", paired "
+                + (client.has("device") ? "with " + client.path("device").asText() + " " : "")
+                + Formats.formatTime(client.path("paired_at"))
+                + ", "
+                + describeAccess(client));
+      }
+    }
+    for (JsonNode revocation : status.path("unconfirmed_revocations")) {
+      table.addRow(
+          "Unconfirmed:",
+          "%s is revoked, but until they sync it can use: %s"
+              .formatted(
+                  revocation.path("name").asText(),
+                  String.join(
+                      ", ",
+                      revocation.path("devices").valueStream().map(JsonNode::asText).toList())));
     }
     context.printResult(status, () -> table.printRows(context.getTerminal()));
   }

@@ -225,8 +225,9 @@ class OfflinePhoneIT {
     JsonNode details = client.statId(id);
     assertThat(details.path("tags").toString()).isEqualTo("[\"dessert\"]");
     assertThat(details.at("/links/0").asText()).isEqualTo("/Recipes/Sweet");
-    assertThat(details.at("/attributes/note").asText()).isEqualTo("from the phone");
-    assertThat(details.path("conflicts").findValuesAsText("value")).containsExactly("from the NAS");
+    assertThat(details.at("/attributes/note").asText()).isEqualTo("from the NAS");
+    assertThat(details.path("conflicts").findValuesAsText("value"))
+        .containsExactly("from the phone");
     assertThat(client.sendGet("/v1/missing").parseJson().toString())
         .contains(VOLUME + "/work/draft.txt", "of a deleted file");
   }

@@ -31,6 +31,7 @@ final class GrantPolicy {
           SELECTION_ROUTE,
           "GET /v1/status",
           "GET /v1/events",
+          "GET /v1/lan/members",
           "POST /v1/offline/delta",
           "POST /v1/offline/edits",
           "POST /v1/edits",

@@ -2,6 +2,7 @@ package hometree.api.access;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import hometree.http.Exchange;
 import hometree.http.Grant;
 import hometree.http.HeaderException;
 import hometree.http.Route;
@@ -9,6 +10,7 @@ import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
 import java.util.Base64;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.eclipse.jetty.http.HttpCookie;
@@ -20,9 +22,14 @@ import org.jspecify.annotations.Nullable;
 public final class RequestGuard {
   private final HostPolicy hostPolicy;
   private final Supplier<List<Credential>> credentials;
+  private final @Nullable Visitors visitors;
 
-  /** The listener accepts exactly the credentials that {@code credentials} returns at the time. */
-  public RequestGuard(HostPolicy hostPolicy, Supplier<List<Credential>> credentials) {
+  /**
+   * The listener accepts exactly what {@code credentials} and {@code visitors} have at the time.
+   */
+  public RequestGuard(
+      HostPolicy hostPolicy, Supplier<List<Credential>> credentials, @Nullable Visitors visitors) {
+    this.visitors = visitors;
     this.hostPolicy = hostPolicy;
     this.credentials = credentials;
   }
@@ -47,7 +54,8 @@ public final class RequestGuard {
     }
     String scheme = request.getConnectionMetaData().isSecure() ? "https://" : "http://";
     for (String origin : request.getHeaders().getValuesList(HttpHeader.ORIGIN)) {
-      if (!origin.equalsIgnoreCase(scheme + authority)) {
+      if (!origin.equalsIgnoreCase(scheme + authority)
+          && (visitors == null || !CrossOriginRequests.acceptRequest(request, origin, visitors))) {
         throw new HometreeException(
             ErrorCode.FORBIDDEN,
             "Origin \"" + origin + "\" is refused; only this device's own web page may call it");
@@ -61,7 +69,8 @@ public final class RequestGuard {
    * @throws HometreeException with {@code UNAUTHORIZED} or {@code FORBIDDEN}
    */
   public Grant authorizeRoute(Request request, Route route) {
-    if (route.requiredRole() == Route.Role.ANONYMOUS) {
+    boolean isCrossOrigin = CrossOriginRequests.isAccepted(request);
+    if (route.requiredRole() == Route.Role.ANONYMOUS && !isCrossOrigin) {
       return Grant.UNLIMITED;
     }
     // Browsers resend a Basic password by themselves, so it opens nothing but read-only WebDAV.
@@ -80,7 +89,7 @@ public final class RequestGuard {
     }
     // Browsers omit Origin when another page embeds an image, but they do send this header.
     String site = request.getHeaders().get("Sec-Fetch-Site");
-    if (site != null && !site.equals("same-origin") && !site.equals("none")) {
+    if (site != null && !isCrossOrigin && !site.equals("same-origin") && !site.equals("none")) {
       throw new HometreeException(
           ErrorCode.FORBIDDEN, "a request from another site's page is refused");
     }
@@ -92,6 +101,7 @@ public final class RequestGuard {
               : "a paired client cannot use " + route.path() + "; do this on the device itself");
     }
     GrantPolicy.authorizeRoute(credential.grant(), route);
+    request.setAttribute(Exchange.TOKEN_ATTRIBUTE, credential.token());
     return credential.grant();
   }
 
@@ -99,16 +109,24 @@ public final class RequestGuard {
   private String createChallenge(Request request) {
     String path = String.valueOf(request.getHttpURI().getPath());
     String browserPath = path.substring(0, path.length() - getRoutePath(request).length()) + "/";
+    String token = findToken(request, false);
     boolean isRevoked =
-        browserPath.startsWith(Credential.BROWSER_PATH_PREFIX)
-            && credentials.get().stream()
-                .noneMatch(known -> Credential.isSameSecret(browserPath, known.getBrowserPath()));
+        token != null && visitors != null && token.startsWith(Visitors.TOKEN_PREFIX)
+            ? visitors.isRevoked(token)
+            : browserPath.startsWith(Credential.BROWSER_PATH_PREFIX)
+                && credentials.get().stream()
+                    .noneMatch(
+                        known -> Credential.isSameSecret(browserPath, known.getBrowserPath()));
     return isRevoked ? "Bearer error=\"invalid_token\"" : "Bearer";
   }
 
   private Credential authenticateClient(Request request, boolean allowsBasic) {
-    String authorization = request.getHeaders().get(HttpHeader.AUTHORIZATION);
-    String token = authorization == null ? null : parseToken(authorization, allowsBasic);
+    String token = findToken(request, allowsBasic);
+    if (token != null && visitors != null && token.startsWith(Visitors.TOKEN_PREFIX)) {
+      // The list throws while the listener is being disabled.
+      var _ = credentials.get();
+      return Objects.requireNonNullElse(visitors.findCredential(token), Credential.ANONYMOUS);
+    }
     if (token != null) {
       return findCredential(credential -> Credential.isSameSecret(token, credential.token()));
     }
@@ -134,7 +152,11 @@ public final class RequestGuard {
     return false;
   }
 
-  private static @Nullable String parseToken(String authorization, boolean allowsBasic) {
+  private static @Nullable String findToken(Request request, boolean allowsBasic) {
+    String authorization = request.getHeaders().get(HttpHeader.AUTHORIZATION);
+    if (authorization == null) {
+      return null;
+    }
     int space = authorization.indexOf(' ');
     String scheme = authorization.substring(0, Math.max(0, space));
     String value = authorization.substring(space + 1).strip();

@@ -4,18 +4,19 @@ import hometree.api.lan.LanSettings.PairedClient;
 import hometree.http.Grant;
 import hometree.http.Json;
 import hometree.model.Body;
+import hometree.model.DeviceId;
 import hometree.model.Fields;
 import hometree.model.Id;
 import hometree.model.RecordKey;
 import hometree.model.RecordType;
 import hometree.model.Revision;
 import hometree.replica.Replica;
-import java.util.List;
+import java.util.Optional;
 
 /**
  * Replicates revocations, changed grants and replaced listeners, so that a device that is restored
- * from a backup learns them again. They prevail over its {@link LanSettings}, and hold no token.
- * Thread-safe.
+ * from a backup learns them again, and any member can revoke a client. They prevail over its {@link
+ * LanSettings}, and hold no token. Thread-safe.
  */
 final class AccessRecords {
   private final Replica replica;
@@ -29,16 +30,35 @@ final class AccessRecords {
     return applyListener(settings)
         .withClients(
             settings.clients().stream()
-                .filter(client -> !isRevoked(client.computeId()))
+                .filter(client -> !isOwnRevoked(client.computeId()))
                 .map(this::applyGrant));
   }
 
-  /** Revokes the clients and listeners {@code ids} of this device, permanently. */
-  void writeRevocations(List<String> ids) {
-    replica.write(transaction -> {
-      ids.forEach(id -> transaction.put(createKey("revoked", id), Body.ofText("")));
-      return true;
-    });
+  /** Revokes the client or listener {@code id} of {@code device}, permanently. */
+  void writeRevocation(DeviceId device, String id) {
+    if (!isRevoked(device, id)) {
+      writeMark(createKey("revoked", device, id));
+    }
+  }
+
+  boolean isRevoked(DeviceId device, String id) {
+    return replica.getSnapshot().findWinner(createKey("revoked", device, id)) != null;
+  }
+
+  /** Records that this device refuses the revoked client {@code id}. */
+  void writeConfirmation(String id) {
+    writeMark(createKey("confirmed", id));
+  }
+
+  boolean isConfirmed(DeviceId member, String id) {
+    return replica.getSnapshot().findWinner(createKey("confirmed", member, id)) != null;
+  }
+
+  /** Returns the grant of a client of {@code device} if it has changed since the pairing. */
+  Optional<Grant> findGrant(DeviceId device, String id) {
+    return Optional.ofNullable(replica.getSnapshot().findWinner(createKey("grant", device, id)))
+        .map(grant ->
+            LanSettings.readGrant(Json.parseObject(grant.body().data(), "a client's grant")));
   }
 
   void writeGrant(PairedClient client, Grant grant) {
@@ -79,22 +99,28 @@ final class AccessRecords {
     if (address != null) {
       latest = latest.withSuccessor(Json.parseObject(address.body().data(), "a LAN listener"));
     }
-    return isRevoked(latest.listenerId()) ? latest.withoutListener(true) : latest;
+    return isOwnRevoked(latest.listenerId()) ? latest.withoutListener(true) : latest;
   }
 
   private PairedClient applyGrant(PairedClient client) {
-    Revision grant = replica.getSnapshot().findWinner(createKey("grant", client.computeId()));
-    return grant == null
-        ? client
-        : client.withGrant(
-            LanSettings.readGrant(Json.parseObject(grant.body().data(), "a client's grant")));
+    return findGrant(replica.getDeviceId(), client.computeId())
+        .map(client::withGrant)
+        .orElse(client);
   }
 
-  private boolean isRevoked(String id) {
-    return replica.getSnapshot().findWinner(createKey("revoked", id)) != null;
+  private boolean isOwnRevoked(String id) {
+    return isRevoked(replica.getDeviceId(), id);
+  }
+
+  private void writeMark(RecordKey key) {
+    replica.write(transaction -> transaction.put(key, Body.ofText("")));
   }
 
   private RecordKey createKey(String kind, String id) {
-    return RecordKey.ofHousehold(Fields.LAN_PREFIX + kind + ":" + replica.getDeviceId() + ":" + id);
+    return createKey(kind, replica.getDeviceId(), id);
+  }
+
+  private static RecordKey createKey(String kind, DeviceId device, String id) {
+    return RecordKey.ofHousehold(Fields.LAN_PREFIX + kind + ":" + device + ":" + id);
   }
 }

@@ -1,80 +1,104 @@
 package hometree.api.lan;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import hometree.index.RecordTable;
 import hometree.index.ReplicaSnapshot;
 import hometree.model.Body;
+import hometree.model.ErrorCode;
 import hometree.model.Fields;
+import hometree.model.HometreeException;
 import hometree.model.RecordKey;
 import hometree.model.RecordType;
 import hometree.model.Revision;
+import hometree.node.StateDirectory;
 import hometree.replica.Replica;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.security.GeneralSecurityException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Replicates the household's certificate authority, so that a phone installs one certificate for
- * all devices. A device that creates one before it has synced must not replace the one that phones
- * trust, so one that has paired clients applies, and otherwise the oldest. Thread-safe.
+ * Keeps this device's certificate authority, whose key never leaves its state directory. Version
+ * 0.3.0 replicated one authority with its key. Phones have installed that one, so a household keeps
+ * it until it is replaced. Thread-safe.
  */
 final class AuthorityStore {
   /** No version of this program existed then, so an earlier timestamp is that of an unset clock. */
   private static final long MIN_CREATION_MILLIS =
       Instant.parse("2025-01-01T00:00:00Z").toEpochMilli();
 
+  static final String FILE_NAME = "lan-authority";
+
   private final Replica replica;
+  private final StateDirectory directory;
+  private @Nullable CertificateAuthority ownAuthority;
 
-  AuthorityStore(Replica replica) {
+  AuthorityStore(Replica replica, StateDirectory directory) {
     this.replica = replica;
+    this.directory = directory;
   }
 
-  @Nullable CertificateAuthority findAuthority() {
-    List<Revision> revisions = listRevisions(replica.getSnapshot());
-    try {
-      return revisions.isEmpty()
-          ? null
-          : CertificateAuthority.parse(revisions.getFirst().body().decodeText());
-    } catch (GeneralSecurityException e) {
-      throw new IllegalStateException("cannot parse the certificate authority", e);
+  /**
+   * Returns this device's own authority, or else the household's shared one.
+   *
+   * @throws HometreeException with {@code DAMAGED_DATA}
+   */
+  synchronized @Nullable CertificateAuthority findAuthority() {
+    if (ownAuthority == null && Files.exists(directory.getPath().resolve(FILE_NAME))) {
+      ownAuthority = parseAuthority(new String(directory.readFile(FILE_NAME), UTF_8).strip());
     }
+    return ownAuthority != null
+        ? ownAuthority
+        : listRevisions(replica.getSnapshot()).stream()
+            .map(revision -> parseAuthority(revision.body().decodeText()))
+            .filter(CertificateAuthority::isShared)
+            .findFirst()
+            .orElse(null);
   }
 
-  /** Deletes every known authority, and creates one that also permits {@code names}. */
-  CertificateAuthority replaceAuthority(List<String> names) {
+  /** Creates an authority if there is none, as after the deletion of the shared one. */
+  synchronized CertificateAuthority loadAuthority(List<String> names) {
+    return Objects.requireNonNullElseGet(findAuthority(), () -> createAuthority(names));
+  }
+
+  /** Gives this device a new authority that also permits {@code names}. */
+  synchronized CertificateAuthority createAuthority(List<String> names) {
     try {
       CertificateAuthority authority = CertificateAuthority.generate(names);
-      return replica.write(transaction -> {
-        for (Revision revision : listRevisions(transaction.getSnapshot())) {
-          transaction.putResolved(revision.key(), Body.ofTombstone(RecordType.PROPERTY));
-        }
-        transaction.put(
-            RecordKey.ofHousehold(Fields.AUTHORITY_PREFIX + authority.getFingerprint()),
-            Body.ofText(authority.text()));
-        return authority;
-      });
+      directory.writeFile(FILE_NAME, authority.text().getBytes(UTF_8));
+      ownAuthority = authority;
+      return authority;
     } catch (GeneralSecurityException | IOException e) {
       throw new IllegalStateException("cannot create the certificate authority", e);
     }
   }
 
-  /** Returns whether {@link #markAsUsed} has nothing to record. */
-  boolean isMarkedAsUsed() {
-    ReplicaSnapshot snapshot = replica.getSnapshot();
-    return listRevisions(snapshot).stream().limit(1).allMatch(first -> isUsed(snapshot, first));
-  }
-
-  /** Records that the current authority has paired clients. */
-  void markAsUsed() {
+  /** Makes every member that uses a shared authority create its own. */
+  void deleteSharedAuthorities() {
     replica.write(transaction -> {
-      listRevisions(transaction.getSnapshot()).stream()
-          .findFirst()
-          .ifPresent(first -> transaction.put(createUseKey(first), Body.ofText("")));
+      for (Revision revision : listRevisions(transaction.getSnapshot())) {
+        transaction.putResolved(revision.key(), Body.ofTombstone(RecordType.PROPERTY));
+      }
       return true;
     });
+  }
+
+  private static CertificateAuthority parseAuthority(String text) {
+    try {
+      return CertificateAuthority.parse(text);
+    } catch (GeneralSecurityException e) {
+      throw new HometreeException(
+          ErrorCode.DAMAGED_DATA,
+          "cannot read %s: restore it from a backup, or run \"hometree lan enable --new-authority\" and install the new certificate on each phone"
+              .formatted(FILE_NAME),
+          e);
+    }
   }
 
   private static boolean isUsed(ReplicaSnapshot snapshot, Revision authority) {
@@ -85,6 +109,7 @@ final class AuthorityStore {
     return RecordKey.ofHousehold(Fields.LAN_PREFIX + "used:" + authority.key().field());
   }
 
+  /** Returns the shared authorities: first one that has paired clients, and then the oldest. */
   private static List<Revision> listRevisions(ReplicaSnapshot snapshot) {
     RecordTable table = snapshot.getTable();
     List<Revision> revisions = new ArrayList<>();

@@ -11,6 +11,7 @@ import java.security.KeyPairGenerator;
 import java.security.PrivateKey;
 import java.security.PublicKey;
 import java.security.SecureRandom;
+import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.security.spec.ECGenParameterSpec;
@@ -21,6 +22,7 @@ import java.util.Base64;
 import java.util.Date;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import javax.security.auth.x500.X500Principal;
 import org.bouncycastle.asn1.ASN1OctetString;
@@ -87,13 +89,13 @@ record CertificateAuthority(String text, X509Certificate certificate, PrivateKey
     X500Principal subject =
         new X500Principal("CN=hometree household %08x".formatted(new SecureRandom().nextInt()));
     GeneralSubtree[] permitted =
-        Stream.concat(PRIVATE_HOSTS.stream(), names.stream())
-            .distinct()
-            .map(host -> new GeneralSubtree(encodeHost(host)))
-            .toArray(GeneralSubtree[]::new);
+        encodeSubtrees(
+            Stream.concat(PRIVATE_HOSTS.stream(), names.stream())
+                .distinct()
+                .toArray(String[]::new));
     X509v3CertificateBuilder builder =
         startCertificate(subject, subject, keys.getPublic(), AUTHORITY_START, AUTHORITY_VALIDITY)
-            .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
+            .addExtension(Extension.basicConstraints, true, new BasicConstraints(1))
             .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign))
             .addExtension(
                 Extension.nameConstraints,
@@ -121,12 +123,28 @@ record CertificateAuthority(String text, X509Certificate certificate, PrivateKey
   }
 
   static CertificateAuthority parse(String text) throws GeneralSecurityException {
-    return new CertificateAuthority(
-        text,
-        (X509Certificate)
-            CertificateFactory.getInstance("X.509")
-                .generateCertificate(new ByteArrayInputStream(decodePart(text, 0))),
-        KeyFactory.getInstance("EC").generatePrivate(new PKCS8EncodedKeySpec(decodePart(text, 1))));
+    try {
+      return new CertificateAuthority(
+          text,
+          parseCertificate(text.split(" ", 2)[0]).orElseThrow(CertificateException::new),
+          KeyFactory.getInstance("EC")
+              .generatePrivate(new PKCS8EncodedKeySpec(decodePart(text, 1))));
+    } catch (IllegalArgumentException | IndexOutOfBoundsException e) {
+      throw new GeneralSecurityException("the private key is missing or is not Base64", e);
+    }
+  }
+
+  /** Returns nothing if {@code base64} is malformed. */
+  static Optional<X509Certificate> parseCertificate(String base64) {
+    try {
+      return Optional.of(
+          (X509Certificate)
+              CertificateFactory.getInstance("X.509")
+                  .generateCertificate(
+                      new ByteArrayInputStream(Base64.getDecoder().decode(base64))));
+    } catch (CertificateException | IllegalArgumentException _) {
+      return Optional.empty();
+    }
   }
 
   static KeyPair generateKeyPair() throws GeneralSecurityException {
@@ -140,20 +158,25 @@ record CertificateAuthority(String text, X509Certificate certificate, PrivateKey
     return decodePart(text, 0);
   }
 
+  /** Returns the certificate in Base64. */
+  String getEncodedCertificate() {
+    return text.split(" ", 2)[0];
+  }
+
+  /** Returns whether every member has the key. Such an authority allows no intermediate. */
+  boolean isShared() {
+    return !isOfOneDevice(certificate);
+  }
+
+  private static boolean isOfOneDevice(X509Certificate certificate) {
+    return certificate.getBasicConstraints() > 0;
+  }
+
   /** Returns the SHA-256 digest of the certificate, as browsers show it. */
   String getFingerprint() {
     return HexFormat.ofDelimiter(":")
         .withUpperCase()
         .formatHex(Sha256.computeDigest(encodeCertificate()));
-  }
-
-  /** Returns the DNS names that the name constraints permit. */
-  List<String> listPermittedNames() {
-    return Stream.of(getNameConstraints().getPermittedSubtrees())
-        .map(GeneralSubtree::getBase)
-        .filter(name -> name.getTagNo() == GeneralName.dNSName)
-        .map(name -> name.getName().toString())
-        .toList();
   }
 
   /** Returns whether the name constraints permit the name or IP address {@code host}. */
@@ -177,23 +200,63 @@ record CertificateAuthority(String text, X509Certificate certificate, PrivateKey
   X509Certificate issueCertificate(PublicKey serverKey, List<String> hosts)
       throws GeneralSecurityException, IOException {
     GeneralName[] names =
-        Stream.concat(hosts.stream().filter(this::permitsHost), Stream.of("localhost"))
+        hosts.stream()
+            .filter(this::permitsHost)
             .distinct()
             .map(CertificateAuthority::encodeHost)
             .toArray(GeneralName[]::new);
     X500Principal subject = new X500Principal("O=hometree");
     Instant start = Instant.now().minus(CLOCK_TOLERANCE);
-    return signCertificate(
+    return signAsIssuer(
         startCertificate(
                 certificate.getSubjectX500Principal(), subject, serverKey, start, SERVER_VALIDITY)
             .addExtension(Extension.subjectAlternativeName, false, new GeneralNames(names))
-            .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
-            .addExtension(
-                Extension.authorityKeyIdentifier,
-                false,
-                new JcaX509ExtensionUtils()
-                    .createAuthorityKeyIdentifier(certificate.getPublicKey())),
+            .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature)));
+  }
+
+  /**
+   * Makes the authority {@code encodedSubject} an intermediate of this one for exactly {@code
+   * host}. The argument and the result are certificates in Base64.
+   */
+  String issueCrossCertificate(String encodedSubject, String host)
+      throws GeneralSecurityException, IOException {
+    X509Certificate subject =
+        parseCertificate(encodedSubject)
+            .filter(CertificateAuthority::isOfOneDevice)
+            .orElseThrow(() -> new CertificateException("the authority is malformed or shared"));
+    boolean isAddress = IPAddress.isValidIPv4(host);
+    // A type of name that has no permitted subtree is unconstrained.
+    NameConstraints constraints =
+        isAddress
+            ? new NameConstraints(encodeSubtrees(host + "/32", "invalid"), null)
+            : new NameConstraints(encodeSubtrees(host, "0.0.0.0/32"), encodeSubtrees("." + host));
+    X509v3CertificateBuilder builder =
+        startCertificate(
+                certificate.getSubjectX500Principal(),
+                subject.getSubjectX500Principal(),
+                subject.getPublicKey(),
+                AUTHORITY_START,
+                AUTHORITY_VALIDITY)
+            .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
+            .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign))
+            .addExtension(Extension.nameConstraints, true, constraints);
+    return Base64.getEncoder().encodeToString(signAsIssuer(builder).getEncoded());
+  }
+
+  private X509Certificate signAsIssuer(X509v3CertificateBuilder builder)
+      throws GeneralSecurityException, IOException {
+    return signCertificate(
+        builder.addExtension(
+            Extension.authorityKeyIdentifier,
+            false,
+            new JcaX509ExtensionUtils().createAuthorityKeyIdentifier(certificate.getPublicKey())),
         key);
+  }
+
+  private static GeneralSubtree[] encodeSubtrees(String... hosts) {
+    return Stream.of(hosts)
+        .map(host -> new GeneralSubtree(encodeHost(host)))
+        .toArray(GeneralSubtree[]::new);
   }
 
   @Override

@@ -4,6 +4,9 @@ import hometree.api.access.Credential;
 import hometree.api.access.HostPolicy;
 import hometree.api.access.RequestGuard;
 import hometree.api.lan.LanSettings.PairedClient;
+import hometree.api.lan.MemberDirectory.ReachableMember;
+import hometree.api.lan.MemberRecords.Client;
+import hometree.api.lan.VisitingClients.Revocation;
 import hometree.http.Grant;
 import hometree.http.HttpListener;
 import hometree.model.ErrorCode;
@@ -19,12 +22,13 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.security.GeneralSecurityException;
 import java.text.Normalizer;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.time.temporal.ChronoUnit;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -35,24 +39,32 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs the LAN listener and keeps its paired clients. It accepts only their tokens, never the
- * owner's. Thread-safe.
+ * Runs the LAN listener and keeps its paired clients. It accepts only their tokens and those of
+ * {@link VisitingClients}, never the owner's. Thread-safe.
  */
 public final class LanAccess implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(LanAccess.class);
   private static final int MAX_NAME_LENGTH = 64;
+
+  /** A running member confirms within one {@link Scheduler#POLL_INTERVAL} of its sync. */
+  private static final Duration CONFIRMATION_TIMEOUT = Duration.ofSeconds(5);
+
+  private static final Duration CONFIRMATION_POLL_INTERVAL = Duration.ofMillis(50);
 
   /**
    * The listener's state.
    *
    * @param urls empty unless it is listening; the first is the most likely to work
    * @param error why it is not listening although it is enabled
+   * @param visitingClients those of the other members
    */
   record Status(
       LanSettings settings,
       List<String> urls,
       @Nullable CertificateAuthority authority,
-      @Nullable String error) {}
+      @Nullable String error,
+      List<Client> visitingClients,
+      List<Revocation> unconfirmedRevocations) {}
 
   private record Listening(
       HttpListener listener, InetAddress host, Supplier<CertificateAuthority> getAuthority) {}
@@ -61,18 +73,25 @@ public final class LanAccess implements AutoCloseable {
   private final Job updateJob;
   private final AuthorityStore authorities;
   private final AccessRecords records;
+  private final MemberRecords members;
+  private final MemberDirectory directory;
+  private final VisitingClients visitors;
   private final BiConsumer<HttpListener, RequestGuard> listenerStarter;
   private volatile LanSettings settings = LanSettings.DISABLED;
   private LanSettings savedSettings = LanSettings.DISABLED;
   private boolean hasValidFile;
-  private @Nullable Listening listening;
+  private volatile @Nullable Listening listening;
   private @Nullable String error;
 
   /** {@code listenerStarter} makes a bound listener serve the API behind a guard. */
   public LanAccess(Node node, BiConsumer<HttpListener, RequestGuard> listenerStarter) {
     this.node = node;
-    this.authorities = new AuthorityStore(node.getReplica());
+    this.authorities = new AuthorityStore(node.getReplica(), node.getStateDirectory());
     this.records = new AccessRecords(node.getReplica());
+    this.members = new MemberRecords(node.getReplica());
+    this.directory = new MemberDirectory(node.getReplica(), members);
+    this.visitors =
+        new VisitingClients(node, members, records, () -> settings.pendingRevocations());
     this.listenerStarter = listenerStarter;
     updateJob =
         node.getScheduler()
@@ -95,28 +114,24 @@ public final class LanAccess implements AutoCloseable {
    * Listens on {@code address} under {@code names}. If that fails, the previous settings stay in
    * effect.
    *
-   * @param replacesAuthority whether to replace the household's certificate authority
+   * @param replacesAuthority whether to replace this device's certificate authority, and a shared
+   *     one
    */
   synchronized void enableListener(Address address, List<String> names, boolean replacesAuthority) {
     applyRecords();
-    CertificateAuthority authority = authorities.findAuthority();
+    CertificateAuthority authority = replacesAuthority ? null : authorities.findAuthority();
     for (String name : names) {
-      if (authority != null && !replacesAuthority && !authority.permitsHost(name)) {
+      if (authority != null && !authority.permitsHost(name)) {
         throw new HometreeException(
             ErrorCode.INVALID_REQUEST,
-            "the household's certificate authority cannot certify \"%s\": use a name ending in .lan or .home.arpa, or add --new-authority and install the new certificate on every phone"
+            "this device's certificate authority cannot certify \"%s\": use a name ending in .lan or .home.arpa, or add --new-authority and install the new certificate on its phones"
                 .formatted(name));
       }
     }
     closeListener();
     LanSettings previous = settings;
     try {
-      int port = openListener(address, names);
-      if (authority != null && replacesAuthority) {
-        // Other devices may use the other names of the old authority.
-        authorities.replaceAuthority(
-            Stream.concat(authority.listPermittedNames().stream(), names.stream()).toList());
-      }
+      int port = openListener(address, names, replacesAuthority);
       saveSettings(settings.withListener(new Address(address.host(), port), names));
       if (previous.address() != null && !settings.hasSameListener(previous)) {
         records.writeAddress(settings);
@@ -131,27 +146,50 @@ public final class LanAccess implements AutoCloseable {
     if (!settings.listenerId().equals(previous.listenerId())) {
       publishSuccessor(previous.listenerId());
     }
+    tryPublishListener();
   }
 
   /** Stops listening. Clients stay paired. */
   synchronized void disableListener() {
     closeListener();
-    revokeId(settings.listenerId(), settings.withoutListener(false));
+    revokeIds(List.of(settings.listenerId()), settings.withoutListener(false));
   }
 
   synchronized Status getStatus() {
     applyRecords();
     Listening current = listening;
+    List<Client> clients = visitors.listClients();
+    List<Revocation> revocations = visitors.listUnconfirmedRevocations();
     if (current == null) {
-      return new Status(settings, List.of(), null, error);
+      return new Status(settings, List.of(), null, error, clients, revocations);
     }
     CertificateAuthority authority = current.getAuthority().get();
     List<String> urls =
         listHosts(settings.names(), current.host()).stream()
-            .sorted(Comparator.comparing(host -> !authority.permitsHost(host)))
+            .sorted(
+                Comparator.comparing(
+                    host -> !authority.permitsHost(host) || directory.isAssignedToOther(host)))
             .map(host -> "https://" + new Address(host, current.listener().getPort()))
             .toList();
-    return new Status(settings, urls, authority, null);
+    return new Status(settings, urls, authority, null, clients, revocations);
+  }
+
+  /**
+   * Returns the other members for a client of this device, and none for any other {@code token}.
+   */
+  List<ReachableMember> listReachableMembers(@Nullable String token) {
+    Listening current = listening;
+    return current == null
+        ? List.of()
+        : settings.clients().stream()
+            .filter(client -> client.credential().token().equals(token))
+            .flatMap(client ->
+                directory.listReachableMembers(client, current.getAuthority().get()).stream())
+            .toList();
+  }
+
+  List<String> listRetiredMemberIds() {
+    return directory.listRetiredMemberIds();
   }
 
   /**
@@ -174,6 +212,7 @@ public final class LanAccess implements AutoCloseable {
         records.writeGrant(existing, grant);
         applyRecords();
         saveSettings(settings);
+        tryPublishListener();
       }
       return existing.withGrant(grant);
     }
@@ -192,20 +231,43 @@ public final class LanAccess implements AutoCloseable {
             name, Credential.generateSecret(), updateGrant.apply(Grant.UNLIMITED), now);
     saveSettings(
         settings.withClients(Stream.concat(settings.clients().stream(), Stream.of(client))));
+    tryPublishListener();
     return client;
   }
 
-  /** Invalidates a client's token and cookie, and aborts the responses that it is receiving. */
-  synchronized void revokeClient(String typedName) {
-    PairedClient client = findClient(normalizeName(typedName));
-    if (client == null) {
+  /**
+   * Invalidates the tokens and the cookie of each client called {@code typedName}, whichever member
+   * has paired it, and aborts the responses that it is receiving here. Returns once the other
+   * members have confirmed that, or after {@link #CONFIRMATION_TIMEOUT}.
+   */
+  void revokeClient(String typedName) {
+    String name = normalizeName(typedName);
+    revokeClients(name);
+    long deadlineNanos = System.nanoTime() + CONFIRMATION_TIMEOUT.toNanos();
+    while (System.nanoTime() - deadlineNanos < 0
+        && visitors.listUnconfirmedRevocations().stream()
+            .anyMatch(revocation -> revocation.clientName().equalsIgnoreCase(name))) {
+      LockSupport.parkNanos(CONFIRMATION_POLL_INTERVAL.toNanos());
+    }
+  }
+
+  private synchronized void revokeClients(String name) {
+    List<String> ids =
+        Stream.concat(
+                Stream.ofNullable(findClient(name)).map(PairedClient::computeId),
+                visitors.listClients().stream()
+                    .filter(client -> client.name().equalsIgnoreCase(name))
+                    .map(Client::id))
+            .toList();
+    if (ids.isEmpty()) {
       throw new HometreeException(
           ErrorCode.NOT_FOUND,
-          "no paired client is called \"" + typedName + "\": \"hometree lan status\" lists them");
+          "no paired client is called \"" + name + "\": \"hometree lan status\" lists them");
     }
-    revokeId(
-        client.computeId(),
-        settings.withClients(settings.clients().stream().filter(other -> !other.equals(client))));
+    revokeIds(
+        ids,
+        settings.withClients(
+            settings.clients().stream().filter(client -> !ids.contains(client.computeId()))));
   }
 
   @Override
@@ -222,17 +284,41 @@ public final class LanAccess implements AutoCloseable {
       hasValidFile = !settings.equals(LanSettings.DISABLED);
     }
     applyRecords();
+    if (visitors.removeOutdatedCredentials() && listening instanceof Listening current) {
+      current.listener().closeConnections();
+    }
     try {
       reopenListener();
     } finally {
       saveSettings(settings);
       publishRevocations();
     }
-    if (!settings.clients().isEmpty()
-        && !authorities.isMarkedAsUsed()
-        && !node.isRetired()
-        && !node.getStatus().recovering()) {
-      authorities.markAsUsed();
+    tryPublishListener();
+  }
+
+  /** Tells the other members this device's listener, clients and received revocations. */
+  private void tryPublishListener() {
+    if (node.isRetired()
+        || node.getStatus().recovering()
+        || node.getReplica().getRollbackStatus().isRestricted()) {
+      return;
+    }
+    Listening current = listening;
+    try {
+      visitors.confirmRevocations();
+      if (current != null) {
+        CertificateAuthority authority = authorities.loadAuthority(settings.names());
+        directory.publishListener(
+            settings,
+            current.listener().getPort(),
+            listHosts(settings.names(), current.host()),
+            authority);
+      } else if (settings.address() == null) {
+        directory.publishDisabledListener(settings);
+      }
+    } catch (HometreeException e) {
+      // The replica reports its storage error, and updateListener tries again.
+      LOG.debug("cannot publish the LAN listener", e);
     }
   }
 
@@ -265,22 +351,26 @@ public final class LanAccess implements AutoCloseable {
     if (newSettings.address() == null || isReplaced) {
       closeListener();
       tryReopenListener();
-    } else if (listening != null) {
-      listening.listener().closeConnections();
+    } else if (listening instanceof Listening current) {
+      current.listener().closeConnections();
     }
   }
 
-  /** Enforces {@code newSettings}, which lack the client or listener {@code id}, and saves them. */
-  private void revokeId(String id, LanSettings newSettings) {
+  /**
+   * Enforces {@code newSettings}, which lack the clients or listener {@code ids}, and saves them.
+   */
+  private void revokeIds(List<String> ids, LanSettings newSettings) {
     enforceSettings(
         newSettings.withPendingRevocations(
-            Stream.concat(newSettings.pendingRevocations().stream(), Stream.of(id))));
+            Stream.concat(newSettings.pendingRevocations().stream(), ids.stream())));
     try {
       saveSettings(settings);
     } catch (HometreeException e) {
-      node.getStateDirectory().getRevocationLog().addId(RevocationLog.Kind.LAN, id);
+      ids.forEach(
+          id -> node.getStateDirectory().getRevocationLog().addId(RevocationLog.Kind.LAN, id));
     }
     publishRevocations();
+    tryPublishListener();
   }
 
   private void publishRevocations() {
@@ -288,7 +378,14 @@ public final class LanAccess implements AutoCloseable {
       return;
     }
     try {
-      records.writeRevocations(settings.pendingRevocations());
+      List<Client> clients = members.listClients();
+      for (String id : settings.pendingRevocations()) {
+        // Any member can publish a client with the ID of another.
+        clients.stream()
+            .filter(client -> client.id().equals(id))
+            .forEach(client -> records.writeRevocation(client.device(), id));
+        records.writeRevocation(node.getReplica().getDeviceId(), id);
+      }
       saveSettings(settings.withPendingRevocations(Stream.empty()));
     } catch (HometreeException e) {
       // They are in effect, the replica reports its storage error, and updateListener tries again.
@@ -328,7 +425,7 @@ public final class LanAccess implements AutoCloseable {
       return;
     }
     try {
-      openListener(address, settings.names());
+      openListener(address, settings.names(), false);
     } catch (HometreeException e) {
       closeListener();
       error = e.getMessage();
@@ -348,15 +445,16 @@ public final class LanAccess implements AutoCloseable {
   }
 
   private synchronized void closeListener() {
-    if (listening != null) {
-      listening.listener().close();
+    Listening current = listening;
+    if (current != null) {
+      current.listener().close();
     }
     listening = null;
     error = null;
   }
 
   /** Returns the port that was bound. */
-  private int openListener(Address address, List<String> names) {
+  private int openListener(Address address, List<String> names, boolean replacesAuthority) {
     InetSocketAddress socketAddress = address.resolve();
     if (socketAddress.isUnresolved()) {
       throw new HometreeException(
@@ -364,24 +462,29 @@ public final class LanAccess implements AutoCloseable {
           "cannot resolve \"" + address.host() + "\": use an IP address");
     }
     InetAddress host = socketAddress.getAddress();
-    CertificateAuthority initialAuthority =
-        Objects.requireNonNullElseGet(
-            authorities.findAuthority(), () -> authorities.replaceAuthority(names));
-    Supplier<CertificateAuthority> getAuthority =
-        () -> Objects.requireNonNullElse(authorities.findAuthority(), initialAuthority);
+    Supplier<CertificateAuthority> getAuthority = () -> authorities.loadAuthority(names);
     HttpListener listener =
         new HttpListener(
             socketAddress, createTlsContext(getAuthority, () -> listHosts(names, host)));
+    // The caller closes it after a failure.
     listening = new Listening(listener, host, getAuthority);
+    if (replacesAuthority) {
+      authorities.createAuthority(names);
+      authorities.deleteSharedAuthorities();
+    }
+    authorities.loadAuthority(names);
     listenerStarter.accept(
-        listener, new RequestGuard(HostPolicy.ofLocalNetwork(names), this::listCredentials));
+        listener,
+        new RequestGuard(HostPolicy.ofLocalNetwork(names), this::listCredentials, visitors));
     return listener.getPort();
   }
 
-  private static SSLContext createTlsContext(
+  private SSLContext createTlsContext(
       Supplier<CertificateAuthority> getAuthority, Supplier<List<String>> listHosts) {
     try {
-      return new ServerKeyManager(getAuthority, listHosts, InstantSource.system()).createContext();
+      return new ServerKeyManager(
+              getAuthority, listHosts, directory::listCrossCertificates, InstantSource.system())
+          .createContext();
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException("cannot initialize TLS", e);
     }

@@ -54,9 +54,25 @@ public final class LanEndpoints implements Endpoints {
     Route authorityRoute =
         Route.of("GET", "/v1/lan/authority.crt", this::sendAuthority)
             .withRequiredRole(Route.Role.ANONYMOUS);
-    return Stream.concat(ownerRoutes, Stream.of(authorityRoute))
-        .map(Route::withoutSessionCheck)
+    return Stream.concat(
+            Stream.concat(ownerRoutes, Stream.of(authorityRoute)).map(Route::withoutSessionCheck),
+            Stream.of(Route.of("GET", "/v1/lan/members", this::sendMembers)))
         .toList();
+  }
+
+  private void sendMembers(Exchange exchange) throws IOException {
+    exchange.sendJson(json -> {
+      Json.writeObjects(
+          json,
+          "members",
+          lan.listReachableMembers(exchange.findClientToken()),
+          (item, member) -> {
+            Json.writeText(item, "id", member.device());
+            Json.writeStrings(item, "urls", member.urls());
+            item.writeStringField("token", member.token());
+          });
+      Json.writeStrings(json, "retired_ids", lan.listRetiredMemberIds());
+    });
   }
 
   private void sendAuthority(Exchange exchange) throws IOException {
@@ -132,6 +148,26 @@ public final class LanEndpoints implements Endpoints {
       writeFingerprint(json, status.authority());
       json.writeStringField("error", status.error());
       Json.writeObjects(json, "clients", status.settings().clients(), this::writeClient);
+      json.writeBooleanField(
+          "shared_authority", status.authority() != null && status.authority().isShared());
+      Json.writeObjects(
+          json,
+          "other_clients",
+          status.visitingClients(),
+          (item, client) -> {
+            writeClient(item, client.name(), client.pairedAt(), client.grant());
+            item.writeStringField(
+                "device",
+                tree.getView().getSnapshot().getHousehold().getDeviceName(client.device()));
+          });
+      Json.writeObjects(
+          json,
+          "unconfirmed_revocations",
+          status.unconfirmedRevocations(),
+          (item, revocation) -> {
+            item.writeStringField("name", revocation.clientName());
+            Json.writeStrings(item, "devices", revocation.unconfirmedDevices());
+          });
     });
   }
 
@@ -159,9 +195,13 @@ public final class LanEndpoints implements Endpoints {
   }
 
   private void writeClient(JsonGenerator json, PairedClient client) throws IOException {
-    Grant grant = client.credential().grant();
-    json.writeStringField("name", client.name());
-    json.writeStringField("paired_at", client.pairedAt());
+    writeClient(json, client.name(), client.pairedAt(), client.credential().grant());
+  }
+
+  private void writeClient(JsonGenerator json, String name, String pairedAt, Grant grant)
+      throws IOException {
+    json.writeStringField("name", name);
+    json.writeStringField("paired_at", pairedAt);
     Json.writeStrings(
         json,
         "folders",

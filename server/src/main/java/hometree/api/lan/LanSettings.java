@@ -124,7 +124,8 @@ record LanSettings(
     Stream<String> revokedIds =
         Stream.concat(
                 Stream.of(listenerId).filter(_ -> followsSuccessor),
-                clients.stream().map(PairedClient::computeId))
+                // The log also has the clients of other members.
+                ids.stream().filter(id -> id.matches("\\p{XDigit}{64}")).sorted())
             .filter(ids::contains);
     return (ids.contains(listenerId) ? withoutListener(false) : this)
         .withClients(clients.stream().filter(client -> !ids.contains(client.computeId())))

@@ -1,5 +1,8 @@
 package hometree.api.lan;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import hometree.http.HttpListener;
 import java.io.IOException;
 import java.net.Socket;
 import java.security.GeneralSecurityException;
@@ -10,8 +13,14 @@ import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.time.temporal.ChronoUnit;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
+import javax.net.ssl.ExtendedSSLSession;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
@@ -19,26 +28,29 @@ import javax.net.ssl.X509ExtendedKeyManager;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Gives each handshake a certificate for the current hosts, authority and date. Its key is never
- * stored. Thread-safe.
+ * Gives each handshake a certificate for the current hosts, authority and date. For a host that
+ * other members have cross-signed, it names only that host, as their name constraints require. Its
+ * key is never stored. Thread-safe.
  */
 final class ServerKeyManager extends X509ExtendedKeyManager {
   private record Inputs(X509Certificate issuer, List<String> hosts, Instant day) {}
 
   private final Supplier<CertificateAuthority> getAuthority;
   private final Supplier<List<String>> listHosts;
+  private final Function<String, List<X509Certificate>> listCrossCertificates;
   private final InstantSource clock;
   private final KeyPair keys = CertificateAuthority.generateKeyPair();
-  private @Nullable Inputs issuedInputs;
-  private X509Certificate[] chain = {};
+  private final Map<Inputs, X509Certificate> certificates = new HashMap<>();
 
   ServerKeyManager(
       Supplier<CertificateAuthority> getAuthority,
       Supplier<List<String>> listHosts,
+      Function<String, List<X509Certificate>> listCrossCertificates,
       InstantSource clock)
       throws GeneralSecurityException {
     this.getAuthority = getAuthority;
     this.listHosts = listHosts;
+    this.listCrossCertificates = listCrossCertificates;
     this.clock = clock;
   }
 
@@ -48,22 +60,33 @@ final class ServerKeyManager extends X509ExtendedKeyManager {
     return context;
   }
 
+  /** The alias is the host that the client has asked for. */
   @Override
   public synchronized X509Certificate[] getCertificateChain(String alias) {
     CertificateAuthority authority = getAuthority.get();
+    List<String> hosts = Stream.concat(listHosts.get().stream(), Stream.of("localhost")).toList();
+    List<X509Certificate> crossCertificates =
+        hosts.contains(alias) ? listCrossCertificates.apply(alias) : List.of();
     Inputs inputs =
         new Inputs(
-            authority.certificate(), listHosts.get(), clock.instant().truncatedTo(ChronoUnit.DAYS));
-    if (!inputs.equals(issuedInputs)) {
-      try {
-        X509Certificate certificate = authority.issueCertificate(keys.getPublic(), inputs.hosts());
-        chain = new X509Certificate[] {certificate, inputs.issuer()};
-      } catch (GeneralSecurityException | IOException e) {
-        throw new IllegalStateException("cannot issue a certificate for " + inputs.hosts(), e);
-      }
-      issuedInputs = inputs;
+            authority.certificate(),
+            crossCertificates.isEmpty() ? hosts : List.of(alias),
+            clock.instant().truncatedTo(ChronoUnit.DAYS));
+    certificates.keySet().removeIf(other -> !other.day().equals(inputs.day()));
+    X509Certificate certificate =
+        certificates.computeIfAbsent(inputs, _ -> issueCertificate(authority, inputs.hosts()));
+    return Stream.concat(
+            Stream.of(certificate),
+            crossCertificates.isEmpty() ? Stream.of(inputs.issuer()) : crossCertificates.stream())
+        .toArray(X509Certificate[]::new);
+  }
+
+  private X509Certificate issueCertificate(CertificateAuthority authority, List<String> hosts) {
+    try {
+      return authority.issueCertificate(keys.getPublic(), hosts);
+    } catch (GeneralSecurityException | IOException e) {
+      throw new IllegalStateException("cannot issue a certificate for " + hosts, e);
     }
-    return chain.clone();
   }
 
   @Override
@@ -74,7 +97,16 @@ final class ServerKeyManager extends X509ExtendedKeyManager {
   @Override
   public @Nullable String chooseEngineServerAlias(
       String keyType, Principal[] issuers, SSLEngine engine) {
-    return keyType.equals(keys.getPublic().getAlgorithm()) ? keyType : null;
+    return keyType.equals(keys.getPublic().getAlgorithm()) ? findRequestedHost(engine) : null;
+  }
+
+  /** A client sends no server name for an IP address. */
+  private static String findRequestedHost(SSLEngine engine) {
+    return ((ExtendedSSLSession) engine.getHandshakeSession())
+        .getRequestedServerNames().stream()
+            .map(name -> new String(name.getEncoded(), US_ASCII).toLowerCase(Locale.ROOT))
+            .findFirst()
+            .orElseGet(() -> HttpListener.getLocalHost(engine));
   }
 
   // Jetty uses only an engine in server mode, which calls none of the following.

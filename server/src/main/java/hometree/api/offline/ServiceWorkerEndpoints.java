@@ -49,10 +49,12 @@ public final class ServiceWorkerEndpoints implements Endpoints {
   }
 
   private void sendScript(Exchange exchange) throws IOException {
+    // It forwards requests to the other members, whose origins change while it is installed.
     exchange
         .getResponseHeaders()
         .put(
-            "Content-Security-Policy", "default-src 'none'; script-src 'self'; connect-src 'self'");
+            "Content-Security-Policy",
+            "default-src 'none'; script-src 'self'; connect-src 'self' https:");
     exchange.sendBytes(MediaTypes.getMediaType(FILE_NAME), loadScript());
   }
 

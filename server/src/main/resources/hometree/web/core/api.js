@@ -52,19 +52,39 @@ export function ignoreErrorCode(code) {
   };
 }
 
+/** Empty for the device that served the page; see offline/member-store.js for any other. */
+let memberPath = "";
+let memberRequests = new AbortController();
+
+export function getMemberPath() {
+  return memberPath;
+}
+
+/**
+ * Sends all further requests to another member, and aborts the open ones, which may never end.
+ * @param {string} path
+ */
+export function setMemberPath(path) {
+  if (path === memberPath) return;
+  memberPath = path;
+  memberRequests.abort(new ApiError("unreachable", "the device has stopped answering"));
+  memberRequests = new AbortController();
+}
+
 /**
  * Returns a relative URL, because the cookie is valid only below the page's path.
  * @param {string} operation such as `list`
  * @param {Query} [query] undefined values are omitted
+ * @param {string} [path] of the member
  */
-export function buildUrl(operation, query = {}) {
+export function buildUrl(operation, query = {}, path = memberPath) {
   const parameters = new URLSearchParams();
   for (const [name, value] of Object.entries(query)) {
     if (value !== undefined) parameters.set(name, String(value));
   }
   // A literal "+" is already encoded, so each remaining one is a space.
   const text = parameters.toString().replaceAll("+", "%20");
-  return `v1/${operation}${text && "?"}${text}`;
+  return `${path}v1/${operation}${text && "?"}${text}`;
 }
 
 /** @type {Transport} */
@@ -103,7 +123,9 @@ export async function sendToDevice(
     response = await fetch(buildUrl(operation, query), {
       method,
       body,
-      signal,
+      signal: IS_PAIRED
+        ? AbortSignal.any([memberRequests.signal, signal ?? memberRequests.signal])
+        : signal,
       // A browser's cache shortens a range to the length of the version that it holds.
       cache: headers?.Range ? "no-store" : cache,
       headers: sentToken ? { ...headers, [SESSION_HEADER]: sentToken } : headers,

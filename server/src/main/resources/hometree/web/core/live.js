@@ -1,5 +1,5 @@
 // Tells the views when to reload: after change events, this page's writes and changes of connectivity.
-import { ApiError, apiEvents, buildUrl, getJson } from "./api.js";
+import { ApiError, apiEvents, buildUrl, getJson, getMemberPath } from "./api.js";
 import { coalesceCalls } from "./tasks.js";
 
 const STATUS_INTERVAL_MILLIS = 1500;
@@ -19,6 +19,7 @@ export const liveState = {
 const events = new EventTarget();
 let eventSource = /** @type {EventSource | null} */ (null);
 let treeDigest = "";
+let statusMemberPath = "";
 
 export const notifyChange = coalesceCalls(
   () => events.dispatchEvent(new Event("change")),
@@ -66,6 +67,7 @@ const pollStatus = coalesceCalls(async () => {
   } catch (error) {
     liveState.errorCode = error instanceof ApiError ? error.code : "unreachable";
   }
+  statusMemberPath = getMemberPath();
   events.dispatchEvent(new Event("status"));
   if (describeConnectivity() !== previousConnectivity) notifyConnection();
 });
@@ -86,7 +88,8 @@ function notifyConnection() {
 
 /** A browser opens six connections per server, so background tabs must not hold a stream each. */
 function updateEventSource() {
-  if (document.hidden || eventSource?.readyState === EventSource.CLOSED) {
+  const isOtherMember = eventSource?.url !== new URL(buildUrl("events"), location.href).href;
+  if (document.hidden || isOtherMember || eventSource?.readyState === EventSource.CLOSED) {
     eventSource?.close();
     eventSource = null;
   }
@@ -102,7 +105,12 @@ function updateEventSource() {
 
 function describeConnectivity() {
   const { status, errorCode } = liveState;
-  return JSON.stringify([errorCode, status?.state, status?.peers?.map(isReachable)]);
+  return JSON.stringify([
+    statusMemberPath,
+    errorCode,
+    status?.state,
+    status?.peers?.map(isReachable),
+  ]);
 }
 
 /**

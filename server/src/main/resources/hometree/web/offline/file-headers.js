@@ -31,6 +31,11 @@ const PDF_POLICY = "script-src 'none'; frame-ancestors 'self'";
 const SANDBOX_POLICY =
   "sandbox; default-src 'none'; img-src data:; style-src 'unsafe-inline'; frame-ancestors 'self'";
 
+/** @param {boolean} isPdf */
+export function getContentPolicy(isPdf) {
+  return isPdf ? PDF_POLICY : SANDBOX_POLICY;
+}
+
 /**
  * @param {[string, string][]} storedHeaders
  * @param {FileVersion} entry
@@ -50,7 +55,7 @@ export function relabelHeaders(storedHeaders, { revision, contentVersion }, disk
   headers.set("Content-Disposition", disposition);
   if (extension !== oldExtension) {
     headers.set("Content-Type", MEDIA_TYPES.get(extension) ?? "application/octet-stream");
-    headers.set("Content-Security-Policy", extension === "pdf" ? PDF_POLICY : SANDBOX_POLICY);
+    headers.set("Content-Security-Policy", getContentPolicy(extension === "pdf"));
   }
   return [...headers];
 }

@@ -1,15 +1,16 @@
 // Deletes a revoked phone's data. Each pairing has its own path, but all share this origin's data.
-import { listSessionPaths } from "../core/api.js";
+import { buildUrl, listSessionPaths } from "../core/api.js";
 import { deleteValues, listStoreNames, runTransaction } from "./database.js";
 import { deleteManifest } from "./tree-sync.js";
 
 const PROBE_TIMEOUT_MILLIS = 5000;
+const OWN_PATH = new URL(".", location.href).pathname;
 
 let isHttpCacheCleared = false;
 
 /** Deletes everything but the edits, which exist nowhere else and are delivered after a new pairing. */
 export async function deleteDataIfRevoked() {
-  const paths = new Set([new URL(".", location.href).pathname, ...listSessionPaths()]);
+  const paths = new Set([OWN_PATH, ...listSessionPaths()]);
   // The page at "/" belongs to no pairing, and so is never revoked.
   const pairedPaths = [...paths].filter((path) => path.startsWith("/b/"));
   const results = await Promise.all(pairedPaths.map(isRevoked));
@@ -25,11 +26,14 @@ export async function deleteDataIfRevoked() {
 
 /**
  * A missing or expired cookie also gets 401, but without `invalid_token`.
- * @param {string} pagePath
+ * @param {Response} response
  */
-async function isRevoked(pagePath) {
-  const response = await fetch(new URL("v1/status", location.origin + pagePath), {
-    signal: AbortSignal.timeout(PROBE_TIMEOUT_MILLIS),
-  });
+export function reportsRevocation(response) {
   return response.headers.get("WWW-Authenticate")?.includes("invalid_token") ?? false;
+}
+
+/** @param {string} pagePath */
+async function isRevoked(pagePath) {
+  const url = pagePath === OWN_PATH ? buildUrl("status") : `${pagePath}v1/status`;
+  return reportsRevocation(await fetch(url, { signal: AbortSignal.timeout(PROBE_TIMEOUT_MILLIS) }));
 }

@@ -3,6 +3,7 @@ import { ApiError, apiEvents, hasErrorCode, sendToDevice } from "../core/api.js"
 import { sleep } from "../core/tasks.js";
 import { isStorageFull } from "./database.js";
 import { buildAnnotationRequest, convertWrite } from "./edit-requests.js";
+import { requestStatus } from "./member-selection.js";
 import { appendEdits, deliverEdits, isPending, readEdits, sendEdit } from "./outbox.js";
 import { answerPinRequest } from "./pin-store.js";
 import {
@@ -64,7 +65,7 @@ export async function routeRequest(method, operation, options) {
 async function probeDevice(options) {
   let isReachable = true;
   try {
-    return await sendToDevice("GET", "status", options);
+    return await requestStatus(options);
   } catch (error) {
     isReachable = error instanceof ApiError && error.code !== "unreachable";
     throw error;

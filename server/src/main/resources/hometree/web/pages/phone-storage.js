@@ -55,7 +55,7 @@ export async function loadPhoneSections() {
           )
         : createHint(
             "This page cannot start without a network until the phone trusts the ",
-            createElement("a", { href: "v1/lan/authority.crt" }, "household's certificate"),
+            createElement("a", { href: "v1/lan/authority.crt" }, "device's certificate"),
             ".",
           ),
       createHint(

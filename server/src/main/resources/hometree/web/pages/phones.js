@@ -30,7 +30,16 @@ export function createPhonesSection(lan) {
     createBox(
       "card rows",
       lan.error && createErrorText(lan.error),
-      lan.clients.map(createClientRow),
+      lan.shared_authority &&
+        createHint(
+          "Every computer holds the key of the phones' certificate, also a stolen one. “hometree lan enable --new-authority” replaces it.",
+        ),
+      [...lan.clients, ...lan.other_clients].map(createClientRow),
+      lan.unconfirmed_revocations.map(({ name, devices }) =>
+        createErrorText(
+          `“${name}” is unpaired, but until they sync it can use: ${devices.join(", ")}`,
+        ),
+      ),
       createHint(
         lan.enabled
           ? `Paired phones reach this page at ${lan.urls.join(" or ")}.`
@@ -41,20 +50,23 @@ export function createPhonesSection(lan) {
 }
 
 /** @param {Lan["clients"][number]} client */
-function createClientRow({ name, paired_at: pairedAt, folders, read_only: isReadOnly }) {
+function createClientRow({ name, device, paired_at: pairedAt, folders, read_only: isReadOnly }) {
   const confirmRevoke = () =>
-    confirmAction(`Unpair “${name}”?`, "It loses access at once.", "Unpair", () =>
-      sendJson("DELETE", "lan/clients", { name }),
+    confirmAction(
+      `Unpair “${name}”?`,
+      "It loses access here at once, and elsewhere as each device syncs.",
+      "Unpair",
+      () => sendJson("DELETE", "lan/clients", { name }),
     );
   return createKeyedBox(
-    name,
+    `${device} ${name}`,
     "row",
     createBox("avatar", createIcon("phone")),
     createBox(
       "grow",
       createUserText(name, "strong"),
       createHint(
-        `Paired ${formatAge(pairedAt)} · ${isReadOnly ? "Reads" : "Reads and edits"} `,
+        `Paired ${device ? `with ${device} ` : ""}${formatAge(pairedAt)} · ${isReadOnly ? "Reads" : "Reads and edits"} `,
         createUserText(folders.includes("/") ? "everything" : folders.join(", ") || "nothing"),
       ),
     ),

@@ -6,5 +6,8 @@ import { createElement } from "./dom.js";
  * @param {string} [fileName] by default, the name in the response
  */
 export function saveFile(url, fileName = "") {
-  createElement("a", { href: url, download: fileName }).click();
+  // A link's download bypasses the service worker, through which the page reaches other members.
+  if (url.startsWith("members/"))
+    document.body.append(createElement("iframe", { src: url, hidden: true }));
+  else createElement("a", { href: url, download: fileName }).click();
 }

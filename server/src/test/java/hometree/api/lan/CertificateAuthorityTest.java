@@ -52,7 +52,8 @@ class CertificateAuthorityTest {
     CertificateAuthority authority = CertificateAuthority.generate(List.of());
     AtomicReference<List<String>> hosts = new AtomicReference<>(List.of("192.168.1.5"));
     AtomicReference<Instant> now = new AtomicReference<>(Instant.EPOCH);
-    ServerKeyManager keys = new ServerKeyManager(() -> authority, hosts::get, now::get);
+    ServerKeyManager keys =
+        new ServerKeyManager(() -> authority, hosts::get, _ -> List.of(), now::get);
     X509Certificate first = keys.getCertificateChain("EC")[0];
     assertThat(keys.getCertificateChain("EC")[0]).isSameAs(first);
 

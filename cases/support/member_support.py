@@ -1,0 +1,48 @@
+"""A phone that is paired with the NAS, and two more members with LAN listeners on their own loopback addresses."""
+
+import contextlib
+import json
+from collections.abc import Iterator
+from pathlib import Path
+
+from household import Device, start_household, wait_for_convergence
+from phone_support import Phone, enable_lan_listener, find_free_port, require_condition, write_files
+
+VOLUME = "/Devices/desktop/disk"
+TICKET = f"{VOLUME}/trip/ticket.txt"
+PAGE_SCRIPT = "const { modules } = await import(new URL('main.js', location));"
+
+
+@contextlib.contextmanager
+def start_members(phone_class: type[Phone]) -> Iterator[tuple[Path, Phone, Device, Device, Device]]:
+    """Yields a phone that Chromium lets reach the desktop only by name, and the laptop only by address."""
+    with start_household("nas", "desktop", "laptop") as (root, nas, desktop, laptop):
+        write_files(root / "disk", {"trip/ticket.txt": "seat 12A", "page.html": "<script>document.title=1</script>"})
+        desktop.add_volume(root / "disk")
+        desktop.call_api("PUT", "lan", {"listen": f"127.0.0.2:{find_free_port()}", "names": ["desktop.lan"]})
+        laptop.call_api("PUT", "lan", {"listen": f"127.0.0.3:{find_free_port()}"})
+        with contextlib.closing(phone_class(root / "phone", nas, enable_lan_listener(nas))) as phone:
+            phone.host_rules += ["MAP desktop.lan 127.0.0.2", "EXCLUDE 127.0.0.3"]
+            wait_for_convergence(nas, desktop, laptop)
+            phone.start_browser()
+            phone.pair_with_device()
+            require_condition(lambda: len(read_members(phone)) == 2, "the list of members")
+            wait_for_convergence(nas, desktop, laptop)
+            yield root, phone, nas, desktop, laptop
+
+
+def read_members(phone: Phone) -> list[dict]:
+    return json.loads((phone.read_store("state", "members " + phone.run_script("return location.pathname")) or ["[]"])[0])
+
+
+def read_json(phone: Phone, operation: str, **query: object) -> dict:
+    """Reads as the page's views do."""
+    return phone.run_script(PAGE_SCRIPT + "return modules['core/api.js'].getJson(...arguments)", operation, query)
+
+
+def wait_for_member(phone: Phone, *names: str) -> str:
+    script = (
+        PAGE_SCRIPT + "const { liveState } = modules['core/live.js'];"
+        "return !liveState.errorCode && liveState.status?.device_name"
+    )
+    return require_condition(lambda: (name := phone.run_script(script)) in names and name, f"one of {names}")

@@ -1,0 +1,108 @@
+// Chooses the member that answers the page: the paired device if it is ready, and otherwise the
+// first other member that covers the session.
+import {
+  SESSION_HEADER,
+  buildUrl,
+  getMemberPath,
+  getSessionToken,
+  hasErrorCode,
+  sendToDevice,
+  setMemberPath,
+} from "../core/api.js";
+import { sleep } from "../core/tasks.js";
+import { buildMemberPath, loadMembers, updateMembers } from "./member-store.js";
+import { reportsRevocation } from "./revocation.js";
+
+/** A computer that is off answers nothing, and a visit of 5 s must still sync. */
+const PROMPT_MILLIS = 1000;
+const PROBE_TIMEOUT_MILLIS = 4000;
+const PAIRED_DEVICE_PATH = "";
+
+/** @typedef {"ready" | "behind" | "unavailable"} MemberState */
+
+let selection = /** @type {Promise<void> | null} */ (null);
+
+/**
+ * Requests the status of the selected member, and fails only if no other one takes its place.
+ * @param {RequestOptions} options
+ * @returns {Promise<Response>}
+ */
+export async function requestStatus(options) {
+  const path = getMemberPath();
+  // Without storage there is no other member.
+  const currentSelection = (selection ??= selectMember()
+    .catch(() => {})
+    .finally(() => (selection = null)));
+  try {
+    return await sendToDevice("GET", "status", options);
+  } catch (error) {
+    if (!hasErrorCode(error, "unreachable")) throw error;
+    if (path === getMemberPath() && (await listMemberPaths().catch(() => [])).length > 1)
+      await currentSelection;
+    if (path === getMemberPath()) throw error;
+    return requestStatus(options);
+  }
+}
+
+async function listMemberPaths() {
+  const members = navigator.serviceWorker?.controller ? await loadMembers() : [];
+  return [PAIRED_DEVICE_PATH, ...members.flatMap(({ urls }) => urls.map(buildMemberPath))];
+}
+
+async function selectMember() {
+  const currentPath = getMemberPath();
+  const currentProbe = probeMember(currentPath);
+  if (await isPromptlyReady(currentProbe)) {
+    if (currentPath && (await isPromptlyReady(probeMember(PAIRED_DEVICE_PATH))))
+      setMemberPath(PAIRED_DEVICE_PATH);
+    return;
+  }
+  const probes = (await listMemberPaths()).map((path) => ({
+    path,
+    state: path === currentPath ? currentProbe : probeMember(path),
+  }));
+  /** @param {MemberState} expected */
+  const findPath = (expected) =>
+    Promise.any(
+      probes.map(async ({ path, state }) => ((await state) === expected ? path : Promise.reject())),
+    ).catch(() => null);
+  // One that is behind takes no edit and changes no listing, but the page can say why.
+  setMemberPath(
+    (await findPath("ready")) ??
+      ((await currentProbe) === "behind" ? currentPath : await findPath("behind")) ??
+      (probes.some(({ path }) => path === currentPath) ? currentPath : PAIRED_DEVICE_PATH),
+  );
+}
+
+/** @param {Promise<MemberState>} probe */
+async function isPromptlyReady(probe) {
+  return (await Promise.race([probe, sleep(PROMPT_MILLIS)])) === "ready";
+}
+
+/**
+ * Stores what the member knows of the others, but not its session token, which would put the
+ * selected member behind.
+ * @param {string} path
+ * @returns {Promise<MemberState>}
+ */
+async function probeMember(path) {
+  try {
+    const response = await fetch(buildUrl("lan/members", {}, path), {
+      headers: { [SESSION_HEADER]: getSessionToken() ?? "" },
+      signal: AbortSignal.timeout(PROBE_TIMEOUT_MILLIS),
+    });
+    const json = await response.json();
+    const isRevoked = reportsRevocation(response);
+    await updateMembers((members) => {
+      // A member that has not received the revocation would fill the storage again.
+      if (isRevoked) return members.filter(({ urls }) => urls.map(buildMemberPath).includes(path));
+      if (!response.ok) return members;
+      // Another member could give its own URL for a third one, and receive that one's token.
+      return path ? members.filter(({ id }) => !json.retired_ids.includes(id)) : json.members;
+    }).catch(() => null);
+    if (json.code === "replica_behind") return "behind";
+    return response.ok || isRevoked || !path ? "ready" : "unavailable";
+  } catch {
+    return "unavailable";
+  }
+}

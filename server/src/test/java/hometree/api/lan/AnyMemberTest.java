@@ -1,0 +1,202 @@
+package hometree.api.lan;
+
+import static hometree.testing.Waiting.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import hometree.api.TestClient;
+import hometree.api.TestDevice;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+
+/** A phone at the members that did not pair it. */
+class AnyMemberTest extends MembersFixture {
+  @Test
+  void memberEnforcesTheGrantAndItsChanges() throws Exception {
+    nas.getClient().sendJson("PUT", "/v1/folders?path=/Kids", "{}").requireJson();
+    nas.getClient().sendJson("PUT", "/v1/folders?path=/Tax", "{}").requireJson();
+    pairPhone("");
+    TestClient visitor = createVisitor(desktop);
+    assertThat(visitor.get("/v1/list").getText()).contains("Kids", "Tax");
+    visitor.get("/v1/lan").assertProblem(403, "forbidden");
+    assertThat(visitor.get("/v1/lan/members").requireJson().path("members")).isEmpty();
+
+    pairClient(nas, ",'folders':['/Kids'],'read_only':true");
+    waitForSync(nas, desktop);
+
+    assertThat(visitor.get("/v1/list").getText()).contains("Kids").doesNotContain("Tax");
+    visitor.sendJson("POST", "/v1/offline/edits", "{}").assertProblem(403, "forbidden");
+  }
+
+  @Test
+  void onlyAMembersTokenCrossesOrigins() throws Exception {
+    pairPhone("");
+    TestClient visitor = createVisitor(desktop);
+    TestClient preflight =
+        new TestClient(
+            phone.http(), visitor.baseUrl(), Map.of("Access-Control-Request-Method", "GET"));
+
+    assertThat(
+            preflight
+                .withHeader("Origin", "https://nas.lan")
+                .send("OPTIONS", "/v1/list", "")
+                .getHeader("Access-Control-Allow-Headers"))
+        .contains("Authorization");
+    assertThat(visitor.get("/v1/stat?path=/absent").getHeader("Access-Control-Allow-Origin"))
+        .isEqualTo("*");
+    for (String origin : List.of("https://example.test", "http://nas.lan", "null")) {
+      preflight
+          .withHeader("Origin", origin)
+          .send("OPTIONS", "/v1/list", "")
+          .assertProblem(403, "forbidden");
+      visitor.withHeader("Origin", origin).get("/v1/list").assertProblem(403, "forbidden");
+    }
+    visitor.withToken(pairClient(desktop, "")).get("/v1/list").assertProblem(403, "forbidden");
+    for (String token : List.of("member.", "member...", "member.x.y.z")) {
+      visitor.withToken(token).get("/v1/lan/authority.crt").assertProblem(401, "unauthorized");
+    }
+  }
+
+  @Test
+  void revocationOnAnyMemberNamesThoseThatHaveNotConfirmed() throws Exception {
+    pairPhone("");
+    TestClient desktopVisitor = createVisitor(desktop);
+    TestClient laptopVisitor = createVisitor(laptop);
+    nas.node().setPaused(true);
+    waitUntil(
+        "the laptop is connected",
+        () ->
+            desktop.node().getStatus().peers().stream()
+                .anyMatch(peer -> peer.connected() && peer.name().equals("laptop")));
+    assertThat(readStatus(desktop).at("/other_clients/0/device").asText()).isEqualTo("nas");
+
+    try (InputStream events = laptopVisitor.openStream("/v1/events").body()) {
+      assertThat(events.readNBytes(5)).asString().isEqualTo("event");
+      JsonNode status =
+          desktop.getClient().send("DELETE", "/v1/lan/clients?name=Phone", "").requireJson();
+      assertThat(status.at("/unconfirmed_revocations/0/devices").toString()).contains("nas");
+      assertThatThrownBy(() -> events.transferTo(OutputStream.nullOutputStream()))
+          .isInstanceOf(IOException.class);
+    }
+
+    for (TestClient visitor : List.of(desktopVisitor, laptopVisitor)) {
+      assertThat(visitor.get("/v1/list").getHeader("WWW-Authenticate")).contains("invalid_token");
+    }
+    waitUntil(
+        "only the NAS is unconfirmed",
+        () ->
+            readStatus(desktop)
+                .at("/unconfirmed_revocations/0/devices")
+                .toString()
+                .equals("[\"nas\"]"));
+    nas.node().setPaused(false);
+    waitUntil(
+        "all have confirmed", () -> readStatus(desktop).path("unconfirmed_revocations").isEmpty());
+    phone.get("/v1/list").assertProblem(401, "unauthorized");
+  }
+
+  @Test
+  void disabledListenerSuspendsItsPhonesWithoutRevokingThem() throws Exception {
+    pairPhone("");
+    TestClient visitor = createVisitor(desktop).withHeader("Origin", phone.baseUrl());
+
+    nas.getClient().send("DELETE", "/v1/lan", "").requireJson();
+    waitForSync(nas, desktop);
+    assertThat(visitor.get("/v1/list").getHeader("WWW-Authenticate")).isEqualTo("Bearer");
+
+    enableListener(nas, "'listen':'127.0.0.1:0'");
+    waitForSync(nas, desktop);
+    visitor.get("/v1/list").requireJson();
+  }
+
+  @Test
+  void duplicateOnAnUnsyncedMemberDoesNotOutrankTheCorrection() throws Exception {
+    Path disk = Files.createDirectory(root.resolve("disk"));
+    Files.writeString(disk.resolve("a.txt"), "text");
+    nas.addVolume(disk, "disk");
+    pairPhone("");
+    String id =
+        phone.get("/v1/stat?path=/Devices/nas/disk/a.txt").requireJson().path("id").asText();
+    TestClient visitor = createVisitor(desktop);
+    String edit =
+        "{'delivery_id':'"
+            + UUID.randomUUID()
+            + "/%d','edited_at':'%s','action':'annotate','id':'"
+            + id
+            + "','set':{'note':'%s'}}";
+    String first = edit.formatted(1, "2020-01-02T00:00:00Z", "typo");
+    nas.node().setPaused(true);
+
+    visitor.sendJson("POST", "/v1/offline/edits", first).requireJson();
+    visitor
+        .sendJson(
+            "POST", "/v1/offline/edits", edit.formatted(2, "2020-01-01T00:00:00Z", "corrected"))
+        .requireJson();
+    assertThat(phone.sendJson("POST", "/v1/offline/edits", first).getText()).contains("false");
+    nas.node().setPaused(false);
+    waitForSync(desktop, nas);
+
+    JsonNode details = phone.get("/v1/stat?id=" + id).requireJson();
+    assertThat(details.at("/attributes/note").asText()).isEqualTo("corrected");
+    assertThat(details.path("conflicts")).isEmpty();
+    assertThat(phone.get("/v1/conflicts").getText()).doesNotContain("typo");
+    for (String time : List.of("yesterday", "1969-01-01T00:00:00Z", "+99999-01-01T00:00:00Z")) {
+      phone
+          .sendJson("POST", "/v1/offline/edits", edit.formatted(3, time, ""))
+          .assertProblem(400, "invalid_request");
+    }
+  }
+
+  @Test
+  void sharedAuthorityServesEveryMemberUntilItIsReplaced() throws Exception {
+    String fingerprint = SharedAuthorities.writeAuthority(nas.node().getReplica(), 0);
+    waitForSync(nas, desktop, laptop);
+    pairPhone("");
+    createVisitor(desktop).get("/v1/list").requireJson();
+    assertThat(readStatus(desktop).path("fingerprint").asText()).isEqualTo(fingerprint);
+    assertThat(readStatus(desktop).path("shared_authority").asBoolean()).isTrue();
+
+    JsonNode status = enableListener(nas, "'new_authority':true");
+    waitForSync(nas, desktop);
+
+    assertThat(readStatus(desktop).path("shared_authority").asBoolean()).isFalse();
+    assertThat(
+            List.of(
+                fingerprint,
+                status.path("fingerprint").asText(),
+                readStatus(desktop).path("fingerprint").asText()))
+        .doesNotHaveDuplicates();
+    phone = new TestClient(createTlsClient(nas), phone.baseUrl(), phone.headers());
+    waitForUrls();
+    waitForSync(nas, desktop);
+    createVisitor(desktop).get("/v1/list").requireJson();
+  }
+
+  @Test
+  void memberServesItsOwnPhonesAndThoseOfTwoOthers() throws Exception {
+    pairPhone("");
+    for (TestDevice pairing : List.of(nas, laptop, desktop)) {
+      String url = readStatus(pairing).at("/urls/1").asText();
+      phone =
+          new TestClient(createTlsClient(pairing), url, Map.of())
+              .withToken(pairClient(pairing, ""));
+      waitForUrls();
+      waitForSync(pairing, nas, desktop, laptop);
+      for (TestDevice other : List.of(nas, laptop, desktop)) {
+        (other.equals(pairing) ? phone : createVisitor(other)).get("/v1/list").requireJson();
+      }
+    }
+  }
+
+  private static JsonNode readStatus(TestDevice device) {
+    return device.getClient().get("/v1/lan").requireJson();
+  }
+}
