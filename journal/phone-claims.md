@@ -16,13 +16,19 @@ The installation was tested in Chromium with `navigator.standalone` and the disp
 ## No fix exists for an edit whose storage is deleted
 
 Take two offline phones, one of which has queued a note. After the browser has deleted the origin's storage, both phones and all devices are in the same state, so nothing can deliver the note.
-The same holds if the database is deleted while `localStorage` is full: the origin's other stores, Cache Storage and its file system, are evicted with the database, and a cookie holds 4 KB, less than a note.
 A page cannot write outside its origin's storage without a user's action. Likewise a new origin cannot read the old one's storage, and the old page cannot learn the new address.
-The defined outcome is the mark "at risk" and the export. `PhoneEvictionIT` pins it for all three.
+The defined outcome is the mark "at risk" and the export. `PhoneEvictionIT` pins it for both.
+
+An earlier version of this argument also covered the loss of the database alone while `localStorage` is full. That was wrong: the page owns that storage, so the second copy of the edits now evicts every key that is not the page's.
+Its bound of 2 million characters remains, because the quota is finite. Edits beyond it are at risk like any other.
 
 ## An edit that describes no file
 
 Version 0.2.0 queued only an ID. If that file had left the tree, the edit was refused, because being accepted depended on having an anchor. The two are now separate, and the edit is a missing entry without a name.
+
+No fix exists for a limited phone. The tombstone of a file without annotations has no parent or name, so a file that was in the phone's folders and one that never was leave the same record, and 0.2.0 sends only the ID.
+Accepting the first edit therefore accepts the second, which is outside the grant, and which a concurrent annotation of that ID would attach to the file. The old page delivers before a new one could add a description.
+The edit is refused and "Offline" keeps its text. `OfflineApiTest.limitedClientsEditThatDescribesNoFileIsRefusedOnceTheFileHasGone` pins both histories.
 
 ## Answers of the page
 

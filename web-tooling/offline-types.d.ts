@@ -18,7 +18,7 @@ interface Stores {
 
 /** A thumbnail has its bytes inline, and so has a file that version 0.3.0 or an earlier one stored. */
 type StoredFile = { headers: [string, string][] } & (
-  { blob: Blob } | { contentKey: string; size: number }
+  { blob: Blob } | { bytes: ArrayBuffer } | { contentKey: string; size: number }
 );
 
 type PinTarget = Pick<Pin, "path" | "thumbnails" | "entryId">;

@@ -1,11 +1,8 @@
 """A pinned 2 GB video resumes where it was interrupted, needs little memory, and has the right bytes offline.
 
 Trigger: the browser is killed and the file is renamed; later the link is cut. --control omits the interruptions.
-Cause: a file was stored in one step, after its last byte. Only the last check, of the memory, still fails.
+Cause: a file was stored in one step, after its last byte.
 """
-
-# Expected failure: the browser's memory grew by
-# Attempts: 3
 
 import os
 import random
@@ -18,7 +15,7 @@ from phone_support import IS_CONTROL, Phone, require_condition, run_phone_case, 
 
 SIZE = (2 << 30) + 12_345
 MARKER_INTERVAL = 1_000_003
-MAX_MEMORY_GROWTH = 500 << 20
+MAX_MEMORY_GROWTH = 300_000_000
 LENGTH_SCRIPT = """
 const { readStoredLengths } = await import(new URL("offline/file-pieces.js", location));
 return Math.max(0, ...(await readStoredLengths()).values());
@@ -104,8 +101,10 @@ def find_violation() -> str | None:
             require_condition(lambda: phone.run_script(LENGTH_SCRIPT) == 0, "the deletion of the pieces")
             growth = max(memory_samples) - memory_samples[0]
             print(f"the browser's memory grew from {memory_samples[0] >> 20} MiB by {growth >> 20} MiB")
-            if not 0 < growth <= MAX_MEMORY_GROWTH:
-                return f"the browser's memory grew by {growth} bytes, expected 1 to {MAX_MEMORY_GROWTH}"
+            if growth <= 0:
+                raise RuntimeError(f"the measurement of the memory is broken: {memory_samples[:5]}")
+            if growth > MAX_MEMORY_GROWTH:
+                return f"the browser's memory grew by {growth} bytes, expected at most {MAX_MEMORY_GROWTH}"
             return None
 
 

@@ -20,17 +20,22 @@ def find_violation():
         with start_phone(root, nas) as phone:
             phone.pin_directory("/Devices/nas/disk/trip")
             phone.wait_for_text("#readiness", "Ready for your trip")
-            # Pins of 0.2.0 have no syncMillis. The lock prevents a new plan until the browser stops.
+            # Pins of 0.2.0 have no syncMillis, and its files are blobs. The lock prevents a new plan until the stop.
             phone.run_script(
                 """
                 await new Promise((resolve) => navigator.locks.request("pins", () => new Promise(() => resolve())));
                 const database = await import(new URL("offline/database.js", location));
                 const [pin] = await database.readValues("pins");
                 await database.writeValue("pins", { ...pin, syncMillis: undefined }, pin.path);
-                """
+                const [key] = await database.readKeys("files");
+                const [{ headers }] = await database.readValues("files", key);
+                await database.runTransaction("files", "readwrite", (store) => store.clear());
+                await database.writeValue("files", { headers, blob: new Blob([arguments[0]]) }, key);
+                """,
+                CONTENT,
             )
             phone.stop_browser()
-            (blob_path,) = phone.profile_directory.glob("Default/IndexedDB/*.blob/*/*/*")
+            (blob_path,) = [path for path in phone.profile_directory.glob("Default/IndexedDB/*.blob/*/*/*") if path.stat().st_size == len(CONTENT)]
             if not IS_CONTROL:
                 os.truncate(blob_path, 0)
             phone.restart_browser("#/pins")

@@ -380,6 +380,21 @@ class OfflineApiTest extends PairedClientFixture {
         .isEqualTo("open");
   }
 
+  /** The two deletions leave equal records, so accepting one edit would accept the other. */
+  @ParameterizedTest
+  @ValueSource(strings = {"family/kids/art/cat.jpg", "family/secret.txt"})
+  void limitedClientsEditThatDescribesNoFileIsRefusedOnceTheFileHasGone(String name)
+      throws IOException {
+    TestClient tablet = pairTablet(CHILD_FOLDERS);
+    String id = getId(VOLUME + "/" + name);
+    Files.delete(disk.resolve(name));
+    owner.sendJson("POST", "/v1/volumes/rescan", "{}").requireJson();
+
+    sendDelivery(tablet, 1, id, NOTE_EDIT).assertProblem(404, "not_found");
+
+    assertThat(owner.get("/v1/missing").getText()).doesNotContain(id);
+  }
+
   @Test
   void editSupersedesWhatTheReleasedVersionAppliedOfItsQueue() {
     setNote(owner, STORY_FILE, "first").requireJson();

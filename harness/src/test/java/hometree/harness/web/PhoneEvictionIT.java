@@ -22,7 +22,7 @@ class PhoneEvictionIT extends PairedPhoneFixture {
   }
 
   @Test
-  void exportRestoresAnEditThatWasEvictedWhileLocalStorageWasFull() throws IOException {
+  void pendingEditSurvivesTheEvictionOfTheDatabaseWhileLocalStorageWasFull() {
     runScript(
         """
         let padding = "";
@@ -36,10 +36,10 @@ class PhoneEvictionIT extends PairedPhoneFixture {
         }
         return padding.length
         """);
-    Path export = queueAndExportNote();
+    queueNote();
     clearStorage("indexeddb");
 
-    assertImportDeliversNote(export);
+    browser.waitUntil("the note is delivered", () -> readNote().equals("window"));
   }
 
   @Test

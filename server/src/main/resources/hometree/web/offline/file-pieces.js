@@ -1,9 +1,11 @@
 // Stores the bytes of pinned files in pieces, so that a download resumes and needs little memory,
 // and a rename or a move copies no bytes. A piece's key is [content key, end offset]. Pieces share
 // the object store of the records that refer to them, so one transaction can change both.
+// A piece is an ArrayBuffer: Chromium keeps each new blob in memory until a full garbage collection,
+// and WebKit stores none in a private window.
 import { runTransaction } from "./database.js";
 
-const MAX_PIECE_BYTES = 8 << 20;
+const MAX_PIECE_BYTES = 4 << 20;
 /** On a slow link, a short visit must still store something. */
 const MAX_PIECE_MILLIS = 2000;
 
@@ -12,9 +14,12 @@ export function getContentKey({ contentVersion, revision }) {
   return String(contentVersion ?? revision);
 }
 
-/** @param {string} contentKey */
-function createPieceRange(contentKey) {
-  return IDBKeyRange.bound([contentKey, 0], [contentKey, Infinity]);
+/**
+ * @param {string} contentKey
+ * @param {number} [minEndOffset]
+ */
+function createPieceRange(contentKey, minEndOffset = 0) {
+  return IDBKeyRange.bound([contentKey, minEndOffset], [contentKey, Infinity]);
 }
 
 /**
@@ -28,14 +33,32 @@ export async function readStoredLengths(contentKey) {
 }
 
 /**
- * Resolves to a blob that refers to the stored pieces without reading them.
+ * Returns the stored bytes from `start` to before `end`, of which it reads one piece at a time.
  * @param {string} contentKey
+ * @param {number} start
+ * @param {number} end
+ * @returns {ReadableStream<Uint8Array<ArrayBuffer>>}
  */
-export async function openPieces(contentKey) {
-  const request = await runTransaction("files", "readonly", (store) =>
-    store.getAll(createPieceRange(contentKey)),
-  );
-  return new Blob(request.result);
+export function streamPieces(contentKey, start, end) {
+  let offset = start;
+  return new ReadableStream({
+    async pull(controller) {
+      if (offset >= end) return controller.close();
+      const range = createPieceRange(contentKey, offset + 1);
+      const { key, value } = await runTransaction("files", "readonly", (store) => ({
+        key: store.getKey(range),
+        value: store.get(range),
+      }));
+      const [, pieceEnd = Infinity] =
+        /** @type {[string, number] | undefined} */ (key.result) ?? [];
+      const pieceStart = pieceEnd - (value.result?.byteLength ?? 0);
+      if (pieceStart > offset) throw new Error(`The stored file lacks the byte at ${offset}.`);
+      controller.enqueue(
+        new Uint8Array(value.result).subarray(offset - pieceStart, end - pieceStart),
+      );
+      offset = pieceEnd;
+    },
+  });
 }
 
 /**
@@ -47,9 +70,9 @@ export async function openPieces(contentKey) {
  */
 export async function appendPieces(contentKey, offset, body, handlePiece) {
   const reader = body.getReader();
-  for (let piece; (piece = await readPiece(reader)).size > 0; offset += piece.size) {
+  for (let piece; (piece = await readPiece(reader)).byteLength > 0; offset += piece.byteLength) {
     await appendPiece(contentKey, offset, piece);
-    await handlePiece(piece.size);
+    await handlePiece(piece.byteLength);
   }
 }
 
@@ -69,13 +92,19 @@ async function readPiece(reader) {
     // The received bytes are stored first. The next read rejects again.
     if (byteCount === 0) throw error;
   }
-  return new Blob(parts);
+  const piece = new Uint8Array(byteCount);
+  let offset = 0;
+  for (const part of parts) {
+    piece.set(part, offset);
+    offset += part.length;
+  }
+  return piece.buffer;
 }
 
 /**
  * @param {string} contentKey
  * @param {number} offset
- * @param {Blob} piece
+ * @param {ArrayBuffer} piece
  */
 async function appendPiece(contentKey, offset, piece) {
   let isContiguous = false;
@@ -83,7 +112,7 @@ async function appendPiece(contentKey, offset, piece) {
     const request = store.count([contentKey, offset]);
     request.onsuccess = () => {
       isContiguous = offset === 0 || request.result > 0;
-      if (isContiguous) store.put(piece, [contentKey, offset + piece.size]);
+      if (isContiguous) store.put(piece, [contentKey, offset + piece.byteLength]);
     };
   });
   if (!isContiguous) throw new Error(`The first ${offset} bytes were deleted during the download.`);

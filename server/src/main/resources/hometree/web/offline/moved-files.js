@@ -3,7 +3,7 @@ import { hasErrorCode, isOutcomeUnknown, sendToDevice } from "../core/api.js";
 import { deleteValues, readValues } from "./database.js";
 import { loadDiskName } from "./pin-plan.js";
 import { computeSha256 } from "./sha256.js";
-import { getFileKey, getStoredSize, openStoredBlob, relabelFile } from "./stored-files.js";
+import { getFileKey, getStoredSize, openStoredBytes, relabelFile } from "./stored-files.js";
 import { useLocalView } from "./tree-reads.js";
 
 const DIGEST_TIMEOUT_MILLIS = 60_000;
@@ -68,8 +68,8 @@ function listMissingFiles(downloads) {
 /** @param {FileVersion} candidate */
 async function computeDigest(candidate) {
   const [file] = await readValues("files", getFileKey("content", candidate));
-  const blob = file && (await openStoredBlob(file));
-  return blob ? computeSha256(blob) : "";
+  const bytes = file && (await openStoredBytes(file));
+  return bytes ? computeSha256(bytes) : "";
 }
 
 /**

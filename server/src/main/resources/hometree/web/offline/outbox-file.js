@@ -47,5 +47,5 @@ export async function parseEditsFile(file) {
 
 /** @param {object[]} edits */
 function computeChecksum(edits) {
-  return computeSha256(new Blob([JSON.stringify(edits)]));
+  return computeSha256(new Blob([JSON.stringify(edits)]).stream());
 }

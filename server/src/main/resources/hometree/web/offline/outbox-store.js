@@ -7,6 +7,8 @@ const STORAGE_KEY = "outbox";
 const RESTORED_KEY = "outbox-restored";
 /** Leaves most of localStorage's 5 million characters to the pairing's token. */
 const MAX_BACKUP_CHARACTERS = 2_000_000;
+/** The page's keys. Any other gives way, because the edits exist nowhere else. */
+const ESSENTIAL_KEY = /^(outbox|pairing-path|queue-id|session:.*)$/;
 
 /** @type {Promise<Stores["outbox"][]> | null} */
 let cachedEdits = null;
@@ -65,5 +67,14 @@ async function writeBackup() {
     .filter((edit) => edit.deliveryId && edit.deliveredMillis === undefined)
     .map((edit) => JSON.stringify({ ...edit, sequence: undefined }))
     .filter((value) => (characterCount += value.length) <= MAX_BACKUP_CHARACTERS);
-  localStorage[STORAGE_KEY] = `[${values.join()}]`;
+  const text = `[${values.join()}]`;
+  try {
+    localStorage[STORAGE_KEY] = text;
+  } catch (error) {
+    if (!isStorageFull(error)) throw error;
+    for (const key of Object.keys(localStorage)) {
+      if (!ESSENTIAL_KEY.test(key)) localStorage.removeItem(key);
+    }
+    localStorage[STORAGE_KEY] = text;
+  }
 }

@@ -55,7 +55,7 @@ export async function downloadThumbnail(entry) {
       query: { id: entry.id },
       cache: "no-store",
     });
-    file = { blob: await response.blob(), headers: [...response.headers] };
+    file = { bytes: await response.arrayBuffer(), headers: [...response.headers] };
   } catch (error) {
     if (!hasErrorCode(error, "unsupported_media") && !hasErrorCode(error, "limit_exceeded"))
       throw error;

@@ -1,6 +1,5 @@
-// SHA-256 (FIPS 180-4) of a blob of any size. `crypto.subtle.digest` needs all bytes in memory.
+// SHA-256 (FIPS 180-4) of a stream of any size. `crypto.subtle.digest` needs all bytes in memory.
 const BLOCK_BYTES = 64;
-const SLICE_BYTES = 1 << 20;
 
 const PRIMES = Array.from({ length: 310 }, (_, index) => index + 2).filter((value, _, values) =>
   values.every((divisor) => divisor >= value || value % divisor !== 0),
@@ -10,20 +9,27 @@ const INITIAL_STATE = PRIMES.slice(0, 8).map((prime) => getFractionBits(Math.sqr
 const ROUND_CONSTANTS = Int32Array.from(PRIMES, (prime) => getFractionBits(Math.cbrt(prime)));
 
 /**
- * Resolves to the digest of `blob` in hexadecimal.
- * @param {Blob} blob
+ * Resolves to the digest of `stream` in hexadecimal.
+ * @param {ReadableStream<Uint8Array>} stream
  */
-export async function computeSha256(blob) {
-  const paddedSize = Math.ceil((blob.size + 9) / BLOCK_BYTES) * BLOCK_BYTES;
-  const padding = new DataView(new ArrayBuffer(paddedSize - blob.size));
-  padding.setUint8(0, 0x80);
-  padding.setBigUint64(padding.byteLength - 8, BigInt(blob.size) * 8n);
-  const message = new Blob([blob, padding]);
+export async function computeSha256(stream) {
   const state = Int32Array.from(INITIAL_STATE);
-  for (let offset = 0; offset < paddedSize; offset += SLICE_BYTES) {
-    const slice = message.slice(offset, offset + SLICE_BYTES);
-    compressBlocks(state, new DataView(await new Response(slice).arrayBuffer()));
-  }
+  let remainder = new Uint8Array();
+  const appendBytes = (/** @type {Uint8Array} */ bytes) => {
+    const joined = new Uint8Array(remainder.length + bytes.length);
+    joined.set(remainder);
+    joined.set(bytes, remainder.length);
+    const blockedLength = joined.length - (joined.length % BLOCK_BYTES);
+    compressBlocks(state, new DataView(joined.buffer, 0, blockedLength));
+    remainder = joined.slice(blockedLength);
+  };
+  let size = 0;
+  const reader = stream.getReader();
+  for (let bytes; (bytes = (await reader.read()).value); size += bytes.length) appendBytes(bytes);
+  const padding = new Uint8Array(Math.ceil((size + 9) / BLOCK_BYTES) * BLOCK_BYTES - size);
+  padding[0] = 0x80;
+  new DataView(padding.buffer).setBigUint64(padding.length - 8, BigInt(size) * 8n);
+  appendBytes(padding);
   return Array.from(state, (word) => (word >>> 0).toString(16).padStart(8, "0")).join("");
 }
 

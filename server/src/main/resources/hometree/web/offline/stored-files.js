@@ -1,7 +1,7 @@
 // Reads the content and thumbnails that are pinned on the phone.
 import { deleteValues, readValues, runTransaction } from "./database.js";
 import { relabelHeaders } from "./file-headers.js";
-import { deletePieces, openPieces } from "./file-pieces.js";
+import { deletePieces, readStoredLengths, streamPieces } from "./file-pieces.js";
 
 /**
  * Returns the key under which a download of `entry` is stored.
@@ -57,16 +57,24 @@ export async function relabelFile(operation, sourceKey, entry, diskName) {
 
 /** @param {StoredFile} file */
 export function getStoredSize(file) {
-  return "blob" in file ? file.blob.size : file.size;
+  return "contentKey" in file ? file.size : getInlineBlob(file).size;
+}
+
+/** @param {{blob: Blob} | {bytes: ArrayBuffer}} file */
+function getInlineBlob(file) {
+  return "blob" in file ? file.blob : new Blob([file.bytes]);
 }
 
 /**
- * Resolves to null if pieces of `file` are missing.
+ * Resolves to the bytes from `start` to before `end`, or to null if pieces of `file` are missing.
  * @param {StoredFile} file
+ * @param {number} [start]
+ * @param {number} [end]
  */
-export async function openStoredBlob(file) {
-  const blob = "blob" in file ? file.blob : await openPieces(file.contentKey);
-  return blob.size === getStoredSize(file) ? blob : null;
+export async function openStoredBytes(file, start = 0, end = getStoredSize(file)) {
+  if (!("contentKey" in file)) return new Response(getInlineBlob(file).slice(start, end)).body;
+  const length = (await readStoredLengths(file.contentKey)).get(file.contentKey) ?? 0;
+  return length === file.size ? streamPieces(file.contentKey, start, end) : null;
 }
 
 /**
@@ -109,7 +117,7 @@ export async function deleteIfTruncated(key) {
   const [file] = await readValues("files", key);
   if (!file || getStoredSize(file) === 0) return false;
   // In Chromium, Blob.arrayBuffer never settles for a slice beyond the end of the file.
-  const lastByte = await new Response((await openStoredBlob(file))?.slice(-1))
+  const lastByte = await new Response(await openStoredBytes(file, getStoredSize(file) - 1))
     .arrayBuffer()
     .catch(() => null);
   if (lastByte?.byteLength) return false;
@@ -127,13 +135,17 @@ export async function deleteIfTruncated(key) {
 export async function findStoredFile(operation, entry, range) {
   const [key] = await findFileKeys(operation, [entry]);
   const [file] = key ? await readValues("files", key) : [];
-  const blob = file && (await openStoredBlob(file));
-  if (!blob) return null;
-  const headers = new Headers(file.headers);
+  if (!file) return null;
+  const size = getStoredSize(file);
   const [, first, last] = /^bytes=(\d+)-(\d*)$/.exec(range ?? "") ?? [];
-  const body = blob.slice(Number(first), last ? Number(last) + 1 : undefined);
-  if (!first || body.size === 0) return new Response(blob, { headers });
-  headers.set("Content-Length", String(body.size));
-  headers.set("Content-Range", `bytes ${first}-${Number(first) + body.size - 1}/${blob.size}`);
+  const start = Number(first);
+  const end = last ? Math.min(Number(last) + 1, size) : size;
+  const isPartial = start < end;
+  const body = await (isPartial ? openStoredBytes(file, start, end) : openStoredBytes(file));
+  if (!body) return null;
+  const headers = new Headers(file.headers);
+  if (!isPartial) return new Response(body, { headers });
+  headers.set("Content-Length", String(end - start));
+  headers.set("Content-Range", `bytes ${start}-${end - 1}/${size}`);
   return new Response(body, { status: 206, headers });
 }
