@@ -35,7 +35,8 @@ def find_violation():
                 CONTENT,
             )
             phone.stop_browser()
-            (blob_path,) = [path for path in phone.profile_directory.glob("Default/IndexedDB/*.blob/*/*/*") if path.stat().st_size == len(CONTENT)]
+            paths = phone.profile_directory.glob("Default/IndexedDB/*.blob/*/*/*")
+            (blob_path,) = [path for path in paths if path.stat().st_size == len(CONTENT)]
             if not IS_CONTROL:
                 os.truncate(blob_path, 0)
             phone.restart_browser("#/pins")

@@ -6,22 +6,11 @@ Found by: a review of the browsers that the tests cover.
 """
 
 import contextlib
-import os
-import signal
-import subprocess
 import time
-import urllib.parse
 
 from household import start_household
-from phone_support import (
-    IS_CONTROL,
-    Phone,
-    enable_lan_listener,
-    find_free_port,
-    require_condition,
-    run_phone_case,
-    write_files,
-)
+from phone_support import IS_CONTROL, Phone, enable_lan_listener, run_phone_case, write_files
+from webkit_phone import WebKitPhone
 
 VOLUME = "/Devices/nas/docs"
 # Enough for a segment that is stored as several values.
@@ -36,51 +25,6 @@ READ_SCRIPT = """
 const { modules } = await import(new URL("main.js", location));
 return modules["core/api.js"].getJson(...arguments);
 """
-
-
-class WebKitPhone(Phone):
-    def start_browser(self) -> None:
-        self.driver.kill()
-        self.driver.wait()
-        self.driver_port = find_free_port()
-        self.driver = subprocess.Popen(
-            ["xvfb-run", "--auto-servernum", "WebKitWebDriver", f"--port={self.driver_port}"],
-            env={**os.environ, "HOME": str(self.home_directory), "no_proxy": "*"},
-            stdout=subprocess.DEVNULL,
-            stderr=subprocess.DEVNULL,
-            start_new_session=True,
-        )
-
-        def is_driver_ready() -> bool | None:
-            with contextlib.suppress(OSError):
-                return self.call_driver("GET", "/status")["ready"]
-
-        require_condition(is_driver_ready, "WebKitWebDriver")
-        capabilities = {"acceptInsecureCerts": True, "timeouts": {"script": 240_000}}
-        self.session_id = self.call_driver("POST", "/session", {"capabilities": {"alwaysMatch": capabilities}})[
-            "sessionId"
-        ]
-        self.call_session("POST", "window/rect", {"width": 1360, "height": 1000})
-
-    def pair_with_device(self, name: str = "phone") -> None:
-        """WebKit cannot map a name to the proxy, so the link names the proxy's address."""
-        start_time = time.time()
-        link = urllib.parse.urlsplit(self.device.call_api("POST", "lan/clients", {"name": name})["url"])
-        self.call_session("POST", "url", {"url": link._replace(netloc=f"127.0.0.1:{self.proxy.port}").geturl()})
-        self.page_url = require_condition(
-            lambda: "/b/" in (url := self.call_session("GET", "url")) and url.split("#")[0], "the sign-in"
-        )
-        self.wait_for_sync(start_time)
-        require_condition(
-            lambda: self.run_script("return navigator.serviceWorker.controller !== null"), "the service worker"
-        )
-
-    def close(self) -> None:
-        with contextlib.suppress(RuntimeError):
-            self.stop_browser()
-        self.session_id = None
-        os.killpg(self.driver.pid, signal.SIGTERM)
-        super().close()
 
 
 def describe_page(page: dict) -> tuple:

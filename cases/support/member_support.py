@@ -32,7 +32,8 @@ def start_members(phone_class: type[Phone]) -> Iterator[tuple[Path, Phone, Devic
 
 
 def read_members(phone: Phone) -> list[dict]:
-    return json.loads((phone.read_store("state", "members " + phone.run_script("return location.pathname")) or ["[]"])[0])
+    texts = phone.read_store("state", "members " + phone.run_script("return location.pathname"))
+    return json.loads(texts[0]) if texts else []
 
 
 def read_json(phone: Phone, operation: str, **query: object) -> dict:

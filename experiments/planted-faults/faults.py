@@ -99,8 +99,8 @@ IDENTITY_FAULTS = {
     "write-no-edges-in-processes": Fault(
         "scan/identity/Matches.java", "&& Edges.canConnect(snapshot, source, candidate)", "&& false", CHECK_FILES),
     "edit-live-record": Fault(
-        "tree/identity/AnnotationWriter.java", "transaction.put(winner.key(), body,",
-        "transaction.put(new RecordKey(entry, field), body,", SIMULATE_FILES),
+        "tree/identity/AnnotationWriter.java", "putRevision(winner.key(), body,",
+        "putRevision(new RecordKey(entry, field), body,", SIMULATE_FILES),
     "write-no-markers": Fault(
         "tree/identity/AnnotationWriter.java", "writeMarkers(transaction, foreign);", "", SIMULATE_FILES),
     "write-no-anchor": Fault(

@@ -205,7 +205,7 @@ public final class Transaction {
    * Runs {@code function} for a client that had seen only the revisions that {@code isBase}
    * accepts. Its edits of annotations are concurrent with all other leaves.
    *
-   * @param editMillis the client's clock for {@link #putEdit}; null for this device's
+   * @param editMillis the client's clock for {@link #findClientTimestamp}; null for this device's
    */
   public <T> T runWithBase(
       Predicate<Id> isBase, @Nullable Long editMillis, Function<Transaction, T> function) {

@@ -5,14 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import hometree.api.lan.SharedAuthorities;
 import hometree.codec.ByteReader;
 import hometree.codec.ByteWriter;
 import hometree.model.Body;
-import hometree.model.Fields;
 import hometree.model.Id;
 import hometree.model.RecordKey;
 import hometree.model.VersionVector;
-import hometree.api.lan.SharedAuthorities;
 import hometree.node.Node;
 import hometree.node.SessionGate;
 import hometree.scan.ignore.IgnoreOptions;

@@ -37,7 +37,8 @@ public final class SimulateCommand implements Callable<Integer> {
 
   @Option(
       names = "--scenario",
-      description = "RECORDS, FILES, DISKS, BLOCKED_DISKS or PHONES (default: all, for each seed).")
+      description =
+          "RECORDS, FILES, DISKS, BLOCKED_DISKS, CLOCKS or PHONES (default: all, for each seed).")
   List<Scenario> scenarios = List.of(Scenario.values());
 
   @Option(names = "--threads", description = "Seeds that run at once (default: one per core).")

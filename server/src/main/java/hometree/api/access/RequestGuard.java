@@ -111,7 +111,7 @@ public final class RequestGuard {
     String browserPath = path.substring(0, path.length() - getRoutePath(request).length()) + "/";
     String token = findToken(request, false);
     boolean isRevoked =
-        token != null && visitors != null && token.startsWith(Visitors.TOKEN_PREFIX)
+        (token != null && visitors != null && token.startsWith(Visitors.TOKEN_PREFIX))
             ? visitors.isRevoked(token)
             : browserPath.startsWith(Credential.BROWSER_PATH_PREFIX)
                 && credentials.get().stream()

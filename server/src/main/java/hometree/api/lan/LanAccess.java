@@ -284,8 +284,8 @@ public final class LanAccess implements AutoCloseable {
       hasValidFile = !settings.equals(LanSettings.DISABLED);
     }
     applyRecords();
-    if (visitors.removeOutdatedCredentials() && listening instanceof Listening current) {
-      current.listener().closeConnections();
+    if (visitors.removeOutdatedCredentials()) {
+      closeConnections();
     }
     try {
       reopenListener();
@@ -351,7 +351,14 @@ public final class LanAccess implements AutoCloseable {
     if (newSettings.address() == null || isReplaced) {
       closeListener();
       tryReopenListener();
-    } else if (listening instanceof Listening current) {
+    } else {
+      closeConnections();
+    }
+  }
+
+  private void closeConnections() {
+    Listening current = listening;
+    if (current != null) {
       current.listener().closeConnections();
     }
   }

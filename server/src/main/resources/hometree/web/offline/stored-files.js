@@ -117,9 +117,9 @@ export async function deleteIfTruncated(key) {
   const [file] = await readValues("files", key);
   if (!file || getStoredSize(file) === 0) return false;
   // In Chromium, Blob.arrayBuffer never settles for a slice beyond the end of the file.
-  const lastByte = await new Response(await openStoredBytes(file, getStoredSize(file) - 1))
-    .arrayBuffer()
-    .catch(() => null);
+  const tail =
+    "blob" in file ? file.blob.slice(-1) : await openStoredBytes(file, getStoredSize(file) - 1);
+  const lastByte = await new Response(tail).arrayBuffer().catch(() => null);
   if (lastByte?.byteLength) return false;
   if ("contentKey" in file) await deletePieces([file.contentKey]);
   await deleteValues("files", [key]);
