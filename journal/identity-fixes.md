@@ -38,6 +38,16 @@ It therefore only adds tags, injects no fault, and lets the household converge a
 Of the next 900, seed 767 failed. When a file moved, its editor's backups got the annotations with equal clocks only, because another device had stamped the anchor that dates an old content.
 An earlier content no longer matches a backup name. `matchUnretainedContent` still compares those timestamps, so a move and a new file that over four revisions follow before any match can depend on them.
 
+2 of 1,000 from 222,000,000 failed next. In 222000224, the time at which a source was last seen lacked the correction, so a rewritten copy matched.
+In 222000013, this device's clock had passed a deletion's future timestamp, which then counted. It is now limited by its arrival.
+
+## Unrelated files in an ancestor
+
+`FILES` 910000509 on `ba71c54c`: a directory moved below one that had unrelated files with the names and sizes of its former sample, and passed for a subdirectory of that one.
+The mtimes must now be equal too, if the moved files have kept theirs: `SubdirectoryCopiesTest.directoryIsFollowedBelowUnrelatedFilesThatResembleItsFormerOnes`.
+
+**Open:** in `DISKS` 910000034 on that commit, the ancestor had a real copy of the only file of the former sample. The annotations are listed as missing.
+
 ## Three seeds of `FILES` on `54846531`
 
 | Seed | Trace | Result |

@@ -42,6 +42,18 @@ class SubdirectoryCopiesTest extends IdentityTestBase {
   }
 
   @Test
+  void directoryIsFollowedBelowUnrelatedFilesThatResembleItsFormerOnes() throws Exception {
+    runAndScan("cp -a a/trip b; rm -r a/trip; touch a/other", "mv b/trip/second b");
+    setRecordAge(Duration.ZERO);
+    runAndScan(
+        "mkdir a/parent; echo dunes > a/parent/photo; echo hotel hall > a/parent/second",
+        "mv b/trip/photo b/trip/renamed",
+        "cp -a b/trip a/parent/target; rm -r b/trip");
+
+    assertThat(listTaggedPaths(laptop, "directory")).containsExactly("a/parent/target");
+  }
+
+  @Test
   void directoryIsFollowedIntoItsNewBackup() throws Exception {
     setRecordAge(Duration.ZERO);
     runAndScan("cp -a a/trip b; cp -a a/trip b/trip/renamed; rm -r a/trip");

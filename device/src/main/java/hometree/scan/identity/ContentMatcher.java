@@ -243,7 +243,9 @@ final class ContentMatcher {
     Revision digest = context.snapshot().findWinner(new RecordKey(source.id(), Fields.SHA256));
     long lastReadMillis =
         digest == null ? Long.MIN_VALUE : Math.min(digest.timestamp(), source.deletionMillis());
-    return Math.max(lastReadMillis, Math.min(findLastSeenMillis(source), source.deletionMillis()));
+    long lagMillis = Math.max(0, source.localDeletionMillis() - source.deletionMillis());
+    return Math.max(lastReadMillis, Math.min(findLastSeenMillis(source), source.deletionMillis()))
+        + lagMillis;
   }
 
   /** Returns a time at which {@code source} still existed, or {@code Long.MIN_VALUE}. */

@@ -8,6 +8,7 @@ import hometree.store.KeySpace;
 import hometree.store.KeyValueStore;
 import hometree.store.KeyValueStore.Mutation;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Dates the deletions of other devices on this device's clock, with which its candidates are
@@ -20,13 +21,22 @@ record DeletionArrivals(KeyValueStore store, Consumer<Consumer<Transaction>> edi
       return source.deletionMillis();
     }
     Id deletion = source.history().revisions().getFirst().id();
-    byte[] key = KeySpace.SCAN.startKey().writeByte('t').writeId(deletion).toByteArray();
-    byte[] stored = store.get(key);
+    Long stored = findArrival(deletion);
     if (stored != null) {
-      return new ByteReader(stored).readSignedVarint();
+      return stored;
     }
     byte[] value = new ByteWriter().writeSignedVarint(context.nowMillis()).toByteArray();
-    edits.accept(transaction -> transaction.putLocal(new Mutation(key, value)));
+    edits.accept(transaction -> transaction.putLocal(new Mutation(createKey(deletion), value)));
     return context.nowMillis();
+  }
+
+  /** Returns the time that {@link #recordArrival} has stored, or null. Thread-safe. */
+  @Nullable Long findArrival(Id deletion) {
+    byte[] stored = store.get(createKey(deletion));
+    return stored == null ? null : new ByteReader(stored).readSignedVarint();
+  }
+
+  private static byte[] createKey(Id deletion) {
+    return KeySpace.SCAN.startKey().writeByte('t').writeId(deletion).toByteArray();
   }
 }

@@ -199,6 +199,9 @@ final class DirectoryMatcher {
       return false;
     }
     RecordTable table = snapshot.getTable();
+    // A copy that kept the mtimes of the subdirectory kept those of its ancestor.
+    boolean hasTimes =
+        containsMostFiles(candidate.row(), List.of(), files, /* requiresTimes= */ true);
     for (Id member : Component.of(snapshot, source.id()).listMembers()) {
       int memberRow = snapshot.findRow(RecordKey.ofEntity(member));
       if (memberRow == NONE || member.equals(source.id())) {
@@ -214,8 +217,9 @@ final class DirectoryMatcher {
               && names.size() < Records.MAX_DEPTH;
           row = snapshot.findRow(table.getParentRecord(row))) {
         names.addFirst(new FileName(table.readData(row)));
-        if (containsMostFiles(memberRow, names, files)
-            || (row != candidate.row() && containsMostFiles(row, List.of(), memberFiles))) {
+        if (containsMostFiles(memberRow, names, files, /* requiresTimes= */ false)
+            || (row != candidate.row()
+                && containsMostFiles(row, List.of(), memberFiles, hasTimes))) {
           return true;
         }
       }
@@ -272,14 +276,18 @@ final class DirectoryMatcher {
    * directoryRow}.
    */
   private boolean containsMostFiles(
-      int directoryRow, List<FileName> names, List<SampledFile> files) {
+      int directoryRow, List<FileName> names, List<SampledFile> files, boolean requiresTimes) {
     long presentCount =
         files.stream()
             .filter(file -> {
               List<FileName> path =
                   Stream.concat(names.stream(), file.names().stream().map(FileName::new)).toList();
               int row = children.findDescendant(directoryRow, path);
-              return row != NONE && snapshot.getTable().getSize(row) == file.size();
+              return row != NONE
+                  && snapshot.getTable().getSize(row) == file.size()
+                  && (!requiresTimes
+                      || Source.isSameTime(
+                          snapshot.getTable().getModifiedMillis(row), file.modifiedMillis()));
             })
             .count();
     return presentCount * 2 > files.size();

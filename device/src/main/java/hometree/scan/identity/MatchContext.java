@@ -24,6 +24,11 @@ record MatchContext(
     return revision.timestamp() - clockSkews.getSkewMillis(snapshot.getAuthor(revision.id()));
   }
 
+  /** Returns whether the clock of the author of {@code revision} was measured to be ahead. */
+  boolean isClockAhead(Revision revision) {
+    return revision.timestamp() - computeLocalMillis(revision) > EntryHistory.SAVE_WINDOW_MILLIS;
+  }
+
   /** Returns the SHA-256 of one content version in hexadecimal, or null if none is recorded. */
   @Nullable String findDigest(Id file, Id contentVersion) {
     byte[] digest = Digests.findDigest(snapshot, file, contentVersion);

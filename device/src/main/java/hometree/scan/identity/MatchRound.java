@@ -144,8 +144,10 @@ final class MatchRound {
     }
     tracker.addSource(snapshot, source);
     Component component = Component.ofRecord(snapshot, record);
-    if (component.hasRejectedEdge() || component.hasRemoval()) {
-      // The vetoes need the time of the arrival when a candidate appears.
+    if (component.hasRejectedEdge()
+        || component.hasRemoval()
+        || context.isClockAhead(source.history().revisions().getFirst())) {
+      // The vetoes and the window of a move need the time of the arrival when a candidate appears.
       context.arrivals().recordArrival(context, source);
     }
     matchInode(source);

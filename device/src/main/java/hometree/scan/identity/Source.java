@@ -88,12 +88,20 @@ record Source(
         digest != null ? digest : findEarlierDigest(context, history),
         digest != null,
         history,
-        Math.min(
-            snapshot.isLive(row) ? deletionMillis : history.revisions().getFirst().timestamp(),
-            context.nowMillis()),
+        snapshot.isLive(row)
+            ? Math.min(deletionMillis, context.nowMillis())
+            : limitDeletionMillis(context, history.revisions().getFirst()),
         snapshot.isLive(row)
             ? deletionMillis
             : computeLocalDeletionMillis(context, history.revisions().getFirst()));
+  }
+
+  /** A deletion precedes its arrival, however far its author's clock is ahead. */
+  private static long limitDeletionMillis(MatchContext context, Revision deletion) {
+    Long arrivalMillis =
+        context.isClockAhead(deletion) ? context.arrivals().findArrival(deletion.id()) : null;
+    long latestMillis = Math.min(deletion.timestamp(), context.nowMillis());
+    return arrivalMillis == null ? latestMillis : Math.min(arrivalMillis, latestMillis);
   }
 
   /** A correction into the future shows that a clock has jumped since {@code deletion}. */
@@ -123,9 +131,13 @@ record Source(
   boolean hasCoexistedWith(Candidate candidate) {
     long windowMillis = EntryHistory.MOVE_WINDOW_MILLIS;
     EntryHistory other = candidate.history();
+    // A timestamp in the future is not the time of the deletion.
+    long laterMillis =
+        getWinnerMillis() > deletionMillis
+            ? Math.min(deletionMillis, localDeletionMillis)
+            : Math.max(deletionMillis, localDeletionMillis);
     return isPrecededBy(candidate)
-        || (!other.mayHaveAppearedSince(
-                Math.max(deletionMillis, localDeletionMillis) - windowMillis)
+        || (!other.mayHaveAppearedSince(laterMillis - windowMillis)
             && !other.hasAppearedBetween(
                 deletionMillis - windowMillis, deletionMillis + windowMillis)
             && Math.abs(candidate.localRecordMillis() - localDeletionMillis) > windowMillis);

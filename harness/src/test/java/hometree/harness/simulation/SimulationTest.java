@@ -92,9 +92,9 @@ class SimulationTest {
     assertThat(runSeeds(Scenario.CLOCKS, 10).get("tagged entries compared")).isPositive();
   }
 
-  /** Skew changed the match of an empty directory, of two old copies, and of a backup. */
+  /** Skew changed the match of an empty directory, of old copies, and of backups. */
   @ParameterizedTest
-  @ValueSource(longs = {17, 224, 281, 767})
+  @ValueSource(longs = {17, 224, 281, 767, 222000013, 222000224})
   void otherClocksChangeNothingOnAFormerlyFailingSeed(long seed) {
     assertThatCode(() -> Scenario.CLOCKS.runSeed(seed, PROMISES)).doesNotThrowAnyException();
   }
