@@ -31,7 +31,18 @@ Three runs in one process with 2 cores:
 Nomination used to accept collisions of its 33-bit hashes. A report would count those files as uncompared for ever, so equal hashes are now checked.
 The time of a verification is the timestamp of its revision, and costs no byte.
 
-**Open.** `du` counts hard links several times until they are compared, and only says so. A fix needs the link count in the scanner's status, and a record for each linked file.
+## Hard links before their comparison
+
+**Problem.** `du` learned of hard links from fingerprints, which wait for the end of a scan and for a read of each link. Meanwhile a backup of 30 linked snapshots counted 30 times.
+
+| Option | Result |
+|---|---|
+| The comparer records inodes before it reads | It never runs during a scan, so the total is still wrong then |
+| A record for each file whose link count exceeds 1 | A listing on Windows has no link count, and a package store's links to files in no volume would each cost 8 incompressible bytes |
+| **The commit looks each new inode up in the device's baselines** | Chosen. Each further link gets `link_group`, the ID of the first. A file without links costs one lookup per volume and no record |
+
+A link that is replaced by a copy gets a new group, the first one too. Fingerprints still decide for compared files, so a group that a restore has outdated ends with the comparison.
+Without birth times, an equal identity on another mount may be a coincidence, so only volumes on the same mount are searched. Test: `HardLinkUsageTest`.
 
 ## Separate storage
 

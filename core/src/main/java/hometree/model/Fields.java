@@ -115,6 +115,12 @@ public final class Fields {
   /** What the owner found when it compared the bytes of {@link Body#contentVersion}; binary. */
   public static final String FINGERPRINT = "fingerprint";
 
+  /**
+   * On a file: an ID that its hard links share. A file without it is in the group that has its own
+   * ID, so the first link needs none.
+   */
+  public static final String LINK_GROUP = "link_group";
+
   /** On a volume: the record's existence retires the volume, whatever its revisions say. */
   public static final String RETIRED = "retired";
 

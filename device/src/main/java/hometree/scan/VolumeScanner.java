@@ -114,7 +114,8 @@ final class VolumeScanner implements ScannedVolume, ScannerLoop.Handler, AutoClo
             bundles,
             () -> baselines.find(attachment.volume()) != null);
     InodeLog inodeLog = new InodeLog(fileSystem, baselines, guard::isPortable);
-    EditBatch batch = new EditBatch(replica, environment, baselines, guard, inodeLog);
+    EditBatch batch =
+        new EditBatch(replica, environment, baselines, guard, inodeLog, identities.getDisks());
     context =
         new ScanContext(
             replica,
@@ -179,6 +180,11 @@ final class VolumeScanner implements ScannedVolume, ScannerLoop.Handler, AutoClo
   @Override
   public DiskQueue getDiskQueue() {
     return disk.queue();
+  }
+
+  @Override
+  public boolean isRootOnMount(long mountId) {
+    return context.guard().getMounts().isRootOnMount(mountId);
   }
 
   @Override

@@ -166,7 +166,7 @@ paths:
                 properties:
                   byte_count: { type: integer }
                   file_count: { type: integer }
-                  uncompared_count: { type: integer, description: "The counted files that have the size and mtime of another, and may be hard links until they are compared" }
+                  uncompared_count: { type: integer, description: "The counted files that have the size and mtime of another, and may share its storage until they are compared" }
                   uncompared_bytes: { type: integer }
                   total_count: { type: integer }
                   entries:

@@ -50,7 +50,7 @@ final class DiskUsageCommand implements Runnable {
       context
           .getTerminal()
           .printLine(
-              "Not compared yet: %s (%s) that may be hard links, each counted in full."
+              "Not compared yet: %s (%s) that may share storage, each counted in full."
                   .formatted(
                       Formats.formatCount(uncomparedCount, "file"),
                       Formats.formatSize(usage.path("uncompared_bytes").asLong())));

@@ -9,7 +9,6 @@ import hometree.tree.EntryType;
 import hometree.tree.RowAccess;
 import hometree.tree.TreeView;
 import hometree.tree.copies.CopyCandidates;
-import hometree.tree.copies.CopyGroups;
 import hometree.tree.copies.Fingerprint;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
@@ -23,7 +22,7 @@ import org.roaringbitmap.RoaringBitmap;
  * The regular files below one path. A file with several names, as hard links and virtual folders
  * give it, counts once in {@code total} and once in each child that shows it.
  *
- * @param uncompared the files in {@code total} that may be hard links of another one in it, until
+ * @param uncompared the files in {@code total} that may share storage with another one in it, until
  *     their owners have compared them
  * @param childCount the number of children, of which {@code children} holds the largest
  */
@@ -42,7 +41,7 @@ public record DiskUsage(Total total, Total uncompared, int childCount, List<Chil
       return new DiskUsage(total, new Total(0, 0), 0, List.of());
     }
     RecordTable table = view.getSnapshot().getTable();
-    CopyGroups groups = view.getCopyGroups();
+    StorageRows groups = new StorageRows(view.getSnapshot(), view.getCopyGroups());
     Walker walker = new Walker(table, view.getRowAccess(), groups);
     RowAccess.Children children = view.getRowAccess().getChildren(path);
     Counter total = new Counter(table);
@@ -117,7 +116,7 @@ public record DiskUsage(Total total, Total uncompared, int childCount, List<Chil
   }
 
   /** Visits, for each file at and below a path or row, the row that stands for its storage. */
-  private record Walker(RecordTable table, RowAccess access, CopyGroups groups) {
+  private record Walker(RecordTable table, RowAccess access, StorageRows groups) {
     void visitPath(String path, IntConsumer action) {
       RowAccess.Children children = access.getChildren(path);
       children.subfolders().forEach(child -> visitPath(path + "/" + child.name(), action));

@@ -15,6 +15,7 @@ import hometree.scan.baseline.BaselineTable;
 import hometree.scan.baseline.InodeLog;
 import hometree.scan.disk.FileName;
 import hometree.scan.disk.FileStatus;
+import hometree.scan.identity.AttachedDisks;
 import hometree.scan.record.Directory;
 import hometree.scan.record.DiskEntry;
 import hometree.scan.record.Records;
@@ -78,13 +79,14 @@ public final class EditBatch {
       ScanEnvironment environment,
       BaselineTable baselines,
       VolumeGuard guard,
-      InodeLog inodeLog) {
+      InodeLog inodeLog,
+      AttachedDisks disks) {
     this.replica = replica;
     this.environment = environment;
     this.baselines = baselines;
     this.guard = guard;
     this.inodeLog = inodeLog;
-    writer = new EditWriter(baselines);
+    writer = new EditWriter(baselines, disks);
     positionNanos = environment.getMonotonicNanos() - POSITION_INTERVAL_NANOS;
   }
 

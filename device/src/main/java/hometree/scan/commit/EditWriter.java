@@ -8,6 +8,7 @@ import hometree.model.RecordState;
 import hometree.replica.Transaction;
 import hometree.scan.baseline.Baseline;
 import hometree.scan.baseline.BaselineTable;
+import hometree.scan.identity.AttachedDisks;
 import hometree.scan.identity.WriteTimes;
 import hometree.scan.record.DiskEntry;
 import hometree.store.KeyValueStore.Mutation;
@@ -19,23 +20,27 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Writes the edits of one volume, and the baselines that they change, into a transaction. */
-record EditWriter(BaselineTable baselines) {
+record EditWriter(BaselineTable baselines, AttachedDisks disks) {
   /** Returns the number of {@code edits}. */
   int writeEdits(Transaction transaction, List<Edit> edits) {
     IntList reservedSlots = new IntArrayList();
     List<Id> createdIds = new ArrayList<>();
+    HardLinkWriter links = new HardLinkWriter(transaction, baselines, disks);
     for (Edit edit : edits) {
       switch (edit) {
         case Edit.Creation creation -> {
           reservedSlots.add(creation.baselineSlot());
           createdIds.add(createRecord(transaction, creation));
+          links.addEntry(createdIds.getLast(), creation.entry().status());
         }
-        case Edit.Update update ->
-            putRevision(
-                transaction,
-                update.id(),
-                createBody(update.entry(), update.content()),
-                update.baseline());
+        case Edit.Update update -> {
+          links.addEntry(update.id(), update.entry().status());
+          putRevision(
+              transaction,
+              update.id(),
+              createBody(update.entry(), update.content()),
+              update.baseline());
+        }
         case Edit.Rewrite rewrite ->
             putRevision(transaction, rewrite.id(), rewrite.body(), rewrite.baseline());
         case Edit.Renewal renewal -> putRenewal(transaction, renewal);
@@ -49,6 +54,7 @@ record EditWriter(BaselineTable baselines) {
       }
     }
     baselines.bindSlots(reservedSlots, createdIds);
+    links.writeGroups();
     baselines.drainDirtyPages(transaction::putLocal);
     return edits.size();
   }

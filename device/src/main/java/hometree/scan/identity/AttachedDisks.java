@@ -2,6 +2,7 @@ package hometree.scan.identity;
 
 import hometree.model.Id;
 import hometree.model.Revision;
+import hometree.scan.baseline.BaselineTable;
 import hometree.scan.disk.FileStatus;
 import java.util.List;
 import java.util.Set;
@@ -32,6 +33,14 @@ public interface AttachedDisks {
 
   /** Returns the entries, deleted ones included, that were last seen with {@code identity}. */
   List<Id> listEntries(long identity);
+
+  /**
+   * As {@link #listEntries}, for a file of the volume with {@code baselines}. Omits the volumes in
+   * which {@code identity} may be a coincidence, given the file system of {@code status}.
+   */
+  default List<Id> listLinks(BaselineTable baselines, long identity, FileStatus status) {
+    return baselines.findByIdentity(identity);
+  }
 
   /** Returns what the disk has at the path of {@code entry}; null if it is absent or unreadable. */
   @Nullable FileStatus readStatus(Id entry);

@@ -6,6 +6,7 @@ import hometree.replica.Replica;
 import hometree.runtime.DiskQueue;
 import hometree.scan.VolumeStatus;
 import hometree.scan.baseline.Baseline;
+import hometree.scan.baseline.BaselineTable;
 import hometree.scan.disk.FileStatus;
 import hometree.scan.identity.AttachedDisks;
 import hometree.scan.record.Records;
@@ -73,6 +74,18 @@ public final class ScannedDisks implements AttachedDisks {
         .flatMap(scanner -> scanner.getBaselines().findByIdentity(identity).stream())
         .sorted()
         .toList();
+  }
+
+  @Override
+  public List<Id> listLinks(BaselineTable baselines, long identity, FileStatus status) {
+    List<Id> links = baselines.findByIdentity(identity);
+    for (ScannedVolume scanner : scanners.values()) {
+      if (!scanner.getBaselines().equals(baselines)
+          && (status.hasUniqueIdentity() || scanner.isRootOnMount(status.mountId()))) {
+        links.addAll(scanner.getBaselines().findByIdentity(identity));
+      }
+    }
+    return links;
   }
 
   @Override

@@ -25,6 +25,8 @@ public interface ScannedVolume {
 
   BaselineTable getBaselines();
 
+  boolean isRootOnMount(long mountId);
+
   VolumeStatus.State getState();
 
   VolumeStatus getStatus();

@@ -35,7 +35,7 @@ public final class VolumeMounts {
   private final UnconfirmedDisks unconfirmedDisks;
   private final Set<Id> unavailableMountPoints = new HashSet<>();
   private volatile Map<VolumePath, VolumeMount> mounts = Map.of();
-  private @Nullable Long rootMountId;
+  private volatile @Nullable Long rootMountId;
 
   VolumeMounts(Replica replica, Id volume, VolumeFileSystem fileSystem) {
     this.replica = replica;
@@ -193,5 +193,10 @@ public final class VolumeMounts {
 
   static ByteWriter startKey(Id volume) {
     return KeySpace.SCAN.startKey().writeByte('u').writeId(volume);
+  }
+
+  /** Returns whether the root had {@code mountId} when it was last examined. Thread-safe. */
+  public boolean isRootOnMount(long mountId) {
+    return Long.valueOf(mountId).equals(rootMountId);
   }
 }

@@ -32,7 +32,7 @@ export function createStoragePage(parameters, signal) {
           createHint(formatCount(usage.file_count, "file")),
           usage.uncompared_count > 0 &&
             createHint(
-              `${formatBytes(usage.uncompared_bytes)} of this is not compared yet, and may be hard links`,
+              `${formatBytes(usage.uncompared_bytes)} of this is not compared yet, and may share storage`,
             ),
         ),
         createBox(
