@@ -49,7 +49,9 @@ Without birth times, an equal identity on another mount may be a coincidence, so
 - **Overlays.** A file without an accessible layer was separate unless its handle named a lower layer, and Linux before 6.6 has no handle. It is now separate only if the handle names the upper layer.
   Never counting an overlay was rejected: a copied-up file and its lower file are two copies, which three cases require.
 - **No birth times.** Equal inode numbers were a coincidence only between whole disks. A volume now records the first volume on its block device, so directories of two drives are separate, and hard links on one are not.
-  **Open:** drives that one device never has at once. The file system's UUID would tell them apart.
+- **Drives that are never attached at once.** Each volume without birth times records the UUID of its file system, and different UUIDs are separate storage. `f_fsid` alone was rejected: it is 0 under ntfs-3g, and a device number on XFS.
+  ext4 derives it from the UUID, and udev's database has the UUID of any other; both are folded alike, so a disk has one serial on every host. The creation time of an NTFS root was rejected because a copying tool can set it,
+  and a false difference would count one disk twice. **Open:** ntfs-3g without udev, as in a container (`cases/content/rotated_ntfs_drives_without_udev_share_storage.py`).
 
 ## Writes through hard links
 

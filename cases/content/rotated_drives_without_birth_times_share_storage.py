@@ -5,8 +5,6 @@ Cause: two new drives that get the same `cp -a` have equal inode numbers, as one
 Found by: the developer of the volume guard, by reading the code.
 """
 
-# Expected failure: du counts 40 of 60 files
-
 import subprocess
 
 from disk_support import IS_CONTROL, enter_mount_namespace, mount_file_system, run_case, start_household, write_file

@@ -133,6 +133,12 @@ public final class Fields {
   /** On a volume whose inode hashes are not exact: the name of its {@code InodeEvidence}. */
   public static final String INODE_EVIDENCE = "inode_evidence";
 
+  /**
+   * On a volume without birth times: the serial of the file system that holds all of it, in
+   * hexadecimal, or 0 if there is none.
+   */
+  public static final String DISK_SERIAL = "disk_serial";
+
   /** On a volume, followed by a device ID, so that hosts that have not synced do not conflict. */
   public static final String SCAN_POSITION_PREFIX = "scan_position:";
 

@@ -23,8 +23,11 @@ import hometree.tree.report.UncomparedFiles;
 import hometree.tree.rule.Rule;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.roaringbitmap.RoaringBitmap;
 
 class ReportTest extends TreeFixture {
@@ -158,6 +161,21 @@ class ReportTest extends TreeFixture {
 
     put(new RecordKey(volume, Fields.INODE_EVIDENCE), Body.ofText("INEXACT_WHOLE_DISK"));
     assertThat(locatePath("/Devices/drive/a.jpg").files()).hasSize(3);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"a, b, c, 3", "a, b, b, 2", "a, a, a, 1", "a, 0, a, 1"})
+  void equalInexactInodesAreSeparateOnDisksWithDifferentSerials(
+      String nasSerial, String laptopSerial, String driveSerial, int copyCount) {
+    for (Id photo : List.of(photoOnNas, photoOnLaptop, photoOnDrive)) {
+      putFingerprint(photo, SAMPLES.withStorage(1, false));
+    }
+    Map.of(volume, nasSerial, home, laptopSerial, drive, driveSerial)
+        .forEach((id, serial) -> {
+          put(new RecordKey(id, Fields.INODE_EVIDENCE), Body.ofText("INEXACT"));
+          put(new RecordKey(id, Fields.DISK_SERIAL), Body.ofText(serial));
+        });
+    assertThat(locatePath("/Devices/drive/a.jpg").files()).hasSize(copyCount);
   }
 
   @Test

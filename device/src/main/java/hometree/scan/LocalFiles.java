@@ -72,6 +72,9 @@ public interface LocalFiles {
     default boolean hasUnionMount(Id volume) {
       return false;
     }
+
+    /** Records which disk holds {@code volume} now, if its fingerprints cannot tell. */
+    default void recordDisk(Id volume) {}
   }
 
   /** A file whose size and mtime match its record, while nothing proves that its bytes do. */

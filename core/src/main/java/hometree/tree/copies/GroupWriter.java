@@ -167,9 +167,11 @@ final class GroupWriter {
     Fingerprint fingerprint = member.fingerprint();
     GroupingContext.Lineage lineage = member.holder().lineage();
     long inodeKey = fingerprint.inodeHash();
-    int firstIndex = indexesByKey.getOrDefault(inodeKey, index);
-    if (lineage != null && lineage.isSeparateFrom(members.get(firstIndex).holder().lineage())) {
-      inodeKey |= (lineage.disk().hashCode() & (long) Integer.MAX_VALUE) << Integer.SIZE;
+    // The upper half of the key numbers the separate disks that have this inode hash.
+    while (lineage != null
+        && indexesByKey.containsKey(inodeKey)
+        && lineage.isSeparateFrom(members.get(indexesByKey.get(inodeKey)).holder().lineage())) {
+      inodeKey += 1L << Integer.SIZE;
     }
     int storageIndex =
         sameDiskIndex != index ? sameDiskIndex : indexesByKey.getOrDefault(inodeKey, index);

@@ -39,13 +39,17 @@ public final class GroupingContext {
 
   /** One of the volumes that share {@code origin}, a value of {@link Fields#ORIGIN}. */
   record Lineage(
-      String origin, Id volume, InodeEvidence evidence, @Nullable DeviceId observer, Id disk) {
-    /** Returns whether one device has had both volumes mounted at once, on different disks. */
+      String origin,
+      Id volume,
+      InodeEvidence evidence,
+      @Nullable DeviceId observer,
+      Id disk,
+      long diskSerial) {
+    /** Returns whether the serials, or a device that had both mounted at once, show two disks. */
     boolean isSeparateFrom(@Nullable Lineage other) {
       return other != null
-          && observer != null
-          && observer.equals(other.observer)
-          && !disk.equals(other.disk);
+          && ((diskSerial != 0 && other.diskSerial != 0 && diskSerial != other.diskSerial)
+              || (observer != null && observer.equals(other.observer) && !disk.equals(other.disk)));
     }
   }
 
@@ -97,7 +101,8 @@ public final class GroupingContext {
                         entry.getKey(),
                         evidence,
                         observer,
-                        InodeEvidence.findDisk(snapshot, entry.getKey()))));
+                        InodeEvidence.findDisk(snapshot, entry.getKey()),
+                        InodeEvidence.findDiskSerial(snapshot, entry.getKey()))));
       }
     }
   }

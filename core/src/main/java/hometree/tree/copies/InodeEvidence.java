@@ -39,6 +39,12 @@ public enum InodeEvidence {
         : property.body().parent();
   }
 
+  /** Returns the value of {@link Fields#DISK_SERIAL}, or 0. */
+  public static long findDiskSerial(ReplicaSnapshot snapshot, Id volume) {
+    Revision property = snapshot.findWinner(new RecordKey(volume, Fields.DISK_SERIAL));
+    return property == null ? 0 : Long.parseUnsignedLong(property.body().decodeText(), 16);
+  }
+
   /** Returns the value of {@link Fields#INODE_EVIDENCE}. An unknown one is {@link #INEXACT}. */
   public static InodeEvidence findRecorded(ReplicaSnapshot snapshot, Id volume) {
     Revision property = snapshot.findWinner(new RecordKey(volume, Fields.INODE_EVIDENCE));

@@ -258,11 +258,11 @@ final class ComparisonQueue {
   }
 
   private void searchUncheckedStorageRows(TreeView view, List<Id> volumes) {
-    List<Id> unionVolumes =
-        volumes.stream()
-            .filter(volume -> !storageCheckVolumes.contains(volume))
-            .filter(localFiles.createStorageProbe()::hasUnionMount)
-            .toList();
+    List<Id> uncheckedVolumes =
+        volumes.stream().filter(volume -> !storageCheckVolumes.contains(volume)).toList();
+    LocalFiles.StorageProbe probe = localFiles.createStorageProbe();
+    uncheckedVolumes.forEach(probe::recordDisk);
+    List<Id> unionVolumes = uncheckedVolumes.stream().filter(probe::hasUnionMount).toList();
     storageCheckVolumes.addAll(volumes);
     if (unionVolumes.isEmpty()) {
       return;

@@ -271,6 +271,14 @@ public interface VolumeFileSystem {
     return 0;
   }
 
+  /**
+   * Returns a value that formatting gave the root's file system and that every host reads alike, or
+   * 0 if it is unknown.
+   */
+  default long readDiskSerial() throws IOException {
+    return 0;
+  }
+
   /** Returns the working branches of the pool that holds {@code path}, or null if none does. */
   default @Nullable List<VolumeMount.Branch> listPoolBranches(VolumePath path) throws IOException {
     return null;

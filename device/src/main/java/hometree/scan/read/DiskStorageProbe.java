@@ -15,6 +15,7 @@ import hometree.scan.record.Records;
 import hometree.scan.volume.AttachmentRecords;
 import hometree.scan.volume.UnmarkedDiskMatcher;
 import hometree.scan.volume.VolumeOrigins;
+import hometree.tree.copies.InodeEvidence;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -24,6 +25,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /** Finds the storage of files on attached volumes, reading each volume's mounts once. */
 final class DiskStorageProbe implements LocalFiles.StorageProbe {
@@ -112,6 +114,22 @@ final class DiskStorageProbe implements LocalFiles.StorageProbe {
             .anyMatch(mount ->
                 mount.getValue().kind() == VolumeMount.Kind.POOL
                     || scanner.getFileSystem().isInOverlay(mount.getKey()));
+  }
+
+  @Override
+  public void recordDisk(Id volume) {
+    VolumeFileSystem fileSystem =
+        InodeEvidence.findRecorded(replica.getSnapshot(), volume) == InodeEvidence.EXACT
+            ? null
+            : findMounted(volume);
+    try {
+      if (fileSystem != null) {
+        VolumeOrigins.recordDiskSerial(replica, volume, fileSystem);
+      }
+    } catch (IOException e) {
+      LoggerFactory.getLogger(DiskStorageProbe.class)
+          .debug("cannot read the disk serial of volume {}: {}", volume, e.toString());
+    }
   }
 
   /**

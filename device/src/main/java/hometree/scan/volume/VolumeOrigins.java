@@ -44,6 +44,7 @@ public final class VolumeOrigins {
       throws IOException {
     Set<String> origins = listMarkedVolumes(fileSystem, directory);
     if (status.hasChangeTime()) {
+      recordDiskSerial(replica, volume, fileSystem);
       Id disk =
           origins.contains(volume.toString())
               ? identifyDisk(replica, volume, fileSystem, findMounted)
@@ -57,6 +58,17 @@ public final class VolumeOrigins {
       origins.add(Id.NONE.toString());
     }
     addOrigins(replica, volume, origins);
+  }
+
+  /** Records {@link Fields#DISK_SERIAL} of {@code fileSystem}, which must hold {@code volume}. */
+  public static void recordDiskSerial(Replica replica, Id volume, VolumeFileSystem fileSystem)
+      throws IOException {
+    long serial = findBlockDevice(fileSystem).isEmpty() ? 0 : fileSystem.readDiskSerial();
+    if (serial != InodeEvidence.findDiskSerial(replica.getSnapshot(), volume)) {
+      RecordKey key = new RecordKey(volume, Fields.DISK_SERIAL);
+      replica.write(
+          transaction -> transaction.putResolved(key, Body.ofText(Long.toHexString(serial))));
+    }
   }
 
   /** Returns the result for {@link InodeEvidence#findDisk}, or null if nothing proves one. */

@@ -93,6 +93,14 @@ public abstract class UnixFileSystem extends DirectoryFileSystem {
     return readMountTable().isWholeDisk(rootPath);
   }
 
+  @Override
+  public long readDiskSerial() throws IOException {
+    VolumeMount mount = listMounts().get(VolumePath.ROOT);
+    return mount == null || mount.blockDevice().isEmpty()
+        ? 0
+        : UdevDatabase.readSerial(mount.blockDevice());
+  }
+
   public MountTable readMountTable() {
     return MountTable.readCurrent();
   }

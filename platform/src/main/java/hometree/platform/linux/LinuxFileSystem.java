@@ -88,6 +88,7 @@ public final class LinuxFileSystem extends UnixFileSystem {
   private static final int F_FSID = 56;
 
   private static final int LISTING_BYTES = 4096;
+  private static final long EXT4_MAGIC = 0xef53;
   private static final long MSDOS_MAGIC = 0x4d44;
   private static final long EXFAT_MAGIC = 0x2011bab0;
   private static final long FUSE_MAGIC = 0x65735546;
@@ -98,7 +99,7 @@ public final class LinuxFileSystem extends UnixFileSystem {
 
   /** ext4, XFS, Btrfs, F2FS, ZFS and tmpfs, which only this kernel writes. */
   private static final Set<Long> LOCAL_MAGICS =
-      Set.of(0xef53L, 0x58465342L, 0x9123683eL, 0xf2f52010L, 0x2fc12fc1L, 0x01021994L);
+      Set.of(EXT4_MAGIC, 0x58465342L, 0x9123683eL, 0xf2f52010L, 0x2fc12fc1L, 0x01021994L);
 
   /** tmpfs, ramfs, hugetlbfs and overlayfs, where a sync may leave a mapped page writable. */
   private static final Set<Long> NO_WRITE_BACK_MAGICS =
@@ -174,6 +175,20 @@ public final class LinuxFileSystem extends UnixFileSystem {
     int descriptor = requireSuccess(openPath(path, O_PATH | O_DIRECTORY), path);
     try {
       return readStatfsField(descriptor, F_FSID, path);
+    } finally {
+      closeDescriptor(descriptor);
+    }
+  }
+
+  /** The other file systems without birth times derive {@code f_fsid} from the device number. */
+  @Override
+  public long readDiskSerial() throws IOException {
+    VolumePath path = VolumePath.ROOT;
+    int descriptor = requireSuccess(openPath(path, O_PATH | O_DIRECTORY), path);
+    try {
+      return readMagic(descriptor, path) == EXT4_MAGIC
+          ? readStatfsField(descriptor, F_FSID, path)
+          : super.readDiskSerial();
     } finally {
       closeDescriptor(descriptor);
     }
