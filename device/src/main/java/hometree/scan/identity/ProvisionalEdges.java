@@ -108,8 +108,16 @@ record ProvisionalEdges(MatchContext context, Consumer<Consumer<Transaction>> ed
             .flatMap(sample -> sample.files().stream())
             .toList();
     RecordTable table = snapshot.getTable();
+    // A file that was renamed while the volume was removed still has its size and mtime.
+    Stream<DirectorySample.SampledFile> renamedFiles =
+        DirectorySample.sampleDirectory(snapshot, source.getId()).files().stream()
+            .filter(own ->
+                files.stream()
+                    .anyMatch(file ->
+                        file.size() == own.size()
+                            && file.modifiedMillis() == own.modifiedMillis()));
     return files.isEmpty()
-        || files.stream()
+        || Stream.concat(files.stream(), renamedFiles)
             .anyMatch(file -> {
               int row =
                   children.findDescendant(
