@@ -27,6 +27,8 @@ It found:
 - An anchor that names a limited phone's own directory moved the page, where a device ignores it.
 - Relative dates were refused in a household whose date is still 1970.
 
+An independent test of 8,000 typed rules then found that `text:*.jpg` also matched the entries of a directory named `b.jpg`: the page did not collapse the wildcards before it formed the test for whole words.
+
 ## Limits
 
 - `path:`, `under:`, `device:`, `volume:`, `copies:`, `hidden:` and `match:` are refused. The first four need the device's raw names of devices and volumes, which differ from the listed ones after a clash.

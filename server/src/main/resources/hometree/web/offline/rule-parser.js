@@ -17,8 +17,9 @@ const MODIFIER_VALUES = new Map([
   ["clutter", ["include", "exclude", "only"]],
 ]);
 const TOKEN = /^ *(-?\(|\)|-?(?:[a-z]+:)?(?:"[^"]+"|[^ "()]+)(?= |\)|$))/i;
-const WORD = /^[\p{L}\p{N}*?_][\p{L}\p{M}\p{N}*?_.'’-]*$/u;
+const WORD = /^(?!\.\.)[\p{L}\p{N}*?_.][\p{L}\p{M}\p{N}*?_.'’-]*$/u;
 const QUOTED_TEXT = /^"([\p{L}\p{M}\p{N}*?_.'’,()&+ -]+)"$/u;
+const EXTENSION = /^\*?\./;
 /** Operators, and what the device's `MistakeDetector` takes for one. */
 const OPERATOR_WORD = /^(or|and)$|^NOT$/;
 const OPERATOR_WORD_BESIDE_KEYS =
@@ -46,7 +47,7 @@ export class UnsupportedRuleError extends Error {}
 export function parseRule(text, referenceDate) {
   const trimmed = text.replace(/^ +| +$/g, "");
   if (!trimmed || text.length > MAX_LENGTH) throw new UnsupportedRuleError("a rule of this length");
-  const parser = new RuleParser(splitTokens(trimmed), referenceDate);
+  const parser = new RuleParser(splitTokens(straightenQuotes(trimmed)), referenceDate);
   const expression = parser.parseRule();
   const terms = listTerms(expression);
   if (
@@ -78,6 +79,14 @@ function listTerms(expression, isPositive = true) {
         listTerms(each, isPositive && expression.operator !== "not"),
       )
     : [{ ...expression, isPositive }];
+}
+
+/**
+ * Phones type curly quotes. Any quote closes one of those, but only a straight quote a straight one.
+ * @param {string} text
+ */
+function straightenQuotes(text) {
+  return text.replace(/"([^"]*)"|[“”„]([^"“”„]*)["“”„]/g, '"$1$2"');
 }
 
 /** @param {string} text */
@@ -188,7 +197,8 @@ class RuleParser {
       OPERATOR_WORD.test(token) ||
       /^(or|and|not)$/i.test(token) ||
       (this.hasKeys && OPERATOR_WORD_BESIDE_KEYS.test(token));
-    if (isOperator || token.startsWith("*.")) refuseText(token);
+    const isExtensionList = EXTENSION.test(token) && EXTENSION.test(this.#tokens[0] ?? "");
+    if (isOperator || isExtensionList) refuseText(token);
     return this.#parseValue("text", token) ?? refuseText(token);
   }
 
@@ -208,12 +218,15 @@ class RuleParser {
       const kind = KINDS.find((each) => folded === each || folded === `${each}s`);
       return kind ? { key, value: kind } : null;
     }
-    if (key === "ext") return /^[a-z0-9]{1,8}$/.test(folded) ? { key, value: folded } : null;
+    const extension = folded.replace(EXTENSION, "");
+    if (key === "ext") return /^[a-z0-9]{1,8}$/.test(extension) ? { key, value: extension } : null;
     if (MODIFIER_VALUES.get(key)?.includes(folded)) return { key, value: folded };
     const text = WORD.test(value) ? value : QUOTED_TEXT.exec(value)?.[1];
     if (!text || text.split("*").length > MAX_WILDCARDS + 1) return null;
     if (key === "name" || key === "tag") return { key, pattern: text };
-    return key === "text" || key === "note" ? { key, pattern: `*${text}*` } : null;
+    return key === "text" || key === "note"
+      ? { key, pattern: `*${text}*`.replace(/\*+/g, "*") }
+      : null;
   }
 
   /**

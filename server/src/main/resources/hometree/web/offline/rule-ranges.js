@@ -21,7 +21,9 @@ export function parseRange(key, text, referenceDate) {
   if (relative) return relative;
   const parseValue = isDate ? parseDate : key === "size" ? parseSize : parseRating;
   const [lowest, highest] = [isDate ? -Infinity : 0, key === "rating" ? MAX_RATING : Infinity];
-  const [, operator, first = "", second] = /^(>=|<=|>|<)?(.+?)(?:\.\.(.+))?$/.exec(text) ?? [];
+  const comparison = text.replace(/^\.\.(\d)/, "<=$1").replace(/^(\d.*\w)\.\.$/, ">=$1");
+  const [, operator, first = "", second] =
+    /^(>=|<=|>|<)?(.+?)(?:\.\.(.+))?$/.exec(comparison) ?? [];
   const [value, upper] = [parseValue(first), parseValue(second ?? first)];
   // The device reads "1..5MB" as a mistake.
   const hasSharedUnit = key === "size" && /\d$/.test(first) && /\D$/.test(second ?? "");

@@ -21,8 +21,12 @@ final class RandomRules {
               "red",
               "a",
               "b.j",
+              ".j",
               "c?fe",
-              "i*9"),
+              "i*9",
+              "*.jpg",
+              "alp*",
+              "\u201cb.jpg\u201d"),
           List.of(
               "\"ecole d'ete\"",
               "\"screen shot\"",
@@ -39,10 +43,12 @@ final class RandomRules {
               "name:img_????.jpg",
               "name:\"lost and*\""),
           List.of("kind:photo", "kind:video,documents", "KIND:other"),
-          List.of("ext:jpg", "ext:MOV,pdf", "ext:xyz"),
-          List.of("size:0", "size:>5", "size:<=1.5KB", "size:3..12", "size:>=1KiB"),
+          List.of("ext:jpg", "ext:MOV,pdf", "ext:xyz", "ext:.JPG", "ext:*.mov"),
+          List.of("size:0", "size:..5", "size:>5", "size:<=1.5KB", "size:3..12", "size:>=1KiB"),
           List.of(
               "taken:2019",
+              "taken:..2019",
+              "taken:2020..",
               "taken:>=2020-01",
               "taken:<2019-12-31",
               "taken:1970..2019-12",
@@ -54,9 +60,9 @@ final class RandomRules {
               "modified:today",
               "modified:yesterday",
               "modified:past-3m"),
-          List.of("tag:red,blue", "tag:\"r*\"", "tag:?ed"),
+          List.of("tag:red,blue", "tag:\"r*\"", "tag:?ed", "tag:*"),
           List.of("rating:0", "rating:>=3", "rating:<5", "rating:1..2"),
-          List.of("note:a", "note:\"b\"", "note:*"));
+          List.of("note:a", "note:\"b\"", "note:*", "text:*.jpg", "text:lph*"));
 
   private static final List<String> MODIFIERS =
       List.of("", "", "", " show:copies", " clutter:include", " clutter:only", " clutter:exclude");
@@ -106,6 +112,11 @@ final class RandomRules {
           " b",
           ".jpg",
           ".001",
+          " .git",
+          " *.mov",
+          " ..7",
+          "\u201c",
+          "\u201d",
           ".weirdness",
           "tag:red ",
           "tag:red a",
