@@ -19,7 +19,7 @@ Naming the original turned out to need no new format. A property `salvaged:COPY`
 | A deletion's vector covers one of the two | It covers both |
 | The original of a folder arrives | The salvaging device writes the copy's later edits to it, and deletes the copy. Only that device does, because two would write duplicates again |
 
-Until that device has the original, both folders show. An edit that is salvaged twice has only the comparison of author, timestamp and body.
+An edit that is salvaged twice has only the comparison of author, timestamp and body.
 
 **Wrong guess.** Deriving the anchor during the salvage did not fix seed 103037: recovery comes first, and had delivered the file's bare tombstone. The anchor is now derived at start.
 
@@ -43,5 +43,21 @@ If the salvaged edit is itself a marker, the parent wins its own record, and sho
 ## Since the store is mirrored
 
 A salvage now needs damage to [both copies](mirrored-store.md), so one damaged place reaches none of the cases above. Orphaned batches with a marker are also kept, and applied
-when the damaged parent reaches the salvaging device, so the parent wins only until then, or if that device's own stream has a gap too. The false conflict and the duplicate folder remain until the same moment.
-`SalvageTest` has an expected failure for each of the three, and for the edit that is lost with both copies of its batch.
+when the damaged parent reaches the salvaging device. The false conflict remains until the same moment.
+
+## While the salvaging device is away
+
+Other devices listed a salvaged folder twice, and showed the damaged parent of a marker, until that device had received the original or the parent.
+
+| Option for folders (only the last was built) | Verdict |
+|---|---|
+| Every device merges | Concurrent merges write duplicates, which return as conflicts or revive the folder, and the absent device still edits its copy afterwards |
+| Hide the copy | Hides the edits that only the copy has |
+| Read the two as one folder, and write nothing | `FolderAliases`. Each field and link has the winner that the merge will give it, and a deletion covers both |
+
+While aliases exist, each change of a folder recomputes all folders.
+
+A record with a marker is now read without the leaves that a salvaged edit superseded. Listings read only a record's stored winner, so if a concurrent value lies below the parent, any device also writes the marker again, at its next check, which runs every second unless a compaction is running. Until then a listing can show the parent; the entry's details do not.
+
+**Wrong guess.** The marker's `superseded:` property was taken to exist. In the test the marker had not been copied at all: that required a value of its field among the orphaned batches, lest it hide the only one. It is now also copied if its stream has lost nothing, that is, if the damaged batch was another device's.
+A marker behind a gap in its own stream, with no such value, is still dropped: its value may have been in the gap (`markerIsDroppedWithTheCopyOfItsValue`).

@@ -13,7 +13,7 @@
 **A change whose every copy is damaged.** Take two histories in which an unsynced edit sets different values, and damage then overwrites that batch with zeroes in
 both copies of the store, while the device is stopped and no index image holds the edit. All disks are equal afterwards, so no program returns the right value in both.
 More copies only move the bound. The field keeps its previous value, and `status` reports the damage (`SalvageTest.editWhoseOnlyBatchIsDamagedLeavesThePreviousValue`).
-This does not cover the second folder and the replaced value that can show after a salvage, which stay open.
+The second folder and the replaced value that could show after a salvage are [fixed](salvaged-edits.md#while-the-salvaging-device-is-away).
 
 **A sidecar's date that was removed under 0.2.0.** That version did not record which sidecar gave a date, and a tombstone has no name. In one history `a.xmp` gave the date
 and lost it, and a dateless `a.jpg.json` was deleted. In the other the deleted `a.jpg.json` gave the date, and `a.xmp` was edited without ever having one. Disks and records are equal,

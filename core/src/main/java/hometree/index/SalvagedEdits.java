@@ -13,6 +13,7 @@ import hometree.model.VersionVector;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
@@ -88,6 +89,21 @@ public final class SalvagedEdits {
     return originals;
   }
 
+  /** Returns the original of each unmerged copy of a folder, if {@code snapshot} has both. */
+  public static Map<Id, Id> readOriginalFolders(ReplicaSnapshot snapshot) {
+    Map<Id, Id> folders = new TreeMap<>(readOriginals(snapshot, Id.NONE));
+    folders
+        .entrySet()
+        .removeIf(
+            pair -> !isFolder(snapshot, pair.getKey()) || !isFolder(snapshot, pair.getValue()));
+    return folders;
+  }
+
+  private static boolean isFolder(ReplicaSnapshot snapshot, Id id) {
+    int row = snapshot.findRow(RecordKey.ofEntity(id));
+    return row != RecordTable.NONE && snapshot.getTable().getType(row) == RecordType.FOLDER;
+  }
+
   /** Returns whether {@code vector} covers {@code revision} of {@code subject}, or a duplicate. */
   public static boolean isCovered(
       ReplicaSnapshot snapshot, VersionVector vector, Id subject, Id revision) {
@@ -122,6 +138,22 @@ public final class SalvagedEdits {
                 || streamSubjects(state)
                     .anyMatch(subject -> isParentOfSalvagedEdit(snapshot, subject, leaf)))
         .toList();
+  }
+
+  /**
+   * Returns {@code state} without the leaves that a salvaged edit superseded, if it has a marker. A
+   * marker loses to every value, so one of them would otherwise be the winner.
+   */
+  public static RecordState applyMarkers(ReplicaSnapshot snapshot, RecordState state) {
+    if (!state.leaves().getLast().body().isMarker() || state.winner().body().isMarker()) {
+      return state;
+    }
+    List<Revision> superseded = findSupersededLeaves(snapshot, state);
+    return new RecordState(
+        state.leaves().stream()
+            .filter(leaf -> leaf.body().isMarker() || !superseded.contains(leaf))
+            .toList(),
+        state.history());
   }
 
   /** The state of a component can hold an entry's revisions and their copies on a substitute. */

@@ -19,7 +19,6 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 
 /**
  * Merges the copy of a salvaged folder into its original, once a peer has supplied that. Edits that
@@ -43,13 +42,8 @@ final class SalvagedFolderMerger {
 
   /** Returns the folders that {@code device} copied and whose originals {@code snapshot} has. */
   static Map<Id, Id> findMergeableFolders(ReplicaSnapshot snapshot, DeviceId device) {
-    Map<Id, Id> folders = new TreeMap<>(SalvagedEdits.readOriginals(snapshot, Id.NONE));
-    folders
-        .entrySet()
-        .removeIf(pair ->
-            !isFolder(snapshot, pair.getKey())
-                || !isFolder(snapshot, pair.getValue())
-                || !snapshot.getAuthor(pair.getKey()).equals(device));
+    Map<Id, Id> folders = SalvagedEdits.readOriginalFolders(snapshot);
+    folders.keySet().removeIf(copy -> !snapshot.getAuthor(copy).equals(device));
     return folders;
   }
 
@@ -58,11 +52,6 @@ final class SalvagedFolderMerger {
     readAffectedRecords().forEach(this::mergeRecord);
     originalFolders.keySet().forEach(this::deleteCopy);
     return originalFolders.size();
-  }
-
-  private static boolean isFolder(ReplicaSnapshot snapshot, Id id) {
-    int row = snapshot.findRow(RecordKey.ofEntity(id));
-    return row != RecordTable.NONE && snapshot.getTable().getType(row) == RecordType.FOLDER;
   }
 
   /** Returns the copies with their properties, links and children; deletion vectors come last. */

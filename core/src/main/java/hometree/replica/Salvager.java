@@ -52,6 +52,9 @@ public final class Salvager {
    */
   private final Set<String> fieldsWithValues = new HashSet<>();
 
+  /** The streams that have lost no part of a commit, and so no value that a marker stands for. */
+  private final Set<Long> completeStreams;
+
   /** By stream: the lowest missing sequence number that a deferred edit refers to. */
   private final Map<Long, Long> awaitedSequences = new HashMap<>();
 
@@ -74,6 +77,7 @@ public final class Salvager {
   Salvager(Replica replica, OrphanStore orphans, List<Batch> batches) {
     this.replica = replica;
     this.orphans = orphans;
+    completeStreams = findCompleteStreams(replica, batches);
     Set<Id> anchoredEntries = new HashSet<>();
     for (Batch batch : batches) {
       batch.forEachChange(change -> {
@@ -107,7 +111,10 @@ public final class Salvager {
             .toList();
   }
 
-  /** Merges each substitute and salvaged folder into its original, if {@code replica} has that. */
+  /**
+   * Merges each substitute and salvaged folder into its original, and completes each salvaged
+   * marker, if {@code replica} has what that needs.
+   */
   public static void mergeSalvagedFolders(Replica replica) {
     DeviceId device = replica.getDeviceId();
     ReplicaSnapshot snapshot = replica.getSnapshot();
@@ -121,7 +128,28 @@ public final class Salvager {
       var _ =
           replica.submit(
               transaction -> new SalvagedFolderMerger(transaction, device).mergeFolders());
+    } else if (!SalvagedMarkerRepair.findSupersededWinners(snapshot).isEmpty()) {
+      var _ = replica.submit(SalvagedMarkerRepair::writeMarkers);
     }
+  }
+
+  private static Set<Long> findCompleteStreams(Replica replica, List<Batch> batches) {
+    int maxChanges = replica.environment.limits().batchChanges();
+    Map<Long, List<Batch>> streams =
+        batches.stream()
+            .collect(
+                Collectors.groupingBy(
+                    batch -> batch.getFirst().stream(), HashMap::new, Collectors.toList()));
+    streams
+        .values()
+        .removeIf(orphaned -> {
+          Id last = orphaned.getLast().getLast();
+          long heldCount =
+              replica.getSnapshot().getSequence(last.stream())
+                  + orphaned.stream().mapToLong(Batch::getChangeCount).sum();
+          return heldCount != last.sequence() || orphaned.getLast().isFull(maxChanges);
+        });
+    return streams.keySet();
   }
 
   boolean isFinished() {
@@ -194,7 +222,8 @@ public final class Salvager {
       Body old = revision.body();
       if (old.type().isDiskEntry()
           || old.type() == RecordType.VOLUME
-          || !fieldsWithValues.contains(revision.key().field())
+          || !(fieldsWithValues.contains(revision.key().field())
+              || completeStreams.contains(revision.id().stream()))
           || orphans.findCopy(revision.id()) != null
           || transaction.getSnapshot().covers(revision.id())) {
         return;

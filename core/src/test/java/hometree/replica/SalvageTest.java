@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hometree.codec.BodyCodec;
+import hometree.index.RecordTable;
 import hometree.index.ReplicaSnapshot;
 import hometree.index.SalvagedEdits;
 import hometree.model.Body;
@@ -28,12 +29,16 @@ import hometree.tree.PageRequest;
 import hometree.tree.RevisionInfo;
 import hometree.tree.SortKey;
 import hometree.tree.Tree;
+import hometree.tree.TreeEditor;
 import hometree.tree.TreeFixture;
 import hometree.tree.identity.Component;
 import hometree.tree.identity.Edges;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -150,6 +155,18 @@ class SalvageTest {
   }
 
   @Test
+  void salvagedFolderShowsWithoutTheDiskChangeInTheDestroyedBatch() {
+    network.runFor(1000);
+    absent.isRunning = false;
+    damagedChange = network.createFiles(author, 1).getFirst();
+    createFolder(Id.NONE, "Later");
+    salvageEdits();
+
+    assertThat(listNames("/")).containsExactly("Devices", "Later", "Older");
+    assertThat(TestNetwork.countFiles(peer)).isEqualTo(files.size());
+  }
+
+  @Test
   void editWhoseOnlyBatchIsDamagedLeavesThePreviousValue() {
     network.runFor(1000);
     absent.isRunning = false;
@@ -161,14 +178,90 @@ class SalvageTest {
   }
 
   @Test
-  void folderIsListedTwiceUntilItsSalvagerReceivesTheOriginal() {
+  void folderIsListedOnceWhileItsSalvagerIsAway() {
     Id original = createFolder(Id.NONE, "Trip");
     salvageEdits();
     author.isRunning = false;
     putBody(absent, RecordKey.ofEntity(original), encodeFolder(Id.NONE, "Italy"));
     reconnectAbsentPeer();
-    KnownIssues.expectFailure(
-        "Expected size: 3 but was: 4", () -> assertThat(listNames("/")).hasSize(3));
+    assertThat(listNames("/")).containsExactly("Devices", "Italy", "Older");
+  }
+
+  @Test
+  void folderShowsTheEditsOfItsOriginalAndOfItsCopyWhileItsSalvagerIsAway() {
+    Id volume = createVolume();
+    List<Id> photos =
+        Stream.of("a", "b", "c", "d")
+            .map(name -> createEntity(TreeFixture.createFileBody(volume, name, 7)))
+            .toList();
+    damagedChange = network.setNote(author, "damaged", "2");
+    Id original = createFolder(Id.NONE, "Trip");
+    photos.subList(0, 3).forEach(photo -> addLink(photo, original));
+    createFolder(original, "Rome");
+    salvageEdits();
+    Tree tree = new Tree(peer.replica);
+    Id copy = Id.parse(tree.getView().resolve("/Trip").id());
+    Body removal = Body.ofTombstone(RecordType.PROPERTY);
+    addLink(photos.get(3), copy);
+    createFolder(copy, "Child");
+    putBody(author, createLinkKey(photos.get(1), copy), removal);
+    network.runFor(1000);
+    author.isRunning = false;
+    putBody(absent, RecordKey.ofEntity(original), encodeFolder(olderFolder, "Italy"));
+    putBody(absent, createLinkKey(photos.get(0), original), removal);
+    assertThat(listNames(tree, "/Trip")).containsExactly("Child", "Rome", "a", "c", "d");
+    reconnectAbsentPeer();
+
+    assertThat(listNames(tree, "/")).containsExactly("Devices", "Older");
+    assertThat(listNames(tree, "/Older/Italy")).containsExactly("Child", "Rome", "c", "d");
+    assertThat(listNames("/Older/Italy")).containsExactly("Child", "Rome", "c", "d");
+
+    editTree(tree, editor -> editor.addLinks("/Older/Italy", photos.subList(0, 2)));
+    editTree(tree, editor -> editor.removeLinks("/Older/Italy", List.of(photos.get(2))));
+    List<String> expectedNames = List.of("Child", "Rome", "a", "b", "d");
+    assertThat(listNames(tree, "/Older/Italy")).isEqualTo(expectedNames);
+    editTree(tree, editor -> editor.deleteFolder("/Older/Italy"));
+    assertThat(listNames(tree, "/Older")).isEmpty();
+    editTree(tree, editor -> editor.restoreFolder(original));
+    assertThat(listNames(tree, "/Older/Italy")).isEqualTo(expectedNames);
+
+    author.isRunning = true;
+    network.connect(author, peer);
+    network.runFor(10_000);
+    assertThat(SalvagedEdits.isMergedCopy(peer.replica.getSnapshot(), copy)).isTrue();
+    assertThat(listNames(tree, "/")).containsExactly("Devices", "Older");
+    assertThat(listNames(tree, "/Older/Italy")).isEqualTo(expectedNames);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void deletionOfEitherAliasAppliesWhileTheSalvagerIsAway(boolean isCopyDeleted) {
+    Id original = createFolder(Id.NONE, "Trip");
+    createFolder(original, "Child");
+    Id lastLink = addLink(files.get(0), original);
+    salvageEdits();
+    author.isRunning = false;
+    if (isCopyDeleted) {
+      editTree(new Tree(peer.replica), editor -> editor.deleteFolder("/Trip"));
+    } else {
+      deleteFolder(absent, original, lastLink);
+    }
+    reconnectAbsentPeer();
+    assertThat(listNames("/")).containsExactly("Devices", "Older");
+  }
+
+  @Test
+  void cycleThroughBothAliasesListsEachFolderOnce() {
+    Id original = createFolder(Id.NONE, "Trip");
+    salvageEdits();
+    author.isRunning = false;
+    Id copy = Id.parse(new Tree(peer.replica).getView().resolve("/Trip").id());
+    putBody(peer, RecordKey.ofEntity(olderFolder), encodeFolder(copy, "Older"));
+    putBody(absent, RecordKey.ofEntity(original), encodeFolder(olderFolder, "Trip"));
+    reconnectAbsentPeer();
+    assertThat(listNames("/")).containsExactly("Devices", "Older");
+    assertThat(listNames("/Older")).containsExactly("Trip");
+    assertThat(listNames("/Older/Trip")).isEmpty();
   }
 
   @Test
@@ -351,9 +444,28 @@ class SalvageTest {
     author.isRunning = false;
     reconnectAbsentPeer();
 
-    Body winner = peer.replica.getSnapshot().findWinner(key).body();
-    KnownIssues.expectFailure(
-        "parent", () -> assertThat(winner.decodeText()).isNotEqualTo("parent"));
+    Component component = Component.of(peer.replica.getSnapshot(), key.subject());
+    assertThat(component.readAnnotations()).isEmpty();
+    assertThat(component.findValueRow(Fields.NOTE)).isEqualTo(RecordTable.NONE);
+    assertThat(component.isAnnotated()).isFalse();
+  }
+
+  @Test
+  void salvagedMarkerLeavesAConcurrentValueWhileItsSalvagerIsAway() {
+    Device other = network.start(4);
+    network.connect(other, absent);
+    network.runFor(1000);
+    other.isRunning = false;
+    putBody(other, new RecordKey(files.get(0), Fields.NOTE), Body.ofText("concurrent"));
+    RecordKey key = salvageMarkerWithDamagedParent();
+    author.isRunning = false;
+    other.isRunning = true;
+    network.connect(other, peer);
+    reconnectAbsentPeer();
+
+    assertThat(readFileNotes(key.subject())).containsExactly("concurrent");
+    assertThat(peer.replica.getSnapshot().findWinner(key).body().decodeText())
+        .isEqualTo("concurrent");
   }
 
   @Test
@@ -671,9 +783,24 @@ class SalvageTest {
   }
 
   private List<String> listNames(String path) {
+    return listNames(new Tree(peer.replica), path);
+  }
+
+  /** An edit waits for its commit, which runs on this thread. */
+  private void editTree(Tree tree, Consumer<TreeEditor> edit) {
+    CompletableFuture<Void> result =
+        CompletableFuture.runAsync(() -> edit.accept(tree.getEditor()));
+    while (!result.isDone()) {
+      network.runTasks();
+      Thread.onSpinWait();
+    }
+    result.join();
+    network.runFor(1);
+  }
+
+  private static List<String> listNames(Tree tree, String path) {
     PageRequest request = PageRequest.ofFirst(SortKey.NAME, false, 10);
-    return new Tree(peer.replica)
-        .getView().list(path, request).entries().stream().map(Entry::name).toList();
+    return tree.getView().list(path, request).entries().stream().map(Entry::name).toList();
   }
 
   private Id createFolder(Id parent, String name) {

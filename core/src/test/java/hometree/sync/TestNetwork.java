@@ -31,6 +31,7 @@ import java.util.Queue;
 import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 
@@ -76,7 +77,7 @@ public final class TestNetwork {
   long streamCapacityBytes = Long.MAX_VALUE;
 
   private final Limits limits;
-  private final Queue<Runnable> tasks = new ArrayDeque<>();
+  private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
   private final Queue<Delivery> deliveries =
       new PriorityQueue<>(
           Comparator.comparingLong(Delivery::timeNanos).thenComparingLong(Delivery::order));
@@ -224,9 +225,14 @@ public final class TestNetwork {
       while (!deliveries.isEmpty() && deliveries.peek().timeNanos() <= nowNanos) {
         deliveries.remove().action().run();
       }
-      while (!tasks.isEmpty()) {
-        tasks.remove().run();
-      }
+      runTasks();
+    }
+  }
+
+  /** Runs what is queued, also by other threads, without advancing the time. */
+  public void runTasks() {
+    while (!tasks.isEmpty()) {
+      tasks.remove().run();
     }
   }
 

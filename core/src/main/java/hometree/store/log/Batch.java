@@ -112,6 +112,13 @@ public final class Batch {
     return batches;
   }
 
+  /** Returns whether {@link #encode} would have put a further change into another batch. */
+  public boolean isFull(int maxChanges) {
+    BlockEncoder block = new BlockEncoder(new BatchIdCoder(), BaseResolver.NONE);
+    forEachChange(change -> block.add(change.revision(), change.parents(), Role.WINNER));
+    return block.isFull(maxChanges);
+  }
+
   /** Returns the encoding, which the caller must not modify. */
   public byte[] getBytes() {
     return source.get();

@@ -256,7 +256,9 @@ final class FolderWriter {
   }
 
   void addLinks(String path, List<Id> entries) {
-    writeLinks(prepareLiveRecord(getFolder(path), null, "", List.of()), entries);
+    Id folder = prepareLiveRecord(getFolder(path), null, "", List.of());
+    // A removal from another alias may have a later timestamp.
+    state.folders.aliases.listAliases(folder).forEach(alias -> writeLinks(alias, entries));
   }
 
   void addInertLink(Id folder, Id entry) {
@@ -585,6 +587,10 @@ final class FolderWriter {
   }
 
   private Body readBody(Id id) {
-    return Objects.requireNonNull(transaction.findState(RecordKey.ofEntity(id))).winner().body();
+    Revision winner =
+        Objects.requireNonNull(transaction.findState(RecordKey.ofEntity(id))).winner();
+    return transaction.getSnapshot().covers(winner.id())
+        ? state.folders.aliases.findLocation(transaction.getSnapshot(), id).body()
+        : winner.body();
   }
 }

@@ -5,6 +5,7 @@ import static hometree.index.RecordTable.NONE;
 import hometree.index.Household;
 import hometree.index.RecordTable;
 import hometree.index.ReplicaSnapshot;
+import hometree.index.SalvagedEdits;
 import hometree.model.Body;
 import hometree.model.Fields;
 import hometree.model.Id;
@@ -147,9 +148,9 @@ public final class Component {
     return annotationRows
         .intStream()
         .anyMatch(row ->
-            !table.isDeleted(row)
+            !isDeleted(row)
                 || (table.hasLosers(row)
-                    && snapshot.omitSupersededLeaves(table.readState(row)).leaves().stream()
+                    && snapshot.omitSupersededLeaves(readState(row)).leaves().stream()
                         .anyMatch(leaf -> !leaf.body().deleted())));
   }
 
@@ -161,7 +162,7 @@ public final class Component {
     Map<String, List<Revision>> leaves = new HashMap<>();
     Map<String, List<Revision>> history = new HashMap<>();
     for (int row : annotationRows) {
-      RecordState state = table.readState(row);
+      RecordState state = readState(row);
       groupByField(state.leaves(), leaves);
       groupByField(state.history(), history);
     }
@@ -178,7 +179,7 @@ public final class Component {
   public int findValueRow(String field) {
     int winner = NONE;
     for (int row : annotationRows) {
-      if (getField(row).equals(field)) {
+      if (getField(row).equals(field) && !hasOnlyMarkers(row)) {
         winner = winner == NONE ? row : selectWinner(winner, row);
       }
     }
@@ -190,7 +191,7 @@ public final class Component {
     Map<String, Integer> winners = new HashMap<>();
     for (int row : annotationRows) {
       String field = getField(row);
-      if (fieldTest.test(field)) {
+      if (fieldTest.test(field) && !hasOnlyMarkers(row)) {
         winners.merge(field, row, this::selectWinner);
       }
     }
@@ -203,7 +204,7 @@ public final class Component {
 
   /** Returns whether the last edit of an annotation record of any member is a removal. */
   public boolean hasRemoval() {
-    return annotationRows.intStream().anyMatch(table::isDeleted);
+    return annotationRows.intStream().anyMatch(this::isDeleted);
   }
 
   /** Returns the fields whose winners, removals included, differ here and in {@code other}. */
@@ -254,7 +255,7 @@ public final class Component {
     Set<Map.Entry<String, Boolean>> markedFields = new HashSet<>();
     Set<Map.Entry<String, Boolean>> heldFields = new HashSet<>();
     for (int row : annotationRows) {
-      for (Revision leaf : table.readLeaves(row)) {
+      for (Revision leaf : readState(row).leaves()) {
         (leaf.body().isMarker() ? markedFields : heldFields)
             .add(Map.entry(leaf.key().field(), side.contains(leaf.key().subject())));
       }
@@ -367,6 +368,20 @@ public final class Component {
 
   private boolean hasValue(int edgeRow) {
     return !table.isDeleted(edgeRow) || Edges.hasValue(table.readLeaves(edgeRow));
+  }
+
+  /** Returns the annotation record {@code row} without what a salvaged marker has superseded. */
+  private RecordState readState(int row) {
+    return SalvagedEdits.applyMarkers(snapshot, table.readState(row));
+  }
+
+  /** Returns whether salvaged markers have superseded every value in {@code row}. */
+  private boolean hasOnlyMarkers(int row) {
+    return table.hasLosers(row) && readState(row).winner().body().isMarker();
+  }
+
+  private boolean isDeleted(int row) {
+    return table.isDeleted(row) || hasOnlyMarkers(row);
   }
 
   private int selectWinner(int row, int otherRow) {

@@ -175,7 +175,10 @@ public final class ListingLoader {
               ? new int[0]
               : state.links.streamRows(state.table, record.id()).toArray()) {
         int row = findLinkedRow(link);
-        if (row != NONE && !state.isHidden(row)) {
+        Id entry = state.table.getRecordId(state.table.getParentRecord(link));
+        if (row != NONE
+            && !state.isHidden(row)
+            && !state.folders.aliases.isLinkRemoved(state.snapshot, entry, record.id())) {
           linked.add(row);
         }
       }

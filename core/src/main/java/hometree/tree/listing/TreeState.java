@@ -123,7 +123,7 @@ public final class TreeState {
   }
 
   public StoredFolders openStoredFolders() {
-    return new StoredFolders(snapshot, links, folders.records);
+    return new StoredFolders(snapshot, links, folders.records, folders.aliases);
   }
 
   /**

@@ -84,8 +84,7 @@ public final class Changes {
   private void classifyProperty(int row) {
     String field = table.getField(table.getRecord(row));
     if (AnnotationIndex.isIndexedField(field)) {
-      annotationRows.add(row);
-      AnnotationIndex.addSubjects(table, row, field, renamedRecords);
+      classifyAnnotation(row);
     }
     if (field.startsWith(Fields.LINK_PREFIX)) {
       linkRows.add(row);
@@ -104,7 +103,20 @@ public final class Changes {
             || field.startsWith(Fields.SUPERSEDED_PREFIX))) {
       // Provenance can put an earlier link, into any folder, under that folder's deletion.
       folderRecords.or(old.folders.records);
+      // It can also put a value under a salvaged marker.
+      snapshot.forEachProperty(table.getParentRecord(row), this::classifyIfConcurrent);
     }
+  }
+
+  private void classifyIfConcurrent(int row) {
+    if (table.hasLosers(row) && Fields.isAnnotation(table.getField(table.getRecord(row)))) {
+      classifyAnnotation(row);
+    }
+  }
+
+  private void classifyAnnotation(int row) {
+    annotationRows.add(row);
+    AnnotationIndex.addSubjects(table, row, table.getField(table.getRecord(row)), renamedRecords);
   }
 
   private void classifyEntity(int row, RecordType type) {

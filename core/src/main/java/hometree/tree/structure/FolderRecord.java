@@ -16,7 +16,6 @@ import hometree.replica.VectorProperties;
 import hometree.tree.rule.Rule;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -56,13 +55,17 @@ public record FolderRecord(
           Id.NONE, Map.of(), Id.NONE, false, UNNAMED, null, List.of(), VersionVector.EMPTY);
 
   public static FolderRecord decode(ReplicaSnapshot snapshot, Id id) {
-    return decode(snapshot, id, /* parsesRule= */ true);
+    return decode(snapshot, FolderAliases.EMPTY, id, /* parsesRule= */ true);
   }
 
-  private static FolderRecord decode(ReplicaSnapshot snapshot, Id id, boolean parsesRule) {
-    Revision winner = Objects.requireNonNull(snapshot.findWinner(RecordKey.ofEntity(id)));
-    Revision ruleEdit = snapshot.findWinner(new RecordKey(id, Fields.RULE));
-    Revision groupingEdit = snapshot.findWinner(new RecordKey(id, Fields.GROUP_BY));
+  /** Takes the values from all {@code aliases}, and {@link #revisions} only from {@code id}. */
+  static FolderRecord decode(
+      ReplicaSnapshot snapshot, FolderAliases aliases, Id id, boolean parsesRule) {
+    Revision winner = aliases.findLocation(snapshot, id);
+    Revision ruleEdit =
+        aliases.findWinner(snapshot, id, alias -> new RecordKey(alias, Fields.RULE));
+    Revision groupingEdit =
+        aliases.findWinner(snapshot, id, alias -> new RecordKey(alias, Fields.GROUP_BY));
     Body body = winner.body();
     Folder folder = UNNAMED;
     Rule rule = null;
@@ -75,7 +78,8 @@ public record FolderRecord(
               initial.name(),
               ruleEdit == null ? initial.rule() : ruleEdit.body().decodeText(),
               groupingEdit == null ? initial.groupBy() : decodeGrouping(groupingEdit.body()));
-      deletedEdits = body.deleted() ? readDeletedEdits(snapshot, id) : VersionVector.EMPTY;
+      deletedEdits =
+          body.deleted() ? readDeletedEdits(snapshot, winner.key().subject()) : VersionVector.EMPTY;
       rule = !parsesRule || folder.rule().isBlank() ? null : Rule.parseStored(folder.rule());
       levels = GroupLevel.parseLevels(folder.groupBy());
     } catch (HometreeException e) {
@@ -86,11 +90,11 @@ public record FolderRecord(
     Map<String, Id> revisions =
         Map.of(
             LOCATION,
-            winner.id(),
+            findOwnRevision(snapshot, id, winner),
             Fields.RULE,
-            ruleEdit == null ? id : ruleEdit.id(),
+            findOwnRevision(snapshot, id, ruleEdit),
             Fields.GROUP_BY,
-            groupingEdit == null ? id : groupingEdit.id());
+            findOwnRevision(snapshot, id, groupingEdit));
     return new FolderRecord(
         id,
         revisions,
@@ -102,9 +106,20 @@ public record FolderRecord(
         deletedEdits);
   }
 
+  /**
+   * Returns the winner of the field of {@code edit} in {@code id}, or {@code id} if it has none.
+   */
+  private static Id findOwnRevision(ReplicaSnapshot snapshot, Id id, @Nullable Revision edit) {
+    Revision own =
+        edit == null || edit.key().subject().equals(id)
+            ? edit
+            : snapshot.findWinner(new RecordKey(id, edit.key().field()));
+    return own == null ? id : own.id();
+  }
+
   /** Returns the folder with a null {@link #rule}. */
   public static FolderRecord decodeUnparsed(ReplicaSnapshot snapshot, Id id) {
-    return decode(snapshot, id, /* parsesRule= */ false);
+    return decode(snapshot, FolderAliases.EMPTY, id, /* parsesRule= */ false);
   }
 
   /** Returns the name in {@code body}, and the rule and grouping that no property has replaced. */

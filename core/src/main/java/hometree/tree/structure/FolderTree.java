@@ -33,7 +33,8 @@ import org.roaringbitmap.RoaringBitmap;
  *   <li>A deleted folder with a live descendant is a <i>placeholder</i>: shown where it was,
  *       without its rule and links.
  *   <li>A cycle is cut at its least ID, which moves to the root.
- *   <li>Siblings with the same folded name and the same rule are merged.
+ *   <li>Siblings with the same folded name and the same rule are merged. That includes {@link
+ *       FolderAliases}.
  * </ul>
  */
 public final class FolderTree {
@@ -71,12 +72,14 @@ public final class FolderTree {
   private static final Comparator<FolderRecord> DEFINITION_ORDER =
       Comparator.comparing(FolderRecord::deleted).thenComparing(FolderRecord::id);
 
-  public static final FolderTree EMPTY = new FolderTree(Bitmaps.EMPTY);
+  public static final FolderTree EMPTY = new FolderTree(Bitmaps.EMPTY, FolderAliases.EMPTY);
 
   public final Node root = new Node("", null, List.of(FolderRecord.ROOT));
 
   /** The record numbers of all folders. Only those that are shown are decoded. */
   public final RoaringBitmap records;
+
+  public final FolderAliases aliases;
 
   private final Map<Id, FolderRecord> liveFolders = new HashMap<>();
   private final Map<Id, Node> nodes = new HashMap<>();
@@ -85,7 +88,8 @@ public final class FolderTree {
   /** The folders that a deletion covers, apart from their links and properties. */
   private final RoaringBitmap coveredRecords = new RoaringBitmap();
 
-  private FolderTree(RoaringBitmap records) {
+  private FolderTree(RoaringBitmap records, FolderAliases aliases) {
+    this.aliases = aliases;
     this.records = records;
   }
 
@@ -96,15 +100,19 @@ public final class FolderTree {
     if (changedRecords.isEmpty()) {
       return this;
     }
-    FolderTree tree = new FolderTree(RoaringBitmap.andNot(records, changedRecords));
+    FolderTree tree =
+        new FolderTree(RoaringBitmap.andNot(records, changedRecords), FolderAliases.read(snapshot));
     for (int record : changedRecords) {
       int row = snapshot.findRow(record);
       if (row != NONE && table.getType(row) == RecordType.FOLDER) {
         tree.records.add(record);
       }
     }
-    StoredFolders stored = new StoredFolders(snapshot, links, tree.records);
-    RoaringBitmap affectedRecords = findAffectedRecords(table, stored, changedRecords);
+    StoredFolders stored = new StoredFolders(snapshot, links, tree.records, tree.aliases);
+    RoaringBitmap affectedRecords =
+        tree.aliases.isEmpty()
+            ? findAffectedRecords(table, stored, changedRecords)
+            : RoaringBitmap.or(changedRecords, tree.records);
     tree.liveFolders.putAll(liveFolders);
     tree.coveredRecords.or(RoaringBitmap.andNot(coveredRecords, affectedRecords));
     for (int record : affectedRecords) {
@@ -116,7 +124,8 @@ public final class FolderTree {
           tree.coveredRecords.add(record);
         }
         if (status.isLive()) {
-          tree.liveFolders.put(id, FolderRecord.decode(snapshot, id).asLive());
+          tree.liveFolders.put(
+              id, FolderRecord.decode(snapshot, tree.aliases, id, /* parsesRule= */ true).asLive());
         }
       }
     }

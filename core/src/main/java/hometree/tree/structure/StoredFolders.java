@@ -42,9 +42,12 @@ public final class StoredFolders {
   private final RecordTable table;
   private final Links links;
   private final RoaringBitmap records;
+  private final FolderAliases aliases;
   private final Int2ObjectLinkedOpenHashMap<Status> statuses = new Int2ObjectLinkedOpenHashMap<>();
 
-  public StoredFolders(ReplicaSnapshot snapshot, Links links, RoaringBitmap records) {
+  public StoredFolders(
+      ReplicaSnapshot snapshot, Links links, RoaringBitmap records, FolderAliases aliases) {
+    this.aliases = aliases;
     this.snapshot = snapshot;
     this.table = snapshot.getTable();
     this.links = links;
@@ -57,14 +60,24 @@ public final class StoredFolders {
 
   /** Returns the folder with the text of its rule, but without the parsed rule. */
   public FolderRecord readFolder(int record) {
-    return FolderRecord.decodeUnparsed(snapshot, table.getRecordId(record));
+    return FolderRecord.decode(
+        snapshot, aliases, table.getRecordId(record), /* parsesRule= */ false);
   }
 
   /** Returns the parent after cycles are cut, or NONE at the root. */
   public int getParent(int record) {
-    return Cycles.findLeastMember(table, record, this::getStoredParent) == record
+    int original = findOriginal(record);
+    return Cycles.findLeastMember(table, original, this::getStoredParent) == original
         ? NONE
-        : getStoredParent(record);
+        : getStoredParent(original);
+  }
+
+  /** Returns the alias of {@code record} that holds its {@link FolderAliases#findLocation}. */
+  public int findLocationRecord(int record) {
+    return aliases.isEmpty()
+        ? record
+        : table.findRecord(
+            aliases.findLocation(snapshot, table.getRecordId(record)).key().subject());
   }
 
   /** Returns what the deletions that cover the deleted folder {@code id} had seen. */
@@ -82,7 +95,7 @@ public final class StoredFolders {
         ancestor == NONE ? new Status(true, false, List.of()) : statuses.getAndMoveToLast(ancestor);
     while (!uncached.isEmpty()) {
       int child = uncached.popInt();
-      status = deriveStatus(readFolder(child), status);
+      status = deriveSharedStatus(child, status);
       statuses.put(child, status);
       if (statuses.size() > MAX_CACHED_STATUSES) {
         statuses.removeFirst();
@@ -100,8 +113,7 @@ public final class StoredFolders {
     for (boolean hasGrown = true; hasGrown; ) {
       hasGrown = false;
       for (int record : RoaringBitmap.andNot(records, subtrees)) {
-        if (subtrees.contains(table.getParentRecord(snapshot.findRow(record)))
-            && childTest.test(record)) {
+        if (subtrees.contains(readParentRecord(record)) && childTest.test(record)) {
           subtrees.add(record);
           hasGrown = true;
         }
@@ -137,24 +149,36 @@ public final class StoredFolders {
         .mapToObj(this::readFolder);
   }
 
+  /** An edit of any alias keeps all of them from a deletion. */
+  private Status deriveSharedStatus(int record, Status parent) {
+    return aliases.listAliases(table.getRecordId(record)).stream()
+        .map(alias -> deriveStatus(readFolder(table.findRecord(alias)), parent))
+        .reduce((left, right) ->
+            left.isLive() || right.isLive()
+                ? new Status(true, left.isCovered() && right.isCovered(), List.of())
+                : left)
+        .orElseThrow();
+  }
+
   private Status deriveStatus(FolderRecord folder, Status parent) {
     List<VersionVector> deletions = new ArrayList<>(parent.deletedEdits());
     deletions.removeIf(deletion -> !hasSeenInParent(deletion, folder));
     if (!folder.deletedEdits().getEntries().isEmpty()) {
+      Id deletedAlias = aliases.findLocation(snapshot, folder.id()).key().subject();
       deletions.addAll(
           VectorProperties.listVectors(
-              snapshot.findState(new RecordKey(folder.id(), Fields.DELETED_EDITS))));
+              snapshot.findState(new RecordKey(deletedAlias, Fields.DELETED_EDITS))));
     }
     if (isSupersededDuplicate(folder)) {
       return new Status(false, true, deletions);
     }
     VersionVector seen = joinVectors(deletions);
-    Predicate<Id> isSeen = edit -> SalvagedEdits.isCovered(snapshot, seen, folder.id(), edit);
+    Predicate<Id> isSeen = edit -> aliases.isCovered(snapshot, seen, folder.id(), edit);
     VersionVector inert =
         seen.join(
             FolderRecord.joinVectors(
                 snapshot.findState(new RecordKey(folder.id(), Fields.INERT_EDITS))));
-    Predicate<Id> isInert = edit -> SalvagedEdits.isCovered(snapshot, inert, folder.id(), edit);
+    Predicate<Id> isInert = edit -> aliases.isCovered(snapshot, inert, folder.id(), edit);
     boolean isCovered =
         (folder.deleted()
                 || (!deletions.isEmpty()
@@ -171,7 +195,8 @@ public final class StoredFolders {
             && links
                 .streamRevisions(table, folder.id())
                 .allMatch(link ->
-                    SalvagedEdits.isCovered(snapshot, inertLinks, link.key().subject(), link.id()))
+                    SalvagedEdits.isCovered(snapshot, inertLinks, link.key().subject(), link.id())
+                        || aliases.isCovered(snapshot, inertLinks, folder.id(), link.id()))
         ? new Status(false, true, deletions)
         : new Status(true, isCovered, List.of());
   }
@@ -194,12 +219,13 @@ public final class StoredFolders {
    * A vector also covers earlier changes outside the deleted subtree, which a move can bring in.
    */
   private boolean hasSeenInParent(VersionVector deletion, FolderRecord folder) {
-    RecordState location =
-        Objects.requireNonNull(snapshot.findState(RecordKey.ofEntity(folder.id())));
-    return Stream.concat(location.leaves().stream(), location.history().stream())
+    List<Id> parents = aliases.listAliases(folder.parent());
+    return aliases.listAliases(folder.id()).stream()
+        .map(alias -> Objects.requireNonNull(snapshot.findState(RecordKey.ofEntity(alias))))
+        .flatMap(location -> Stream.concat(location.leaves().stream(), location.history().stream()))
         .anyMatch(revision ->
-            revision.body().parent().equals(folder.parent())
-                && SalvagedEdits.isCovered(snapshot, deletion, folder.id(), revision.id()));
+            parents.contains(revision.body().parent())
+                && aliases.isCovered(snapshot, deletion, folder.id(), revision.id()));
   }
 
   private static VersionVector joinVectors(List<VersionVector> vectors) {
@@ -214,7 +240,17 @@ public final class StoredFolders {
   }
 
   private int getStoredParent(int record) {
-    int parent = table.getParentRecord(snapshot.findRow(record));
-    return records.contains(parent) ? parent : NONE;
+    int parent = readParentRecord(record);
+    return records.contains(parent) ? findOriginal(parent) : NONE;
+  }
+
+  private int readParentRecord(int record) {
+    return table.getParentRecord(snapshot.findRow(findLocationRecord(record)));
+  }
+
+  private int findOriginal(int record) {
+    return aliases.isEmpty()
+        ? record
+        : table.findRecord(aliases.listAliases(table.getRecordId(record)).getFirst());
   }
 }

@@ -126,10 +126,10 @@ public final class DeletedFolders {
   private static RoaringBitmap findDeletedTogether(TreeState state, int record) {
     StoredFolders stored = state.openStoredFolders();
     Deque<FolderRecord> descendants = new ArrayDeque<>();
-    int root = record;
+    int root = stored.findLocationRecord(record);
     while (!hasOwnDeletion(state, root)) {
       descendants.addFirst(FolderRecord.decode(state.snapshot, state.table.getRecordId(root)));
-      root = stored.getParent(root);
+      root = stored.findLocationRecord(stored.getParent(root));
     }
     DeletionKey key = DeletionKey.of(state, root);
     RoaringBitmap merged =

@@ -63,7 +63,10 @@ public final class Inspector {
       } else if (field.startsWith(Fields.TAG_PREFIX)) {
         String tag = field.substring(Fields.TAG_PREFIX.length());
         tagsByFoldedForm.merge(Names.foldText(tag), tag, (a, b) -> a.compareTo(b) <= 0 ? a : b);
-      } else if (field.startsWith(Fields.LINK_PREFIX) && state.folders.isLive(body.parent())) {
+      } else if (field.startsWith(Fields.LINK_PREFIX)
+          && state.folders.isLive(body.parent())
+          && !state.folders.aliases.isLinkRemoved(
+              state.snapshot, record.key().subject(), body.parent())) {
         linkFolderIds.put(DeletedFolders.getLastPath(state, body.parent()), body.parent());
       }
     }
