@@ -33,6 +33,11 @@ The service worker forwards `members/HOST/...`. Calling the members directly nee
 Because a forwarded response has the page's origin, the worker sets the sandbox policy itself. The member is part of the URL, so the worker has no state and each tab chooses for itself.
 Chromium's link downloads bypass the worker; a hidden frame does not.
 
+Three cold starts of Chromium with the paired device stopped showed another member's new tag after 3.9, 2.9 and 2.3 s, on a small tree and a loaded machine.
+
+**Not built: edits through a member that is behind.** They wait, as they do for a restored device. Such a member could take an edit whose entry and bases it has,
+but its refusals could not be final, and the proof that an edit counts once assumes that every member covers the phone's session.
+
 ## What no design fixes
 
 - **The shared key of earlier versions.** The thief and the NAS hold the same key, and the phone's browser trusts it, so no handshake distinguishes them. Only a person can change what a browser trusts.

@@ -5,14 +5,13 @@ Cause: WebKit stores no blob in a private window, so no file could be pinned.
 """
 
 import hashlib
-import os
 import random
 import signal
 import time
 
 from household import wait_for_convergence
 from member_support import TICKET, VOLUME, read_json, start_members, wait_for_member
-from phone_support import IS_CONTROL, require_condition, run_phone_case, write_files
+from phone_support import IS_CONTROL, require_condition, run_phone_case, send_signal, write_files
 from webkit_phone import WebKitPhone
 
 CONTENT = random.Random(1).randbytes(30_000_000)
@@ -51,12 +50,10 @@ def find_violation() -> str | None:
         if not IS_CONTROL:
             process_ids = phone.list_page_processes()
             require_condition(lambda: process_ids, "the processes of the pages", 1)
-            for process_id in process_ids:
-                os.kill(process_id, signal.SIGSTOP)
+            send_signal(process_ids, signal.SIGSTOP)
             desktop.edit_entry(TICKET, add_tags=["train"])
             time.sleep(12)  # Longer than every timeout of the page.
-            for process_id in process_ids:
-                os.kill(process_id, signal.SIGCONT)
+            send_signal(process_ids, signal.SIGCONT)
             require_condition(lambda: read_json(phone, "stat", path=TICKET)["tags"] == ["train"], "the tag")
             phone.call_session("POST", "window", {"handle": first_tab})
             phone.call_session("DELETE", "window")

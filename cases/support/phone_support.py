@@ -17,6 +17,7 @@ import threading
 import time
 import traceback
 import urllib.parse
+from pathlib import Path
 
 from household import wait_until
 
@@ -68,6 +69,20 @@ def find_free_port():
             reservation.detach()
             return port
     raise RuntimeError(f"no port in {PORT_RANGE} is free")
+
+
+def list_descendants(process_id: int) -> list[int]:
+    child_ids = []
+    for path in Path(f"/proc/{process_id}").glob("task/*/children"):
+        with contextlib.suppress(OSError):
+            child_ids += map(int, path.read_text().split())
+    return [other_id for child_id in child_ids for other_id in [child_id, *list_descendants(child_id)]]
+
+
+def send_signal(process_ids: list[int], number: int) -> None:
+    for process_id in process_ids:
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(process_id, number)
 
 
 def write_files(directory, contents_by_name):

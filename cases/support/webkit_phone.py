@@ -8,15 +8,7 @@ import time
 import urllib.parse
 from pathlib import Path
 
-from phone_support import Phone, find_free_port, require_condition
-
-
-def list_descendants(process_id: int) -> list[int]:
-    child_ids = []
-    for path in Path(f"/proc/{process_id}").glob("task/*/children"):
-        with contextlib.suppress(OSError):
-            child_ids += map(int, path.read_text().split())
-    return [other_id for child_id in child_ids for other_id in [child_id, *list_descendants(child_id)]]
+from phone_support import Phone, find_free_port, list_descendants, require_condition
 
 
 class WebKitPhone(Phone):
