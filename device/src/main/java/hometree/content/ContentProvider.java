@@ -21,6 +21,7 @@ import hometree.tree.copies.Fingerprint;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /** What this device can supply without the network, to its own clients and to other devices. */
@@ -33,6 +34,7 @@ public final class ContentProvider {
   private final ContentCache cache;
   private final ThumbnailCache thumbnails;
   private final ServedChecksums checksums = new ServedChecksums(CHECKSUM_CAPACITY_BYTES);
+  volatile Consumer<Id> digestRequester = _ -> {};
 
   ContentProvider(
       Replica replica, LocalFiles localFiles, ContentCache cache, ThumbnailCache thumbnails) {
@@ -89,6 +91,12 @@ public final class ContentProvider {
     return recorded != null && (checksums.isHashed(key) || !mayHideWrites(key))
         ? recorded
         : recordDigest(key, hashFile(key));
+  }
+
+  /** Has the digest of {@code key}, a file on an attached volume, recorded in the background. */
+  public void queueDigest(ContentKey key) {
+    resolveAttached(key.file(), key.version());
+    digestRequester.accept(key.file());
   }
 
   private byte[] recordDigest(ContentKey key, byte[] value) {

@@ -39,6 +39,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BinaryOperator;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -59,6 +60,7 @@ public final class ContentService implements AutoCloseable {
   private final Reachability reachability;
   private final CopyFallback copies;
   private final FileOpener opener;
+  private final ContentProvider provider;
   private final Derivations derivations;
   private final ThumbnailRenderer renderer;
   private final ThumbnailCache thumbnails;
@@ -88,7 +90,7 @@ public final class ContentService implements AutoCloseable {
     ContentThrottle throttle = new ContentThrottle(peers, System::nanoTime);
     pool = new ConnectionPool(peers, throttle);
     reachability = new Reachability(replica, localFiles, peers, pool);
-    ContentProvider provider = new ContentProvider(replica, localFiles, cache, thumbnails);
+    provider = new ContentProvider(replica, localFiles, cache, thumbnails);
     RemoteFiles remoteFiles =
         new RemoteFiles(
             pool, cache, reachability, unreachableFiles, new UnlistedRevisions(replica));
@@ -184,6 +186,19 @@ public final class ContentService implements AutoCloseable {
    */
   public DerivedData getDigest(Id file, String path) {
     return derivations.getDigest(file, path);
+  }
+
+  /**
+   * Has the owner of {@code file} record its digest in the background. Returns false if the owner
+   * is known to be unreachable.
+   */
+  public boolean tryQueueDigest(Id file) {
+    return derivations.tryQueueDigest(file);
+  }
+
+  /** Sets what hashes a local file for {@link #tryQueueDigest}. */
+  public void setDigestRequester(Consumer<Id> requester) {
+    provider.digestRequester = requester;
   }
 
   /** Returns whether the content version of {@code revision} has had another name or parent. */

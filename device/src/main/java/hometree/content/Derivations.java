@@ -65,6 +65,21 @@ final class Derivations {
                     .fetchResult(PeerRequest.ofVerifyDigest(listed.getKey())));
   }
 
+  boolean tryQueueDigest(Id file) {
+    ListedFile listed = ListedFile.resolve(replica.getSnapshot(), file);
+    if (localFiles.isAvailable(listed.volumeId())) {
+      provider.queueDigest(listed.getKey());
+    } else if (reachability.getVolumeAvailability(listed.volumeId(), listed.volume().host())
+        == Availability.OFFLINE) {
+      return false;
+    } else {
+      remoteFiles
+          .startSearch(listed, ReadDeadline.startNow())
+          .fetchResult(PeerRequest.ofQueueDigest(listed.getKey()));
+    }
+    return true;
+  }
+
   DerivedData getThumbnail(Id file, String path, ThumbnailSize size) {
     return derive(
         file,

@@ -38,6 +38,10 @@ public record PeerRequest(
     return ofHashing(FrameType.VERIFY_DIGEST, key);
   }
 
+  public static PeerRequest ofQueueDigest(ContentKey key) {
+    return of(FrameType.QUEUE_DIGEST, Protocol.encodeKey(key), Protocol.BUSY_TIMEOUT);
+  }
+
   static PeerRequest ofVerifyChunks(ContentKey key, ChunkRun run) {
     ByteWriter payload =
         Protocol.encodeKey(key).writeVarint(run.position()).writeVarint(run.checksums().length);

@@ -81,7 +81,9 @@ public final class Protocol {
      * A content key, an aligned position and a list of chunk checksums, which the owner compares
      * with its disk. The result is empty.
      */
-    VERIFY_CHUNKS
+    VERIFY_CHUNKS,
+    /** A content key, whose digest the owner records in the background. The result is empty. */
+    QUEUE_DIGEST
   }
 
   private Protocol() {}

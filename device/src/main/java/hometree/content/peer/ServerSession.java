@@ -132,6 +132,10 @@ final class ServerSession {
       }
       case DIGEST -> provider.computeDigest(Protocol.decodeKey(request));
       case VERIFY_DIGEST -> provider.verifyDigest(Protocol.decodeKey(request));
+      case QUEUE_DIGEST -> {
+        provider.queueDigest(Protocol.decodeKey(request));
+        yield new byte[0];
+      }
       case VERIFY_CHUNKS -> verifyChunks(request);
       case THUMBNAIL ->
           provider.getThumbnail(

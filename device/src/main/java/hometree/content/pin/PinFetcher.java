@@ -59,6 +59,7 @@ final class PinFetcher {
   private final ContentService content;
   private final Executor executor;
   private final RetainedContent retained;
+  private final DigestRequests digestRequests;
 
   private final Map<Item, String> errors = new ConcurrentHashMap<>();
 
@@ -73,6 +74,7 @@ final class PinFetcher {
   PinFetcher(ContentService content, Executor executor) {
     this.executor = executor;
     this.content = content;
+    digestRequests = new DigestRequests(content);
     retained = new RetainedContent(content.getCache());
   }
 
@@ -116,7 +118,10 @@ final class PinFetcher {
                 () -> {
                   fetchFiles(plan, missingBySource.getOrDefault(source, List.of()), isCancelled);
                   confirmRenamedFiles(plan.getView().getSnapshot(), source, files, isCancelled);
+                  digestRequests.requestDigests(
+                      plan.getView().getSnapshot(), source, files, isCancelled);
                 }));
+    digestRequests.retainSources(tasks.keySet());
     confirmedRenames.keySet().retainAll(tasks.keySet());
     sourcesWithUnconfirmedRenames.retainAll(tasks.keySet());
     return tasks;

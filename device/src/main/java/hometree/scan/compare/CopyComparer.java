@@ -57,7 +57,12 @@ public final class CopyComparer {
     FINGERPRINT,
     STORAGE_CHECK,
     VERIFICATION,
-    CONFIRMATION
+    CONFIRMATION,
+    PINNED_DIGEST;
+
+    boolean isRequest() {
+      return this == REQUESTED_DIGEST || this == PINNED_DIGEST;
+    }
   }
 
   /**
@@ -73,6 +78,7 @@ public final class CopyComparer {
   private final ComparisonQueue queue;
   private final UnmarkedDiskSearch unmarkedDisks;
   private final NavigableSet<Id> requestedFiles = new ConcurrentSkipListSet<>();
+  private final NavigableSet<Id> pinnedFiles = new ConcurrentSkipListSet<>();
 
   /** The jobs that a step left unfinished, so that a huge file delays only its own kind. */
   private final Map<Purpose, Job> suspendedJobs = new EnumMap<>(Purpose.class);
@@ -106,11 +112,17 @@ public final class CopyComparer {
     requestedFiles.add(file);
   }
 
+  /** As {@link #requestDigest}, for a file that a device has pinned, after all other work. */
+  public void requestPinnedDigest(Id file) {
+    pinnedFiles.add(file);
+  }
+
   /** Returns whether every local file that needs it has been compared, or could not be read. */
   public boolean isIdle() {
     // A step sets the flag before it takes work, and clears it after it has committed the results.
     return !isWorking
         && requestedFiles.isEmpty()
+        && pinnedFiles.isEmpty()
         && !queue.isBehind(replica.getSnapshot())
         && !unmarkedDisks.isBehind(replica.getSnapshot())
         && !isWorking;
@@ -192,6 +204,7 @@ public final class CopyComparer {
             case STORAGE_CHECK -> queue.uncheckedStorageRows.isEmpty();
             case VERIFICATION -> queue.unverifiedRows.isEmpty();
             case CONFIRMATION -> queue.unconfirmedRows.isEmpty();
+            case PINNED_DIGEST -> pinnedFiles.isEmpty();
           };
       if (!isEmpty || suspendedJobs.containsKey(purpose)) {
         return purpose;
@@ -264,7 +277,8 @@ public final class CopyComparer {
       int row =
           switch (purpose) {
             case WITHDRAWAL -> removeFirst(queue.unprovenRows);
-            case REQUESTED_DIGEST -> takeRequestedRow();
+            case REQUESTED_DIGEST -> takeRequestedRow(requestedFiles);
+            case PINNED_DIGEST -> takeRequestedRow(pinnedFiles);
             case FINGERPRINT -> removeFirst(queue.candidateRows);
             case STORAGE_CHECK -> removeFirst(queue.uncheckedStorageRows);
             case VERIFICATION -> removeFirst(queue.unverifiedRows);
@@ -273,8 +287,8 @@ public final class CopyComparer {
       return row != NONE && snapshot.isLive(row) ? snapshot.getTable().readWinner(row) : null;
     }
 
-    private int takeRequestedRow() {
-      RecordKey file = RecordKey.ofEntity(requestedFiles.removeFirst());
+    private int takeRequestedRow(NavigableSet<Id> files) {
+      RecordKey file = RecordKey.ofEntity(files.removeFirst());
       if (!Objects.equals(snapshot.findWinner(file), replica.getSnapshot().findWinner(file))) {
         laterRequests.add(file.subject());
         return NONE;
@@ -303,7 +317,7 @@ public final class CopyComparer {
         }
       } catch (HometreeException e) {
         LOG.debug("cannot hash file {}: {}", file.key().subject(), e.getMessage());
-        if (purpose != Purpose.REQUESTED_DIGEST && row != NONE) {
+        if (!purpose.isRequest() && row != NONE) {
           queue.deferRow(row, purpose == Purpose.CONFIRMATION);
         }
       }
@@ -320,7 +334,7 @@ public final class CopyComparer {
       boolean isNeeded =
           switch (purpose) {
             case WITHDRAWAL -> false;
-            case REQUESTED_DIGEST ->
+            case REQUESTED_DIGEST, PINNED_DIGEST ->
                 Digests.findDigest(snapshot, id, file.contentVersion()) == null;
             case FINGERPRINT -> recorded == null;
             case STORAGE_CHECK -> recorded != null && localFiles.findUnverified(id) == null;
@@ -349,13 +363,13 @@ public final class CopyComparer {
               if (withdrawn != null) {
                 output.addFingerprint(file, withdrawn, storage);
               }
-              if (purpose == Purpose.REQUESTED_DIGEST) {
+              if (purpose.isRequest()) {
                 output.addDigest(file, digest);
               }
             });
       }
       FileHasher wholeFile = FileHasher.ofWholeFile(file);
-      if (purpose == Purpose.REQUESTED_DIGEST) {
+      if (purpose.isRequest()) {
         return new Job(file, wholeFile, (output, digest) -> output.addDigest(file, digest));
       }
       if (recorded != null && (purpose != Purpose.STORAGE_CHECK || recorded.hasDigest())) {
