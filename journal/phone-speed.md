@@ -3,6 +3,19 @@
 `./hometree bench-phones` made all figures: 3 million files, 200 rule folders, a NAS on two cores, and Chromium with a quarter of one core for all its processes, at 20 Mbit/s.
 Other work kept the 32 cores at load averages of 40 to 90, so CPU times are inflated and wall times vary by a third. [The design](phone-records.md) is described separately.
 
+## Against 0.3.0
+
+| | 0.3.0 | Rows |
+|---|---|---|
+| Successive backlogs, one phone | 67, 158 and 98 s; 28 to 62 MB; 85 to 142 CPU-seconds on the NAS | 10.1, 11.0 and 13.3 s; 4.2 to 5.5 MB; 9 to 14 CPU-seconds |
+| Six phones | 149 s, once, as the fourth backlog | 11.7 to 15.1 s in five |
+| First sync, one phone | 90 s, 126 MB | 45 s, 44 MB |
+| A tag, one phone | 1.9 to 4.0 s; 121 s after a restart | 0.25, 0.28 and 1.5 s; 4.5 s after a restart, and 15 s with 270,000 tags |
+
+The two did not alternate: they ran at overlapping times on different cores. The older NAS kept its disk, and had little to hash. The older page's offline search failed the comparison with the NAS, so it has no offline figures.
+With a whole core for each browser, six phones took 8.7 to 14.5 s for a backlog and 34 s for a first sync, but at load averages of 150 to 175, so that says little.
+Offline, with a whole core, the first page took 1.2 s, 2 million photos 0.4 to 1.1 s, and a search 2.1 to 2.4 s.
+
 ## The roofline
 
 | Stage of a backlog of 300,000 changes | Least time | Measured at the end |
