@@ -30,6 +30,6 @@ The same holds for an invitation, an exclusion and the tree. `RestoredAccessTest
 Withholding the tree of every copy was tried, and refused the release fixtures, which are copies that lost nothing. A directory that was moved and one that was restored leave the same inodes,
 so without a witness, a marker or a token both show their tree: `movedStateDirectoryShowsItsTreeWithoutAPeer`.
 
-A device that is the only member has no newer tree to wait for, since no copy of it remains: `restoredDeviceThatIsTheOnlyMemberShowsItsBackup`.
+A device that is the only member has no newer tree to wait for, since no copy of it remains: `restoredDeviceThatIsTheOnlyMemberShowsItsBackup`. The store alone cannot tell that, because the snapshot may precede the first join, so the witness says whether there were other members.
 
 A phone's edit that an undetected rollback has lost is applied again when the phone repeats it, which is what the phone asks for. If the first application had reached a peer, the two [count once](edits-through-any-member.md).

@@ -14,6 +14,7 @@ import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.lang.ArchCondition;
+import hometree.platform.LocalAccount;
 import hometree.platform.Platform;
 import hometree.platform.UserEnvironment;
 import hometree.platform.UserService;
@@ -110,7 +111,13 @@ class ArchitectureTest {
         .dependOnClassesThat(
             resideInAPackage("hometree.platform..")
                 .and(not(resideInAPackage("hometree.platform.rocksdb")))
-                .and(not(belongToAnyOf(Platform.class, UserService.class, UserEnvironment.class))))
+                .and(
+                    not(
+                        belongToAnyOf(
+                            Platform.class,
+                            LocalAccount.class,
+                            UserService.class,
+                            UserEnvironment.class))))
         .check(PRODUCT);
   }
 

@@ -20,6 +20,7 @@ public final class RollbackStatus {
   private volatile boolean isLossAccepted;
   private volatile boolean isBehindMarker;
   private volatile boolean isScanAccepted;
+  private volatile boolean hadOtherMembers;
 
   RollbackStatus(Supplier<ReplicaSnapshot> snapshots) {
     this.snapshots = snapshots;
@@ -55,6 +56,15 @@ public final class RollbackStatus {
   /** Returns whether the operator has told this process to record a volume without its peers. */
   public boolean isScanAccepted() {
     return isScanAccepted;
+  }
+
+  /** Returns whether the lost state had other members, whose enrolment may be lost with it. */
+  public boolean hadOtherMembers() {
+    return hadOtherMembers;
+  }
+
+  public void markHadOtherMembers() {
+    hadOtherMembers = true;
   }
 
   public void markScanAccepted() {

@@ -11,9 +11,11 @@ import hometree.platform.windows.WindowsPlatform;
 import hometree.runtime.PageMemory;
 import hometree.scan.disk.VolumeFileSystem;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The operating system. Supporting another one means implementing this interface. Thread-safe.
@@ -92,5 +94,13 @@ public interface Platform {
   /** Returns the runner of the optional programs on this process's search path. */
   default ProgramRunner getProgramRunner() {
     return new LimitedProgramRunner();
+  }
+
+  /**
+   * Returns who owns the end {@code client} of a connection, or null if the system does not tell.
+   */
+  default @Nullable LocalAccount findClientAccount(
+      InetSocketAddress server, InetSocketAddress client) {
+    return null;
   }
 }

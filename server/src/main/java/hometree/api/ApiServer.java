@@ -3,7 +3,7 @@ package hometree.api;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import hometree.api.access.Credential;
-import hometree.api.access.HostPolicy;
+import hometree.api.access.LocalAccounts;
 import hometree.api.access.LoginCodes;
 import hometree.api.access.LoginEndpoints;
 import hometree.api.access.RequestGuard;
@@ -105,7 +105,7 @@ public final class ApiServer implements AutoCloseable {
                 new StatusEndpoints(node),
                 new EventEndpoints(node, changes),
                 new MetricsEndpoints(node, metrics),
-                new LoginEndpoints(loginCodes, owner, url),
+                new LoginEndpoints(loginCodes, owner, url, new LocalAccounts(node.getStore())),
                 new LanEndpoints(node.getTree(), lan, loginCodes),
                 new DeltaEndpoints(node),
                 new DeliveryEndpoints(node),
@@ -175,7 +175,8 @@ public final class ApiServer implements AutoCloseable {
     Credential processOwner = new Credential(Credential.generateSecret(), Route.Role.OWNER);
     List<Credential> credentials =
         List.of(owner, processOwner, Credential.deriveReader(owner.token()));
-    startListener(listener, new RequestGuard(HostPolicy.LOOPBACK, () -> credentials, null));
+    startListener(
+        listener, new RequestGuard(() -> credentials, new LocalAccounts(node.getStore())));
     addressFile.publishContent(
         listener.getPort(),
         Json.encodeObject(json -> {

@@ -121,6 +121,10 @@ public final class Exchange implements AutoCloseable {
     return request.getBeginNanoTime();
   }
 
+  public ConnectionMetaData getConnection() {
+    return request.getConnectionMetaData();
+  }
+
   public boolean isHead() {
     return request.getMethod().equals("HEAD");
   }

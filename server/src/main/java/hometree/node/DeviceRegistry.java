@@ -15,9 +15,11 @@ import hometree.sync.SyncStatus;
 import hometree.transport.Address;
 import hometree.transport.PeerState;
 import hometree.transport.Transport;
+import hometree.transport.membership.Claim;
 import hometree.transport.membership.Membership;
 import hometree.transport.membership.MembershipLog;
 import hometree.transport.membership.RetirementNotice;
+import hometree.transport.membership.Statement;
 import hometree.transport.tls.DeviceKey;
 import java.util.ArrayList;
 import java.util.Base64;
@@ -58,6 +60,8 @@ final class DeviceRegistry {
 
   /** That of {@link #identity}. */
   private volatile Membership membership;
+
+  private volatile Set<String> revokedClients = Set.of();
 
   DeviceRegistry(
       Replica replica,
@@ -143,10 +147,26 @@ final class DeviceRegistry {
     saveIdentity();
   }
 
+  /** Tells the connected peers at once. {@link #saveKnownMembers} saves it if it can. */
+  synchronized void announceRevocations(List<String> clientIds) {
+    List<Statement> statements =
+        clientIds.stream()
+            .map(id ->
+                Statement.signClaim(
+                    deviceKey, identity.household(), new Claim.ClientRevocation(id)))
+            .toList();
+    setIdentity(identity.withLog(identity.log().addStatements(identity.household(), statements)));
+  }
+
+  Set<String> getRevokedClients() {
+    return revokedClients;
+  }
+
   private void setIdentity(Identity next) {
     boolean hasNewOrder = !next.log().computeOrder().equals(identity.log().computeOrder());
     identity = next;
     membership = next.getMembership();
+    revokedClients = next.log().collectRevokedClients();
     engine.setKnownMembers(membership.active().keySet());
     transport.setMembership(membership);
     if (hasNewOrder) {

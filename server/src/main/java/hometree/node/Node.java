@@ -36,6 +36,7 @@ import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedDeque;
@@ -354,6 +355,16 @@ public final class Node implements AutoCloseable {
    */
   public DeviceStatus retireDevice(String nameOrId) {
     return devices.retireDevice(nameOrId);
+  }
+
+  /** Tells every member that {@code clientIds} are revoked, without needing any disk. */
+  public void announceRevocations(List<String> clientIds) {
+    devices.announceRevocations(clientIds);
+  }
+
+  /** Returns the IDs that any member has passed to {@link #announceRevocations}. */
+  public Set<String> getRevokedClients() {
+    return devices.getRevokedClients();
   }
 
   /** Returns a code that enrols one device within {@code lifetime}. */

@@ -61,8 +61,8 @@ final class RollbackWitness implements AutoCloseable {
           Fields.EXCLUDED_DIRECTORIES);
 
   /** The replica had {@code vector} when its records about access had the hash {@code digest}. */
-  private record Content(long digest, VersionVector vector) {
-    static final Content NONE = new Content(0, VersionVector.EMPTY);
+  private record Content(long digest, VersionVector vector, boolean hasOtherMembers) {
+    static final Content NONE = new Content(0, VersionVector.EMPTY, false);
   }
 
   private final Replica replica;
@@ -135,7 +135,11 @@ final class RollbackWitness implements AutoCloseable {
       return;
     }
     ReplicaSnapshot snapshot = replica.getSnapshot();
-    Content current = new Content(computeDigest(snapshot), snapshot.getVector());
+    Content current =
+        new Content(
+            computeDigest(snapshot),
+            snapshot.getVector(),
+            snapshot.getHousehold().getActiveMembers().size() > 1);
     for (VolumeStatus volume : listFixedVolumes()) {
       CompletableFuture<Content> task = tasks.computeIfAbsent(volume.id(), _ -> startRead(volume));
       if (!task.isDone() || !isOwnDisk(volume, task.join())) {
@@ -162,6 +166,9 @@ final class RollbackWitness implements AutoCloseable {
     return CompletableFuture.supplyAsync(
         () -> {
           Content content = readFile(getFile(volume));
+          if (content.hasOtherMembers && !replica.getSnapshot().covers(content.vector)) {
+            replica.getRollbackStatus().markHadOtherMembers();
+          }
           gate.reportHeldChanges(content.vector);
           return content;
         },
@@ -175,7 +182,7 @@ final class RollbackWitness implements AutoCloseable {
     try (InputStream input = Files.newInputStream(file, LinkOption.NOFOLLOW_LINKS)) {
       ByteReader reader = ByteReader.ofChecksummed(input.readNBytes(MAX_FILE_BYTES));
       return reader.readDeviceId().equals(replica.getDeviceId())
-          ? new Content(reader.readLong(), reader.readVector())
+          ? new Content(reader.readLong(), reader.readVector(), reader.readBoolean())
           : Content.NONE;
     } catch (IOException | MalformedDataException e) {
       LOG.debug("cannot read {}: {}", file, e.toString());
@@ -194,6 +201,7 @@ final class RollbackWitness implements AutoCloseable {
             .writeDeviceId(replica.getDeviceId())
             .writeLong(content.digest)
             .writeVector(content.vector)
+            .writeBoolean(content.hasOtherMembers)
             .toChecksummedArray();
     try {
       if (Files.isDirectory(getDirectory(volume), LinkOption.NOFOLLOW_LINKS)) {

@@ -104,7 +104,8 @@ public final class SessionGate {
     if (status.isRestricted()
         && status.isProven()
         && !status.isScanAccepted()
-        && replica.getSnapshot().getHousehold().getActiveMembers().size() > 1) {
+        && (status.hadOtherMembers()
+            || replica.getSnapshot().getHousehold().getActiveMembers().size() > 1)) {
       awaitConfirmedState();
     }
   }

@@ -9,6 +9,8 @@ import hometree.api.lan.SharedAuthorities;
 import hometree.codec.ByteReader;
 import hometree.codec.ByteWriter;
 import hometree.model.Body;
+import hometree.model.ErrorCode;
+import hometree.model.HometreeException;
 import hometree.model.Id;
 import hometree.model.RecordKey;
 import hometree.model.VersionVector;
@@ -312,6 +314,15 @@ class RestoredAccessTest extends PairedClientFixture {
   }
 
   @Test
+  void snapshotFromBeforeTheFirstJoinShowsNoOlderTree() throws IOException {
+    Path backup = createBackup();
+    device.enrolDevice(temporary.resolve("laptop"), "laptop").close();
+    rollBackSnapshot(backup);
+
+    owner.get("/v1/list?path=/Shared").assertProblem(503, "replica_behind");
+  }
+
+  @Test
   void movedStateDirectoryShowsItsTreeWithoutAPeer() throws IOException {
     device.enrolDevice(temporary.resolve("laptop"), "laptop").close();
     device.close();
@@ -420,6 +431,56 @@ class RestoredAccessTest extends PairedClientFixture {
     Files.delete(file);
     waitUntil("the settings are saved", () -> Files.isRegularFile(file));
     assertThat(file).content().doesNotContain("tablet");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void revocationThatNoDiskTakesOutlastsARestartOnlyThroughAPeer(boolean hasPeer)
+      throws IOException {
+    TestClient tablet = pairTablet(CHILD_FOLDERS);
+    try (TestDevice laptop = device.enrolDevice(temporary.resolve("laptop"), "laptop")) {
+      laptop.node().setPaused(!hasPeer);
+      waitUntil(
+          "the link has settled",
+          () -> device.node().getStatus().peers().getFirst().connected() == hasPeer);
+      List<Path> files =
+          Stream.of("lan.json", "identity", "revocations").map(device.home()::resolve).toList();
+      waitUntil("the revocation log exists", () -> Files.exists(files.getLast()));
+      device
+          .node()
+          .getReplica()
+          .setChangeGuard(() -> {
+            throw new HometreeException(ErrorCode.STORAGE_FAILURE, "the disk is full");
+          });
+      for (Path file : files) {
+        Files.copy(file, temporary.resolve(file.getFileName()));
+        replaceWithDirectory(file);
+      }
+
+      assertThat(owner.send("DELETE", "/v1/lan/clients?name=tablet", "").getText())
+          .contains("storage_failure");
+      if (hasPeer) {
+        waitUntil("the peer knows", () -> !laptop.node().getRevokedClients().isEmpty());
+      }
+      device.close();
+      for (Path file : files) {
+        Files.delete(file);
+        Files.move(temporary.resolve(file.getFileName()), file);
+      }
+      restartDevice();
+
+      if (hasPeer) {
+        waitUntil("the peer returns it", () -> !device.node().getRevokedClients().isEmpty());
+        // Applying a revocation aborts all connections, which must precede the test's requests.
+        owner.get("/v1/lan").requireJson();
+      }
+      assertThat(tablet.get("/v1/list").getStatus()).isEqualTo(hasPeer ? 401 : 200);
+    }
+  }
+
+  /** The device may create {@code file} again at any moment. */
+  private static void replaceWithDirectory(Path file) {
+    waitUntil(file + " is a directory", () -> file.toFile().delete() && file.toFile().mkdir());
   }
 
   @Test

@@ -62,7 +62,8 @@ final class WriterGate {
           volume);
     }
     if (replica.getRollbackStatus().isSuspected()
-        && streamOtherMembers().findAny().isPresent()
+        && (replica.getRollbackStatus().hadOtherMembers()
+            || streamOtherMembers().findAny().isPresent())
         && !isAccepted) {
       throw createWait("this device was restored, and waits for a peer; to scan now,", volume);
     }

@@ -17,6 +17,9 @@ public sealed interface Claim {
   /** Signed by a member. {@code attempt} tells it from an earlier retirement that was reversed. */
   record Retirement(DeviceId device, int attempt) implements Claim {}
 
+  /** Signed by a member. It reaches peers from, and on, a disk that can store no record. */
+  record ClientRevocation(String clientId) implements Claim {}
+
   /**
    * Signed by the recovery key. From then on only the statements of {@code members} and of their
    * invitees count.
@@ -72,6 +75,7 @@ public sealed interface Claim {
       case 1 -> new Retirement(reader.readDeviceId(), reader.readCount(Integer.MAX_VALUE));
       case 2 -> Order.read(reader);
       case 3 -> new KeyChange(reader.readDeviceId());
+      case 4 -> new ClientRevocation(reader.readString());
       default -> throw new MalformedDataException("unknown kind of statement " + kind);
     };
   }
@@ -83,6 +87,7 @@ public sealed interface Claim {
           writer.writeByte(1).writeDeviceId(device).writeVarint(attempt);
       case Order order -> order.write(writer.writeByte(2));
       case KeyChange(DeviceId key) -> writer.writeByte(3).writeDeviceId(key);
+      case ClientRevocation(String clientId) -> writer.writeByte(4).writeString(clientId);
     };
   }
 }

@@ -4,6 +4,7 @@ import hometree.codec.ByteReader;
 import hometree.codec.ByteWriter;
 import hometree.model.DeviceId;
 import hometree.transport.membership.Claim.Admission;
+import hometree.transport.membership.Claim.ClientRevocation;
 import hometree.transport.membership.Claim.KeyChange;
 import hometree.transport.membership.Claim.Order;
 import hometree.transport.membership.Claim.Retirement;
@@ -154,6 +155,14 @@ public record MembershipLog(
     return Set.copyOf(retired);
   }
 
+  public Set<String> collectRevokedClients() {
+    return statements.stream()
+        .map(Statement::getClaim)
+        .filter(ClientRevocation.class::isInstance)
+        .map(claim -> ((ClientRevocation) claim).clientId())
+        .collect(Collectors.toUnmodifiableSet());
+  }
+
   /** Returns a retirement of {@code device} that no order has reversed. */
   public Statement signRetirement(DeviceKey key, DeviceId household, DeviceId device) {
     Set<UUID> reversed = computeOrder().reversed();
@@ -198,7 +207,7 @@ public record MembershipLog(
         statements.stream()
             .sorted(
                 Comparator.comparing((Statement other) -> !other.needsRecoveryKey())
-                    .thenComparing(other -> other.getClaim() instanceof Admission))
+                    .thenComparing(other -> !(other.getClaim() instanceof Retirement)))
             .toList()) {
       byteCount += statement.encode().length;
       if (byteCount <= MAX_HANDSHAKE_BYTES) {
@@ -212,7 +221,7 @@ public record MembershipLog(
     return statement.getClaim() instanceof Order && statement.getSigner().equals(findTrustedKey());
   }
 
-  /** Accepts the admissions and retirements whose signer may make them. */
+  /** Accepts the statements of devices whose signer may make them. */
   private Predicate<Statement> createSignerFilter() {
     Predicate<DeviceId> isRecognised = createMemberFilter(computeOrder());
     return statement -> !statement.needsRecoveryKey() && isRecognised.test(statement.getSigner());

@@ -2,6 +2,7 @@ package hometree.platform.linux;
 
 import hometree.mount.Mount;
 import hometree.mount.MountSource;
+import hometree.platform.LocalAccount;
 import hometree.platform.Platform;
 import hometree.platform.Programs;
 import hometree.platform.UserEnvironment;
@@ -11,8 +12,10 @@ import hometree.platform.fuse.FuseMount;
 import hometree.runtime.PageMemory;
 import hometree.scan.disk.VolumeFileSystem;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Linux. On other Unix systems, the features that they share with it work. */
 public final class LinuxPlatform implements Platform {
@@ -71,5 +74,11 @@ public final class LinuxPlatform implements Platform {
   private static boolean hasKnownSyscallNumbers() {
     return System.getProperty("os.name").equals("Linux")
         && Set.of("amd64", "aarch64").contains(System.getProperty("os.arch"));
+  }
+
+  @Override
+  public @Nullable LocalAccount findClientAccount(
+      InetSocketAddress server, InetSocketAddress client) {
+    return hasKnownSyscallNumbers() ? SocketOwners.findClientAccount(server, client) : null;
   }
 }

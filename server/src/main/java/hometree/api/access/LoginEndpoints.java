@@ -18,8 +18,11 @@ public final class LoginEndpoints implements Endpoints {
   private final LoginCodes codes;
   private final Credential owner;
   private final String baseUrl;
+  private final LocalAccounts accounts;
 
-  public LoginEndpoints(LoginCodes codes, Credential owner, String baseUrl) {
+  public LoginEndpoints(
+      LoginCodes codes, Credential owner, String baseUrl, LocalAccounts accounts) {
+    this.accounts = accounts;
     this.codes = codes;
     this.owner = owner;
     this.baseUrl = baseUrl;
@@ -51,6 +54,7 @@ public final class LoginEndpoints implements Endpoints {
             .restrictTo("code")
             .requireString("code");
     Credential credential = codes.redeemCode(code);
+    accounts.admitAccount(exchange.getConnection());
     exchange
         .getResponseHeaders()
         .put(

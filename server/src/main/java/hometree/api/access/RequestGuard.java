@@ -23,6 +23,7 @@ public final class RequestGuard {
   private final HostPolicy hostPolicy;
   private final Supplier<List<Credential>> credentials;
   private final @Nullable Visitors visitors;
+  private @Nullable LocalAccounts accounts;
 
   /**
    * The listener accepts exactly what {@code credentials} and {@code visitors} have at the time.
@@ -32,6 +33,12 @@ public final class RequestGuard {
     this.visitors = visitors;
     this.hostPolicy = hostPolicy;
     this.credentials = credentials;
+  }
+
+  /** Creates the guard of the loopback listener. */
+  public RequestGuard(Supplier<List<Credential>> credentials, LocalAccounts accounts) {
+    this(HostPolicy.LOOPBACK, credentials, null);
+    this.accounts = accounts;
   }
 
   /** Returns the percent-encoded path without the {@code /b/KEY} that a browser puts before it. */
@@ -99,6 +106,9 @@ public final class RequestGuard {
           role == Route.Role.READER
               ? "the WebDAV password cannot use " + route.path() + "; send the token from api.json"
               : "a paired client cannot use " + route.path() + "; do this on the device itself");
+    }
+    if (accounts != null && (role == Route.Role.READER || findToken(request, isWebDav) == null)) {
+      accounts.requireAdmitted(request.getConnectionMetaData(), role);
     }
     GrantPolicy.authorizeRoute(credential.grant(), route);
     request.setAttribute(Exchange.TOKEN_ATTRIBUTE, credential.token());

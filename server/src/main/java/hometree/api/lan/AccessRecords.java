@@ -12,6 +12,8 @@ import hometree.model.RecordType;
 import hometree.model.Revision;
 import hometree.replica.Replica;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.Supplier;
 
 /**
  * Replicates revocations, changed grants and replaced listeners, so that a device that is restored
@@ -21,7 +23,11 @@ import java.util.Optional;
 final class AccessRecords {
   private final Replica replica;
 
-  AccessRecords(Replica replica) {
+  /** The revoked IDs that have arrived outside the records, as from or on a full disk. */
+  private final Supplier<Set<String>> getAnnouncedIds;
+
+  AccessRecords(Replica replica, Supplier<Set<String>> getAnnouncedIds) {
+    this.getAnnouncedIds = getAnnouncedIds;
     this.replica = replica;
   }
 
@@ -36,12 +42,16 @@ final class AccessRecords {
 
   /** Revokes the client or listener {@code id} of {@code device}, permanently. */
   void writeRevocation(DeviceId device, String id) {
-    if (!isRevoked(device, id)) {
+    if (!hasRevocationRecord(device, id)) {
       writeMark(createKey("revoked", device, id));
     }
   }
 
   boolean isRevoked(DeviceId device, String id) {
+    return getAnnouncedIds.get().contains(id) || hasRevocationRecord(device, id);
+  }
+
+  private boolean hasRevocationRecord(DeviceId device, String id) {
     return replica.getSnapshot().findWinner(createKey("revoked", device, id)) != null;
   }
 

@@ -87,7 +87,7 @@ public final class LanAccess implements AutoCloseable {
   public LanAccess(Node node, BiConsumer<HttpListener, RequestGuard> listenerStarter) {
     this.node = node;
     this.authorities = new AuthorityStore(node.getReplica(), node.getStateDirectory());
-    this.records = new AccessRecords(node.getReplica());
+    this.records = new AccessRecords(node.getReplica(), node::getRevokedClients);
     this.members = new MemberRecords(node.getReplica());
     this.directory = new MemberDirectory(node.getReplica(), members);
     this.visitors =
@@ -375,6 +375,8 @@ public final class LanAccess implements AutoCloseable {
     } catch (HometreeException e) {
       ids.forEach(
           id -> node.getStateDirectory().getRevocationLog().addId(RevocationLog.Kind.LAN, id));
+    } finally {
+      node.announceRevocations(ids);
     }
     publishRevocations();
     tryPublishListener();
