@@ -20,6 +20,8 @@ def find_violation():
     with start_household("nas", "laptop") as (root, nas, laptop):
         path = root / "music/album/track.bin"
         write_file(path)
+        # The smallest file of a pinned directory is hashed for its sample in any case.
+        path.with_name("cover.txt").write_text("cover")
         old_content = path.read_bytes()
         nas.add_volume(root / "music")
         wait_for_convergence(nas, laptop)
