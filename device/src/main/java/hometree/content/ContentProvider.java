@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /** What this device can supply without the network, to its own clients and to other devices. */
 public final class ContentProvider {
@@ -141,8 +142,29 @@ public final class ContentProvider {
 
   /** Returns the thumbnail of {@code key}, a file on an attached volume. */
   byte[] getLocalThumbnail(ContentKey key, ThumbnailSize size) {
+    return loadThumbnail(key, size, /* mayHideWrites= */ false);
+  }
+
+  /** With {@code mayHideWrites}, one without a trailer is from an earlier release. */
+  private byte[] loadThumbnail(ContentKey key, ThumbnailSize size, boolean mayHideWrites) {
+    Supplier<byte[]> renderer = () -> thumbnails.renderThumbnail(openAttached(key), size);
     return thumbnails.getThumbnail(
-        key, size, () -> thumbnails.renderThumbnail(openAttached(key), size));
+        key,
+        size,
+        renderer,
+        cached -> {
+          ThumbnailSource source = ThumbnailSource.parseTrailer(cached);
+          if (source == null) {
+            return mayHideWrites || ThumbnailSource.hasTrailer(cached) ? renderer.get() : cached;
+          }
+          try (ChunkReader reader = new LocalReader(localFiles, checksums, key)) {
+            if (!source.isUnchangedIn(reader)) {
+              localFiles.rejectVersion(key.file(), key.version());
+              throw createChangeFailure(key);
+            }
+          }
+          return cached;
+        });
   }
 
   /**
@@ -150,8 +172,7 @@ public final class ContentProvider {
    * file would be.
    */
   public byte[] getThumbnail(ContentKey key, ThumbnailSize size) {
-    openAttached(key).reader().close();
-    return getLocalThumbnail(key, size);
+    return loadThumbnail(key, size, mayHideWrites(key));
   }
 
   public VolumeReport reportVolumes() {

@@ -226,7 +226,9 @@ public final class ContentService implements AutoCloseable {
    */
   public DerivedData getThumbnail(Id file, String path, ThumbnailSize size) {
     try {
-      return derivations.getThumbnail(file, path, size);
+      DerivedData stored = derivations.getThumbnail(file, path, size);
+      return new DerivedData(
+          stored.contentVersion(), ThumbnailSource.removeTrailer(stored.bytes()));
     } catch (HometreeException e) {
       throw e.getCode() == ErrorCode.MISSING_DECODER
           ? new HometreeException(ErrorCode.UNSUPPORTED_MEDIA, e.getMessage(), e)

@@ -15,6 +15,7 @@ import hometree.scan.LocalFiles;
 import hometree.tree.column.Digests;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -69,8 +70,7 @@ final class Derivations {
     ListedFile listed = ListedFile.resolve(replica.getSnapshot(), file);
     if (localFiles.isAvailable(listed.volumeId())) {
       provider.queueDigest(listed.getKey());
-    } else if (reachability.getVolumeAvailability(listed.volumeId(), listed.volume().host())
-        == Availability.OFFLINE) {
+    } else if (isOwnerOffline(listed)) {
       return false;
     } else {
       remoteFiles
@@ -80,20 +80,25 @@ final class Derivations {
     return true;
   }
 
+  /** The result may have the trailer of a {@link ThumbnailSource}. */
   DerivedData getThumbnail(Id file, String path, ThumbnailSize size) {
+    AtomicBoolean isRestart = new AtomicBoolean();
     return derive(
         file,
         path,
-        this::confirmIfRenamed,
+        // A rename explains a new ctime, so it can hide an edit until the file is opened.
+        (listed, deadline) ->
+            isRestart.getAndSet(true) || wasRenamed(listed.revision())
+                ? Objects.requireNonNullElse(confirmWithOwner(listed, deadline), listed)
+                : listed,
         (listed, deadline) ->
             localFiles.isAvailable(listed.volumeId())
                 ? provider.getLocalThumbnail(listed.getKey(), size)
                 : thumbnails.getThumbnail(
                     listed.getKey(),
                     size,
-                    () ->
-                        opener.readFileOrCopy(
-                            listed, deadline, source -> loadThumbnail(source, size, deadline))));
+                    () -> loadFromFileOrCopy(listed, size, deadline),
+                    cached -> confirmThumbnail(listed, size, deadline, cached)));
   }
 
   @Nullable ContentKey confirmRenamedFile(Id file) {
@@ -127,20 +132,9 @@ final class Derivations {
     }
   }
 
-  /**
-   * Returns {@code listed} with its owner's current revision if its content version has had another
-   * name. A rename explains a new ctime, so it can hide an edit until the file is opened.
-   */
-  private ListedFile confirmIfRenamed(ListedFile listed, ReadDeadline deadline) {
-    return wasRenamed(listed.revision())
-        ? Objects.requireNonNullElse(confirmWithOwner(listed, deadline), listed)
-        : listed;
-  }
-
   /** Returns {@code listed} with its owner's current revision, or null if that is unreachable. */
   private @Nullable ListedFile confirmWithOwner(ListedFile listed, ReadDeadline deadline) {
-    if (reachability.getVolumeAvailability(listed.volumeId(), listed.volume().host())
-        == Availability.OFFLINE) {
+    if (isOwnerOffline(listed)) {
       return null;
     }
     try {
@@ -178,19 +172,66 @@ final class Derivations {
         : remoteFiles.startSearch(file, deadline).fetchResult(PeerRequest.ofDigest(key));
   }
 
+  private boolean isOwnerOffline(ListedFile file) {
+    return reachability.getVolumeAvailability(file.volumeId(), file.volume().host())
+        == Availability.OFFLINE;
+  }
+
+  private byte[] confirmThumbnail(
+      ListedFile file, ThumbnailSize size, ReadDeadline deadline, byte[] cached) {
+    if (!ThumbnailSource.hasTrailer(cached) || isOwnerOffline(file)) {
+      return cached;
+    }
+    try {
+      return fetchThumbnail(file, size, deadline);
+    } catch (HometreeException e) {
+      if (e.getCode() != ErrorCode.MISSING_DECODER) {
+        throw e;
+      }
+      return loadThumbnail(file, size, deadline);
+    }
+  }
+
+  private byte[] loadFromFileOrCopy(ListedFile file, ThumbnailSize size, ReadDeadline deadline) {
+    return opener.readFileOrCopy(
+        file,
+        deadline,
+        source -> {
+          byte[] thumbnail = loadThumbnail(source, size, deadline);
+          return source.getKey().equals(file.getKey())
+              ? thumbnail
+              : ThumbnailSource.markUnconfirmed(thumbnail);
+        });
+  }
+
   private byte[] loadThumbnail(ListedFile file, ThumbnailSize size, ReadDeadline deadline) {
     if (localFiles.isAvailable(file.volumeId())) {
       return provider.getLocalThumbnail(file.getKey(), size);
     }
     OpenedFile cached = remoteFiles.openCached(file);
+    if (cached != null && !isOwnerOffline(file)) {
+      cached.reader().close();
+      cached = remoteFiles.openNewest(file, RemoteFiles.NO_PREFETCH, deadline);
+      if (!ContentKey.of(cached.revision()).equals(file.getKey())) {
+        cached.reader().close();
+        throw ContentProvider.createChangeFailure(file.getKey());
+      }
+    }
     if (cached != null) {
       try {
         return thumbnails.renderThumbnail(cached, size);
       } catch (HometreeException e) {
+        if (e.getCode() == ErrorCode.REVISION_CHANGED) {
+          throw e;
+        }
         // The owner may have the decoder or the disk space that this device lacks.
         LOG.debug("cannot render the cached {}: {}", file.getKey(), e.getMessage());
       }
     }
+    return fetchThumbnail(file, size, deadline);
+  }
+
+  private byte[] fetchThumbnail(ListedFile file, ThumbnailSize size, ReadDeadline deadline) {
     return remoteFiles
         .startSearch(file, deadline)
         .fetchResult(PeerRequest.ofThumbnail(file.getKey(), size));

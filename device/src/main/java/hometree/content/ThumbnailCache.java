@@ -27,6 +27,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
@@ -64,21 +65,32 @@ public final class ThumbnailCache {
             new ContentCache(cacheDirectory.resolve("previews-1"), CAPACITY_BYTES / 4));
   }
 
-  /** Returns the cached thumbnail of {@code source}, or caches the one from {@code loader}. */
-  byte[] getThumbnail(ContentKey source, ThumbnailSize size, Supplier<byte[]> loader) {
+  /**
+   * Returns the cached thumbnail of {@code source}, or caches the one from {@code loader}. Either
+   * may have the trailer of a {@link ThumbnailSource}.
+   *
+   * @param confirmer returns a cached thumbnail or its replacement, or fails with {@code
+   *     REVISION_CHANGED}. After any other failure the cached one is returned
+   */
+  byte[] getThumbnail(
+      ContentKey source,
+      ThumbnailSize size,
+      Supplier<byte[]> loader,
+      UnaryOperator<byte[]> confirmer) {
     ContentCache cache = getCache(size);
     byte[] cached = findThumbnail(cache, source);
     byte[] jpeg;
     if (cached == null || cached.length <= ABSENCE_BYTES) {
       jpeg = loader.get();
-    } else if (mayBeOutdated(source, size, cached)) {
+    } else {
       try {
-        jpeg = loader.get();
-      } catch (HometreeException _) {
+        jpeg = mayBeOutdated(source, size, cached) ? loader.get() : confirmer.apply(cached);
+      } catch (HometreeException e) {
+        if (e.getCode() == ErrorCode.REVISION_CHANGED) {
+          throw e;
+        }
         return cached; // It still shows this content version, also while the owner is unreachable.
       }
-    } else {
-      return cached;
     }
     if (mayBeOutdated(source, size, jpeg)) {
       if (confirmedRenderings.size() >= ContentCache.MAX_ENTRY_COUNT) {
@@ -86,14 +98,15 @@ public final class ThumbnailCache {
       }
       confirmedRenderings.add(Map.entry(size, source.version()));
     }
+    if (Arrays.equals(cached, jpeg)) {
+      return jpeg;
+    }
     ContentKey previous = cache.findComplete(source.version());
     if (cached != null
         && cached.length > ABSENCE_BYTES
         && previous != null
         && cache.isPinned(previous)) {
-      if (!Arrays.equals(cached, jpeg)) {
-        pinThumbnail(source.file(), new DerivedData(source.version(), jpeg));
-      }
+      pinThumbnail(source.file(), new DerivedData(source.version(), jpeg));
       return jpeg;
     }
     CacheLease lease =
@@ -110,6 +123,7 @@ public final class ThumbnailCache {
   private boolean mayBeOutdated(ContentKey source, ThumbnailSize size, byte[] jpeg) {
     Revision file = replica.getSnapshot().findWinner(RecordKey.ofEntity(source.file()));
     return file != null
+        && !ThumbnailSource.hasTrailer(jpeg)
         && TIFF_EXTENSION.matcher(file.body().decodeText()).find()
         && !size.isFilledBy(jpeg)
         && !confirmedRenderings.contains(Map.entry(size, source.version()));
@@ -141,6 +155,18 @@ public final class ThumbnailCache {
 
   /** Returns a new thumbnail of {@code file}, and closes it. */
   byte[] renderThumbnail(OpenedFile file, ThumbnailSize size) {
+    if (!file.reader().isConfirmedByOwner()) {
+      return ThumbnailSource.markUnconfirmed(renderJpeg(file, size));
+    }
+    if (!file.reader().mayHideWrites()) {
+      return renderJpeg(file, size);
+    }
+    ThumbnailSource source = new ThumbnailSource();
+    return source.appendTo(
+        renderJpeg(new OpenedFile(file.revision(), source.recordReads(file.reader())), size));
+  }
+
+  private byte[] renderJpeg(OpenedFile file, ThumbnailSize size) {
     try (ContentHandle handle = new BufferedHandle(file, null)) {
       MediaSource source = new MediaSource(handle.getSize(), handle::read);
       try {

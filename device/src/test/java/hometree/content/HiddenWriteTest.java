@@ -18,6 +18,7 @@ import java.io.FilterOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import javax.imageio.ImageIO;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -141,15 +142,15 @@ class HiddenWriteTest extends ContentTestBase {
   }
 
   @Test
-  void thumbnailShowsTheListedVersionUntilAReadFindsAHiddenWrite() throws IOException {
+  void thumbnailShowsTheListedVersionWhileTheOwnerIsUnreachable() throws IOException {
     byte[] diskBytes = createBitmap(0xff0000);
     Id photo = publishFile("photo.bmp", diskBytes);
     byte[] oldThumbnail = getThumbnail(photo);
     System.arraycopy(createBitmap(0x0000ff), 0, diskBytes, 0, diskBytes.length);
+    nas.setConnected(false);
     assertThat(getThumbnail(photo)).isEqualTo(oldThumbnail);
 
-    assertThat(laptop.readFile(photo)).isEqualTo(diskBytes);
-    household.replicateAll();
+    nas.setConnected(true);
     assertThat(getThumbnail(photo)).isNotEqualTo(oldThumbnail);
   }
 
@@ -169,17 +170,40 @@ class HiddenWriteTest extends ContentTestBase {
         () -> assertThat(result).withFailMessage("the old bytes").isEqualTo(bytes));
   }
 
-  @Test
-  void thumbnailShowsAHiddenWrite() throws IOException {
+  /** With {@code isFileCached}, the laptop renders the first thumbnail itself. */
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false"})
+  void thumbnailShowsAHiddenWrite(boolean isOnOwner, boolean isFileCached) throws IOException {
     byte[] diskBytes = createBitmap(0xff0000);
     Id photo = publishFile("photo.bmp", diskBytes);
-    byte[] oldThumbnail = getThumbnail(photo);
+    if (isFileCached) {
+      laptop.readFile(photo);
+    }
+    Supplier<byte[]> request =
+        () ->
+            (isOnOwner ? nas : laptop)
+                .content
+                .getThumbnail(photo, "/photo.bmp", ThumbnailSize.THUMBNAIL)
+                .bytes();
+    byte[] oldThumbnail = request.get();
+    assertThat(oldThumbnail).endsWith(0xff, 0xd9);
+    nas.restart();
+    assertThat(request.get()).isEqualTo(oldThumbnail);
+    nas.restart();
     System.arraycopy(createBitmap(0x0000ff), 0, diskBytes, 0, diskBytes.length);
 
-    byte[] result = getThumbnail(photo);
-    expectFailure(
-        "the old thumbnail",
-        () -> assertThat(result).withFailMessage("the old thumbnail").isNotEqualTo(oldThumbnail));
+    assertThat(request.get()).isNotEqualTo(oldThumbnail);
+  }
+
+  @Test
+  void cachedThumbnailOfAFileThatHidesNoWriteReadsNothing() throws IOException {
+    nas.volume.mayHideWrites = false;
+    Id photo = publishFile("photo.bmp", createBitmap(0xff0000));
+    byte[] thumbnail = getThumbnail(photo);
+    nas.volume.readByteCount.set(0);
+
+    assertThat(getThumbnail(photo)).isEqualTo(thumbnail);
+    assertThat(nas.volume.readByteCount).hasValue(0);
   }
 
   @Test
