@@ -175,6 +175,10 @@ public final class ContentProvider {
     return loadThumbnail(key, size, mayHideWrites(key));
   }
 
+  boolean isAttached(Id file) {
+    return localFiles.isAvailable(ListedFile.resolve(replica.getSnapshot(), file).volumeId());
+  }
+
   public VolumeReport reportVolumes() {
     return new VolumeReport(listAbsentVolumes(), localFiles.listRunningScans());
   }

@@ -66,6 +66,7 @@ public final class ContentService implements AutoCloseable {
   private final ThumbnailCache thumbnails;
   private final ContentServer server;
   private final PinCopier pinCopier;
+  private final PinConfirmer pinConfirmer;
   private final AbortedTransfers abortedTransfers;
   private volatile ContentSettings settings;
   private Runnable settingsListener = () -> {};
@@ -101,6 +102,7 @@ public final class ContentService implements AutoCloseable {
             replica, localFiles, provider, remoteFiles, thumbnails, opener, reachability);
     server = new ContentServer(provider, throttle);
     pinCopier = new PinCopier(replica, cache, opener);
+    pinConfirmer = new PinConfirmer(cache, pinCopier, provider);
   }
 
   /** Loads the cache in {@code cacheDirectory}, which is created if needed. Starts no thread. */
@@ -277,6 +279,28 @@ public final class ContentService implements AutoCloseable {
    */
   public void copyPinned(ContentKey key, BooleanSupplier isCancelled) {
     pinCopier.copyPinned(key, isCancelled);
+  }
+
+  /**
+   * Has the owner confirm the pinned {@code key}, by its bytes if it may hide writes. Fails with
+   * {@code REVISION_CHANGED} if the file has another content version then.
+   */
+  public void confirmPinned(ContentKey key, BooleanSupplier isCancelled) {
+    pinConfirmer.confirmPinned(key, isCancelled);
+  }
+
+  /** As {@link #confirmPinned}, for the thumbnail of {@code key}. */
+  public void confirmPinnedThumbnail(ContentKey key) {
+    DerivedData thumbnail =
+        derivations.getThumbnail(key.file(), "its thumbnail", ThumbnailSize.THUMBNAIL);
+    if (!thumbnail.contentVersion().equals(key.version())) {
+      throw ContentProvider.createChangeFailure(key);
+    }
+  }
+
+  /** Returns whether {@code volume} is known to be out of reach. Never blocks. */
+  public boolean isOffline(Id volume, DeviceId host) {
+    return reachability.getVolumeAvailability(volume, host) == Availability.OFFLINE;
   }
 
   /**

@@ -2,7 +2,6 @@ package hometree.content;
 
 import static hometree.content.ContentHousehold.createBytes;
 import static hometree.content.ContentHousehold.readAll;
-import static hometree.testing.KnownIssues.expectFailure;
 import static hometree.testing.Waiting.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -154,20 +153,44 @@ class HiddenWriteTest extends ContentTestBase {
     assertThat(getThumbnail(photo)).isNotEqualTo(oldThumbnail);
   }
 
-  @Test
-  void repeatedPinHoldsTheBytesOfAHiddenWrite() {
-    laptop.pins.addPin("/Devices", false);
-    waitUntil("the pin is ready", () -> laptop.pins.createReport().ready());
-    bytes[0]++;
-    laptop.pins.addPin("/Devices", false);
-    household.replicateAll();
-    waitUntil("the pin is ready", () -> laptop.pins.createReport().ready());
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void repeatedPinHoldsTheBytesOfAHiddenWrite(boolean isUnpinnedFirst) {
+    pinAll(false);
+    bytes[bytes.length - 1]++;
+    if (isUnpinnedFirst) {
+      laptop.pins.removePin("/Devices");
+      waitUntil(
+          "the file is released", () -> laptop.content.getCache().listUnevictable().isEmpty());
+    }
+    pinAll(false);
     nas.setConnected(false);
 
-    byte[] result = laptop.readFile(file);
-    expectFailure(
-        "the old bytes",
-        () -> assertThat(result).withFailMessage("the old bytes").isEqualTo(bytes));
+    assertThat(laptop.readFile(file)).isEqualTo(bytes);
+  }
+
+  @Test
+  void repeatedPinHoldsTheThumbnailOfAHiddenWrite() throws IOException {
+    byte[] diskBytes = createBitmap(0xff0000);
+    Id photo = publishFile("photo.bmp", diskBytes);
+    pinAll(true);
+    byte[] oldThumbnail = getThumbnail(photo);
+    System.arraycopy(createBitmap(0x0000ff), 0, diskBytes, 0, diskBytes.length);
+    pinAll(true);
+    nas.setConnected(false);
+
+    assertThat(getThumbnail(photo)).isNotEqualTo(oldThumbnail);
+  }
+
+  @Test
+  void repeatedPinOfAnUnchangedFileKeepsItsVersionWithOrWithoutTheOwner() {
+    pinAll(false);
+    pinAll(false);
+    nas.setConnected(false);
+    laptop.pins.addPin("/Devices", false);
+
+    assertThat(laptop.pins.createReport().ready()).isTrue();
+    assertThat(laptop.readRevision(file, file)).isEqualTo(bytes);
   }
 
   /** With {@code isFileCached}, the laptop renders the first thumbnail itself. */
@@ -226,6 +249,16 @@ class HiddenWriteTest extends ContentTestBase {
     assertThatThrownBy(() -> handle.transferTo(0, length, output))
         .hasMessageContaining("read it again");
     assertThat(sentBytes).hasValueLessThan(length);
+  }
+
+  private void pinAll(boolean thumbnailsOnly) {
+    laptop.pins.addPin("/Devices", thumbnailsOnly);
+    waitUntil(
+        "the pin is ready",
+        () -> {
+          household.replicateAll();
+          return laptop.pins.createReport().ready();
+        });
   }
 
   private byte[] getThumbnail(Id photo) {

@@ -61,6 +61,8 @@ final class PinFetcher {
   private final RetainedContent retained;
   private final DigestRequests digestRequests;
 
+  final PinConfirmations confirmations;
+
   private final Map<Item, String> errors = new ConcurrentHashMap<>();
 
   /** The versions whose owner has been asked again; it may have got a decoder meanwhile. */
@@ -75,6 +77,7 @@ final class PinFetcher {
     this.executor = executor;
     this.content = content;
     digestRequests = new DigestRequests(content);
+    confirmations = new PinConfirmations(content);
     retained = new RetainedContent(content.getCache());
   }
 
@@ -103,6 +106,7 @@ final class PinFetcher {
    * @param isCancelled whether the tasks must stop, even in the middle of a file
    */
   Map<Id, Runnable> createTasks(PinPlan plan, BooleanSupplier isCancelled) {
+    confirmations.retainFiles(plan);
     List<PlannedFile> missing = selectMissing(plan);
     // On a full disk a download evicts cached files, whose owners may be unreachable.
     for (PlannedFile file : missing) {
@@ -117,6 +121,7 @@ final class PinFetcher {
                 source,
                 () -> {
                   fetchFiles(plan, missingBySource.getOrDefault(source, List.of()), isCancelled);
+                  confirmations.confirmFiles(files, isCancelled);
                   confirmRenamedFiles(plan.getView().getSnapshot(), source, files, isCancelled);
                   digestRequests.requestDigests(
                       plan.getView().getSnapshot(), source, files, isCancelled);

@@ -8,6 +8,7 @@ import hometree.model.Id;
 import hometree.model.RecordKey;
 import hometree.model.RecordType;
 import hometree.model.Revision;
+import hometree.model.Volume;
 import hometree.replica.Replica;
 import hometree.runtime.Scheduler;
 import hometree.runtime.WorkClass;
@@ -36,6 +37,7 @@ public final class PinManager implements AutoCloseable {
   private final Supplier<TreeView> views;
   private final ContentService content;
   private final PinReporter reporter;
+  private final PinConfirmations confirmations;
   private final PinWorker worker;
 
   private PinManager(
@@ -50,7 +52,8 @@ public final class PinManager implements AutoCloseable {
     this.content = content;
 
     PinFetcher fetcher = new PinFetcher(content, scheduler.getExecutor(WorkClass.BLOCKING));
-    reporter = new PinReporter(fetcher.getErrors());
+    confirmations = fetcher.confirmations;
+    reporter = new PinReporter(fetcher.getErrors(), confirmations);
     worker =
         new PinWorker(
             scheduler,
@@ -84,7 +87,8 @@ public final class PinManager implements AutoCloseable {
   }
 
   /**
-   * Durably pins the entry at {@code path} and everything under it. Idempotent.
+   * Durably pins the entry at {@code path} and everything under it. Idempotent. The files that a
+   * pin has already stored are confirmed with their owners.
    *
    * @param thumbnailsOnly whether to keep thumbnails instead of files; replaces the choice of an
    *     existing pin
@@ -101,6 +105,7 @@ public final class PinManager implements AutoCloseable {
     if (pins.stream()
         .anyMatch(pin -> pin.thumbnailsOnly() == thumbnailsOnly && isPinOf(pin, entry, view))) {
       updateTargets();
+      requestConfirmations(view, new Pin(entry.id(), path, thumbnailsOnly));
       worker.retryFailedFiles();
       return;
     }
@@ -110,6 +115,7 @@ public final class PinManager implements AutoCloseable {
     if (excess != null) {
       throw new HometreeException(ErrorCode.LIMIT_EXCEEDED, "cannot pin " + path + ": " + excess);
     }
+    requestConfirmations(view, pins.getLast());
     savePins(pins);
     markDirectories();
   }
@@ -178,6 +184,18 @@ public final class PinManager implements AutoCloseable {
         } catch (HometreeException e) {
           LOG.debug("cannot mark {} as pinned: {}", pin.path(), e.getMessage());
         }
+      }
+    }
+  }
+
+  private void requestConfirmations(TreeView view, Pin pin) {
+    for (PlannedFile file : new PinPlan(view, content, List.of(pin)).getFiles()) {
+      Volume volume = view.getSnapshot().getHousehold().volumes().get(file.source());
+      if (file.isPinned()
+          && !file.lacksThumbnail()
+          && volume != null
+          && !content.isOffline(file.source(), volume.host())) {
+        confirmations.requestConfirmation(file);
       }
     }
   }

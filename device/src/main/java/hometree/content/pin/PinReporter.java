@@ -14,8 +14,10 @@ import java.util.TreeMap;
 /** Compares a plan with the cache. */
 final class PinReporter {
   private final Map<Item, String> errors;
+  private final PinConfirmations confirmations;
 
-  PinReporter(Map<Item, String> errors) {
+  PinReporter(Map<Item, String> errors, PinConfirmations confirmations) {
+    this.confirmations = confirmations;
     this.errors = errors;
   }
 
@@ -24,7 +26,8 @@ final class PinReporter {
     // report would have a missing file and an empty queue, which means that the file has failed.
     long queuedFileCount =
         plan.getFiles().stream()
-            .filter(file -> !errors.containsKey(file.getVersionItem()) && !file.isPinned())
+            .filter(
+                file -> !errors.containsKey(file.getVersionItem()) && !confirmations.isReady(file))
             .count();
     List<PinStatus> pins =
         plan.getPins().stream().map(pin -> describePin(pin, plan.isTruncated())).toList();
@@ -39,7 +42,7 @@ final class PinReporter {
   private PinStatus describePin(PlannedPin pin, boolean truncated) {
     Map<String, List<PlannedFile>> missingByDevice = new TreeMap<>();
     for (PlannedFile file : pin.files()) {
-      if (!file.isPinned()) {
+      if (!confirmations.isReady(file)) {
         missingByDevice.computeIfAbsent(file.device(), _ -> new ArrayList<>()).add(file);
       }
     }

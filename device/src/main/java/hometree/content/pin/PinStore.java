@@ -20,6 +20,9 @@ sealed interface PinStore {
   /** Fetches and durably stores the entry of {@code key}, unless {@code isCancelled} ends it. */
   void copyPinned(ContentKey key, BooleanSupplier isCancelled);
 
+  /** See {@link ContentService#confirmPinned}. */
+  void confirmPinned(ContentKey key, BooleanSupplier isCancelled);
+
   record Originals(ContentService content) implements PinStore {
     @Override
     public ContentCache getCache() {
@@ -34,6 +37,11 @@ sealed interface PinStore {
     @Override
     public void copyPinned(ContentKey key, BooleanSupplier isCancelled) {
       content.copyPinned(key, isCancelled);
+    }
+
+    @Override
+    public void confirmPinned(ContentKey key, BooleanSupplier isCancelled) {
+      content.confirmPinned(key, isCancelled);
     }
   }
 
@@ -54,6 +62,11 @@ sealed interface PinStore {
     @Override
     public void copyPinned(ContentKey key, BooleanSupplier isCancelled) {
       content.copyPinnedThumbnail(key);
+    }
+
+    @Override
+    public void confirmPinned(ContentKey key, BooleanSupplier isCancelled) {
+      content.confirmPinnedThumbnail(key);
     }
   }
 }
