@@ -62,6 +62,26 @@ The header is now omitted while it would be in the future. Test: `ContentApiTest
 **No fix can exist while the owner is unreachable.** In one history a program writes to a file through a shared mapping on tmpfs; in the other nothing happens. The file's status is equal and no notification is sent, so the owner observes the same
 until it reads those bytes, and every other device until it hears from the owner. A pin and a cached thumbnail must be served offline in the second history, and so are served in the first.
 Reading every pinned file again on a schedule, or at each request while the owner is connected, would shorten the interval and leave this pair. The defined outcome is that the tree, pins and thumbnails all stay at the listed version
-until a read finds the write: the two `UntilAReadFindsAHiddenWrite` tests of `HiddenWriteTest`.
+until the owner is asked: `pinHoldsTheListedVersionUntilAReadFindsAHiddenWrite` and `thumbnailShowsTheListedVersionWhileTheOwnerIsUnreachable` in `HiddenWriteTest`.
 
-**Open.** A connected owner could read the file again for a repeated `pin` or a thumbnail. On Windows and macOS that would read every photo of a grid in full at each visit. Both stay expected failures.
+**A thumbnail whose owner is connected.** On Windows and macOS every file may hide writes, so the confirmation runs for each tile of each grid.
+
+| Option | Result |
+|---|---|
+| Render it again | As slow as an uncached screen, below |
+| Compare the file's digest | Reads all of each video |
+| Ask every owner about every cached thumbnail | Wakes the disks of a Linux NAS, which hide nothing |
+| **A trailer of the cached JPEG names the chunks that the renderer read, with a hash** | Chosen. The owner reads those and decodes nothing. The trailer travels with the thumbnail, so only such a file costs a request |
+
+Seconds for 48 thumbnails on the owner, 2 cores of a busy machine, two runs each (`harness/peers/thumbnails.py`). The files were in memory, and tmpfs stood in for Windows and macOS:
+
+| Files | Uncached | Cached, not confirmed | Cached, confirmed |
+|---|---|---|---|
+| Photos of 4.3 MB | 7.4 to 10.8 | 0.20, 0.12 | 0.46, 0.58 |
+| Videos of 98 MB | 6.0 to 9.5 | 0.16, 0.15 | 0.72, 0.78 |
+
+The confirmation reads 206 MB of those photos and 805 MB of those videos, which a cold disk of 150 MB/s supplies in 1.4 s and 5.4 s (computed).
+A thumbnail from a copy or from an unconfirmed cache gets an empty trailer, and is replaced at its owner's first answer. One that another device cached under 0.3.0 has none, and is confirmed only by a read of the file.
+
+**A repeated `pin`** has the owner compare each stored chunk, and is not ready until then. Four files at a time failed `PinResumptionTest`: opening a renamed file can replace its version, which is then unreadable offline.
+So one file is confirmed at a time, and its replacement is fetched before the next.

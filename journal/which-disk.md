@@ -23,6 +23,7 @@ A notified pass is no evidence, because retries and overflows start one too, and
 
 **A card that is swapped and swapped back.** All FAT roots have one identity, and mount IDs were reused, so no check before or after a lookup could tell. On Linux a pass now resolves its paths through a descriptor of the root, and stops if the path leads elsewhere.
 Nested disks are not held, since any pass would then keep them from being unmounted. Their readings compare the mount ID, which Linux 6.8 and later never reuse and which on Windows is the volume's serial number; no test swaps a nested card during a lookup.
+On macOS and before Linux 5.6 a pass holds no descriptor, since `java.nio` has no `openat` with these attributes. That is open, and an expected failure in `OutdatedObservationTest`.
 
 ## Where no rule can tell
 

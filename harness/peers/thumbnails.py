@@ -1,5 +1,8 @@
 #!/usr/bin/env python3
-"""Times one screen of uncached thumbnails on 2 cores: each hometree launcher in a new process, then libvips."""
+"""Times one screen of thumbnails on 2 cores: each launcher in a new process, uncached and cached, then libvips.
+
+With TMPDIR on tmpfs, the owner confirms each cached one, as it does on Windows and macOS.
+"""
 import argparse
 import json
 import os
@@ -45,7 +48,7 @@ def measure_hometree(launcher, taskset, photos, directory):
                 with urllib.request.urlopen(request) as response:
                     require_equal("JPEG signature", b"\xff\xd8", response.read()[:2])
 
-            return measure_seconds(fetch_thumbnail, photos, BROWSER_CONNECTION_COUNT)
+            return [measure_seconds(fetch_thumbnail, photos, BROWSER_CONNECTION_COUNT) for _ in ("uncached", "cached")]
         finally:
             server.terminate()
 
