@@ -81,7 +81,19 @@ The old file was rewritten whole, up to minutes after a commit. The log is appen
 | 600 `DISKS` seeds from 731000000 | All pass | All pass |
 | 87 tests of restores, handovers and forks | All pass | 15 fail: 8 of a reused path, 3 of a save with a backup, 4 of an outdated winner on an unmarked drive |
 
-So the simulator no longer needs them, but each one decides a history that can still occur, and they stay. They do not make such forks safe: `ForkedDriveTest`, `OutdatedWinnerTest` and `LostSwapTest` hold the expected failures.
+So the simulator no longer needs them, but each one decides a history that can still occur, and they stay. They do not make such forks safe: `ForkedDriveTest` and `LostSwapTest` hold the expected failures.
+
+`ForkRepair` merged any two records of one name, so swapped files shared their annotations. `MovedDuplicateRepair` now runs first. If the two differ and the disk contradicts one, that one moves:
+
+| Evidence | It moves to |
+|---|---|
+| It has a losing rename by the host of the other, which matches the disk | That name |
+| Exactly one record of another stream has its size and mtime, matches the disk, and has its inode. If the inode is unknown, that record must have had its name | That record, with which it is merged |
+
+Size and mtime alone were rejected: a copy with preserved times would take the annotations of a file that was then edited. The search reads every row once per directory with such a pair; it was not timed.
+Queuing the destination for a later pass was tried first, and left a name listed twice in between.
+
+Still open: duplicates are merged only while the drive is attached; a file that was moved and also edited is merged by name, as is one that was moved before the second scan if its inode is unknown; and a save after a lost swap stays with the name's former ID.
 
 ## Cost
 

@@ -9,10 +9,13 @@ import hometree.scan.record.Records;
 import hometree.tree.identity.Edges;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -25,6 +28,7 @@ class ForkedDriveTest extends ScanTestBase {
   private final boolean hasMarker;
   private TestDevice desktop;
   private Id volume;
+  private Path firstMountPoint;
 
   ForkedDriveTest(boolean hasMarker) {
     this.hasMarker = hasMarker;
@@ -43,6 +47,7 @@ class ForkedDriveTest extends ScanTestBase {
     writeFile("second", "longer text");
     laptop.volumes.acceptVolume("drive");
     laptop.close();
+    firstMountPoint = disk;
     disk = Files.move(disk, disk.resolveSibling("on-desktop"));
     desktop.addVolume(disk, "drive", true);
     assertThat(desktop.getId("first")).isNotEqualTo(laptop.getId("first"));
@@ -96,8 +101,53 @@ class ForkedDriveTest extends ScanTestBase {
 
     syncAndRescan();
 
-    List<String> tags = desktop.listTags(desktop.getId("first"));
-    expectFailure("beach", () -> assertThat(tags).isEmpty());
+    assertThat(desktop.listTags(desktop.getId("first"))).isEmpty();
+    waitUntil(
+        "the tag is shared", () -> desktop.listTags(desktop.getId("second")).contains("beach"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void filesThatAreSwappedBetweenDirectoriesKeepSeparateTags(boolean isReturned)
+      throws IOException {
+    laptop.addTag(laptop.getId("second"), "beach");
+    laptop.addTag(laptop.getId("trip/photo"), "hotel");
+    moveEntry("second", "temporary");
+    moveEntry("trip/photo", "second");
+    moveEntry("temporary", "trip/photo");
+    desktop.rescan();
+    TestDevice host = isReturned ? laptop : desktop;
+
+    if (isReturned) {
+      desktop.close();
+      disk = Files.move(disk, firstMountPoint);
+      laptop.receiveFrom(desktop);
+      laptop.start();
+      laptop.volumes.acceptVolume("drive");
+    } else {
+      syncAndRescan();
+    }
+    host.rescan();
+
+    assertMatchesDisk(host);
+    waitUntil("the tag is shared", () -> host.listTags(host.getId("second")).contains("hotel"));
+    waitUntil("the tag is shared", () -> host.listTags(host.getId("trip/photo")).contains("beach"));
+    assertThat(host.listTags(host.getId("second"))).containsExactly("hotel");
+    assertThat(host.listTags(host.getId("trip/photo"))).containsExactly("beach");
+  }
+
+  @Test
+  void editedFileKeepsItsTagThoughACopyHasItsFormerContent() throws IOException {
+    laptop.addTag(laptop.getId("first"), "beach");
+    Files.copy(disk.resolve("first"), disk.resolve("other"), StandardCopyOption.COPY_ATTRIBUTES);
+    writeFile("first", "edited text");
+    desktop.rescan();
+
+    syncAndRescan();
+
+    waitUntil(
+        "the tag is shared", () -> desktop.listTags(desktop.getId("first")).contains("beach"));
+    assertThat(desktop.listTags(desktop.getId("other"))).isEmpty();
   }
 
   private void syncAndRescan() throws IOException {

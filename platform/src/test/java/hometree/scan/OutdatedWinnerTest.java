@@ -1,6 +1,5 @@
 package hometree.scan;
 
-import static hometree.testing.KnownIssues.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
@@ -96,14 +95,7 @@ class OutdatedWinnerTest extends IdentityTestBase {
 
     returnDrive(desktop);
 
-    var tags = laptop.listTags(getId(laptop, "a/report"));
-    if (isReadOnly) {
-      // The file has both tags or neither, depending on which of the merged IDs is the smaller.
-      expectFailure(
-          "tags of a/report", () -> assertThat(tags).as("tags of a/report").containsExactly("new"));
-    } else {
-      assertThat(tags).containsExactly("new");
-    }
+    assertThat(laptop.listTags(getId(laptop, "a/report"))).containsExactly("new");
   }
 
   @Test

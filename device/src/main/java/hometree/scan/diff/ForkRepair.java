@@ -37,6 +37,9 @@ final class ForkRepair {
       ForkedSaveRepair.repairRecord(context, duplicate.kept());
       ForkedSaveRepair.repairRecord(context, duplicate.dropped());
     }
+    new MovedDuplicateRepair(context)
+        .repairDuplicates(new KnownEntries(context.getSnapshot(), directory).getDuplicates())
+        .forEach(destination -> loadMergedEntries(context, destination));
     mergeDuplicates(context, new KnownEntries(context.getSnapshot(), directory).getDuplicates());
     return new KnownEntries(context.getSnapshot(), directory);
   }

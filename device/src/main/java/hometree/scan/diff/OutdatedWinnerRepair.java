@@ -102,7 +102,7 @@ final class OutdatedWinnerRepair {
         .filter(baseline -> baseline.isBoundTo(leaf.id()));
   }
 
-  private static boolean matchesDisk(ScanContext context, Revision leaf) {
+  static boolean matchesDisk(ScanContext context, Revision leaf) {
     Body body = leaf.body();
     FileName name = new FileName(body.data());
     if (body.deleted() || body.type() != RecordType.FILE || !name.isValid()) {
