@@ -334,7 +334,7 @@ final class LinkManager implements RouteService.Links {
     }
     if (hello.purpose() == Hello.Purpose.DIAL_BACK) {
       peer.addStream(connection);
-      peer.markDialable();
+      peer.markRouteProven(Route.DIRECT);
       connection.setReadTimeout(Duration.ZERO);
       if (routes.getDialBack().offerConnection(connection, hello.linkId())) {
         connection.awaitClose(); // The acceptor closes the socket when this method returns.

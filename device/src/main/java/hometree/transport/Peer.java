@@ -48,6 +48,9 @@ final class Peer {
 
   private volatile long dialedNanos;
 
+  /** The route on which a stream has last reached the device, since its last new link. */
+  private volatile @Nullable Route provenRoute;
+
   /** When the newest probe or request that the device has answered was sent, on any route. */
   private volatile @Nullable Long answeredNanos;
 
@@ -105,14 +108,30 @@ final class Peer {
     dialable = true;
   }
 
+  /** Like {@link #markDialable}, for a stream on {@code route}. */
+  void markRouteProven(Route route) {
+    provenRoute = route;
+    markDialable();
+  }
+
+  boolean isRouteProven(Route route) {
+    return dialable && route.equals(provenRoute);
+  }
+
   void clearDialable() {
     dialable = false;
   }
 
-  /** Reports the failure of a dial that began at {@code startNanos}. */
-  void clearDialableUnlessSince(long startNanos) {
+  /**
+   * Reports the failure of a dial that began at {@code startNanos}. Unless another has succeeded
+   * since, the next one races all routes, and the device is not dialable if this one did.
+   */
+  void recordDialFailure(long startNanos, boolean hasRacedAllRoutes) {
     if (dialedNanos - startNanos < 0) {
-      clearDialable();
+      provenRoute = null;
+      if (hasRacedAllRoutes) {
+        clearDialable();
+      }
     }
   }
 
@@ -210,6 +229,7 @@ final class Peer {
       replaced.close("replaced by a new connection");
     }
     connected = true;
+    provenRoute = link.getConnection().getDialedAddress() != null ? Route.DIRECT : null;
     hasDirectLink = linksByRun.values().stream().anyMatch(Link::isDirect);
     refusesThisDevice = false;
     lastError = null;

@@ -27,6 +27,9 @@ import org.slf4j.LoggerFactory;
 final class RouteService implements RelayPool.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(RouteService.class);
 
+  /** While a direct neighbor's bytes keep arriving, probes would only take its bandwidth. */
+  private static final Duration MIN_SILENCE_FOR_PROBES = Duration.ofMillis(200);
+
   /** What routes need from the links. */
   interface Links {
     TransportHandler getHandler();
@@ -109,6 +112,7 @@ final class RouteService implements RelayPool.Listener {
   ContentStream openContentStream(DeviceId device, Duration timeout) throws IOException {
     Peer peer = peers.getPeer(device);
     List<Route> routes = rankRoutes(device);
+    boolean racesAllRoutes = routes.isEmpty() || !peer.isRouteProven(routes.getFirst());
     long startNanos = System.nanoTime();
     try {
       Connection connection = dialer.openStream(device, routes, StreamRequest.CONTENT, timeout);
@@ -119,14 +123,18 @@ final class RouteService implements RelayPool.Listener {
           router,
           interfaces);
     } catch (IOException e) {
-      peer.clearDialableUnlessSince(startNanos);
+      peer.recordDialFailure(startNanos, racesAllRoutes);
       throw e;
     }
   }
 
   /** Makes {@code device} send something, over whichever route still works. */
   void sendPing(DeviceId device) {
-    peers.getPeer(device).listLinks().forEach(Link::sendPing);
+    Peer peer = peers.getPeer(device);
+    peer.listLinks().forEach(Link::sendPing);
+    if (peer.hasDirectLink() && peer.getSilence().compareTo(MIN_SILENCE_FOR_PROBES) < 0) {
+      return;
+    }
     router.probeRoutes(device);
     for (Route.Relayed relay : router.listSilentRelays(device)) {
       relays.requestTest(relay);

@@ -111,7 +111,10 @@ final class StreamDialer {
     } else {
       Duration roundTrip = router.getRoundTrip(device, routes.getFirst());
       ConnectionRace race =
-          new ConnectionRace(executor, ROUTE_DELAY.plus(roundTrip.multipliedBy(6)));
+          new ConnectionRace(
+              executor,
+              ROUTE_DELAY.plus(roundTrip.multipliedBy(6)),
+              () -> peer.isRouteProven(routes.getFirst()));
       // More handshakes would only load the link of a device that answers on no route.
       Stream.concat(
               routes.stream().limit(1),
@@ -147,7 +150,7 @@ final class StreamDialer {
 
   private Connection connectOver(MeteredSocket socket, Peer peer) throws IOException {
     // Only the far end sends on such a socket, so its first byte shows that the route works.
-    socket.setArrivalListener(_ -> peer.markDialable());
+    socket.setArrivalListener(_ -> peer.markRouteProven(socket.getRoute()));
     return dialer.connectOver(socket, peer.getId());
   }
 
@@ -162,7 +165,8 @@ final class StreamDialer {
     }
     List<ConnectionRace.Attempt> attempts =
         List.of(outbound, child -> dialBack.requestConnection(peer, timeout, child));
-    ConnectionRace race = new ConnectionRace(executor, Dialer.ATTEMPT_DELAY);
+    ConnectionRace race =
+        new ConnectionRace(executor, Dialer.ATTEMPT_DELAY, () -> peer.isRouteProven(Route.DIRECT));
     (peer.isDialingBack() ? attempts.reversed() : attempts).forEach(race::addAttempt);
     Connection connection = race.awaitWinner(scope, timeout, "device " + peer.getId());
     peer.setDialingBack(connection.getDialedAddress() == null);
@@ -174,7 +178,9 @@ final class StreamDialer {
       throws IOException {
     long startNanos = System.nanoTime();
     Connection connection =
-        dialer.withScope(scope).connect(peer.getId(), addresses, timeout, peer::markDialable);
+        dialer
+            .withScope(scope)
+            .connect(peer.getId(), addresses, timeout, () -> peer.markRouteProven(Route.DIRECT));
     return exchangeHellos(
         connection, peer, hello, timeout.minusNanos(System.nanoTime() - startNanos));
   }

@@ -12,6 +12,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,9 +30,20 @@ public final class ConnectionRace {
 
   private final Executor executor;
   private final Duration attemptDelay;
+  private final BooleanSupplier isFirstAttemptProven;
   private final Queue<Attempt> attempts = new ConcurrentLinkedQueue<>();
 
   public ConnectionRace(Executor executor, Duration attemptDelay) {
+    this(executor, attemptDelay, () -> false);
+  }
+
+  /**
+   * While {@code isFirstAttemptProven}, only a failure that is no timeout starts another attempt: a
+   * way that is known to work and is slow is congested, and more handshakes would make that worse.
+   */
+  public ConnectionRace(
+      Executor executor, Duration attemptDelay, BooleanSupplier isFirstAttemptProven) {
+    this.isFirstAttemptProven = isFirstAttemptProven;
     this.executor = executor;
     this.attemptDelay = attemptDelay;
   }
@@ -56,7 +68,9 @@ public final class ConnectionRace {
     boolean hasTimedOut = false;
     try {
       for (int failureCount = 0; failureCount < scopes.size() || !attempts.isEmpty(); ) {
-        Attempt attempt = attempts.poll();
+        boolean isFirstAwaited =
+            !scopes.isEmpty() && failureCount == 0 && isFirstAttemptProven.getAsBoolean();
+        Attempt attempt = isFirstAwaited ? null : attempts.poll();
         if (attempt != null) {
           SocketRegistry scope = sockets.createChild();
           scopes.add(scope);
@@ -76,6 +90,9 @@ public final class ConnectionRace {
           failureCount++;
           firstFailure = firstFailure == null ? outcome.failure() : firstFailure;
           hasTimedOut |= outcome.failure() instanceof SocketTimeoutException;
+          if (hasTimedOut && isFirstAttemptProven.getAsBoolean()) {
+            attempts.clear();
+          }
         } else if (!sockets.isEnabled()) {
           throw new IOException("the attempt to connect to " + target + " was cancelled");
         }

@@ -23,6 +23,11 @@ final class RouteHealth {
    */
   private static final long SILENT_PROBE_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
 
+  /**
+   * The cheapest route keeps its rank for this much longer, so that one loss does not move reads.
+   */
+  private static final long CHEAPEST_ROUTE_GRACE_NANOS = Duration.ofMillis(600).toNanos();
+
   /** How long a route that passed probes and no content is avoided. */
   private static final long STALL_PENALTY_NANOS = Duration.ofMinutes(2).toNanos();
 
@@ -52,9 +57,13 @@ final class RouteHealth {
   /** Returns {@code routes} by cost, but those that have stalled later and the silent ones last. */
   List<Route> rankRoutes(List<Route> routes, long nowNanos) {
     states.keySet().retainAll(routes);
+    int minCost = routes.stream().mapToInt(Route::cost).min().orElse(0);
     return routes.stream()
         .sorted(
-            Comparator.comparing((Route route) -> isSilent(route, nowNanos))
+            Comparator.comparing((Route route) ->
+                    isSilent(
+                        route,
+                        route.cost() == minCost ? nowNanos - CHEAPEST_ROUTE_GRACE_NANOS : nowNanos))
                 .thenComparing(route -> hasStalled(route, nowNanos))
                 .thenComparingInt(Route::cost))
         .toList();

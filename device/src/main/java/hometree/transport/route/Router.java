@@ -19,7 +19,7 @@ import java.util.TreeMap;
  * decides which relayed links are needed. Thread-safe, and no method blocks.
  */
 public final class Router {
-  /** Changes within this time of an advertisement are sent together. */
+  /** Changes within this time of an advertisement are sent together, unless they add a device. */
   private static final long UPDATE_INTERVAL_NANOS = Duration.ofMillis(100).toNanos();
 
   /** The router's actions. It holds its lock meanwhile, so none may block or call it. */
@@ -103,6 +103,7 @@ public final class Router {
         new Advertisement(Map.of(neighbor, Map.of(localDevice, route instanceof Route.Relayed))));
     health.remove(neighbor);
     updateTopology();
+    sendAdvertisement(neighbor);
   }
 
   public synchronized void removeLink(DeviceId neighbor) {
@@ -231,7 +232,12 @@ public final class Router {
   private void updateTopology() {
     Map<DeviceId, Boolean> localLinks = new HashMap<>();
     links.forEach((neighbor, route) -> localLinks.put(neighbor, route instanceof Route.Relayed));
+    Set<DeviceId> previousComponent = topology.getComponent();
     topology = new Topology(localDevice, localLinks, receivedAdvertisements);
+    if (!previousComponent.containsAll(topology.getComponent())) {
+      // At once, so that a new device's route is known wherever its changes arrive.
+      links.keySet().forEach(this::sendAdvertisement);
+    }
     Set<DeviceId> previousDevices = reachableDevices;
     Set<DeviceId> devices = new HashSet<>(topology.getComponent());
     relayedDevices.values().forEach(devices::addAll);
@@ -253,14 +259,18 @@ public final class Router {
   private synchronized void sendUpdates() {
     isUpdateScheduled = false;
     for (DeviceId neighbor : links.keySet()) {
-      Advertisement advertisement = topology.createAdvertisement(neighbor);
-      if (!advertisement.equals(sentAdvertisements.put(neighbor, advertisement))) {
-        network.sendMessage(neighbor, advertisement);
-        nextUpdateNanos = clock.getMonotonicNanos() + UPDATE_INTERVAL_NANOS;
-      }
+      sendAdvertisement(neighbor);
       if (topology.isRedundant(neighbor)) {
         network.closeRelayedLink(neighbor);
       }
+    }
+  }
+
+  private void sendAdvertisement(DeviceId neighbor) {
+    Advertisement advertisement = topology.createAdvertisement(neighbor);
+    if (!advertisement.equals(sentAdvertisements.put(neighbor, advertisement))) {
+      network.sendMessage(neighbor, advertisement);
+      nextUpdateNanos = clock.getMonotonicNanos() + UPDATE_INTERVAL_NANOS;
     }
   }
 

@@ -94,6 +94,22 @@ class RouterSimulationTest {
     assertThat(reader.router.rankRoutes(owner.id)).containsExactly(Route.DIRECT, chain);
   }
 
+  @Test
+  void routeArrivesNoLaterThanTheFirstChangeOverANewLink() {
+    SimulatedNetwork network = new SimulatedNetwork(4, new Random(1));
+    Node nas = network.nodes.get(0);
+    Node desktop = network.nodes.get(1);
+    Node laptop = network.nodes.get(2);
+    network.connect(nas, desktop, Route.DIRECT);
+    network.connect(nas, network.nodes.get(3), Route.DIRECT);
+    network.runFor(Duration.ofNanos(1)); // The NAS has just advertised.
+    network.connect(nas, laptop, Route.DIRECT);
+    network.runFor(Duration.ofMillis(100).minusNanos(2)); // No link of this seed is as slow.
+
+    assertThat(laptop.router.isReachable(desktop.id)).isTrue();
+    assertThat(desktop.router.isReachable(laptop.id)).isTrue();
+  }
+
   /** Each route must exist, and the first must be as cheap as any in the real graph. */
   private static void assertRoutesWork(SimulatedNetwork network, Node node, Node target) {
     List<Route> routes = node.router.rankRoutes(target.id);
