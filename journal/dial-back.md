@@ -14,7 +14,7 @@ dialable, so a read waited for the 60 s of a busy disk (`owner_moves_behind_nat.
 | Streams multiplexed on one connection | No handshake per stream | Head-of-line blocking under loss, and flow control of its own |
 
 **Neither was measured, and multiplexing was not built.** The choice rests on the smaller change. The comparison on lossy links through a
-real NAT is still to be made; the cases use a firewall that drops inbound SYNs.
+real NAT is still to be made. [Routes](routes.md#streams) has the cost of a new stream.
 
 The direct dial is raced and not replaced, because on a home network half of all links are inbound although both directions work.
 

@@ -1,0 +1,44 @@
+# The relay
+
+## Problem
+
+Two devices that are both behind NAT cannot meet. The relay must be safe to run for strangers' households, and cheap.
+
+## Data connections
+
+| Option | Cost |
+|---|---|
+| Streams multiplexed on the control connection | No setup, but one loss stalls metadata and content together, and the relay decrypts and encrypts every byte |
+| A TLS connection to the relay for each stream | One more round trip and a handshake of the relay for each, and the same cryptography |
+| Plain TCP with a ticket from the relay | One more round trip, on the control connection |
+| Plain TCP with a ticket that the caller signs (chosen) | The ticket travels in the clear, so it needs a replay window |
+
+Only the last was built. A firewall that insists on TLS on port 443 would block it; none was tested.
+
+## One link
+
+If every device dialed every registered device that it cannot reach, a laptop would get 13 links. A device that is alone dials at once and those of a group take turns of 2 s,
+so the first link usually ends the need. When two cross anyway, each end closes a relayed link that is outside the minimum spanning forest. That rule is safe when all apply it at once,
+unlike "close if another path exists".
+
+A second link as a standby was not needed: the second registration is the standby, and probes pass through it. With the uplink saturated, a read paused for 0.08 to 0.26 s when its relay was killed and 1.8 s when it was frozen.
+
+## The test of a relay
+
+A device calls itself, which exercises both kinds of connection. Waiting for that before using the relay cost about three round trips of each reconnection, so a relay is now used at once unless its last test failed.
+A test does not fail while any data connection receives bytes, because a saturated uplink loses the test's SYN.
+
+## Measurements
+
+`experiments/away/load_relay.py`, with the relay on two cores of a machine at a load average of 40 to 70.
+
+| | hometree | Syncthing's relay 1.19.2 |
+|---|---|---|
+| Four streams, MB per CPU-second | 1,080 to 1,400 (8 rounds) | 2,320 to 2,430 (4 rounds) |
+| An idle device, of 19,600 | 8.3 KB of heap, 16 KB resident | Not measured |
+| A registration with its test | 4.9 ms of CPU | Not measured |
+
+Netty's NIO transport copies each byte through user space. Its epoll transport can splice, but needs a native library for each platform and does not report the bytes for the rate limit as they pass; it was not tried.
+Larger buffers would lower the number of streams that fit in memory.
+
+At 4.9 ms, 100,000 devices need about four minutes on two cores. The JDK's Ed25519 and X25519 are the suspected cost; it was not profiled. Putting Bouncy Castle's provider first made every handshake fail, and was not pursued.

@@ -1,0 +1,68 @@
+# Routes below TLS
+
+## Problem
+
+A read needed a link between the reader and the owner. With one forwarded port, a laptop listed the desktop's files and could not open them, although the
+NAS was connected to both. A read also stayed on Wi-Fi after a cable appeared, and an idle laptop that was away kept dialing every member.
+
+## Knowing the routes
+
+| Option | Why not, or why |
+|---|---|
+| A link to every member, tunnelled where need be | No change in content, but 13 links, their pings and up to 13 copies of a backlog cross the home's uplink |
+| Path vectors | When a device dies in a full mesh, its neighbors explore ever longer stale paths through each other, and it stays `online` meanwhile |
+| Flooded link states | Needs sequence numbers that survive restarts and restores, and n² messages for each change in a mesh |
+| Link states believed from the closest neighbor (SPTA; chosen) | No sequence numbers. A neighbor is sent only what it cannot hear itself, which in a mesh is one list. A pair sends nothing |
+
+These were compared on paper. `RouterSimulationTest` checks the chosen one against the true graph under 200 seeds.
+A link counts only if its far end does not contradict it. Otherwise, for the 33 s in which the desktop still believes in a laptop that has left, the NAS would
+see a cycle and close the laptop's only real link.
+
+Liveness without a link comes from probes that members forward. They are not authenticated end to end; a member that forges them could drop the stream anyway.
+
+## Streams
+
+Each stream stays a connection of its own; multiplexing was **not built or measured**. A new stream costs about four round trips on any route
+(0.45 to 0.75 s at 100 ms, 1.3 to 2.4 s at 300 ms with 2% loss), and a reused one costs one. Listing a directory opens one in advance, for the owner's report of its volumes.
+
+## What failed
+
+- **Probes showed life where no content could pass.** A relay that passed only control messages delayed a refusal to 10.5 s, and an MTU black hole failed a read
+  after 60 s although a member could have forwarded it. A waiting reader now tests its relay, and a stream that stalls without one chunk demotes its route.
+- **A holder that opened a file and sent nothing** got a new deadline, twice: a frozen owner was reported after 5.4 s. Limiting the holder's silence alone gave 3.4 s,
+  because it was tried once more. Now 2.3 s.
+- **The read window collapsed under loss.** It shrinks when responses are late, and a retransmission makes them late. At 300 ms, 2% loss and 5 Mbit/s under BBR,
+  3 MiB took 128 to 136 s on every route, where TCP took 7.4 s. It also grew by only 40 ms per round trip. A wider target (two round trips of queue) was rejected on paper: it delays metadata on clean links.
+  Probes on the link now tell loss from a queue, and the window starts by doubling. Both together: 6 MiB in 14 to 31 s (TCP 12.4 to 13.4 s); at 100 ms without loss, 80 to 94% of TCP became 91 to 97%.
+  They were not measured separately. Growing at the full rate on the probes' word alone queued 107 ms in the simulated link, because probes lag.
+- **Probing and racing every route of a silent owner** added load exactly when its link was congested. A silent route is now probed once a second and not raced.
+- **Advertisements were always throttled to one per 100 ms**, so a new link's changes could arrive before its routes, and a file that was just listed was refused. One that adds a device is now sent at once.
+- **Idle traffic** was 0.91 MB an hour at first: ICMP errors for UDP probes 0.36, the probes 0.20, discovery 0.19, the link and two relays 0.12. Searching as one of a group of six while away leaves 0.27.
+
+## Still open: a link that suddenly collapses
+
+When an owner's link drops to 256 kbit/s with a short queue while three devices read and sync, its connections go into retransmission backoff. A read that has heard the
+owner for some seconds can then hear nothing for 1.8 s, or get no reply for 2.4 s, and is refused 3 to 12 s after its request although the owner runs. In most such refusals bytes were arriving and
+only the replies were missing. Counting arriving content as a reply changed nothing (11 late refusals in 1,548 reads under mixed faults, against 8 in 1,803 and 9 in 1,616 without; the build before routes had 6 in 1,661), and was removed. Waiting longer is no fix: the same silence from a dead owner must be reported within 3 s.
+Three concurrent reads alone on such a link were never refused (24 of 24).
+
+Twelve concurrent reads of 40 KB (`experiments/away/congest_owner.py`) showed that routes had made it worse. The bytes need 15 s; hedged requests and their handshakes take the rest.
+
+| Build | Failed reads | The slowest of a round |
+|---|---|---|
+| Before routes | 0 of 48 | 45 to 54 s |
+| Dial-back raced after 150 ms, and other routes after 400 ms | 24 of 48, from 3 s on | 38 to 69 s |
+| A route that has carried a stream is not raced, and the cheapest keeps its rank 0.6 s longer | 13 of 72, from 13 s on | 42 to 70 s |
+| Nor after a timeout; a link that this device dialed proves the route | 4 of 24, all at the 60 s deadline | 64 to 69 s |
+| No probes while a neighbor's bytes arrive | 3 of 36, all at that deadline | 62 to 73 s |
+
+The remaining difference is not traced. A limit on concurrent handshakes to one device was not tried.
+
+## The faster interface
+
+Round trips do not tell a cable from Wi-Fi, and a remote interface's nominal speed is unknown, so the addresses are measured. Measuring at each link would cost every pair of a
+dual-stack household; measuring only after 1 MiB of a read costs nothing when idle. The current address's sample is credited with the read's bytes too, or an idle slower path would win.
+
+## Deprecated IPv6 addresses
+
+Java does not expose the flag, and reading it from the kernel would work on one system only. Connecting a UDP socket makes any system choose its source address, avoiding deprecated ones, and sends nothing.
