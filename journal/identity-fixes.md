@@ -15,7 +15,7 @@ Those without any have [a defined outcome](bug-undecidable-moves.md). Each sympt
 | A file that was swapped with an ignored copy of its size got that copy's annotations | The mtimes | They decide if the sizes are equal | `ContraryEvidenceTest.fileThatWasSwappedWithAnIgnoredCopyOfEqualSizeGetsNothingFromItsOriginal` |
 | A small directory got the annotations of a deleted namesake whose files had its names and sizes | The bytes | The owner hashes the smallest sampled file. It must be equal if no mtime is | `DirectoryEvidenceTest.smallNamesakeWithoutMtimesMatchesOnlyWithTheContent` |
 | A renumbering of more files than the heap holds changed IDs | The chain of renames goes on in the part that is not listed yet | In such a part no file counts as a temporary one | `cases/identity/renumbering_beyond_heap_changes_ids.py` |
-| A pool's directory without files lost its ID in another parent, or after its mtime had changed | The mtime, which a move keeps | `EmptyPoolDirectories` searches the volume, and keeps those mtimes current. If the mtime changes between the last scan and the move, `rmdir` and `mkdir` leave the same pool | `MountsTest`: `emptiedPoolDirectoryKeepsItsIdInAnotherParent`, and `cases/identity/moved_empty_pool_directory_loses_id.py` |
+| A pool's directory without files lost its ID in another parent, or after its mtime had changed | The mtime, which a move keeps | `EmptyPoolDirectories` searches the volume, and keeps those mtimes current. If the mtime changes between the last scan and the move, `rmdir` and `mkdir` leave the same pool (`emptyPoolDirectoryWithAnUnscannedMtimeGetsNewId`) | `MountsTest`: `emptiedPoolDirectoryKeepsItsIdInAnotherParent`, and `cases/identity/moved_empty_pool_directory_loses_id.py` |
 | A renamed copy with a new mtime was not suggested | Its digest was never computed, and a tombstone hid the missing file's | Up to 16 files of the size are hashed. The stored anchor names the version | `IdentityLimitsTest.renamedMoveUnderUnmeasuredSkewAndOldCopyAreSuggested` |
 
 **What failed.** `RestoredContentMatcher` first took every earlier anchor. A scan that takes a new file for a save writes an anchor before it corrects that, so the new file got the annotations back. Only anchors from before the last content count now.
@@ -55,3 +55,13 @@ The mtimes must now be equal too, if the moved files have kept theirs: `Subdirec
 | 51010892 | A directory was replaced by its copy, which reused the inode number of its own subdirectory. A notified pass settled the name, but the full pass still held it, and waited for a listing. `Pass.adoptMoveTargets` took that entry for the subdirectory's new place, deferred the subdirectory as nested, and listed it again, without end. Those listings precede the full pass's, so a read hung | Fixed: a pass adopts only unsettled names. `ConcurrentPassesTest` |
 | 51002476 | A stopped device's annotated file was swapped with a file that was seconds old, and trashed. That is a save through a temporary file. The inode came back, and the scanner correctly moved the link to it | [Defined](bug-undecidable-moves.md). The final state is what the person meant. The oracle requires an annotation to stay on each entry that showed it at the end of a round, also after a correction; it was left as it is |
 | 51006364 | Without notifications, a file moved to another volume and was saved there with a backup, before any scan. An unrelated file took its old path 35 s later | [Defined](bug-undecidable-moves.md): the old content exists only under a backup name, as after a save |
+
+## Unused seeds after these fixes
+
+On a build shortly before `2a3a81cb`, from seed 223,000,000:
+
+| Scenario | Seeds | Failed | |
+|---|---|---|---|
+| `CLOCKS` | 1,500 | 0 | It has no drives, faults or indirect connections |
+| `FILES` | 2,500 | 1 | 223001228 forks a marked volume. Not traced |
+| `DISKS` | 2,500 | 3 | 223001145: a directory was replaced by its copy half a second before its drive changed hosts, and the next host found no replacement at the path, also with the sampled digest switched off. 223001408: a drive stayed unavailable because a former host seemed to have it. 223000294: a note was on no live or missing entry. None was traced further |

@@ -61,6 +61,7 @@ class MountsTest extends ScanTestBase {
         "reinstalledDeviceKnowsPoolBranches",
         "renamedPoolDirectoryKeepsItsId",
         "emptiedPoolDirectoryKeepsItsIdInAnotherParent",
+        "emptyPoolDirectoryWithAnUnscannedMtimeGetsNewId",
         "poolDirectoryThatReceivesFilesGetsNewId",
         "lookupFailureOnBranchDeletesNothing",
         "poolSharesTheStorageOfItsBranch"
@@ -297,6 +298,26 @@ class MountsTest extends ScanTestBase {
 
     assertMatchesDisk(laptop);
     assertThat(laptop.getId("Trips/Italy")).isEqualTo(expected);
+  }
+
+  /** Nothing but the mtime tells the rename from the deletion and the new directory. */
+  void emptyPoolDirectoryWithAnUnscannedMtimeGetsNewId() throws Exception {
+    Path drive = createDrive("drive", "other");
+    Files.createDirectory(drive.resolve("moved"));
+    Files.createDirectory(drive.resolve("deleted"));
+    mountPool("", drive.toString());
+    attachFiles();
+    List<Id> oldIds = List.of(laptop.getId("moved"), laptop.getId("deleted"));
+
+    moveEntry("moved", "first");
+    Files.delete(disk.resolve("deleted"));
+    Files.createDirectory(disk.resolve("second"));
+    setModifiedMillis("first", 1_234_567);
+    setModifiedMillis("second", 1_234_567);
+    laptop.rescan();
+
+    assertMatchesDisk(laptop);
+    assertThat(laptop.listIds().values()).doesNotContainAnyElementsOf(oldIds);
   }
 
   void poolDirectoryThatReceivesFilesGetsNewId() throws Exception {
