@@ -9,6 +9,7 @@ import hometree.tree.listing.Listing;
 import hometree.tree.listing.ListingLoader;
 import hometree.tree.listing.Location;
 import hometree.tree.listing.TreeState;
+import hometree.tree.order.Bitmaps;
 import hometree.tree.rule.Rule;
 import hometree.tree.structure.FolderTree;
 import hometree.tree.view.EntryFactory;
@@ -49,11 +50,13 @@ public final class FolderOutline {
   private final RecordSource source;
   private final TreeState state;
   private final List<Node> nodes = new ArrayList<>();
+  private final List<String> pathFolderIds = new ArrayList<>();
 
   /**
    * By a node's ID, its members. By {@code matched ID}, the linked members of that folder that its
    * rule lists too, themselves or as copies. By {@code shows hidden}, the directories of folders
-   * that do not omit hidden entries.
+   * that do not omit hidden entries. By {@code ungranted ID}, the members that a limited client has
+   * only through another folder.
    */
   final Map<String, RoaringBitmap> rowSets = new HashMap<>();
 
@@ -68,6 +71,13 @@ public final class FolderOutline {
     state = source.state();
     linkedRows = RecordView.findRows(state, state.annotations.getCandidates(Fields.LINK_PREFIX));
     addSubtree(new Location.OfFolder(state.folders.root), null);
+    for (RecordSource.PathFolder folder : source.pathFolders()) {
+      String id = new EntryFactory(state).createEntry(folder.location()).id();
+      pathFolderIds.add(id);
+      rowSets.put(
+          "ungranted " + id,
+          RoaringBitmap.andNot(rowSets.getOrDefault(id, Bitmaps.EMPTY), folder.grantedRows()));
+    }
     for (int record : state.folders.records) {
       Id id = state.table.getRecordId(record);
       FolderTree.Node node = state.folders.findNode(id);
@@ -83,8 +93,7 @@ public final class FolderOutline {
 
   /** Returns the IDs of {@link RecordSource#pathFolders}. */
   public List<String> listPathFolderIds() {
-    EntryFactory factory = new EntryFactory(state);
-    return source.pathFolders().stream().map(each -> factory.createEntry(each).id()).toList();
+    return pathFolderIds;
   }
 
   /** Returns the linked members of {@code location} and of its groups. */

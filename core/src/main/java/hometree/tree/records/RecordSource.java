@@ -16,7 +16,7 @@ import org.roaringbitmap.RoaringBitmap;
  * @param findMatches the rows of a search, as {@code reader} lists them
  * @param scopeRows a limited client's disk entries with the directories that lead to them; null for
  *     the whole tree
- * @param pathFolders a limited client's folders and groups; the first that lists an entry gives it
+ * @param pathFolders a limited client's folders and groups; the first that grants an entry gives it
  *     its path
  */
 public record RecordSource(
@@ -25,4 +25,7 @@ public record RecordSource(
     Function<Location, @Nullable Contents> findContents,
     Function<String, RoaringBitmap> findMatches,
     @Nullable RoaringBitmap scopeRows,
-    List<Location> pathFolders) {}
+    List<PathFolder> pathFolders) {
+  /** {@code grantedRows} are those of its rows that are in the scope because it lists them. */
+  public record PathFolder(Location location, RoaringBitmap grantedRows) {}
+}

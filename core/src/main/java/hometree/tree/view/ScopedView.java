@@ -125,7 +125,9 @@ final class ScopedView extends AbstractView {
         this::findContents,
         rule -> Objects.requireNonNull(getMatches(rule).listing()).rows,
         scope.computeShownRows(),
-        scope.getFolderListings().stream().map(Scope.FolderListing::location).toList());
+        scope.getFolderListings().stream()
+            .map(each -> new RecordSource.PathFolder(each.location(), each.grantedRows()))
+            .toList());
   }
 
   @Override

@@ -249,7 +249,10 @@ export class TreeView {
         : { path: parentNode ? edited.getPath(parentNode) : "/", isCanonical: Boolean(parentNode) },
     ]);
     const folderId =
-      !parent.isCanonical && tree.outline.path_folder_ids.find((id) => values.hasMember(id, rank));
+      !parent.isCanonical &&
+      tree.outline.path_folder_ids.find(
+        (id) => values.hasMember(id, rank) && !values.hasMember(`ungranted ${id}`, rank),
+      );
     const folder = folderId && edited.nodesById.get(folderId);
     if (!folder)
       return { path: joinPath(parent.path, diskName), diskName, isCanonical: parent.isCanonical };

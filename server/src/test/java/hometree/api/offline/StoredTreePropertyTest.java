@@ -62,9 +62,9 @@ class StoredTreePropertyTest {
   private final List<String> directoryIds = new ArrayList<>();
 
   static IntStream getSeeds() {
-    // In 30 and 56, a search matches the display name that a file inherits.
+    // In 33, a limited phone's folder lists a file that only another folder grants.
     return IntStream.concat(
-            IntStream.range(0, Integer.getInteger("phone.seeds", 12)), IntStream.of(30, 56))
+            IntStream.range(0, Integer.getInteger("phone.seeds", 12)), IntStream.of(30, 33, 56))
         .distinct();
   }
 
