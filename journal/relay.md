@@ -25,7 +25,7 @@ A second link as a standby was not needed: the second registration is the standb
 
 ## The test of a relay
 
-A device calls itself, which exercises both kinds of connection. Waiting for that before using the relay cost about three round trips of each reconnection, so a relay is now used at once unless its last test failed.
+A device calls itself, which exercises both kinds of connection. Waiting for that before using the relay cost about three round trips of each reconnection, so a relay is now used at once unless its last test failed. At 100 ms the first link came after 0.7 s instead of 1.2 s.
 A test does not fail while any data connection receives bytes, because a saturated uplink loses the test's SYN.
 
 ## Measurements
