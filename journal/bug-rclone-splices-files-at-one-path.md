@@ -12,6 +12,6 @@ So it did after any replacement if the response had fitted into the socket buffe
 **Cost.** A program that reads ranges of a changing file without a validator gets one 409 per change. One more rename per response, and up to 1,024 empty files.
 
 **Still open.** A resumption through another device. After a fully sent response, one that is repeated after the 409, or that comes 10 minutes or 1,024 responses later: the device cannot tell it from an unrelated range.
-After a failed parallel download, rclone 1.60 keeps the incomplete file if it has the full size, so the case passes `--ignore-times`, and `rclone_keeps_incomplete_parallel_download.py` is an expected failure without it.
+After a failed parallel download, rclone 1.60 keeps the incomplete file if it has the full size, so the case passes `--ignore-times`. [No server can prevent that](torn-and-resumed-reads.md#rclone-keeps-a-file-with-a-hole).
 
 **Test.** `cases/content/rclone_splices_files_at_one_path.py`, `AbortedTransfersTest` and `ContentApiTest`.
