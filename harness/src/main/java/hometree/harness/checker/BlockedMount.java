@@ -35,7 +35,13 @@ final class BlockedMount implements AutoCloseable {
     Concurrency.waitUntil("mergerfs to mount " + mountPoint, TIMEOUT, () -> Files.exists(root));
     device.getClient().addVolume(root, Plan.BLOCKED_VOLUME_NAME);
     device.waitUntilScanned(TIMEOUT);
-    runProgram("kill", "-STOP", Long.toString(daemon.pid()));
+    signalDaemon("-STOP");
+    // A killed process that has a file open on the mount exits only once the daemon answers.
+    device.setExitWaiter(waitForExit -> {
+      signalDaemon("-CONT");
+      waitForExit.run();
+      signalDaemon("-STOP");
+    });
     Concurrency.waitUntil(
         device + " to report its blocked disk",
         TIMEOUT,
@@ -44,8 +50,13 @@ final class BlockedMount implements AutoCloseable {
 
   @Override
   public void close() {
+    device.setExitWaiter(Runnable::run);
     daemon.destroyForcibly().onExit().join();
     runProgram("fusermount3", "-uz", mountPoint.toString());
+  }
+
+  private void signalDaemon(String signal) {
+    runProgram("kill", signal, Long.toString(daemon.pid()));
   }
 
   private static void runProgram(String... command) {

@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +39,7 @@ public final class DeviceProcess {
   private final ApiClient client = new ApiClient(this::getEndpoint);
   private final ApiClient timingClient = client.withSocketPool();
   private volatile @Nullable Process process;
+  private volatile Consumer<Runnable> exitWaiter = Runnable::run;
   private volatile @Nullable Endpoint endpoint;
 
   /** Uses {@code directory} for the state directory and the log. Starts nothing. */
@@ -181,8 +183,14 @@ public final class DeviceProcess {
   public void kill() {
     Process current = process;
     if (current != null) {
-      ChildProcesses.killProcess(current);
+      current.destroyForcibly();
+      exitWaiter.accept(() -> ChildProcesses.killProcess(current));
     }
+  }
+
+  /** Sets what runs the wait for the exit in {@link #kill}, after the signal has been sent. */
+  public void setExitWaiter(Consumer<Runnable> exitWaiter) {
+    this.exitWaiter = exitWaiter;
   }
 
   /** Stops the device cleanly and starts it again. */
