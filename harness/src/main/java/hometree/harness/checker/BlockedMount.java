@@ -10,6 +10,9 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 
 /** A further, empty volume of one device, on a mergerfs mount whose daemon can be stopped. */
 final class BlockedMount implements AutoCloseable {
@@ -18,6 +21,7 @@ final class BlockedMount implements AutoCloseable {
   private final DeviceProcess device;
   private final Path mountPoint;
   private final Process daemon;
+  private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
 
   BlockedMount(DeviceProcess device) {
     this.device = device;
@@ -36,12 +40,7 @@ final class BlockedMount implements AutoCloseable {
     device.getClient().addVolume(root, Plan.BLOCKED_VOLUME_NAME);
     device.waitUntilScanned(TIMEOUT);
     signalDaemon("-STOP");
-    // A killed process that has a file open on the mount exits only once the daemon answers.
-    device.setExitWaiter(waitForExit -> {
-      signalDaemon("-CONT");
-      waitForExit.run();
-      signalDaemon("-STOP");
-    });
+    var _ = timer.scheduleWithFixedDelay(this::allowExit, 0, 50, TimeUnit.MILLISECONDS);
     Concurrency.waitUntil(
         device + " to report its blocked disk",
         TIMEOUT,
@@ -50,9 +49,20 @@ final class BlockedMount implements AutoCloseable {
 
   @Override
   public void close() {
-    device.setExitWaiter(Runnable::run);
+    timer.close();
     daemon.destroyForcibly().onExit().join();
     runProgram("fusermount3", "-uz", mountPoint.toString());
+  }
+
+  /** A process that has a file open on the mount exits only once the daemon answers its flush. */
+  private void allowExit() {
+    device
+        .findExitingProcess()
+        .ifPresent(process -> {
+          signalDaemon("-CONT");
+          process.onExit().join();
+          signalDaemon("-STOP");
+        });
   }
 
   private void signalDaemon(String signal) {

@@ -17,7 +17,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,7 +39,6 @@ public final class DeviceProcess {
   private final ApiClient client = new ApiClient(this::getEndpoint);
   private final ApiClient timingClient = client.withSocketPool();
   private volatile @Nullable Process process;
-  private volatile Consumer<Runnable> exitWaiter = Runnable::run;
   private volatile @Nullable Endpoint endpoint;
 
   /** Uses {@code directory} for the state directory and the log. Starts nothing. */
@@ -183,14 +182,14 @@ public final class DeviceProcess {
   public void kill() {
     Process current = process;
     if (current != null) {
-      current.destroyForcibly();
-      exitWaiter.accept(() -> ChildProcesses.killProcess(current));
+      ChildProcesses.killProcess(current);
     }
   }
 
-  /** Sets what runs the wait for the exit in {@link #kill}, after the signal has been sent. */
-  public void setExitWaiter(Consumer<Runnable> exitWaiter) {
-    this.exitWaiter = exitWaiter;
+  /** Returns the process if its program has ended, but the kernel has not closed its files yet. */
+  public Optional<Process> findExitingProcess() {
+    return Optional.ofNullable(process)
+        .filter(current -> current.isAlive() && current.info().command().isEmpty());
   }
 
   /** Stops the device cleanly and starts it again. */
