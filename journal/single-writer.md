@@ -34,6 +34,8 @@ A change that was given up can still arrive. In one of 3,000 `FILES` seeds, a de
 | The status names what each stream's next batch waits for | Chosen. A member does not count while it waits for nothing but space, or for a change that this device holds |
 
 The names are compared with the current snapshot, so the order in which the members are met does not matter. `PendingBatchesTest` has both cases.
+A sync with a member also counted if it preceded the retired device's last scan. It must now follow the first sight of that marker (`VolumeAdoptionTest.syncBeforeARetiredHostsLastScanDoesNotEndTheWait`).
+A retired device that still runs can deliver its scan to a member that has not heard of the retirement; that fork is merged like one after `volume accept`.
 
 ## Wrong guesses
 

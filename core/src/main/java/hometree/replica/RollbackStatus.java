@@ -118,6 +118,10 @@ public final class RollbackStatus {
     blockersByCaughtUpPeer.put(peer, blockers);
   }
 
+  public void forgetCaughtUpPeers() {
+    blockersByCaughtUpPeer.clear();
+  }
+
   /** Returns whether the operator has told this process to continue without its lost changes. */
   public boolean isLossAccepted() {
     return isLossAccepted;

@@ -12,6 +12,7 @@ import hometree.scan.volume.VolumeRegistrar;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -78,6 +79,33 @@ class VolumeAdoptionTest extends ScanTestBase {
 
     assertThat(replacement.rescan().state()).isEqualTo(VolumeStatus.State.IDLE);
     assertThat(replacement.listEntries()).containsOnlyKeys("photo");
+  }
+
+  @Test
+  void syncBeforeARetiredHostsLastScanDoesNotEndTheWait() throws IOException {
+    attachFiles("photo");
+    TestDevice nas = createSyncedDevice("nas");
+    TestDevice replacement = createSyncedDevice("replacement");
+    Runnable syncWithNas =
+        () ->
+            replacement
+                .replica
+                .getRollbackStatus()
+                .markCaughtUpWith(nas.replica.getDeviceId(), List.of());
+    syncWithNas.run();
+    writeFile("late", "");
+    laptop.rescan();
+    laptop.close();
+    RecordKey retirement =
+        RecordKey.ofHousehold(Fields.RETIRED_PREFIX + laptop.replica.getDeviceId());
+    replacement.replica.write(transaction -> transaction.put(retirement, Body.ofText("")));
+
+    assertThat(replacement.addVolume(disk, "disk", false).state())
+        .isEqualTo(VolumeStatus.State.WAITING);
+
+    syncWithNas.run();
+    assertThat(replacement.rescan().state()).isEqualTo(VolumeStatus.State.IDLE);
+    assertThat(replacement.listEntries()).containsOnlyKeys("photo", "late");
   }
 
   @Test

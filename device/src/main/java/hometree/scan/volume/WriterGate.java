@@ -28,6 +28,7 @@ final class WriterGate {
   private final Runnable updateBundle;
   private volatile boolean isAccepted;
   private int claimCount;
+  private @Nullable Marker awaitedMarker;
 
   /** Afterwards, an unknown change in this device's name is that of a running clone. */
   private boolean hasBeenCurrent;
@@ -68,6 +69,11 @@ final class WriterGate {
       throw createWait("this device was restored, and waits for a peer; to scan now,", volume);
     }
     if (marker != null && isBehind) {
+      if (!isOwn(marker) && !marker.equals(awaitedMarker)) {
+        // Another device may have sent the change to a member since this one last synced with it.
+        awaitedMarker = marker;
+        replica.getRollbackStatus().forgetCaughtUpPeers();
+      }
       // This device's own import may have failed for lack of space.
       if (!areChangesLost(marker) || (importFailure != null && isOwn(marker))) {
         throw createWait(
