@@ -23,6 +23,20 @@ An edit that is salvaged twice has only the comparison of author, timestamp and 
 
 **Wrong guess.** Deriving the anchor during the salvage did not fix seed 103037: recovery comes first, and had delivered the file's bare tombstone. The anchor is now derived at start.
 
+## An edit that is repeated after a restore
+
+The comparison assumed that a device's edits of one record have increasing timestamps. If the parent is ahead of the clock, the timestamp is the parent's plus 1.
+A restored device on which a person repeated an edit therefore wrote the same author, timestamp and body again. If the first edit had been superseded, the second was hidden as its copy,
+and the next edit superseded it unseen (A1; `DISKS` seed 223000294 on `55cb58f5`).
+
+| Option (only the last was built) | Verdict |
+|---|---|
+| Remove the comparison | An edit that is salvaged twice would return as a conflict |
+| Raise a timestamp by an amount that depends on the stream | Changes which of two concurrent edits wins everywhere, and repairs no stored edit |
+| **Require provenance if the timestamp is 1 above a superseded revision's** | `RecoveryTest.editThatIsRepeatedAfterARestoreIsKeptAsAConflict`. Disk entries, and fields that only devices write, are compared as before |
+
+The cost: a salvaged copy of such an edit shows as a conflict while its `salvaged:` property has not arrived, which a large salvage writes in a later batch.
+
 ## A parent that arrives later
 
 In `FILES` seed 1073010 on `298e23a`, the damaged entry was another device's note, which the salvaged edit had superseded. No connected peer had it.

@@ -124,7 +124,8 @@ public final class SalvagedEdits {
     return state.leaves().stream()
         .filter(leaf ->
             redelivered.contains(leaf)
-                || state.history().stream().anyMatch(other -> isSameEdit(snapshot, leaf, other))
+                || state.history().stream()
+                    .anyMatch(other -> isSameEdit(snapshot, state, leaf, other))
                 || hasSupersededDuplicate(snapshot, state, leaf))
         .toList();
   }
@@ -184,13 +185,29 @@ public final class SalvagedEdits {
   }
 
   /**
-   * Recognizes a copy that has no provenance property. A device's distinct edits of one record have
-   * increasing timestamps.
+   * Recognizes a copy that no provenance property relates to its original. A device's distinct
+   * edits of one record have increasing timestamps, unless it was restored between them.
    */
-  private static boolean isSameEdit(ReplicaSnapshot snapshot, Revision revision, Revision other) {
+  private static boolean isSameEdit(
+      ReplicaSnapshot snapshot, RecordState state, Revision revision, Revision other) {
     return revision.timestamp() == other.timestamp()
         && revision.key().equals(other.key())
         && revision.body().equals(other.body())
-        && snapshot.getAuthor(revision.id()).equals(snapshot.getAuthor(other.id()));
+        && snapshot.getAuthor(revision.id()).equals(snapshot.getAuthor(other.id()))
+        && !mayBeRepeatedEdit(snapshot, state, revision, other);
+  }
+
+  /**
+   * Returns whether a person may have made both revisions. If a parent is ahead of the clock, the
+   * timestamp is the parent's plus 1, so an edit that is repeated after a restore gets it again.
+   */
+  private static boolean mayBeRepeatedEdit(
+      ReplicaSnapshot snapshot, RecordState state, Revision revision, Revision other) {
+    return Fields.isVisible(revision.key().field())
+        && !revision.body().type().isDiskEntry()
+        && state.history().stream()
+            .anyMatch(parent -> parent.timestamp() == revision.timestamp() - 1)
+        && readOriginals(snapshot, revision.key().subject()).keySet().stream()
+            .noneMatch(copy -> copy.equals(revision.id()) || copy.equals(other.id()));
   }
 }

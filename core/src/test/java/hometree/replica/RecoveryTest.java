@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import hometree.codec.BodyCodec;
 import hometree.index.ReplicaSnapshot;
+import hometree.model.Body;
 import hometree.model.DeviceId;
 import hometree.model.Fields;
 import hometree.model.Id;
 import hometree.model.Member;
 import hometree.model.RecordKey;
+import hometree.model.Revision;
 import hometree.model.VersionVector;
 import hometree.store.KeySpace;
 import hometree.store.KeyValueStore;
@@ -21,6 +23,7 @@ import hometree.sync.SyncEngine;
 import hometree.sync.TestNetwork;
 import hometree.sync.TestNetwork.Device;
 import hometree.sync.TestNetwork.Link;
+import java.time.Instant;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
@@ -168,6 +171,39 @@ class RecoveryTest {
 
     network.setNote(peer, "note", "newest");
     assertThat(peer.replica.getSnapshot().findState(note).leaves()).hasSize(1);
+  }
+
+  @Test
+  void editThatIsRepeatedAfterARestoreIsKeptAsAConflict() {
+    Device device = network.start(1);
+    Device peer = network.start(2);
+    network.connect(device, peer);
+    RecordKey note = RecordKey.ofHousehold(Fields.NOTE);
+    long futureMillis = Instant.parse("2100-01-01T00:00:00Z").toEpochMilli();
+    network.write(
+        peer,
+        transaction ->
+            transaction.putWithTimestamp(note, Body.ofText("first"), List.of(), futureMillis));
+    network.runFor(1000);
+    KeyValueStore backup = TestNetwork.copyStore(device.replica.getStore());
+    network.setNote(device, Fields.NOTE, "repeated");
+    network.setNote(device, Fields.NOTE, "replacement");
+    network.runFor(1000);
+    device.isRunning = false;
+
+    Device restored = network.start(1, backup);
+    Id repeated = network.setNote(restored, Fields.NOTE, "repeated");
+    network.connect(restored, peer);
+    network.runFor(3000);
+    ReplicaSnapshot snapshot = peer.replica.getSnapshot();
+    assertThat(snapshot.omitSupersededLeaves(snapshot.findState(note)).conflicts())
+        .extracting(Revision::id)
+        .containsExactly(repeated);
+
+    network.setNote(peer, Fields.NOTE, "newest");
+    assertThat(peer.replica.getSnapshot().findState(note).conflicts())
+        .extracting(Revision::id)
+        .containsExactly(repeated);
   }
 
   @Test
