@@ -35,3 +35,9 @@ The edit is refused and "Offline" keeps its text. `OfflineApiTest.limitedClients
 - A preview remembered only an ID, and a save that deletes first gives a new one. While it is open it now also follows the path. The selection does not, because an action must apply to what was chosen.
 - "Not connected" covered five causes, all of which the status already distinguishes.
 - Escape did not discard an ordinary note, as first guessed. It closed the dialog of a conflict, whose `close` handler was "Discard mine". It saved half a tag because closing the sheet blurs the input.
+
+## A page that was left blocked the next one in WebKit
+
+The WebKit case failed once on a loaded machine. Six copies on four cores, with four more navigations each, all hung. The first guess was a request that a change of member had aborted.
+The held locks showed instead that every task waited for IndexedDB. The page now ends its transactions at `pagehide` and starts none until `pageshow`, and all six pass.
+That fits a page in the back/forward cache keeping its transactions. A write of the outbox is committed, and any other transaction aborted.

@@ -1,7 +1,8 @@
 """In WebKit, a pin and the edits of two tabs survive a frozen page, a closed page and the loss of the paired computer.
 
 Trigger: the pages are frozen during a download, its tab is closed, and the NAS is killed. --control omits these.
-Cause: WebKit stores no blob in a private window, so no file could be pinned.
+Cause: WebKit stores no blob in a private window, so no file could be pinned. And a page that was left kept its
+open transactions, which blocked the next one.
 """
 
 import hashlib
@@ -60,8 +61,11 @@ def find_violation() -> str | None:
             phone.call_session("POST", "window", second_tab)
             wait_for_convergence(nas, desktop, laptop)
             nas.kill_process()
-            phone.load_page()
-            wait_for_member(phone, "desktop", "laptop")
+            # Only some navigations interrupt a transaction.
+            for _ in range(5):
+                phone.load_page()
+                wait_for_member(phone, "desktop", "laptop")
+                phone.select_entry(TICKET)
         phone.proxy.bytes_per_second = None
         phone.select_entry(TICKET)
         phone.append_to_note(" 12A")

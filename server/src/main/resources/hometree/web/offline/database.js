@@ -3,6 +3,27 @@ const STORE_NAMES = /** @type {const} */ (["state", "chunks", "outbox", "pins", 
 
 let connection = /** @type {Promise<IDBDatabase> | null} */ (null);
 
+/** @type {Set<IDBTransaction>} */
+const openTransactions = new Set();
+/** Pending while the page is in the back/forward cache. */
+let pageShown = Promise.resolve();
+
+// WebKit suspends a page that has been left, and its open transactions then block every other page.
+globalThis.addEventListener?.("pagehide", () => {
+  pageShown = new Promise((resolve) =>
+    addEventListener("pageshow", () => resolve(), { once: true }),
+  );
+  for (const transaction of openTransactions) {
+    try {
+      if (transaction.mode === "readwrite" && transaction.objectStoreNames.contains("outbox"))
+        transaction.commit();
+      else transaction.abort();
+    } catch {
+      // It is already committing.
+    }
+  }
+});
+
 function openDatabase() {
   return (connection ??= new Promise((resolve, reject) => {
     const request = indexedDB.open("hometree");
@@ -32,7 +53,9 @@ async function beginTransaction(name, mode) {
   const options = /** @type {const} */ ({ durability: "strict" });
   const firstConnection = openDatabase();
   try {
-    return (await firstConnection).transaction(name, mode, options);
+    const database = await firstConnection;
+    await pageShown;
+    return database.transaction(name, mode, options);
   } catch {
     if (connection === firstConnection) connection = null;
     return (await openDatabase()).transaction(name, mode, options);
@@ -54,11 +77,13 @@ export async function listStoreNames() {
  */
 export async function runTransaction(name, mode, action) {
   const transaction = await beginTransaction(name, mode);
+  openTransactions.add(transaction);
   const result = action(transaction.objectStore(name));
   return new Promise((resolve, reject) => {
     transaction.oncomplete = () => resolve(result);
-    transaction.onabort = () => reject(transaction.error);
-  });
+    transaction.onabort = () =>
+      reject(transaction.error ?? new DOMException("The page was left.", "AbortError"));
+  }).finally(() => openTransactions.delete(transaction));
 }
 
 /**

@@ -1,5 +1,5 @@
 // The states that affect every view: signed out, device not answering, and replica behind.
-import { IS_PAIRED, apiEvents, getJson, hasErrorCode, sendJson } from "../core/api.js";
+import { IS_PAIRED, apiEvents, hasErrorCode, sendJson, sendToDevice } from "../core/api.js";
 import { formatAge, formatBytes, formatCount } from "../core/format.js";
 import { liveState, notifyChange, subscribe } from "../core/live.js";
 import { buildLink } from "../core/router.js";
@@ -18,10 +18,11 @@ export function createBanner() {
   const renderBanner = () => updateChildren(element, createContent(isBehind));
 
   // The status does not say whether the session token is covered, so a checked read has to.
+  // A phone's stored tree must not answer it.
   const probeReplica = coalesceCalls(async () => {
     if (!isBehind) return;
     try {
-      await getJson("stat", { path: "/" });
+      await sendToDevice("GET", "stat", { query: { path: "/" } });
     } catch {
       return;
     }
