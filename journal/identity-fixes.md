@@ -63,5 +63,5 @@ On a build shortly before `2a3a81cb`, from seed 223,000,000:
 | Scenario | Seeds | Failed | |
 |---|---|---|---|
 | `CLOCKS` | 1,500 | 0 | It has no drives, faults or indirect connections |
-| `FILES` | 2,500 | 1 | 223001228 forks a marked volume. Not traced |
-| `DISKS` | 2,500 | 3 | 223001145: a directory was replaced by its copy half a second before its drive changed hosts, and the next host found no replacement at the path, also with the sampled digest switched off. 223001408: a drive stayed unavailable because a former host seemed to have it. 223000294: a note was on no live or missing entry. None was traced further |
+| `FILES` | 2,500 | 1 | 223001228 [forks a marked volume](rare-identity-failures.md#six-late-seeds) |
+| `DISKS` | 2,500 | 3 | 223001145: a directory was replaced by its copy half a second before its drive changed hosts, and the next host found no replacement at the path, also with the sampled digest switched off. 223001408: a drive stayed unavailable because a former host seemed to have it. 223000294: a note was on no live or missing entry. [Their traces](rare-identity-failures.md#six-late-seeds) |

@@ -224,3 +224,17 @@ These failed on `da2e4a3d`, and replay on `6b702648` too:
 
 `FILES` 156201071 and `DISKS` 500167 and 170002508 stopped failing when [a volume got a single writer](single-writer.md), and not through the nomination of copies, as was first assumed. Nobody traced why.
 That change writes other markers, which can alter a seed's schedule, so their causes count as open. `FILES` 51002476, 51006364 and 51010892 [were traced](identity-fixes.md#three-seeds-of-files-on-54846531).
+
+## Six late seeds
+
+All six pass on `fe1d15f2`, which proves nothing, because later changes alter a seed's schedule. So the open ones have unit tests instead of entries in `SimulationTest`.
+The first four replay on a build of about `55cb58f5`.
+
+| Seed | Trace | Result |
+|---|---|---|
+| `DISKS` 223000294 | A device resolved a conflict, replaced that note, was restored, and resolved the conflict again. A parent was in the future, so both resolutions got one timestamp, and the second was hidden as a salvaged copy of the first (A1) | [Fixed](salvaged-edits.md#an-edit-that-is-repeated-after-a-restore). With the fix as a patch, the run is the same until that note shows as a conflict, and passes |
+| `DISKS` 223001145 | A directory was replaced by its copy, and the drive moved before the match, to a host whose clock was 2.5 hours behind. `PathMatcher.findReplacementAt` refuses a deletion in the future, as after a clock was set back. The note is listed as missing | **Open:** `HostClockSkewTest.nextHostWhoseClockIsBehindFollowsAFileThatWasDeletedAndWrittenAgain`. The seed passes without that condition. Limiting it to this device's own deletions was not tried, and needs a sweep |
+| `DISKS` 223001408 | Two former hosts had claimed a drive with later timestamps than its current host's. Their claims arrived one after the other, and each won. `WriterGate` allows two claims, and then reports that another device has the disk attached | **Open:** `LateClaimsTest`. `volume rescan` ends it. A claim should count only if the winner had seen it; not tried |
+| `FILES` 223001228 | A host was reinstalled while the only other member's disk was full. The successor gave up the last scan, which that member showed later | The history that [`a7d41c3e` fixes](single-writer.md) (`PendingBatchesTest`). Not replayed with that fix |
+| `FILES` 221002094, on a build before `cb63be58` | The process died after a volume without birth times was added again, before its first scan. The disk passed for another one | The history that [`cb63be58` fixes](which-disk.md) (`SwappedDiskTest`). Judged from the log, and not replayed with that fix |
+| `DISKS` 910000034 on `ba71c54c` | [An ancestor had a real copy of a sampled file](identity-fixes.md#unrelated-files-in-an-ancestor) | **Open**, without a test. Not replayed |

@@ -129,6 +129,23 @@ class HostClockSkewTest extends IdentityTestBase {
     assertThat(listTaggedPaths(nas, "kept")).containsExactly("a/x/photo");
   }
 
+  /** The deletion's timestamp is correct, but in the future of the next host. */
+  @Test
+  void nextHostWhoseClockIsBehindFollowsAFileThatWasDeletedAndWrittenAgain() throws Exception {
+    TestDevice nas = tagOnUnsyncedDevice(0);
+    runAndScan("rm a/x/photo", "echo hotel lobby > a/x/photo");
+    laptop.close();
+    nas.clockOffset = Duration.ofHours(-3);
+    setRecordAge(nas.clockOffset.negated());
+    nas.receiveFrom(laptop);
+    nas.addVolume(disk.resolveSibling("a"), "a", true);
+    scanAndHash(nas);
+
+    assertThat(listSuggestedPaths(nas)).containsExactly("a/x/photo");
+    KnownIssues.expectFailure(
+        "a/x/photo", () -> assertThat(listTaggedPaths(nas, "kept")).containsExactly("a/x/photo"));
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {0, 3})
   void slowSaveThatKeepsItsBackupKeepsTheTagAfterAnEarlierSwap(int skewHours) throws Exception {
