@@ -52,3 +52,16 @@ Keeping the check out of line with `dontinline` changed nothing measurable. Its 
 Damage between a block's check and its read in the same task is found by the next task that reads the block, or by the scrub.
 
 `BlockVerificationTest` fails within 8 flips of each seed if a block's check is removed.
+
+**Cost and gain**, by `ListingBenchmark 3000000`. The first two columns are three alternating runs on 2 cores of an idle machine. The last two are single runs side by side at a load average of 44.
+
+| ms | Before | One epoch | Before, loaded | An epoch per task, loaded |
+|---|---|---|---|---|
+| A new search for `kind:photo`, median | 48 to 51 | 14 to 16 | | |
+| A new search for a word, median | 53 to 54 | 22 to 26 | | |
+| The first page of a large folder, median | 7.8 to 10.2 | 11.1 to 12.7 | 11.2 | 15.4 and 17.7 |
+| 300,000 scattered local changes beside a client | 2,257 to 2,591 | 4,551 to 5,423 | 2,552 | 3,922 and 4,858 |
+| Iterating 1 million entries | 2,726 to 2,834 | 5,005 to 5,353 | 4,057 | 5,186 and 6,259 |
+
+So new searches are two to three times faster, and pages and scattered local commits are slower by a third or more. A replicated backlog is one task, and was not timed.
+The next step is to verify a batch of rows per column instead of each value, and to let the apply thread rely on the row hashes that it already checks.
