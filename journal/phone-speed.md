@@ -1,9 +1,13 @@
 # Making real phones catch up
 
 `./hometree bench-phones` made all figures: 3 million files, 200 rule folders, a NAS on two cores, and Chromium with a quarter of one core for all its processes, at 20 Mbit/s.
-Other work kept the 32 cores at load averages of 40 to 90, so CPU times are inflated and wall times vary by a third. [The design](phone-records.md) is described separately.
+Unless an idle machine is named, other work kept the 32 cores at load averages of 40 to 125. [The design](phone-records.md) is described separately.
 
 ## Against 0.3.0
+
+On an idle machine with 32 cores, with six phones and the two versions in turn, three successive backlogs took 77, 79 and 105 s against 10.1, 11.5 and 12.4 s.
+The two first syncs ran at once, on separate cores: 102 s against 57 s. After the last round, 1,314 pages of the six stored trees equalled the NAS's; the older version's were not compared.
+[Phones](../docs/phones.md#speed) has the other figures of that run. Earlier, on the busy machine:
 
 | | 0.3.0 | Rows |
 |---|---|---|
@@ -63,6 +67,7 @@ a service worker cannot use them for the upgrade, and they need a second commit 
 ## Wrong guesses
 
 - The link was expected to be the limit. Under a quota on the whole browser, signing in and showing an empty page already takes 5 to 8 s.
+- The busy machine was expected to inflate the figures. On an idle one, the backlog was only a tenth faster, and the first sync and single tags were slower.
 - Small pages of rows were expected to make listings cheap. Each value costs 0.5 ms to write and 0.2 ms to read, whatever its size.
 - Verifying the index once for all new rules would have saved 11 s after a restart. Verification by block made it unnecessary before it was committed.
 - The first benchmark runs shared two cores with a run of the release, and later ones with the NAS's search for copies, which takes an hour on generated files.
@@ -70,6 +75,7 @@ a service worker cannot use them for the upgrade, and they need a second commit 
 ## What remains
 
 - The first request after a restart or a compaction derives every block and folder, which takes seconds. Stored digests would not avoid the rules.
+- The first tag after a backlog took 9.7 and 13 s in two runs. A compaction is the likely cause; that was not confirmed.
 - A search decodes every name, and a large folder reads its whole sort column and its name hashes. Neither has an index.
 - The device derives all changed blocks before it sends the first. Streaming them would overlap about 2 s.
 - An entry's annotations are sent whole, so each further tag on the same file costs more.
