@@ -17,6 +17,14 @@ A rename or an adopted move rewrites only the record. A reader streams the piece
 **Memory.** With blobs as pieces, the processes of Chromium grew by 931 MiB while storing 2 GiB over loopback, although the page held one piece at a time.
 With array buffers of 4 MiB they grew by 214 MiB. A buffer counts towards the next garbage collection, whereas a blob is a small handle to memory in another process. WebKit also refuses to store blobs in a private window.
 
+| Pieces | Growth in MiB; the limit is 286 |
+|---|---|
+| 4 MiB | 183, 218, 245, and once 294 |
+| 4 MiB, each buffer freed with `transfer(0)` | 559, 808, 817. Probably fewer collections ran, which the browser's own copies need |
+| **1 MiB** | 150 to 241 in seven runs |
+| 512 KiB | 149 to 207 in four runs, with twice the transactions |
+| Records of 60 kB | Did not finish within two minutes |
+
 ## A move without a digest (open)
 
 In one history, `inbox/a` moves to `archive/a`. In another it is deleted, and a different file with the same name, size and mtime appears there. If the owner stops before it has hashed the new file,

@@ -5,7 +5,7 @@
 // and WebKit stores none in a private window.
 import { runTransaction } from "./database.js";
 
-const MAX_PIECE_BYTES = 4 << 20;
+const MAX_PIECE_BYTES = 1 << 20;
 /** On a slow link, a short visit must still store something. */
 const MAX_PIECE_MILLIS = 2000;
 
