@@ -7,6 +7,7 @@ import hometree.harness.checker.files.ProcessHousehold;
 import hometree.harness.checker.load.FaultDensity;
 import hometree.harness.checker.load.Plan;
 import hometree.harness.identity.Promise;
+import hometree.testing.RequiresPrograms;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.EnumSet;
@@ -14,8 +15,6 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 @Tag("deadline")
 class CheckerIT {
@@ -26,10 +25,18 @@ class CheckerIT {
         .containsKeys("acknowledged annotations", "checked annotation states", "copies checked");
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void promisesHoldUnderLoadAndFaults(
-      boolean blocksDisks, @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) {
+  @Test
+  void promisesHoldUnderLoadAndFaults(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) {
+    checkPromises(/* blocksDisks= */ false, directory);
+  }
+
+  @Test
+  @RequiresPrograms({"mergerfs", "fusermount3"})
+  void promisesHoldWhileDisksBlock(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) {
+    checkPromises(/* blocksDisks= */ true, directory);
+  }
+
+  private static void checkPromises(boolean blocksDisks, Path directory) {
     Report report =
         LocalRun.checkPlan(
             new Plan(1, 3, 20, 0, Plan.DEFAULT_NOTE_BYTES),

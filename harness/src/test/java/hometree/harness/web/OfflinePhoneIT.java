@@ -199,7 +199,8 @@ class OfflinePhoneIT {
     selectEntry("draft.txt");
     browser.typeKeys("#note", "of a deleted file", Keys.TAB);
     browser.typeKeys("#display-name", "keep this text/", Keys.TAB);
-    browser.waitForText("#banner", "6 edits are pending");
+    // A tag, two notes, two folders, a link and a display name.
+    browser.waitForText("#banner", "7 edits are pending");
     restartBrowser();
     browser.openPath("/Recipes/Sweet");
     browser.waitForText(".entry", "Crème brûlée.txt", "Pending", "dessert");
