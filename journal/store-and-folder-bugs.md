@@ -6,6 +6,7 @@
 | `init` failed below a name with a character above U+FFFF | RocksDB's binding passes paths as modified UTF-8 | On Linux, a path through `/proc/self/fd`; elsewhere a refusal that names the cause. A symbolic link in a temporary directory could be deleted under a running store | `RocksKeyValueStoreTest` |
 | A folder moved below a month took the month's path | Missing ancestors were created, and a subfolder keeps its name against a group | The move or creation is refused. Refusing every creation was wrong: a phone's queued album must be accepted, so only there the group gets a suffix | `TreeEditorTest` |
 | `tag add A B trip` stored `B` as a tag | Only the first argument was a path | Further paths are edited in one request. `tag remove` still removes such a tag from the first path | `IdentityCommandsTest` |
+| `verify` once failed with a missing log during a flush | Judged from the stack trace: disabling deletions does not wait for one that has begun | A log that vanishes is skipped. The sequence numbers still reveal a lost write | `StoreDamageSweepTest`, which rarely reaches it |
 | A merged placeholder was listed twice after a second deletion | Only its shown record was deleted | Deletions write the same records as moves | `MergedFoldersTest` |
 
 ## No fix can exist

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import hometree.codec.ByteWriter;
 import hometree.store.ReadErrors;
+import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
@@ -55,7 +56,17 @@ final class RocksLogReader {
     Map<Path, Integer> byteCounts = new HashMap<>();
     boolean hasLaterRecords = false;
     for (Path file : listLogs(directory)) {
-      ByteBuffer log = readLog(file);
+      ByteBuffer log;
+      try {
+        log = readLog(file);
+      } catch (FileNotFoundException e) {
+        if (!Files.notExists(file)) {
+          throw e;
+        }
+        // An open database finishes deleting a flushed log even after deletions are disabled. If
+        // the tables lacked its writes, the prefix would end at their gap.
+        continue;
+      }
       ByteBuffer header = ByteBuffer.allocate(WRITE_HEADER_BYTES).order(ByteOrder.LITTLE_ENDIAN);
       int intactEnd = 0;
       int offset = 0;
