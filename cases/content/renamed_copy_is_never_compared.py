@@ -8,11 +8,16 @@ Cause: only an equal name, mtime or capture date nominated a file.
 import json
 import os
 import random
+from datetime import datetime
 
 from disk_support import IS_CONTROL, run_case, start_household
 from household import wait_for_convergence, wait_until
 
 TREE_PATH = "/Devices/nas/films/movie.mp4"
+
+
+def get_verification_times(report: dict) -> list[datetime]:
+    return [datetime.fromisoformat(entry["verified"]) for entry in report["entries"]]
 
 
 def find_violation(size: int) -> str | None:
@@ -44,11 +49,11 @@ def find_violation(size: int) -> str | None:
         wait_for_convergence(nas, laptop)
         if "Not compared with 1 file" not in nas.run_cli("whereis", TREE_PATH).stdout:
             return "whereis does not mention the uncompared file"
-        earlier_time = max(entry["verified"] for entry in nas.call_api("GET", "whereis", path=TREE_PATH)["entries"])
+        earlier_time = max(get_verification_times(nas.call_api("GET", "whereis", path=TREE_PATH)))
         report = json.loads(nas.run_cli("whereis", "--verify", "--json", TREE_PATH).stdout)
         if (report["match"], report["file_count"], report["uncompared_count"]) != ("confirmed", 3, 0):
             return f"--verify did not confirm the copy of another kind: {report}"
-        if any(entry["verified"] <= earlier_time for entry in report["entries"]):
+        if min(get_verification_times(report)) <= earlier_time:
             return f"--verify left a verification time at or before {earlier_time}: {report}"
     return None
 
