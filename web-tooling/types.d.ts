@@ -289,6 +289,7 @@ interface Volume {
   name: string;
   device: string;
   portable: boolean;
+  managed?: boolean;
   path: string | null;
   state:
     | "remote"

@@ -39,7 +39,7 @@ class ArchitectureTest {
           List.of("sync"),
           List.of("tree"),
           List.of("scan", "mount"),
-          List.of("platform"),
+          List.of("platform", "managed"),
           List.of("content"),
           List.of("transport"),
           List.of("node"),

@@ -124,6 +124,9 @@ public final class Fields {
   /** On a volume: the record's existence retires the volume, whatever its revisions say. */
   public static final String RETIRED = "retired";
 
+  /** On a volume: the record's existence says that hometree may write in it. */
+  public static final String MANAGED = "managed";
+
   /**
    * On a volume: the IDs of the volumes whose markers its disk has had, separated by spaces, with
    * {@link Id#NONE} for a disk without a marker. Each may be the same disk, or a copy of it.

@@ -102,6 +102,24 @@ final class AttachedVolumes implements VolumeManager {
 
   @Override
   public VolumeStatus addVolume(Path path, String name, boolean portable, IgnoreOptions options) {
+    return attachVolume(path, name, portable, options, /* isManaged= */ false);
+  }
+
+  @Override
+  public VolumeStatus addManagedVolume(Path path, String name, boolean portable) {
+    return attachVolume(path, name, portable, IgnoreOptions.INCLUDE_ALL, /* isManaged= */ true);
+  }
+
+  @Override
+  public @Nullable Path findManagedRoot(Id volume) {
+    VolumeScanner scanner = scanners.get(volume);
+    return scanner != null && !isRecovering.getAsBoolean() && scanner.isWritable()
+        ? scanner.getAttachment().root()
+        : null;
+  }
+
+  private VolumeStatus attachVolume(
+      Path path, String name, boolean portable, IgnoreOptions options, boolean isManaged) {
     requireRecovered();
     Path root = disks.resolveLinks(path);
     requireSeparate(root);
@@ -122,7 +140,7 @@ final class AttachedVolumes implements VolumeManager {
       synchronized (this) {
         requireSeparate(root);
         VolumeRegistrar registrar =
-            new VolumeRegistrar(replica, fileSystem, status, name, portable);
+            new VolumeRegistrar(replica, fileSystem, status, name, portable, isManaged);
         Id known = registrar.findKnownVolume();
         Attachment attachment;
         if (known == null) {
@@ -143,8 +161,9 @@ final class AttachedVolumes implements VolumeManager {
     } catch (IOException e) {
       throw new HometreeException(
           INVALID_PATH,
-          "cannot read %s: %s; check its permissions"
-              .formatted(root, ScanStoppedException.describeFailure(e)),
+          "cannot %s %s: %s; check its permissions"
+              .formatted(
+                  isManaged ? "write in" : "read", root, ScanStoppedException.describeFailure(e)),
           e);
     }
   }

@@ -13,6 +13,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Attaches volumes to this device and keeps their records current. Thread-safe. Failures are {@link
@@ -54,6 +55,18 @@ public interface VolumeManager extends AutoCloseable {
   default VolumeStatus addVolume(Path path, String name, boolean portable, boolean defaultIgnores) {
     return addVolume(path, name, portable, new IgnoreOptions(!defaultIgnores, !defaultIgnores));
   }
+
+  /**
+   * Adds a volume in which hometree may write, and which ignores no class of files. The directory
+   * must be empty, unless it has been a managed volume before.
+   */
+  VolumeStatus addManagedVolume(Path path, String name, boolean portable);
+
+  /**
+   * Returns the root of {@code volume}, or null unless it is managed, hosted by this device,
+   * attached and current. Does no I/O.
+   */
+  @Nullable Path findManagedRoot(Id volume);
 
   /** During a recovery, imports the bundles at {@code path}, which need not be attached. */
   void recoverFromDrive(Path path);

@@ -2,6 +2,7 @@ package hometree.scan;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import hometree.index.ReplicaSnapshot;
 import hometree.model.Id;
 import hometree.model.Volume;
 import hometree.replica.BackgroundJobs;
@@ -30,6 +31,7 @@ import hometree.scan.media.CaptureDatePass;
 import hometree.scan.media.DateContext;
 import hometree.scan.read.ScannedVolume;
 import hometree.scan.volume.Attachment;
+import hometree.scan.volume.ManagedFlag;
 import hometree.scan.volume.RecordedFiles;
 import hometree.scan.volume.VolumeGuard;
 import hometree.scan.watch.DirtyPaths;
@@ -82,6 +84,8 @@ final class VolumeScanner implements ScannedVolume, ScannerLoop.Handler, AutoClo
   private final Runnable onUnavailable;
   private final BooleanSupplier isRecovering;
   private volatile Activity activity = new Activity(State.SCANNING, null);
+
+  private volatile boolean hasCheckedDisk;
 
   private boolean isRunning;
   private boolean areBaselinesLoaded;
@@ -161,6 +165,18 @@ final class VolumeScanner implements ScannedVolume, ScannerLoop.Handler, AutoClo
     return current.state() == State.SCANNING
         || current.state() == State.READING_DATES
         || current.isAwaitingRecovery();
+  }
+
+  /** Returns whether the volume is managed, and its current disk was last seen on this device. */
+  boolean isWritable() {
+    ReplicaSnapshot snapshot = context.getSnapshot();
+    Volume volume = snapshot.getHousehold().volumes().get(context.volume());
+    return volume != null
+        && volume.host().equals(context.replica().getDeviceId())
+        && !snapshot.getHousehold().retiredVolumes().contains(context.volume())
+        && ManagedFlag.isManaged(snapshot, context.volume())
+        && hasCheckedDisk
+        && getMessage() == null;
   }
 
   boolean isPortable() {
@@ -495,6 +511,7 @@ final class VolumeScanner implements ScannedVolume, ScannerLoop.Handler, AutoClo
   private void resume() {
     if (!isRunning) {
       isRunning = true;
+      hasCheckedDisk = true;
       context.baselines().clearWatchedFlags();
       scheduler.requestForkRepair();
     }

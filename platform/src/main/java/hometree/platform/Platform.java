@@ -5,10 +5,12 @@ import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
 import hometree.mount.Mount;
 import hometree.mount.MountSource;
+import hometree.platform.disk.PathDirectoryHandle;
 import hometree.platform.linux.LinuxPlatform;
 import hometree.platform.macos.MacOsPlatform;
 import hometree.platform.windows.WindowsPlatform;
 import hometree.runtime.PageMemory;
+import hometree.scan.disk.DirectoryHandle;
 import hometree.scan.disk.VolumeFileSystem;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -65,6 +67,11 @@ public interface Platform {
 
   /** Returns the file system of the volume at the absolute path {@code root}, present or not. */
   VolumeFileSystem openVolume(Path root);
+
+  /** Opens {@code directory} for writing below it. */
+  default DirectoryHandle openDirectory(Path directory) throws IOException {
+    return new PathDirectoryHandle(directory, this::toLocalName);
+  }
 
   /** Runs {@code task} on the calling thread, with the lowest disk priority if there is one. */
   default void runWithIdleIoPriority(Runnable task) {

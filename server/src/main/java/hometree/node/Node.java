@@ -6,6 +6,7 @@ import hometree.content.pin.PinManager;
 import hometree.index.FileImageStore;
 import hometree.index.OffHeapPageAllocator;
 import hometree.index.ReplicaSnapshot;
+import hometree.managed.ManagedVolumes;
 import hometree.model.DeviceId;
 import hometree.node.bundle.BundleService;
 import hometree.node.bundle.PortableDrives;
@@ -73,6 +74,7 @@ public final class Node implements AutoCloseable {
   private final BundleService bundles;
   private final PortableDrives drives;
   private final VolumeManager volumes;
+  private final ManagedVolumes managedVolumes;
   private final ComparerJob comparer;
   private final ContentService content;
   private final ExcludedContentEvictor evictor;
@@ -165,6 +167,9 @@ public final class Node implements AutoCloseable {
                 engine::isRecovering,
                 drives,
                 Platform.detectPlatform()::openVolume));
+    managedVolumes =
+        registerForClose(
+            new ManagedVolumes(volumes, Platform.detectPlatform()::openDirectory, scheduler));
     RollbackWitness witness =
         registerForClose(new RollbackWitness(replica, gate, volumes::listVolumes));
     gate.setWitnessCheck(witness::hasReadFiles);
@@ -252,6 +257,10 @@ public final class Node implements AutoCloseable {
 
   public VolumeManager getVolumeManager() {
     return volumes;
+  }
+
+  public ManagedVolumes getManagedVolumes() {
+    return managedVolumes;
   }
 
   public ExcludedContentEvictor getEvictor() {

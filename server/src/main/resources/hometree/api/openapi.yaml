@@ -592,6 +592,7 @@ paths:
                 path: { type: string, description: An absolute path on this device }
                 name: { type: string }
                 portable: { type: boolean, default: false }
+                managed: { type: boolean, default: false, description: "The directory is empty and takes uploads and backups. Such a volume includes every class of files" }
                 include_clutter: { type: boolean, default: false, description: "Index caches, trash, temporary files and snapshots" }
                 include_credentials: { type: boolean, default: false, description: Index credentials and application state }
                 default_ignores: { type: boolean, default: true, description: False makes both include options default to true }
@@ -1385,6 +1386,7 @@ components:
         name: { type: string }
         device: { type: string, description: The device that last had it attached }
         portable: { type: boolean }
+        managed: { type: boolean, description: "Whether it takes uploads and backups; absent in the status" }
         path: { type: [string, "null"], description: Null unless it is configured on this device }
         state: { enum: [remote, waiting, scanning, reading_dates, idle, unavailable, old_copy, failed] }
         scanned_count: { type: integer, description: "Entries seen by the current or last scan. A remote volume has this and known_count only while its device reports a running scan, which a request shortly after an earlier one shows" }

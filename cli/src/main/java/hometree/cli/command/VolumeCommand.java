@@ -64,7 +64,8 @@ final class VolumeCommand {
 
   @Command(
       name = "add",
-      description = "Index a directory of this device. Its files are never modified.")
+      description =
+          "Index a directory of this device. Without --managed, its files are never modified.")
   void addVolume(
       @Parameters(paramLabel = "PATH", description = "The directory.") String path,
       @Option(
@@ -75,6 +76,8 @@ final class VolumeCommand {
           String name,
       @Option(names = "--portable", description = "It is a drive that moves between devices.")
           boolean portable,
+      @Option(names = "--managed", description = "It is empty, and takes uploads and backups.")
+          boolean managed,
       @Option(
               names = "--no-default-ignores",
               description = "Both --include-clutter and --include-credentials.")
@@ -87,6 +90,7 @@ final class VolumeCommand {
             .put("path", context.parseLocalPath(path).toString())
             .put("name", name)
             .put("portable", portable)
+            .put("managed", managed)
             .put("default_ignores", !defaultIgnoresDisabled);
     JsonNode created =
         context
@@ -272,7 +276,9 @@ final class VolumeCommand {
         new Table("VOLUME", "DEVICE", "STATE", "SCANNED", "IGNORED", "PATH").alignRight(3, 4);
     for (JsonNode volume : volumes) {
       table.addRow(
-          volume.path("name").asText() + (volume.path("portable").asBoolean() ? " (portable)" : ""),
+          volume.path("name").asText()
+              + (volume.path("portable").asBoolean() ? " (portable)" : "")
+              + (volume.path("managed").asBoolean() ? " (managed)" : ""),
           Formats.formatValue(volume.path("device")),
           volume.path("state").asText(),
           formatOptionalCount(volume.path("scanned_count")),

@@ -13,6 +13,7 @@ import hometree.scan.record.PathResolver;
 import hometree.scan.record.Records;
 import hometree.scan.volume.Attachment;
 import hometree.scan.volume.AttachmentRecords;
+import hometree.scan.volume.ManagedFlag;
 import hometree.scan.volume.UnconfirmedDisks;
 import hometree.scan.watch.DirtyPaths;
 import java.util.ArrayList;
@@ -72,6 +73,7 @@ public final class PassScheduler implements Pass.PendingChanges {
                 context.replica(), attachment.volume(), attachment.root(), context.fileSystem()),
             attachment.options(),
             stateDirectory,
+            () -> ManagedFlag.isManaged(context.getSnapshot(), attachment.volume()),
             context.report(),
             dirtyPaths::getIgnoreFileVersion);
   }

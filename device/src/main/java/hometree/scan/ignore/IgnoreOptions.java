@@ -7,6 +7,9 @@ package hometree.scan.ignore;
  * @param includesCredentials credentials and application state
  */
 public record IgnoreOptions(boolean includesClutter, boolean includesCredentials) {
+  /** The options of a managed volume, which lists every file that is uploaded. */
+  public static final IgnoreOptions INCLUDE_ALL = new IgnoreOptions(true, true);
+
   /** Returns the options that include only what both these and {@code other} include. */
   public IgnoreOptions intersectWith(IgnoreOptions other) {
     return new IgnoreOptions(

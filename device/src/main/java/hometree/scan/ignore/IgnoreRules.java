@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -49,6 +50,7 @@ public final class IgnoreRules {
   private final ScanReport report;
   private final IntSupplier ignoreFileVersion;
   private final @Nullable VolumePath stateDirectory;
+  private final BooleanSupplier isManaged;
   private final Map<VolumePath, ParsedFile> parsedFiles = new ConcurrentHashMap<>();
   private volatile List<String> rootPatterns = List.of();
   private volatile boolean isRootInHometreeMount;
@@ -64,6 +66,7 @@ public final class IgnoreRules {
       ExclusionList exclusions,
       IgnoreOptions options,
       @Nullable VolumePath stateDirectory,
+      BooleanSupplier isManaged,
       ScanReport report,
       IntSupplier ignoreFileVersion) {
     this.fileSystem = fileSystem;
@@ -71,6 +74,7 @@ public final class IgnoreRules {
     this.exclusions = exclusions;
     this.options = options;
     this.stateDirectory = stateDirectory;
+    this.isManaged = isManaged;
     this.report = report;
     this.ignoreFileVersion = ignoreFileVersion;
     defaults = DefaultPatterns.listEnabled(options);
@@ -165,6 +169,7 @@ public final class IgnoreRules {
             exclusions,
             defaultOptions,
             stateDirectory,
+            isManaged,
             new ScanReport(),
             ignoreFileVersion)
         .isFileExcluded(file);
@@ -174,6 +179,7 @@ public final class IgnoreRules {
   boolean isReserved(VolumePath directory, FileName name, boolean isDirectory) {
     return isRootInHometreeMount
         || isMarkerDirectory(name)
+        || (directory.isRoot() && isManaged.getAsBoolean() && ReservedNames.isReservedInRoot(name))
         || (isDirectory && directory.resolve(name).equals(stateDirectory));
   }
 

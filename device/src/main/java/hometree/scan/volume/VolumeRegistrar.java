@@ -49,13 +49,16 @@ public final class VolumeRegistrar {
   private final VolumeFileSystem fileSystem;
   private final FileStatus root;
   private final Volume requested;
+  private final boolean isManaged;
 
   public VolumeRegistrar(
       Replica replica,
       VolumeFileSystem fileSystem,
       FileStatus root,
       String name,
-      boolean portable) {
+      boolean portable,
+      boolean isManaged) {
+    this.isManaged = isManaged;
     this.replica = replica;
     this.snapshot = replica.getSnapshot();
     this.household = snapshot.getHousehold();
@@ -111,15 +114,26 @@ public final class VolumeRegistrar {
   }
 
   /** Attaches {@code volume}. Its scanner becomes the host once it has checked the marker. */
-  public Attachment adoptVolume(Id volume, Path path, IgnoreOptions options) {
+  public Attachment adoptVolume(Id volume, Path path, IgnoreOptions options) throws IOException {
     Volume known = requireNonNull(household.volumes().get(volume));
+    boolean wasManaged = ManagedFlag.isManaged(snapshot, volume);
+    if (isManaged && !wasManaged) {
+      throw new HometreeException(
+          ALREADY_EXISTS,
+          "%s is the ordinary volume \"%s\", in which hometree never writes; choose an empty directory"
+              .formatted(path, known.name()));
+    }
     // A portable volume that keeps its name keeps its path, and may be refused under any other.
     if (!known.portable() || !isSameName(known.name(), requested.name())) {
       requireFreeName(volume);
     }
     Volume renamed =
         new Volume(requested.name(), known.host(), known.portable() || requested.portable());
-    Attachment attachment = new Attachment(volume, path, options);
+    if (isManaged && !ManagedFlag.hasFile(fileSystem)) {
+      ManagedFlag.restoreFile(fileSystem);
+    }
+    Attachment attachment =
+        new Attachment(volume, path, wasManaged ? IgnoreOptions.INCLUDE_ALL : options);
     return replica.write(transaction -> {
       if (!renamed.equals(known)) {
         transaction.put(RecordKey.ofEntity(volume), BodyCodec.encodeVolume(renamed));
@@ -138,6 +152,11 @@ public final class VolumeRegistrar {
           "a household has at most %d volumes, removed ones included: move the files into an existing volume"
               .formatted(MAX_VOLUMES));
     }
+    if (isManaged) {
+      ManagedFlag.writeFile(fileSystem, path);
+    } else {
+      ManagedFlag.deleteFile(fileSystem);
+    }
     Body origin = findOrigin();
     boolean mayHaveOtherDriver =
         origin != null
@@ -150,6 +169,9 @@ public final class VolumeRegistrar {
           transaction.put(
               ScanPosition.createKey(volume, device),
               new ScanPosition(0, root.identity()).encodeBody(/* areMountPointsRecorded= */ true));
+          if (isManaged) {
+            transaction.put(new RecordKey(volume, Fields.MANAGED), Body.ofText(""));
+          }
           if (origin != null) {
             transaction.put(new RecordKey(volume, Fields.ORIGIN), origin);
           }

@@ -35,7 +35,7 @@ public final class NativePaths {
     return path;
   }
 
-  static FileName getName(Path path) {
+  public static FileName getName(Path path) {
     String text = String.valueOf(path.getFileName());
     if (isAscii(text)) {
       return FileName.of(text);

@@ -10,6 +10,7 @@ import hometree.platform.UserService;
 import hometree.platform.disk.NioFileSystem;
 import hometree.platform.fuse.FuseMount;
 import hometree.runtime.PageMemory;
+import hometree.scan.disk.DirectoryHandle;
 import hometree.scan.disk.VolumeFileSystem;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -34,6 +35,13 @@ public final class LinuxPlatform implements Platform {
     return hasKnownSyscallNumbers() && LinuxFileSystem.hasSystemCalls()
         ? new LinuxFileSystem(root)
         : new NioFileSystem(root, /* hasBirthTimes= */ false);
+  }
+
+  @Override
+  public DirectoryHandle openDirectory(Path directory) throws IOException {
+    return hasKnownSyscallNumbers()
+        ? LinuxDirectoryHandle.openDirectory(directory)
+        : Platform.super.openDirectory(directory);
   }
 
   @Override

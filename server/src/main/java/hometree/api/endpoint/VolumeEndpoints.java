@@ -21,6 +21,7 @@ import hometree.scan.ScanProgress;
 import hometree.scan.VolumeManager;
 import hometree.scan.VolumeStatus;
 import hometree.scan.ignore.IgnoreOptions;
+import hometree.scan.volume.ManagedFlag;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -129,6 +130,7 @@ public final class VolumeEndpoints implements Endpoints {
             "path",
             "name",
             "portable",
+            "managed",
             "default_ignores",
             "include_clutter",
             "include_credentials");
@@ -139,12 +141,16 @@ public final class VolumeEndpoints implements Endpoints {
         .awaitReadable(
             exchange.findHeader(SessionGate.HEADER),
             exchange.getQuery().getBoolean(Query.ALLOW_STALE));
+    String name = body.requireString("name");
+    boolean portable = body.getBoolean("portable", false);
     VolumeStatus volume =
-        volumes.addVolume(
-            path,
-            body.requireString("name"),
-            body.getBoolean("portable", false),
-            readOptions(body, new IgnoreOptions(includesAll, includesAll)));
+        body.getBoolean("managed", false)
+            ? volumes.addManagedVolume(path, name, portable)
+            : volumes.addVolume(
+                path,
+                name,
+                portable,
+                readOptions(body, new IgnoreOptions(includesAll, includesAll)));
     exchange.sendJson(json -> writeDetails(json, volume));
   }
 
@@ -203,6 +209,7 @@ public final class VolumeEndpoints implements Endpoints {
   private void writeDetails(JsonGenerator json, VolumeStatus volume) throws IOException {
     Household household = node.getReplica().getSnapshot().getHousehold();
     writeLocalVolume(json, volume, household.getDeviceName(node.getReplica().getDeviceId()));
+    writeManagedFlag(json, volume.id());
     Json.writeStrings(json, "ignore_rules", volume.ignoreRules());
     Json.writeStrings(json, "ignored_paths", volume.listIgnoredPaths());
     Json.writeObjects(
@@ -227,6 +234,7 @@ public final class VolumeEndpoints implements Endpoints {
       throws IOException {
     writeIdentity(
         json, id, volume.name(), household.getDeviceName(volume.host()), volume.portable());
+    writeManagedFlag(json, id);
     json.writeNullField("path");
     json.writeStringField("state", "remote");
     ScanProgress scan = node.getContentService().findRemoteScan(id, volume.host());
@@ -235,6 +243,11 @@ public final class VolumeEndpoints implements Endpoints {
       json.writeNumberField("known_count", scan.knownEntryCount());
     }
     Json.writeStrings(json, "errors", List.of());
+  }
+
+  private void writeManagedFlag(JsonGenerator json, Id volume) throws IOException {
+    json.writeBooleanField(
+        "managed", ManagedFlag.isManaged(node.getReplica().getSnapshot(), volume));
   }
 
   private static void writeIdentity(

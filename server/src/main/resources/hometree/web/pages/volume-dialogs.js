@@ -17,7 +17,10 @@ export function openAddVolumeDialog() {
   });
   const nameInput = createElement("input", { id: "volume-name" });
   const portableInput = createElement("input", { type: "checkbox" });
+  const managedInput = createElement("input", { id: "volume-managed", type: "checkbox" });
   const inclusions = createInclusionFields();
+  const inclusionFields = createElement("div", {}, inclusions.content);
+  managedInput.addEventListener("change", () => (inclusionFields.hidden = managedInput.checked));
   // File managers put quotes around a copied path.
   const getPath = () => pathInput.value.trim().replace(/^(["'])(.*)\1$/, "$2");
   const getDefaultName = () =>
@@ -33,6 +36,7 @@ export function openAddVolumeDialog() {
         path: getPath(),
         name,
         portable: portableInput.checked,
+        managed: managedInput.checked,
         ...inclusions.getValues(),
       },
     );
@@ -46,12 +50,17 @@ export function openAddVolumeDialog() {
       createField(
         "Directory on this device",
         pathInput,
-        "Type its path, or choose it below. hometree never modifies your files.",
+        "Type its path, or choose it below. hometree writes only in a managed volume.",
       ),
       createPathPicker(pathInput, () => getJson("directories", { path: getPath() })),
       createField("Name", nameInput),
       createCheckboxField("This is a portable drive that moves between devices", portableInput),
-      inclusions.content,
+      createCheckboxField(
+        "This is a managed volume, for uploads and backups",
+        managedInput,
+        "The directory must be empty.",
+      ),
+      inclusionFields,
     ],
     submit: { label: "Add volume", action: addVolume },
   });

@@ -1,0 +1,276 @@
+package hometree.managed;
+
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+
+import hometree.model.ErrorCode;
+import hometree.model.HometreeException;
+import hometree.scan.disk.VolumePath;
+import hometree.store.DirectorySync;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.channels.FileChannel;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
+import java.nio.file.InvalidPathException;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.NotDirectoryException;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.BasicFileAttributeView;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.FileTime;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Applies independent changes together. Each step's fsyncs run concurrently, so that the file
+ * system covers them with one commit of its journal:
+ *
+ * <ol>
+ *   <li>sync the staged files;
+ *   <li>give each file that will be replaced a second name at its version's path, and sync that;
+ *   <li>rename, and sync the directories.
+ * </ol>
+ *
+ * <p>A name therefore has its old or its new file at every instant, and the old one is durable as a
+ * version before it is replaced. Not thread-safe.
+ */
+final class ChangeGroup {
+  @FunctionalInterface
+  private interface Step {
+    void applyTo(FileChange change) throws IOException;
+  }
+
+  @FunctionalInterface
+  private interface Sync {
+    void run() throws IOException;
+  }
+
+  private final ManagedDirectory volume;
+  private final OpenDirectories directories;
+  private final Executor syncExecutor;
+  private final List<FileChange> changes;
+  private final Map<FileChange, HometreeException> failures = new LinkedHashMap<>();
+  private final Set<VolumePath> changedDirectories = new HashSet<>();
+
+  /** The versions of files that have not been replaced yet. */
+  private final Map<FileChange, VolumePath> preparedVersions = new LinkedHashMap<>();
+
+  ChangeGroup(
+      ManagedDirectory volume,
+      OpenDirectories directories,
+      Executor syncExecutor,
+      List<FileChange> changes) {
+    this.volume = volume;
+    this.directories = directories;
+    this.syncExecutor = syncExecutor;
+    this.changes = changes;
+  }
+
+  /** Returns the failures. {@code lock} is held while names change. */
+  List<FileChange.Failure> applyChanges(Object lock) {
+    syncStagedFiles();
+    synchronized (lock) {
+      runStep(this::prepareTarget);
+      syncChangedDirectories();
+      runStep(this::changeName);
+      removeUnusedEntries();
+    }
+    syncChangedDirectories();
+    return failures.entrySet().stream()
+        .map(failure -> new FileChange.Failure(failure.getKey(), failure.getValue()))
+        .toList();
+  }
+
+  private void runStep(Step step) {
+    for (FileChange change : changes) {
+      try {
+        if (!failures.containsKey(change)) {
+          step.applyTo(change);
+        }
+      } catch (IOException | InvalidPathException | HometreeException e) {
+        failures.put(change, volume.describeFailure(change.path(), e));
+      }
+    }
+  }
+
+  private void syncStagedFiles() {
+    Map<FileChange, CompletableFuture<@Nullable IOException>> syncs = new LinkedHashMap<>();
+    runStep(change -> {
+      if (change instanceof FileChange.Put put) {
+        if (!put.file().isFinished()) {
+          throw new HometreeException(
+              ErrorCode.INTERNAL_ERROR, "the staged file of " + put.path() + " is not finished");
+        }
+        Path file = directories.resolvePath(put.file().getPath());
+        syncs.put(change, startSync(() -> syncFile(file, put.file().getModifiedMillis())));
+      }
+    });
+    syncs.forEach((change, sync) -> {
+      IOException failure = sync.join();
+      if (failure != null) {
+        failures.put(change, volume.describeFailure(change.path(), failure));
+      }
+    });
+  }
+
+  private static void syncFile(Path file, long modifiedMillis) throws IOException {
+    Files.getFileAttributeView(file, BasicFileAttributeView.class, NOFOLLOW_LINKS)
+        .setTimes(FileTime.fromMillis(modifiedMillis), null, null);
+    try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE, NOFOLLOW_LINKS)) {
+      channel.force(true);
+    }
+  }
+
+  private void prepareTarget(FileChange change) throws IOException {
+    switch (change) {
+      case FileChange.Put put -> keepVersion(put, put.versionPath());
+      case FileChange.Move move -> {
+        if (directories.readAttributes(move.source()) == null) {
+          throw new HometreeException(ErrorCode.NOT_FOUND, move.source() + " does not exist");
+        }
+        keepVersion(move, move.versionPath());
+      }
+      case FileChange.CreateDirectory _, FileChange.Delete _ -> {}
+    }
+  }
+
+  private void keepVersion(FileChange change, @Nullable VolumePath versionPath) throws IOException {
+    BasicFileAttributes replaced = directories.readAttributes(change.path());
+    if (replaced == null) {
+      return;
+    }
+    if (versionPath == null || !replaced.isRegularFile()) {
+      throw new FileAlreadyExistsException(change.path().toString());
+    }
+    directories.createDirectories(versionPath.getParent());
+    Path current = directories.resolvePath(change.path());
+    Path version = directories.resolvePath(versionPath);
+    BasicFileAttributes existing = directories.readAttributes(versionPath);
+    if (existing == null) {
+      try {
+        Files.createLink(version, current);
+      } catch (IOException | UnsupportedOperationException noHardLinks) {
+        copyVersion(current, version, replaced);
+      }
+      preparedVersions.put(change, versionPath);
+    } else if (!existing.isRegularFile() || Files.mismatch(version, current) >= 0) {
+      // An equal file is what an interrupted attempt has left.
+      throw new FileAlreadyExistsException(versionPath.toString());
+    }
+    addChangedAncestors(versionPath);
+  }
+
+  /** FAT and exFAT have no hard links. */
+  private void copyVersion(Path current, Path version, BasicFileAttributes attributes)
+      throws IOException {
+    try (StagedFile copy = volume.stageFile();
+        InputStream content = Files.newInputStream(current, NOFOLLOW_LINKS)) {
+      copy.transferFrom(content);
+      long modifiedMillis = attributes.lastModifiedTime().toMillis();
+      copy.finish(modifiedMillis);
+      Path staged = directories.resolvePath(copy.getPath());
+      syncFile(staged, modifiedMillis);
+      Files.move(staged, version, ATOMIC_MOVE);
+      copy.markCommitted();
+    }
+  }
+
+  private void changeName(FileChange change) throws IOException {
+    switch (change) {
+      case FileChange.Put put -> {
+        renameEntry(put.file().getPath(), put.path());
+        put.file().markCommitted();
+      }
+      case FileChange.Move move -> {
+        renameEntry(move.source(), move.path());
+        changedDirectories.add(move.source().getParent());
+      }
+      case FileChange.CreateDirectory creation -> directories.createDirectories(creation.path());
+      case FileChange.Delete deletion -> {
+        try {
+          Files.delete(directories.resolvePath(deletion.path()));
+          changedDirectories.add(deletion.path().getParent());
+        } catch (NoSuchFileException | NotDirectoryException absent) {
+          // A repeated deletion succeeds.
+        }
+        return;
+      }
+    }
+    preparedVersions.remove(change);
+    addChangedAncestors(change.path());
+  }
+
+  private void renameEntry(VolumePath source, VolumePath target) throws IOException {
+    directories.createDirectories(target.getParent());
+    Files.move(directories.resolvePath(source), directories.resolvePath(target), ATOMIC_MOVE);
+  }
+
+  /** Another group, or a process that was killed, may have created an ancestor without a sync. */
+  private void addChangedAncestors(VolumePath path) {
+    for (VolumePath entry = path; !entry.isRoot(); entry = entry.getParent()) {
+      changedDirectories.add(entry.getParent());
+    }
+  }
+
+  /** Removes the versions and the empty directories that only failed changes have needed. */
+  private void removeUnusedEntries() {
+    if (failures.isEmpty()) {
+      return;
+    }
+    List<VolumePath> unused = new ArrayList<>(preparedVersions.values());
+    unused.addAll(directories.getCreatedDirectories().reversed());
+    changes.stream()
+        .filter(change -> !failures.containsKey(change))
+        .forEach(change -> unused.remove(change.path()));
+    for (VolumePath path : unused) {
+      try {
+        Files.delete(directories.resolvePath(path));
+      } catch (IOException notEmpty) {
+        // A successful change uses the directory.
+      }
+    }
+  }
+
+  private void syncChangedDirectories() {
+    List<CompletableFuture<@Nullable IOException>> syncs = new ArrayList<>();
+    for (VolumePath directory : changedDirectories) {
+      try {
+        Path path = directories.openDirectory(directory).getPath();
+        syncs.add(startSync(() -> DirectorySync.syncDirectory(path)));
+      } catch (IOException e) {
+        syncs.add(CompletableFuture.completedFuture(e));
+      }
+    }
+    changedDirectories.clear();
+    for (CompletableFuture<@Nullable IOException> sync : syncs) {
+      IOException failure = sync.join();
+      if (failure != null) {
+        changes.forEach(
+            change -> failures.putIfAbsent(change, volume.describeFailure(change.path(), failure)));
+      }
+    }
+  }
+
+  /** Returns a future of the failure of {@code sync}, or of null. */
+  private CompletableFuture<@Nullable IOException> startSync(Sync sync) {
+    return CompletableFuture.<@Nullable IOException>supplyAsync(
+        () -> {
+          try {
+            sync.run();
+            return null;
+          } catch (IOException e) {
+            return e;
+          }
+        },
+        syncExecutor);
+  }
+}

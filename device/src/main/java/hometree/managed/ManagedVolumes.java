@@ -1,0 +1,74 @@
+package hometree.managed;
+
+import hometree.model.HometreeException;
+import hometree.model.Id;
+import hometree.runtime.Job;
+import hometree.runtime.Scheduler;
+import hometree.runtime.WorkClass;
+import hometree.scan.VolumeManager;
+import hometree.scan.disk.DirectoryHandle;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+
+/** The managed volumes that this device hosts. Thread-safe. */
+public final class ManagedVolumes implements AutoCloseable {
+  private static final int MAX_CONCURRENT_SYNCS = 32;
+  private static final Duration CLEANUP_INTERVAL = Duration.ofHours(1);
+
+  private final VolumeManager volumes;
+  private final DirectoryHandle.Opener opener;
+  private final Scheduler scheduler;
+  private final Map<Id, ManagedDirectory> directories = new ConcurrentHashMap<>();
+  private final Job cleanup;
+
+  public ManagedVolumes(VolumeManager volumes, DirectoryHandle.Opener opener, Scheduler scheduler) {
+    this.volumes = volumes;
+    this.opener = opener;
+    this.scheduler = scheduler;
+    cleanup =
+        scheduler.createJob(
+            "deleting stale staged files", WorkClass.BLOCKING, this::deleteStaleFiles);
+    cleanup.signalAfter(Scheduler.POLL_INTERVAL);
+  }
+
+  /**
+   * Returns the directory of {@code volume}, or null unless it is managed, hosted by this device,
+   * attached and current. Does no I/O. The result stays valid when the drive returns.
+   */
+  public @Nullable ManagedDirectory findDirectory(Id volume) {
+    return volumes.findManagedRoot(volume) == null
+        ? null
+        : directories.computeIfAbsent(volume, this::createDirectory);
+  }
+
+  @Override
+  public void close() {
+    cleanup.close();
+  }
+
+  private ManagedDirectory createDirectory(Id volume) {
+    cleanup.signal();
+    return new ManagedDirectory(
+        volume,
+        () -> volumes.findManagedRoot(volume),
+        opener,
+        scheduler.createExecutor(WorkClass.BLOCKING, MAX_CONCURRENT_SYNCS));
+  }
+
+  private void deleteStaleFiles() {
+    for (var volume : volumes.listVolumes()) {
+      ManagedDirectory directory = findDirectory(volume.id());
+      try {
+        if (directory != null) {
+          directory.deleteStaleFiles();
+        }
+      } catch (HometreeException e) {
+        LoggerFactory.getLogger(ManagedVolumes.class).debug("cannot clean {}", volume.path(), e);
+      }
+    }
+    cleanup.signalAfter(CLEANUP_INTERVAL);
+  }
+}
