@@ -88,11 +88,15 @@ interface Page<Item> {
 
 interface EntryPage extends Page<Entry> {
   offset: number;
+  months?: MonthCount[];
   clutter_count?: number;
   rule_warnings?: string[];
   /** Whether a phone has searched only its stored names. */
   reference_date?: string;
 }
+
+/** `month` is such as 2016-07. */
+type MonthCount = { month: string; count: number };
 
 interface RecoveryKeyState {
   fingerprint: string | null;

@@ -4,8 +4,10 @@ import hometree.index.ReplicaSnapshot;
 import hometree.model.Id;
 import hometree.tree.identity.ContentBinding;
 import hometree.tree.records.RecordSource;
+import java.time.YearMonth;
 import java.util.Iterator;
 import java.util.List;
+import java.util.NavigableMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,6 +51,14 @@ public interface TreeReader {
 
   /** Returns a page of the entries that match {@code rule}, each with its path. */
   Page<Entry> search(String rule, PageRequest request);
+
+  /**
+   * Counts the entries of {@link #list}, except directories, by the month in which they were taken.
+   */
+  NavigableMap<YearMonth, Integer> countListedMonths(String path);
+
+  /** As {@link #countListedMonths}, for {@link #search}. */
+  NavigableMap<YearMonth, Integer> countMatchingMonths(String rule);
 
   /** Describes the rule of the folder or group at {@code path}. Only a folder counts clutter. */
   RuleSummary summarizeFolder(String path);

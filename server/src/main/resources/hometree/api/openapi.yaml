@@ -40,6 +40,7 @@ paths:
         - $ref: "#/components/parameters/anchors"
         - $ref: "#/components/parameters/directoriesFirst"
         - $ref: "#/components/parameters/annotations"
+        - $ref: "#/components/parameters/months"
       responses:
         "200": { description: The page, content: { application/json: { schema: { $ref: "#/components/schemas/Page" } } } }
         default: { $ref: "#/components/responses/Problem" }
@@ -56,6 +57,7 @@ paths:
         - $ref: "#/components/parameters/anchors"
         - $ref: "#/components/parameters/directoriesFirst"
         - $ref: "#/components/parameters/annotations"
+        - $ref: "#/components/parameters/months"
       responses:
         "200": { description: The page, content: { application/json: { schema: { $ref: "#/components/schemas/Page" } } } }
         default: { $ref: "#/components/responses/Problem" }
@@ -1142,6 +1144,7 @@ components:
         Up to 9 pairs `INDEX:ID`, separated by commas: entries and the indexes at which the client expects them. `offset` moves by
         the median distance that those which are still listed have moved, so a page follows its entries while others arrive.
       schema: { type: string }
+    months: { name: months, in: query, description: Add `months` to the page, schema: { type: boolean, default: false } }
     directoriesFirst: { name: directories_first, in: query, description: Directories precede files in either order, schema: { type: boolean, default: false } }
     annotations: { name: annotations, in: query, description: Add `tags` and `rating` to the entries that have them, schema: { type: boolean, default: false } }
   responses:
@@ -1261,6 +1264,10 @@ components:
         next_cursor: { type: [string, "null"] }
         offset: { type: integer, description: The index of the first of `entries` }
         rule_warnings: { $ref: "#/components/schemas/RuleWarnings" }
+        months:
+          description: With `months=true` and without `cursor`, the entries of the whole listing, except directories, by the month of `taken`, in the direction of `order`
+          type: array
+          items: { type: object, properties: { month: { type: string, examples: [2016-07] }, count: { type: integer } } }
         clutter_count: { type: integer, description: "Without `cursor`, for a folder or search: how many matches are left out as clutter, if any. `clutter:include` in the rule lists them" }
         reference_date: { type: string, format: date, description: "Without `cursor`, if the rule is relative (`past-14d`): the date from which it counts" }
     RuleWarnings: { type: array, items: { type: string }, description: "Without `cursor`: one line per term of the rule that names nothing in the household, or that explains an empty result. Absent if there is none" }

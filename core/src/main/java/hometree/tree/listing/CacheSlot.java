@@ -1,7 +1,11 @@
 package hometree.tree.listing;
 
+import hometree.model.HouseholdZone;
 import hometree.tree.name.DisplayNames;
 import hometree.tree.order.SharedBitmaps;
+import java.lang.ref.WeakReference;
+import java.time.YearMonth;
+import java.util.NavigableMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +35,14 @@ public final class CacheSlot {
     }
   }
 
+  /** The result of {@link MonthCounts} for {@code rows}. */
+  record Months(
+      WeakReference<RoaringBitmap> rows,
+      HouseholdZone zone,
+      NavigableMap<YearMonth, Integer> counts) {}
+
   private static final long OVERHEAD_BYTES = 1024;
+  private static final long BYTES_PER_MONTH = 80;
 
   final ListingKey key;
 
@@ -43,6 +54,7 @@ public final class CacheSlot {
   volatile long lastUseMillis = Long.MIN_VALUE;
   volatile @Nullable Membership membership;
   volatile @Nullable NameRows nameRows;
+  volatile @Nullable Months months;
 
   /** The size that the cache has accounted for; guarded by the cache. */
   long chargedBytes;
@@ -60,6 +72,8 @@ public final class CacheSlot {
     Membership current = membership;
     NameRows names = nameRows;
     long bytes = OVERHEAD_BYTES + (current == null ? 0 : current.getSizeInBytes());
+    Months counted = months;
+    bytes += counted == null ? 0 : counted.counts().size() * BYTES_PER_MONTH;
     return bytes + (names == null ? 0 : names.getSizeInBytes());
   }
 }

@@ -90,6 +90,19 @@ final class FilterCompiler {
   }
 
   private RowFilter compileExpression(Expression expression, boolean isExcluding) {
+    RowFilter filter = compileNode(expression, isExcluding);
+    return rule.listsDirectories()
+            && expression instanceof Term term
+            && Rule.FILE_KEYS.contains(term.key())
+        ? RowFilter.ofAll(createFileFilter(), filter)
+        : filter;
+  }
+
+  private RowFilter createFileFilter() {
+    return (firstRow, candidates) -> candidates & columns.getFileWord(firstRow / Long.SIZE);
+  }
+
+  private RowFilter compileNode(Expression expression, boolean isExcluding) {
     return switch (expression) {
       case And and -> RowFilter.ofAll(compileOperands(and.operands(), isExcluding));
       case Or or -> compileAlternatives(or.operands(), isExcluding);
@@ -138,7 +151,10 @@ final class FilterCompiler {
     RowFilter filter = RowFilter.ofAny(compileOperands(others, isExcluding));
     return extensionTerms.isEmpty()
         ? filter
-        : RowFilter.ofAny(ColumnFilters.createExtensionFilter(columns, extensionTerms), filter);
+        : RowFilter.ofAny(
+            RowFilter.ofAll(
+                createFileFilter(), ColumnFilters.createExtensionFilter(columns, extensionTerms)),
+            filter);
   }
 
   private RowFilter[] compileOperands(List<Expression> operands, boolean isExcluding) {

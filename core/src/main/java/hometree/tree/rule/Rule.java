@@ -25,7 +25,8 @@ public final class Rule {
   /** The keys with which a search asks for directories too. */
   private static final Set<Key> DIRECTORY_KEYS = Set.of(Key.TEXT, Key.NAME, Key.TAG, Key.NOTE);
 
-  private static final Set<Key> FILE_KEYS =
+  /** No directory matches a term of these keys. */
+  static final Set<Key> FILE_KEYS =
       Set.of(Key.KIND, Key.EXT, Key.SIZE, Key.MODIFIED, Key.TAKEN, Key.COPIES);
 
   private final Expression expression;
@@ -69,15 +70,16 @@ public final class Rule {
   }
 
   /**
-   * As {@link #parseFilter}, but a rule that tests text and nothing that only files have matches
-   * directories too.
+   * As {@link #parseFilter}, but a rule that tests text and nothing that only files have, or that
+   * has {@code show:directories}, matches directories too.
    */
   public static Rule parseSearch(String text) {
     Rule rule = parse(text);
     boolean listsDirectories =
-        !rule.matchesExactly()
-            && rule.expression.containsPositiveTerm(term -> DIRECTORY_KEYS.contains(term.key()))
-            && !rule.expression.containsTerm(term -> FILE_KEYS.contains(term.key()));
+        rule.expression.containsTerm(new Expression.Literal(Key.SHOW, "directories")::equals)
+            || (!rule.matchesExactly()
+                && rule.expression.containsPositiveTerm(term -> DIRECTORY_KEYS.contains(term.key()))
+                && !rule.expression.containsTerm(term -> FILE_KEYS.contains(term.key())));
     return rule.addExactName(text, listsDirectories);
   }
 

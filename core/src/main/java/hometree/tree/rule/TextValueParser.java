@@ -23,7 +23,7 @@ final class TextValueParser {
         switch (key) {
           case KIND -> "one of the kinds " + KINDS;
           case HIDDEN -> "true or false";
-          case SHOW -> "copies";
+          case SHOW -> "copies or directories";
           case MATCH -> "exact";
           case CLUTTER -> "include, exclude or only";
           case UNDER -> "a path that starts with /Devices";
@@ -35,7 +35,9 @@ final class TextValueParser {
         switch (key) {
           case KIND -> createKind(text);
           case HIDDEN -> createHidden(text);
-          case SHOW, MATCH -> text.equals(expectation) ? new Literal(key, text) : null;
+          case SHOW ->
+              text.equals("copies") || text.equals("directories") ? new Literal(key, text) : null;
+          case MATCH -> text.equals(expectation) ? new Literal(key, text) : null;
           case CLUTTER ->
               Arrays.stream(ClutterMode.values()).anyMatch(mode -> mode.getText().equals(text))
                   ? new Literal(key, text)

@@ -12,10 +12,14 @@ import hometree.tree.TreeReader;
 import hometree.tree.listing.CanonicalPaths;
 import hometree.tree.listing.Contents;
 import hometree.tree.listing.Location;
+import hometree.tree.listing.MonthCounts;
 import hometree.tree.listing.Navigator;
 import hometree.tree.listing.TreeState;
 import hometree.tree.page.CursorStore;
+import java.time.YearMonth;
+import java.util.Collections;
 import java.util.Iterator;
+import java.util.NavigableMap;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -75,6 +79,22 @@ abstract class AbstractView implements TreeReader {
   @Override
   public Page<Entry> search(String rule, PageRequest request) {
     return readPage(() -> getMatches(rule), request, true);
+  }
+
+  @Override
+  public NavigableMap<YearMonth, Integer> countListedMonths(String path) {
+    return countMonths(getContents(path));
+  }
+
+  @Override
+  public NavigableMap<YearMonth, Integer> countMatchingMonths(String rule) {
+    return countMonths(getMatches(rule));
+  }
+
+  private static NavigableMap<YearMonth, Integer> countMonths(Contents contents) {
+    return contents.listing() == null
+        ? Collections.emptyNavigableMap()
+        : MonthCounts.getCounts(contents.listing());
   }
 
   @Override

@@ -21,8 +21,12 @@ import hometree.tree.SortKey;
 import hometree.tree.TreeReader;
 import hometree.tree.column.TakenSources;
 import java.io.IOException;
+import java.time.YearMonth;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -54,7 +58,8 @@ public final class TreeEndpoints implements Endpoints {
                 "cursor",
                 "offset",
                 "anchors",
-                "annotations"),
+                "annotations",
+                "months"),
         Route.of("GET", "/v1/search", this::sendMatches)
             .withParameters(
                 "rule",
@@ -65,7 +70,8 @@ public final class TreeEndpoints implements Endpoints {
                 "cursor",
                 "offset",
                 "anchors",
-                "annotations"),
+                "annotations",
+                "months"),
         Route.of("GET", "/v1/stat", this::sendDetails).withParameters("path", "id"),
         Route.of("GET", "/v1/content", this::sendContent)
             .withParameters("path", "id", "revision", "download"));
@@ -91,7 +97,8 @@ public final class TreeEndpoints implements Endpoints {
         exchange,
         view,
         view.list(path, request),
-        request.cursor() == null ? view.summarizeFolder(path) : RuleSummary.EMPTY);
+        request.cursor() == null ? view.summarizeFolder(path) : RuleSummary.EMPTY,
+        findMonths(query, request, () -> view.countListedMonths(path)));
   }
 
   private void sendMatches(Exchange exchange) throws IOException {
@@ -103,10 +110,25 @@ public final class TreeEndpoints implements Endpoints {
         exchange,
         view,
         view.search(rule, request),
-        request.cursor() == null ? view.summarizeSearch(rule) : RuleSummary.EMPTY);
+        request.cursor() == null ? view.summarizeSearch(rule) : RuleSummary.EMPTY,
+        findMonths(query, request, () -> view.countMatchingMonths(rule)));
   }
 
-  private void sendPage(Exchange exchange, TreeReader view, Page<Entry> page, RuleSummary summary)
+  /** Returns the counts in the direction of {@code request}, or null unless it asks for them. */
+  private static @Nullable Map<YearMonth, Integer> findMonths(
+      Query query, PageRequest request, Supplier<NavigableMap<YearMonth, Integer>> countMonths) {
+    if (!query.getBoolean("months") || request.cursor() != null) {
+      return null;
+    }
+    return request.descending() ? countMonths.get().descendingMap() : countMonths.get();
+  }
+
+  private void sendPage(
+      Exchange exchange,
+      TreeReader view,
+      Page<Entry> page,
+      RuleSummary summary,
+      @Nullable Map<YearMonth, Integer> months)
       throws IOException {
     String cursor = exchange.getQuery().findString("cursor");
     Json.ItemWriter<Entry> writer =
@@ -117,6 +139,16 @@ public final class TreeEndpoints implements Endpoints {
         json -> {
           EntryWriter.writePage(json, page, writer);
           json.writeNumberField("offset", page.offset());
+          if (months != null) {
+            Json.writeObjects(
+                json,
+                "months",
+                List.copyOf(months.entrySet()),
+                (item, month) -> {
+                  Json.writeText(item, "month", month.getKey());
+                  item.writeNumberField("count", month.getValue());
+                });
+          }
           if (summary.clutterCount() > 0) {
             json.writeNumberField("clutter_count", summary.clutterCount());
           }

@@ -1,6 +1,7 @@
 // Reads one page of a folder, directory or search, with the parameters of the device's `/v1/list`.
 /** @import { TreeView } from "./tree-view.js" */
 import { CopyGroups } from "./copy-groups.js";
+import { countMonths } from "./month-counts.js";
 import { RowOrder } from "./row-order.js";
 import { hasRow, partitionRows } from "./sorted-arrays.js";
 
@@ -70,7 +71,9 @@ export async function readListingPage(view, parent, contents, query) {
       ? view.locateMembers(parent, contents, members)
       : Promise.all(members.map(locateResult)))),
   );
-  return { locations, offset, totalCount: sectionStart };
+  const counts = query.months ? await countMonths(tree, rows) : undefined;
+  const months = isDescending ? counts?.toReversed() : counts;
+  return { locations, offset, totalCount: sectionStart, months };
 }
 
 /**

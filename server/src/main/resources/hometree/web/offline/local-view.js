@@ -91,7 +91,12 @@ export class LocalView {
    */
   async #readPage(parent, contents, query) {
     const view = this.#view;
-    const { locations, offset, totalCount } = await readListingPage(view, parent, contents, query);
+    const { locations, offset, totalCount, months } = await readListingPage(
+      view,
+      parent,
+      contents,
+      query,
+    );
     const entries = await Promise.all(
       locations.map(async (location) => {
         const entry = await view.createEntry(location);
@@ -109,7 +114,7 @@ export class LocalView {
       }),
     );
     await setAvailability(entries);
-    return { entries, offset, total_count: totalCount };
+    return { entries, offset, total_count: totalCount, months };
   }
 
   /**

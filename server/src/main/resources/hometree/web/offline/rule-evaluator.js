@@ -20,11 +20,15 @@ export async function findMatches(edited, text) {
   const findValue = (/** @type {string} */ key) => terms.find((term) => term.key === key)?.value;
   const hasPositiveKey = (/** @type {string[]} */ keys) =>
     terms.some(({ key, isPositive }) => isPositive && keys.includes(key));
-  const showsCopies = Boolean(findValue("show"));
+  const isShown = (/** @type {string} */ value) =>
+    terms.some((term) => term.key === "show" && term.value === value);
+  const showsCopies = isShown("copies");
   const masks = new MaskSource(edited);
   const candidates = await masks.loadSet("searchable");
-  if (!hasPositiveKey(DIRECTORY_KEYS) || terms.some(({ key }) => FILE_KEYS.includes(key)))
-    subtractMask(candidates, await masks.loadSet("directories"));
+  const directories = await masks.loadSet("directories");
+  const testsOnlyText =
+    hasPositiveKey(DIRECTORY_KEYS) && !terms.some(({ key }) => FILE_KEYS.includes(key));
+  if (!testsOnlyText && !isShown("directories")) subtractMask(candidates, directories);
   const isBrowsing = hasPositiveKey(BROWSING_KEYS) && !asksForClutter(expression);
   const clutterMode = findValue("clutter") ?? (isBrowsing ? "exclude" : "include");
   if (clutterMode !== "include") {
@@ -32,7 +36,12 @@ export async function findMatches(edited, text) {
     (clutterMode === "only" ? intersectMask : subtractMask)(candidates, clutter);
   }
   const groups = await CopyGroups.load(tree);
-  const evaluator = new RuleEvaluator(masks, tree.outline.scoped ? null : groups, showsCopies);
+  const evaluator = new RuleEvaluator(
+    masks,
+    tree.outline.scoped ? null : groups,
+    showsCopies,
+    directories,
+  );
   const matches = await evaluator.selectRows(expression, candidates, false);
   if (!showsCopies) groups.retainPreferred(matches);
   return listRows(matches);
@@ -56,13 +65,16 @@ class RuleEvaluator {
   #masks;
   #groups;
   #showsCopies;
+  #directories;
 
   /**
    * @param {MaskSource} masks
    * @param {CopyGroups | null} groups null if the copies of a file do not exclude it
    * @param {boolean} showsCopies
+   * @param {Uint8Array} directories
    */
-  constructor(masks, groups, showsCopies) {
+  constructor(masks, groups, showsCopies, directories) {
+    this.#directories = directories;
     this.#masks = masks;
     this.#groups = groups;
     this.#showsCopies = showsCopies;
@@ -76,8 +88,13 @@ class RuleEvaluator {
    * @returns {Promise<Uint8Array>}
    */
   async selectRows(expression, candidates, isExcluding) {
-    if ("key" in expression)
-      return intersectMask(await this.#selectTerm(expression, candidates, isExcluding), candidates);
+    if ("key" in expression) {
+      const mask = intersectMask(
+        await this.#selectTerm(expression, candidates, isExcluding),
+        candidates,
+      );
+      return FILE_KEYS.includes(expression.key) ? subtractMask(mask, this.#directories) : mask;
+    }
     const { operator, operands } = expression;
     let remaining = copyMask(candidates);
     for (const operand of operands) {

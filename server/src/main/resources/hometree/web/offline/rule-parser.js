@@ -13,7 +13,7 @@ const KINDS = ["photo", "video", "audio", "document", "archive", "code", "other"
 const RANGE_KEYS = ["size", "taken", "modified", "rating"];
 const SINGLE_VALUED_KEYS = ["kind", "ext", "clutter"];
 const MODIFIER_VALUES = new Map([
-  ["show", ["copies"]],
+  ["show", ["copies", "directories"]],
   ["clutter", ["include", "exclude", "only"]],
 ]);
 const TOKEN = /^ *(-?\(|\)|-?(?:[a-z]+:)?(?:"[^"]+"|[^ "()]+)(?= |\)|$))/i;

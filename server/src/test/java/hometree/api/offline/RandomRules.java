@@ -65,7 +65,15 @@ final class RandomRules {
           List.of("note:a", "note:\"b\"", "note:*", "text:*.jpg", "text:lph*"));
 
   private static final List<String> MODIFIERS =
-      List.of("", "", "", " show:copies", " clutter:include", " clutter:only", " clutter:exclude");
+      List.of(
+          "",
+          "",
+          "",
+          " show:copies",
+          " show:directories",
+          " clutter:include",
+          " clutter:only",
+          " clutter:exclude");
 
   /** Mistakes, informal spellings, and terms that only a device evaluates. */
   private static final List<String> FRAGMENTS =

@@ -24,6 +24,7 @@ import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.YearMonth;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -180,6 +181,7 @@ class StoredTreePropertyTest {
       PageRequest request = createRequest(entries);
       Page<Entry> expected = view.list(path, request);
       assertPage(page, "path", path, request, expected);
+      assertMonths(page, "path", path, view.countListedMonths(path));
       for (Entry entry : expected.entries().subList(0, Math.min(12, expected.entries().size()))) {
         String childPath = TreePaths.joinPath(path, entry.name());
         assertThat(page.runCommand("stat", Map.of("path", childPath)).path("id").asText())
@@ -214,6 +216,23 @@ class StoredTreePropertyTest {
                   .toList());
     }
     assertPage(page, "rule", rule, request, expected);
+    assertMonths(page, "rule", rule, view.countMatchingMonths(rule));
+  }
+
+  private static void assertMonths(
+      PageProcess page, String parameter, String value, Map<YearMonth, Integer> expected)
+      throws IOException {
+    JsonNode months =
+        page.runCommand("list", Map.of(parameter, value, "limit", 0, "months", true))
+            .path("months");
+    assertThat(
+            months
+                .valueStream()
+                .map(each ->
+                    Map.entry(
+                        YearMonth.parse(each.path("month").asText()), each.path("count").asInt())))
+        .as("the months of %s", value)
+        .containsExactlyElementsOf(expected.entrySet());
   }
 
   /** The page may refuse a mutated rule. Whatever it answers, the device must answer too. */
