@@ -1,4 +1,4 @@
-# A salvaged folder precedes an earlier disk change (open)
+# A salvaged folder precedes an earlier disk change
 
 **Found by** [a lead](leads.md) from reading the code.
 
@@ -6,13 +6,17 @@
 
 **Cause.** A salvage leaves disk entries to the scanner.
 
-**Not fixed.** An attempt salvaged disk entries like any other edit. That passed this test, but failed `noteOfAFileThatWasRecordedAfterTheDamageIsListedAsMissing` and `matchedSubstituteHasNoConflictWithTheDamagedParentOfItsNote`.
-It also cannot copy an entry that is in the damaged batch, or whose parent is, and its copy has a new ID beside the original that an absent peer may hold.
-Waiting for the scan would keep saved edits on one damaged device for as long as a drive is away.
+**A first attempt** salvaged disk entries like any other edit. It was given up because a copy has a new ID beside the original that an absent peer may hold.
+The scanner's second observation has one too, and the host merges both alike. Waiting for the scan would keep saved edits on one damaged device for as long as a drive is away.
 
-**Test.** `SalvageTest.salvagedFolderDoesNotPrecedeAnEarlierDiskChange`, as an expected failure.
+**Fix.** `DiskChangeCopier` copies them in order with the edits. Only the first pass does, and the device is recovering until it has ended, because a scan would record the same files.
+A copy must fit the tree: its parent is live, its name is free, it closes no cycle, and a deleted directory is empty. Otherwise the change has depended on a destroyed one,
+and the scanner could take two files with one name for duplicates and join their annotations.
+
+**Tests.** `SalvageTest.salvagedFolderDoesNotPrecedeAnEarlierDiskChange`, `diskChangesAreSalvagedUnlessTheyContradictTheTree` and `deviceIsRecoveringUntilItsEditsAreSalvaged`.
+The tests of substitutes now damage the batch that records the file, since an intact one gets a copy.
 
 **No fix can exist if the disk change is in the destroyed batch.** Take two histories in which that batch recorded different files on a drive that has since been lost, and no peer has received it.
 The stores are equal afterwards, so no program shows the right file in both. It could only withhold every later edit for good, and those were confirmed as saved. So they show without it
 (`SalvageTest.salvagedFolderShowsWithoutTheDiskChangeInTheDestroyedBatch`). More generally, once a device's own batch is destroyed, no state with one of its later edits is a prefix of its changes.
-The expected failure is not covered by this: its disk change is in an intact batch, and could be shown.
+The same holds for an intact change that does not fit the tree: the destroyed batch may have given its parent any name, or moved the holder of its name anywhere.

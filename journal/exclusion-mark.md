@@ -43,6 +43,10 @@ That was not enough in two histories, both reproduced:
 What remains is a directory without birth times whose sampled files are all replaced, or most of them along with its inode number, and that is renamed, all between two full passes.
 It leaves the same disk as a deletion and an unrelated new directory.
 
+A volume above or below an earlier one inherited the list from the local store, which a reinstallation loses. It now also reads `.hometree/excluded` of each ancestor of its root, and of each directory
+in which a listing shows `.hometree`, before it descends. These lists lie on the disk that they describe, so an entry is inherited even if its directory has moved. The cost is that a backup of a whole volume keeps its exclusions too.
+`volumeAboveOrBelowOneOfAnEarlierInstallationKeepsItsExclusions` tests that. Of a read-only disk's list, no copy outlasts the household.
+
 ## Files deleted before the exclusion
 
 Their bytes stayed in the members' caches. A tombstone has neither parent nor history, so not even the owner can name them. Storing the path with each cache entry would miss

@@ -12,11 +12,17 @@ Even a detected restore showed its older tree to local clients without a session
 | Restrict every start until a peer answers | The only device that is awake would serve no phone after a reboot |
 | Any token that is ahead | A client that comes from another device is ahead of every device that has not synced. Only a known stream of this device counts |
 | The marker alone | Built first. A revocation or a join does not advance it, a phone was served before the scanner's first reading, and setting the flag of a copy made every volume wait, which failed 7 tests |
-| Write the vector to the volumes after every change | Wakes sleeping disks for each tag |
+| Write the vector to the volumes after every change | Wakes sleeping disks for each change of any device |
 | Write it when access changes, and at a stop | Chosen: `.hometree/witness`. Phones and joins wait for its reading, except on a disk that is unavailable. Local clients wait 250 ms, so that no disk holds up the start |
 
 The witness is not overwritten while the device is restricted, so it restricts the next start too. `sync accept-stale` waives what it names, in case the disk has become read-only.
-It follows a change at once but after the response, so a power cut in between, followed by a rollback, leaves no evidence. Nor do edits that a run made since its last change of access, if it ends in a crash.
+
+That left no evidence of the edits since the last change of access if the run ended in a crash. A flag for an unclean stop cannot tell such a rollback from the crash alone, and restricting both would withhold the tree after every power cut.
+So the evidence must be on another disk before the acknowledgement: a request that has changed something now waits for the witness of every fixed volume (`rollbackAfterACrashIsDetectedIfItLosesOnlyTheLastEdit`).
+One volume would wake fewer disks, but nothing tells which of them a snapshot includes. The edit is pushed to the peers meanwhile. A device that is the only member skips this for ordinary edits.
+
+A disk that has not answered cannot be told from one that never will, and an edit must be accepted while a disk hangs. Any program therefore acknowledges at some point without that disk, here after 1 s, and the write follows when the disk answers.
+Until then the disk equals one that was rolled back too, which is the case below. A change that only arrived from a peer was not acknowledged here and is not lost. A client that has seen it holds a token that names it.
 
 A device that provably lost changes also withholds its tree from local clients, if another member may have a newer one. Its own files stay readable by `/v1/content`, which checks them against the disk.
 The local `status` stays `ready` with a warning, because scripts wait for that before they run `sync accept-stale`. `volume accept` shows the tree too: it is a person's decision to continue without the peers.

@@ -75,3 +75,19 @@ A record with a marker is now read without the leaves that a salvaged edit super
 
 **Wrong guess.** The marker's `superseded:` property was taken to exist. In the test the marker had not been copied at all: that required a value of its field among the orphaned batches, lest it hide the only one. It is now also copied if its stream has lost nothing, that is, if the damaged batch was another device's.
 A marker behind a gap in its own stream, with no such value, is still dropped: its value may have been in the gap (`markerIsDroppedWithTheCopyOfItsValue`).
+
+## Edits that get no copy
+
+That marker, and an edit of a record that the salvaging device lacks, stayed on that device. When an absent peer brought the gap to the others, they showed the replaced value beside the later salvaged edits until the salvaging device synced again.
+
+| Option (only the last was built) | Verdict |
+|---|---|
+| A marker with a condition | Leaves the edits of missing records |
+| Any device copies a deferred edit | Copies by several devices are not related to each other, and return as conflicts |
+| A message that offers orphaned batches | Needs its own relaying, and misses bundles and state transfers |
+| **The batches replicate as `orphan:` properties, before the first copy** | `SharedOrphans`. Whoever receives the gap applies the originals in its next commit. `editWithoutACopyAppliesWhereTheGapIsFilledWhileItsSalvagerIsAway` |
+
+Only the batches up to the last such edit are shared, so most salvages share none. Their author deletes the properties once it has applied the batches.
+
+While no device has the gap, nothing can decide a marker or an old value: in one history the destroyed batch held the value's replacement, in another it did not, and every intact byte is equal.
+Hiding the value would lose it in the second, so it shows (`markerIsDroppedWithTheCopyOfItsValue`, and `valueThatTheDamagedParentSupersededIsAConflictUntilThatArrives` beside `valueThatTheDamagedParentHadNotSeenStaysAConflict`).

@@ -68,6 +68,7 @@ public record Household(
           // Removed patterns, revoked clients and replaced authorities are unlimited in number.
           if (!field.startsWith(Fields.CLUTTER_PREFIX)
               && !field.startsWith(Fields.STATEMENT_PREFIX)
+              && !field.startsWith(Fields.ORPHAN_PREFIX)
               && !field.startsWith(Fields.LAN_PREFIX)
               && !field.startsWith(Fields.AUTHORITY_PREFIX)) {
             properties.put(field, table.readWinner(row).body());

@@ -203,6 +203,12 @@ public final class Fields {
    */
   public static final String SUPERSEDED_PREFIX = "superseded:";
 
+  /**
+   * On the household, followed by the last ID of a batch, a colon and an offset: a part of that
+   * batch, which damage has made inapplicable on its author.
+   */
+  public static final String ORPHAN_PREFIX = "orphan:";
+
   private Fields() {}
 
   /** Returns whether people see the revisions and conflicts of {@code field}. */

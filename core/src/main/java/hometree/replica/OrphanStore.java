@@ -12,9 +12,11 @@ import hometree.store.log.Batch;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +40,7 @@ final class OrphanStore {
 
   private static final int BATCH_TAG = 'b';
   private static final int RANGE_TAG = 'c';
+  private static final int NEW_BATCH_TAG = 'n';
 
   private final KeyValueStore store;
 
@@ -47,8 +50,14 @@ final class OrphanStore {
   /** By first original. */
   private final NavigableMap<Id, CopiedRange> ranges = new TreeMap<>();
 
+  /**
+   * The last change of each batch that no pass has read, and that no scan has therefore followed.
+   */
+  private final Set<Id> newBatches = new HashSet<>();
+
   OrphanStore(KeyValueStore store) {
     this.store = store;
+    forEachValue(NEW_BATCH_TAG, value -> newBatches.add(ByteReader.ofChecksummed(value).readId()));
     forEachValue(BATCH_TAG, value -> trackBatch(new Batch(value)));
     forEachValue(
         RANGE_TAG,
@@ -95,8 +104,25 @@ final class OrphanStore {
   Runnable addBatches(Transaction transaction, List<Batch> added) {
     for (Batch batch : added) {
       transaction.putLocal(new Mutation(createKey(BATCH_TAG, batch.getLast()), batch.getBytes()));
+      transaction.putLocal(
+          new Mutation(
+              createKey(NEW_BATCH_TAG, batch.getLast()),
+              new ByteWriter().writeId(batch.getLast()).toChecksummedArray()));
     }
-    return () -> added.forEach(this::trackBatch);
+    return () -> {
+      added.forEach(this::trackBatch);
+      added.forEach(batch -> newBatches.add(batch.getLast()));
+    };
+  }
+
+  boolean isNew(Batch batch) {
+    return newBatches.contains(batch.getLast());
+  }
+
+  Runnable markRead(Transaction transaction, List<Batch> read) {
+    List<Id> ids = read.stream().filter(this::isNew).map(Batch::getLast).toList();
+    ids.forEach(id -> transaction.putLocal(new Mutation(createKey(NEW_BATCH_TAG, id), null)));
+    return () -> ids.forEach(newBatches::remove);
   }
 
   /** The copies are forgotten with the last batch. */
@@ -105,7 +131,9 @@ final class OrphanStore {
     List<Id> rangeIds = removed.size() == batches.size() ? List.copyOf(ranges.keySet()) : List.of();
     batchIds.forEach(id -> transaction.putLocal(new Mutation(createKey(BATCH_TAG, id), null)));
     rangeIds.forEach(id -> transaction.putLocal(new Mutation(createKey(RANGE_TAG, id), null)));
+    Runnable forgetNewBatches = markRead(transaction, removed);
     return () -> {
+      forgetNewBatches.run();
       batchIds.forEach(batches::remove);
       rangeIds.forEach(ranges::remove);
     };

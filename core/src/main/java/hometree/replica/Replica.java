@@ -33,6 +33,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -133,6 +134,7 @@ public final class Replica {
 
   private volatile ReplicaSnapshot snapshot;
   private volatile @Nullable String storageError;
+  private final AtomicLong localCommitCount = new AtomicLong();
   private int rebuildCount;
   private volatile int publishedRebuildCount;
   volatile Runnable changeGuard = () -> {};
@@ -221,6 +223,11 @@ public final class Replica {
   /** Returns how often the snapshot's index has been replaced because it may have been damaged. */
   public int getRebuildCount() {
     return publishedRebuildCount;
+  }
+
+  /** Returns the number of this run's commits that had a change of this device. */
+  public long getLocalCommitCount() {
+    return localCommitCount.get();
   }
 
   /** Returns why the latest commit failed, or null if it succeeded. */
@@ -689,6 +696,7 @@ public final class Replica {
     ReplicaSnapshot published = createReadableSnapshot();
     snapshot = published;
     publishedRebuildCount = rebuildCount;
+    localCommitCount.addAndGet(local.isEmpty() ? 0 : 1);
     memoryReleaser.scheduleRelease();
     CommitObserver current = observer;
     if (current != null) {

@@ -1,8 +1,12 @@
 package hometree.replica;
 
 import hometree.index.ReplicaSnapshot;
+import hometree.model.Body;
 import hometree.model.Id;
+import hometree.model.RecordKey;
+import hometree.model.RecordType;
 import hometree.model.StreamHeader;
+import hometree.replica.SharedOrphans.SharedBatch;
 import hometree.store.log.Batch;
 import hometree.store.log.ChangeLog;
 import java.util.ArrayList;
@@ -30,6 +34,9 @@ public final class SalvageScheduler {
   /** The orphaned batches that are still in the log. */
   private List<Batch> loggedOrphans;
 
+  private final SharedOrphans sharedOrphans = new SharedOrphans();
+
+  private volatile boolean isFirstPassDue;
   private boolean isLogDamaged;
   private boolean isStepRunning;
   private long checkedChangeCount = -1;
@@ -43,6 +50,20 @@ public final class SalvageScheduler {
     orphans = new OrphanStore(replica.getStore());
     loggedOrphans = replica.storage.getOrphanedBatches();
     isLogDamaged = replica.storage.wasDamagedAtStart();
+    isFirstPassDue = hasUnreadOrphans(replica.getSnapshot());
+  }
+
+  /**
+   * Returns whether the replica still lacks saved changes of this device that it will copy. A scan
+   * would record their files a second time. Thread-safe.
+   */
+  public boolean isFirstPassDue() {
+    return isFirstPassDue;
+  }
+
+  private boolean hasUnreadOrphans(ReplicaSnapshot snapshot) {
+    return Stream.concat(loggedOrphans.stream(), listOwnBatches().stream().filter(orphans::isNew))
+        .anyMatch(batch -> !snapshot.covers(batch.getLast()));
   }
 
   /** Returns whether peers have supplied what an orphaned batch lacked, and it is still queued. */
@@ -58,13 +79,26 @@ public final class SalvageScheduler {
   /** Starts the next step, if one is due. The replica must not be recovering. */
   public void startNextStep() {
     ReplicaSnapshot snapshot = replica.getSnapshot();
+    isFirstPassDue = isFirstPassDue && hasUnreadOrphans(snapshot);
     if (isStepRunning || snapshot.getChangeCount() == checkedChangeCount) {
       return;
     }
     checkedChangeCount = snapshot.getChangeCount();
     List<Batch> firstBatches = orphans.listFirstBatches();
+    List<SharedBatch> shared = sharedOrphans.listBatches(snapshot);
+    shared.stream()
+        .filter(batch -> batch.isApplicable(snapshot))
+        .filter(batch -> firstBatches.stream().map(Batch::getLast).noneMatch(batch.last()::equals))
+        .forEach(batch -> replica.receive(SharedOrphans.readBatch(snapshot, batch.parts())));
+    List<RecordKey> obsoleteParts = listObsoleteParts(shared, snapshot);
     if (isLogDamaged) {
       runStep(this::moveOrphansFromLog);
+    } else if (!obsoleteParts.isEmpty()) {
+      runStep(transaction -> {
+        obsoleteParts.forEach(
+            key -> transaction.putResolved(key, Body.ofTombstone(RecordType.PROPERTY)));
+        return () -> {};
+      });
     } else if (firstBatches.stream().anyMatch(batch -> snapshot.covers(batch.getLast()))) {
       List<Batch> applied =
           takeGroup(
@@ -75,6 +109,16 @@ public final class SalvageScheduler {
     } else if (!firstBatches.isEmpty()) {
       copyEditsIfDue(snapshot);
     }
+  }
+
+  /** Returns the properties that hold this device's shared batches that have been applied. */
+  private List<RecordKey> listObsoleteParts(List<SharedBatch> shared, ReplicaSnapshot snapshot) {
+    return shared.stream()
+        .filter(batch ->
+            snapshot.covers(batch.last())
+                && snapshot.getAuthor(batch.last()).equals(replica.getDeviceId()))
+        .flatMap(batch -> batch.parts().stream())
+        .toList();
   }
 
   private Runnable moveOrphansFromLog(Transaction transaction) {
@@ -150,13 +194,16 @@ public final class SalvageScheduler {
                   .getJobMonitor()
                   .runJob("salvaging edits", () -> Futures.awaitResult(completion).run())) {
                 startNextStep();
+              } else {
+                // A full disk must not withhold the tree.
+                isFirstPassDue = false;
               }
             },
             replica.environment.applyExecutor());
   }
 
   /** Returns as many of the first {@code batches} as fit into one commit. */
-  private static List<Batch> takeGroup(Stream<Batch> batches) {
+  static List<Batch> takeGroup(Stream<Batch> batches) {
     List<Batch> group = new ArrayList<>();
     long byteCount = 0;
     for (Iterator<Batch> iterator = batches.iterator();

@@ -23,8 +23,11 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -32,10 +35,11 @@ import org.slf4j.LoggerFactory;
 
 /**
  * One pass over this device's orphaned batches, which writes each edit that has no copy yet as a
- * new change. An edit of a record that the replica lacks is <i>deferred</i> to a later pass. Disk
- * entries are left to the scanner, which observes them again under new IDs. The annotations of an
- * entry that this device had recorded go to a deleted <i>substitute</i>, which the scanner then
- * matches like any missing file, or else {@link SubstituteMerger} merges.
+ * new change. An edit of a record that the replica lacks is <i>deferred</i> to a later pass, and
+ * its batch becomes one of the {@link SharedOrphans}. Only the first pass, which precedes any scan,
+ * copies disk entries. The annotations of an entry of this device that gets no copy go to a deleted
+ * <i>substitute</i>, which the scanner then matches like any missing file, or else {@link
+ * SubstituteMerger} merges.
  */
 public final class Salvager {
   private static final Logger LOG = LoggerFactory.getLogger(Salvager.class);
@@ -67,6 +71,9 @@ public final class Salvager {
 
   /** By each of this device's streams that has orphaned batches: the time of its first change. */
   private final Map<Long, Long> streamStartMillis = new HashMap<>();
+
+  /** The batches to share before any copy is written. */
+  private List<Batch> unsharedBatches;
 
   private List<Batch> remainingBatches;
   private boolean hasVolumesOrMarkers;
@@ -109,6 +116,37 @@ public final class Salvager {
         batches.stream()
             .sorted(Comparator.comparing(batch -> streamStartMillis.get(batch.getLast().stream())))
             .toList();
+    unsharedBatches = selectBatchesToShare(batches, remainingBatches);
+  }
+
+  /** Returns those of {@code ordered} up to the last with an edit that may get no exact copy. */
+  private List<Batch> selectBatchesToShare(List<Batch> batches, List<Batch> ordered) {
+    NavigableMap<Id, Id> lastByFirst = new TreeMap<>();
+    batches.forEach(batch -> lastByFirst.put(batch.getFirst(), batch.getLast()));
+    ReplicaSnapshot snapshot = replica.getSnapshot();
+    Predicate<Id> isLost =
+        id -> {
+          Map.Entry<Id, Id> range = lastByFirst.floorEntry(id);
+          return !id.isNone()
+              && !snapshot.covers(id)
+              && (range == null || range.getValue().compareTo(id) < 0);
+        };
+    for (int index = ordered.size() - 1; index >= 0; index--) {
+      if (orphans.isNew(ordered.get(index))
+          && ordered.get(index).decodeChanges().stream()
+              .anyMatch(change -> needsOriginal(change, isLost))) {
+        return ordered.subList(0, index + 1);
+      }
+    }
+    return List.of();
+  }
+
+  private static boolean needsOriginal(Change change, Predicate<Id> isLost) {
+    Revision revision = change.revision();
+    return revision.body().type() == RecordType.VOLUME
+        || revision.body().isMarker()
+        || (Fields.isVisible(revision.key().field())
+            && (isLost.test(revision.key().subject()) || isLost.test(revision.body().parent())));
   }
 
   /**
@@ -168,17 +206,24 @@ public final class Salvager {
 
   /** Copies as many batches as fit into one commit, and returns the action that follows that. */
   Runnable copyNextBatches(Transaction transaction) {
+    if (!unsharedBatches.isEmpty()) {
+      List<Batch> group = SalvageScheduler.takeGroup(unsharedBatches.stream());
+      group.forEach(batch -> SharedOrphans.writeBatch(transaction, batch));
+      return () -> unsharedBatches = unsharedBatches.subList(group.size(), unsharedBatches.size());
+    }
     CopyWriter writer = new CopyWriter(transaction);
     int batchCount = 0;
     do {
-      remainingBatches.get(batchCount++).forEachChange(writer::rewrite);
+      writer.copyBatch(remainingBatches.get(batchCount++));
     } while (batchCount < remainingBatches.size() && !writer.isFull());
     writer.writeProvenance();
     writer.writeMissingAnchors();
     Runnable trackCopies = orphans.addCopies(transaction, writer.newIds);
+    Runnable markRead = orphans.markRead(transaction, remainingBatches.subList(0, batchCount));
     List<Batch> laterBatches = remainingBatches.subList(batchCount, remainingBatches.size());
     return () -> {
       trackCopies.run();
+      markRead.run();
       remainingBatches = laterBatches;
       copiedCount += writer.newIds.size();
       deferredCount += writer.failureCount;
@@ -205,11 +250,15 @@ public final class Salvager {
     private final Map<Id, Id> originalsBySubstitute = new LinkedHashMap<>();
     private final Set<RecordKey> supersededKeys = new LinkedHashSet<>();
     private final Set<Id> annotatedEntries = new LinkedHashSet<>();
+    private final DiskChangeCopier diskChanges;
+    private final Set<Id> knownSubstitutes;
     private long dataByteCount;
     private int failureCount;
 
     CopyWriter(Transaction transaction) {
       this.transaction = transaction;
+      diskChanges = new DiskChangeCopier(transaction, this::translate, this::isMissing);
+      knownSubstitutes = SalvagedEdits.readOriginals(transaction.getSnapshot(), Id.NONE).keySet();
     }
 
     boolean isFull() {
@@ -217,11 +266,42 @@ public final class Salvager {
           || dataByteCount >= MemoryLimits.MAX_COMMIT_BYTES;
     }
 
-    void rewrite(Change change) {
+    void copyBatch(Batch batch) {
+      List<Change> changes = batch.decodeChanges();
+      Set<Id> changedEntries =
+          changes.stream()
+              .map(change -> change.revision().key())
+              .filter(RecordKey::isEntity)
+              .map(key -> translate(key.subject()))
+              .collect(Collectors.toCollection(HashSet::new));
+      for (Change change : changes) {
+        Revision revision = change.revision();
+        if (!revision.body().type().isDiskEntry()) {
+          rewrite(change);
+        } else if (orphans.isNew(batch) && !transaction.getSnapshot().covers(revision.id())) {
+          changedEntries.remove(translate(revision.key().subject()));
+          copyDiskChange(revision, changedEntries);
+        }
+      }
+    }
+
+    private void copyDiskChange(Revision revision, Set<Id> changedLater) {
+      Id entry = translate(revision.key().subject());
+      boolean isCreated = isMissing(entry);
+      // Another device's entry gets no copy, because that device still has the record.
+      Id copy =
+          isCreated && !streamStartMillis.containsKey(entry.stream())
+              ? null
+              : diskChanges.copyRevision(revision, changedLater);
+      if (copy != null) {
+        newIds.put(isCreated ? entry : revision.id(), copy);
+        dataByteCount += revision.body().data().length;
+      }
+    }
+
+    private void rewrite(Change change) {
       Revision revision = change.revision();
-      Body old = revision.body();
-      if (old.type().isDiskEntry()
-          || old.type() == RecordType.VOLUME
+      if (revision.body().type() == RecordType.VOLUME
           || !(fieldsWithValues.contains(revision.key().field())
               || completeStreams.contains(revision.id().stream()))
           || orphans.findCopy(revision.id()) != null
@@ -272,16 +352,23 @@ public final class Salvager {
     /** Another device's entry gets none, because its owner still has the record. */
     private void createSubstituteIfNeeded(Revision revision) {
       Id subject = revision.key().subject();
-      if (appliesToSubstitute(revision.key())
-          && streamStartMillis.containsKey(subject.stream())
-          && isMissing(translate(subject))) {
+      if (!appliesToSubstitute(revision.key())
+          || !streamStartMillis.containsKey(subject.stream())) {
+        return;
+      }
+      if (isMissing(translate(subject))) {
         RecordType type =
             sampledDirectories.contains(subject) || orphanedEntries.isDirectory(subject)
                 ? RecordType.DIRECTORY
                 : RecordType.FILE;
-        Id substitute = transaction.create(Body.ofTombstone(type));
-        newIds.put(translate(subject), substitute);
-        originalsBySubstitute.put(substitute, subject);
+        newIds.put(translate(subject), transaction.create(Body.ofTombstone(type)));
+      }
+      // The copy of an annotated entry is a substitute too, once it is deleted.
+      Id substitute = translate(subject);
+      if (!substitute.equals(subject)
+          && isSubstitute(substitute)
+          && !knownSubstitutes.contains(substitute)
+          && originalsBySubstitute.putIfAbsent(substitute, subject) == null) {
         Body anchor =
             unanchoredEntries.contains(subject)
                 ? orphanedEntries.describeEntry(transaction.getSnapshot(), subject)

@@ -33,6 +33,7 @@ final class SubstituteMerger {
         .removeIf(pair ->
             !isDiskEntry(snapshot, pair.getValue())
                 || !snapshot.getAuthor(pair.getKey()).equals(device)
+                || !isDeleted(snapshot, pair.getKey())
                 || !hasUnmatchableAnnotations(snapshot, pair.getKey()));
     return entries;
   }
@@ -96,6 +97,12 @@ final class SubstituteMerger {
     if (anchor != null && transaction.findState(key) == null) {
       transaction.put(key, anchor);
     }
+  }
+
+  /** The scanner merges a live copy with its original, as any two entries with one path. */
+  private static boolean isDeleted(ReplicaSnapshot snapshot, Id id) {
+    int row = snapshot.findRow(RecordKey.ofEntity(id));
+    return row != RecordTable.NONE && snapshot.getTable().isDeleted(row);
   }
 
   private static boolean isDiskEntry(ReplicaSnapshot snapshot, Id id) {

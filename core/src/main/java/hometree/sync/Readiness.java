@@ -50,6 +50,11 @@ final class Readiness {
     return isInStartupGrace;
   }
 
+  /** Thread-safe. */
+  boolean isSalvaging() {
+    return salvageScheduler.isFirstPassDue();
+  }
+
   /** See {@link SyncEngine#endStartupGrace}. */
   void endStartupGrace() {
     graceDeadlineMillis = environment.getMonotonicMillis() + HEADER_WAIT_MILLIS;

@@ -173,6 +173,7 @@ public final class SyncEngine {
   public boolean isRecovering() {
     return readiness.isInStartupGrace()
         || recovery.isRecovering()
+        || readiness.isSalvaging()
         || replica.getSnapshot().getTable().isDamaged();
   }
 

@@ -22,7 +22,6 @@ import hometree.store.KeyValueStore;
 import hometree.store.log.ChangeLog;
 import hometree.sync.TestNetwork;
 import hometree.sync.TestNetwork.Device;
-import hometree.testing.KnownIssues;
 import hometree.tree.Entry;
 import hometree.tree.MissingEntry;
 import hometree.tree.PageRequest;
@@ -149,9 +148,103 @@ class SalvageTest {
     salvageEdits();
 
     assertThat(new Tree(peer.replica).getView().find("/Later")).isNotNull();
-    long fileCount = TestNetwork.countFiles(peer);
-    KnownIssues.expectFailure(
-        "file count", () -> assertThat(fileCount).as("file count").isEqualTo(files.size() + 1));
+    assertThat(TestNetwork.countFiles(peer)).isEqualTo(files.size() + 1);
+  }
+
+  @Test
+  void diskChangesAreSalvagedUnlessTheyContradictTheTree() {
+    Id volume = createVolume();
+    Id outer = createEntity(createDirectoryBody(volume, "outer"));
+    Id inner = createEntity(createDirectoryBody(outer, "inner"));
+    List<Id> photos =
+        Stream.of("a", "b", "deleted", "taken")
+            .map(name -> createEntity(TreeFixture.createFileBody(volume, name, name.length())))
+            .toList();
+    network.runFor(1000);
+    absent.isRunning = false;
+    damagedChange =
+        network.write(
+            author,
+            transaction -> {
+              transaction.put(RecordKey.ofEntity(inner), createDirectoryBody(volume, "inner"));
+              transaction.put(RecordKey.ofEntity(photos.get(3)), Body.ofTombstone(RecordType.FILE));
+              return transaction.create(createDirectoryBody(volume, "lost"));
+            });
+    createEntity(TreeFixture.createFileBody(damagedChange, "in lost", 1));
+    createEntity(TreeFixture.createFileBody(volume, "taken", 9));
+    putBody(author, RecordKey.ofEntity(outer), createDirectoryBody(inner, "cycle"));
+    createEntity(
+        TreeFixture.createFileBody(createEntity(createDirectoryBody(volume, "new")), "c", 1));
+    putBody(author, RecordKey.ofEntity(photos.get(2)), Body.ofTombstone(RecordType.FILE));
+    network.write(
+        author,
+        transaction -> {
+          transaction.put(
+              RecordKey.ofEntity(photos.get(0)), TreeFixture.createFileBody(volume, "b", 1));
+          return transaction.put(
+              RecordKey.ofEntity(photos.get(1)), TreeFixture.createFileBody(volume, "a", 1));
+        });
+    salvageEdits();
+
+    String root = "/Devices/laptop/disk";
+    assertThat(listNames(root)).containsExactlyInAnyOrder("new", "outer", "a", "b", "taken");
+    assertThat(listNames(root + "/new")).containsExactly("c");
+    assertThat(listNames(root + "/outer")).containsExactly("inner");
+    assertThat(new Tree(peer.replica).getView().resolve(root + "/a").id())
+        .isEqualTo(photos.get(1).toString());
+    assertThat(TestNetwork.countFiles(peer)).isEqualTo(files.size() + 4);
+  }
+
+  @Test
+  void deviceIsRecoveringUntilItsEditsAreSalvaged() {
+    network.runFor(1000);
+    absent.isRunning = false;
+    network.createFiles(author, 1);
+    restartWithDamage();
+    List<Long> fileCountsWhenReady = new ArrayList<>();
+    author.replica.addListener(snapshot -> {
+      if (!author.engine.isRecovering()) {
+        fileCountsWhenReady.add(snapshot.getFileCount());
+      }
+    });
+    network.connect(author, peer);
+    network.runFor(3000);
+    network.setNote(author, "note", "after the salvage");
+
+    assertThat(fileCountsWhenReady).containsOnly(files.size() + 1L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void editWithoutACopyAppliesWhereTheGapIsFilledWhileItsSalvagerIsAway(boolean isMarker) {
+    RecordKey key;
+    Body replacement;
+    if (isMarker) {
+      key = new RecordKey(files.get(0), Fields.NOTE);
+      putBody(author, key, Body.ofText("replaced"));
+      damagedChange = putBody(author, new RecordKey(files.get(1), Fields.NOTE), Body.ofText("new"));
+      replacement = Body.MARKER;
+    } else {
+      damagedChange = network.createFiles(absent, 1).getFirst();
+      key = new RecordKey(damagedChange, Fields.NOTE);
+      putBody(absent, key, Body.ofText("replaced"));
+      replacement = Body.ofText("new");
+    }
+    network.runFor(1000);
+    author.isRunning = false;
+    putBody(author, key, replacement);
+    createFolder(Id.NONE, "Later");
+    salvageEdits();
+    author.isRunning = false;
+    reconnectAbsentPeer();
+
+    assertThat(listNames("/")).containsExactly("Devices", "Later", "Older");
+    assertThat(peer.replica.getSnapshot().findWinner(key).body()).isEqualTo(replacement);
+
+    author.isRunning = true;
+    network.connect(author, peer);
+    network.runFor(10_000);
+    assertThat(new SharedOrphans().listBatches(peer.replica.getSnapshot())).isEmpty();
   }
 
   @Test
@@ -265,10 +358,26 @@ class SalvageTest {
   }
 
   @Test
-  void noteOfAFileThatWasRecordedAfterTheDamageIsListedAsMissing() {
+  void noteOfAFileThatWasRecordedAfterTheDamageIsOnItsCopy() {
+    Id volume = createVolume();
     network.runFor(1000);
     author.isRunning = false;
-    Id file = network.createFiles(author, 1).getFirst();
+    damagedChange = network.setNote(author, "damaged", "2");
+    Id file = createEntity(TreeFixture.createFileBody(volume, "file", 7));
+    putBody(author, new RecordKey(file, Fields.NOTE), Body.ofText("salvaged"));
+    salvageEdits();
+
+    Tree tree = new Tree(peer.replica);
+    assertThat(readFileNotes(Id.parse(tree.getView().resolve("/Devices/laptop/disk/file").id())))
+        .containsExactly("salvaged");
+    assertThat(tree.getView().listMissing(null, 10, null).entries()).isEmpty();
+  }
+
+  @Test
+  void noteOfAFileInTheDamagedBatchIsListedAsMissing() {
+    network.runFor(1000);
+    author.isRunning = false;
+    Id file = createDamagedFile();
     putBody(author, new RecordKey(file, Fields.NOTE), Body.ofText("first"));
     putBody(author, new RecordKey(file, Fields.NOTE), Body.ofText("second"));
     salvageEdits();
@@ -281,7 +390,7 @@ class SalvageTest {
 
   @Test
   void noteWithoutAnAnchorReachesItsFileOnceThatArrives() {
-    RecordKey key = new RecordKey(network.createFiles(author, 1).getFirst(), Fields.NOTE);
+    RecordKey key = new RecordKey(createDamagedFile(), Fields.NOTE);
     network.runFor(1000);
     author.isRunning = false;
     putBody(author, key, Body.ofText("salvaged"));
@@ -295,7 +404,7 @@ class SalvageTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void noteWithoutAnAnchorSupersedesOnlyWhatItsAuthorHadSeen(boolean hasConcurrentEdit) {
-    RecordKey key = new RecordKey(network.createFiles(author, 1).getFirst(), Fields.NOTE);
+    RecordKey key = new RecordKey(createDamagedFile(), Fields.NOTE);
     Id first = putBody(author, key, Body.ofText("first"));
     network.runFor(1000);
     author.isRunning = false;
@@ -314,7 +423,7 @@ class SalvageTest {
 
   @Test
   void noteWithoutAnAnchorDoesNotReturnAfterItsOriginalWasSuperseded() {
-    RecordKey key = new RecordKey(network.createFiles(author, 1).getFirst(), Fields.NOTE);
+    RecordKey key = new RecordKey(createDamagedFile(), Fields.NOTE);
     putBody(author, key, Body.ofText("superseded"));
     salvageEdits();
     putBody(absent, key, Body.ofText("current"));
@@ -326,7 +435,7 @@ class SalvageTest {
 
   @Test
   void removalWithoutAnAnchorReachesItsFileOnceThatArrives() {
-    RecordKey key = new RecordKey(network.createFiles(author, 1).getFirst(), Fields.NOTE);
+    RecordKey key = new RecordKey(createDamagedFile(), Fields.NOTE);
     Id first = putBody(author, key, Body.ofText("removed"));
     network.runFor(1000);
     author.isRunning = false;
@@ -350,6 +459,7 @@ class SalvageTest {
     Id file = createEntity(TreeFixture.createFileBody(inner, "draft", 7));
     putBody(author, RecordKey.ofEntity(file), TreeFixture.createFileBody(inner, "final", 7));
     putBody(author, new RecordKey(file, Fields.NOTE), Body.ofText("salvaged"));
+    putBody(author, RecordKey.ofEntity(file), Body.ofTombstone(RecordType.FILE));
     salvageEdits();
 
     assertThat(new Tree(peer.replica).getView().listMissing(null, 10, null).entries())
@@ -393,7 +503,7 @@ class SalvageTest {
 
   @Test
   void matchedSubstituteHasNoConflictWithTheDamagedParentOfItsNote() {
-    RecordKey key = new RecordKey(network.createFiles(author, 1).getFirst(), Fields.NOTE);
+    RecordKey key = new RecordKey(createDamagedFile(), Fields.NOTE);
     Id first = putBody(author, key, Body.ofText("first"));
     network.runFor(1000);
     author.isRunning = false;
@@ -409,7 +519,8 @@ class SalvageTest {
         author, transaction -> Edges.connectEntries(transaction, key.subject(), files.getFirst()));
     network.runFor(1000);
 
-    assertThat(readFileNotes(key.subject())).containsExactly("second");
+    // The original has arrived too, and equal leaves are no conflict.
+    assertThat(readFileNotes(key.subject())).containsOnly("second");
   }
 
   @Test
@@ -747,6 +858,15 @@ class SalvageTest {
         RecordKey.ofHousehold(Fields.MEMBER_PREFIX + device),
         BodyCodec.encodeMember(new Member(device, "laptop", "")));
     return createEntity(BodyCodec.encodeVolume(new Volume("disk", device, false)));
+  }
+
+  private static Body createDirectoryBody(Id parent, String name) {
+    return Body.of(RecordType.DIRECTORY, parent, name.getBytes(UTF_8));
+  }
+
+  private Id createDamagedFile() {
+    damagedChange = network.createFiles(author, 1).getFirst();
+    return damagedChange;
   }
 
   private Id createEntity(Body body) {

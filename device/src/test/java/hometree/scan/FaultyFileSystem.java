@@ -230,6 +230,11 @@ public class FaultyFileSystem implements VolumeFileSystem {
   }
 
   @Override
+  public Map<VolumePath, byte[]> readFilesAboveRoot(String name, int maxBytes) throws IOException {
+    return disk.readFilesAboveRoot(name, maxBytes);
+  }
+
+  @Override
   public boolean isMarkerRestored() throws IOException {
     return disk.isMarkerRestored();
   }

@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** An excluded directory stays excluded when it moves, or when its device loses its state. */
@@ -117,6 +118,34 @@ class ExcludedDirectoryTest extends ScanTestBase {
 
     updateDirectories(Set::clear);
     assertThat(listPaths()).anyMatch(path -> path.endsWith("Private/a"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"'', false", "'', true", "work/Papers, false", "work/Papers, true"})
+  void volumeAboveOrBelowOneOfAnEarlierInstallationKeepsItsExclusions(
+      String root, boolean isRenamed) throws IOException {
+    writeFile("work/Papers/Private/secret", "secret");
+    writeFile("work/Papers/shared", "public");
+    volume = laptop.addVolume(disk.resolve("work"), "work", false).id();
+    laptop.rescan();
+    excludeDirectory("Papers/Private");
+    laptop.close();
+    if (isRenamed) {
+      moveEntry("work/Papers/Private", "work/Papers/Renamed");
+    }
+
+    laptop = createDevice("reinstalled");
+    volume = laptop.addVolume(disk.resolve(root), "other", false).id();
+    laptop.rescan();
+    assertThat(listPaths()).anyMatch(path -> path.endsWith("shared"));
+    assertThat(listPaths()).noneMatch(path -> path.endsWith("secret"));
+    assertThat(ExcludedDirectory.listAll(laptop.replica.getSnapshot(), volume))
+        .isNotEmpty()
+        .allMatch(directory -> directory.path().toString().endsWith("Private"));
+
+    updateDirectories(Set::clear);
+    laptop.rescan();
+    assertThat(listPaths()).anyMatch(path -> path.endsWith("secret"));
   }
 
   @Test

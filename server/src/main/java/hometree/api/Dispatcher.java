@@ -100,6 +100,9 @@ final class Dispatcher extends Handler.Abstract {
         session = () -> sessions.issueToken(requestToken);
         callback = discardBodyBefore(completion, request, MAX_AUTHORIZED_DISCARD_BYTES);
       }
+      if (!Set.of("GET", "HEAD", "PROPFIND").contains(request.getMethod())) {
+        session = sessions.witnessChanges(session);
+      }
       Query query = new Query(request.getHttpURI().getQuery(), route.parameters());
       boolean allowStale = query.getBoolean(Query.ALLOW_STALE);
       if (route.checksSession() && !route.defersSessionCheck()) {

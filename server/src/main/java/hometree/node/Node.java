@@ -172,7 +172,7 @@ public final class Node implements AutoCloseable {
             new ManagedVolumes(volumes, Platform.detectPlatform()::openDirectory, scheduler));
     RollbackWitness witness =
         registerForClose(new RollbackWitness(replica, gate, volumes::listVolumes));
-    gate.setWitnessCheck(witness::hasReadFiles);
+    gate.setWitness(witness);
     comparer =
         registerForClose(
             new ComparerJob(

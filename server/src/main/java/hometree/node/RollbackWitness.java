@@ -30,6 +30,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.Supplier;
@@ -38,10 +39,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Detects the rollback of a snapshot of the state directory. When access rights change and at a
- * stop, it writes the replica's vector to {@code .hometree/witness} on each fixed volume, and a
- * start compares the store with that. Each disk has a task of its own, because it may block.
- * Thread-safe.
+ * Detects the rollback of a snapshot of the state directory. Before a client's edit is
+ * acknowledged, when access rights change and at a stop, it writes the replica's vector to {@code
+ * .hometree/witness} on each fixed volume, and a start compares the store with that. Each disk has
+ * a task of its own, because it may block. Thread-safe.
  */
 final class RollbackWitness implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(RollbackWitness.class);
@@ -51,6 +52,9 @@ final class RollbackWitness implements AutoCloseable {
 
   /** Local clients do not wait longer for a disk that sleeps or blocks. */
   private static final Duration START_TIMEOUT = Duration.ofMillis(250);
+
+  /** An acknowledgement does not wait longer for a disk that sleeps or blocks. */
+  private static final Duration EDIT_TIMEOUT = Duration.ofSeconds(1);
 
   private static final List<String> ACCESS_PREFIXES =
       List.of(
@@ -65,6 +69,9 @@ final class RollbackWitness implements AutoCloseable {
     static final Content NONE = new Content(0, VersionVector.EMPTY, false);
   }
 
+  /** A write that covers the first {@code editCount} calls of {@link #recordEdit}. */
+  private record Write(long editCount, long startNanos, CompletableFuture<Content> task) {}
+
   private final Replica replica;
   private final SessionGate gate;
   private final Supplier<List<VolumeStatus>> listVolumes;
@@ -76,6 +83,8 @@ final class RollbackWitness implements AutoCloseable {
   /** By volume: the latest task, whose result is what the file holds or could not be given. */
   private final Map<Id, CompletableFuture<Content>> tasks = new ConcurrentHashMap<>();
 
+  private final Map<Id, Write> lastWrites = new ConcurrentHashMap<>();
+  private final AtomicLong editCount = new AtomicLong();
   private volatile @Nullable Household seenHousehold;
 
   RollbackWitness(Replica replica, SessionGate gate, Supplier<List<VolumeStatus>> listVolumes) {
@@ -106,6 +115,33 @@ final class RollbackWitness implements AutoCloseable {
             .allMatch(read -> read == null || read.isDone());
   }
 
+  /**
+   * Writes the present vector to each disk, and waits for that. A disk that takes longer than
+   * {@link #EDIT_TIMEOUT} gets it later, and delays no other edit meanwhile.
+   */
+  void recordEdit() {
+    long requiredCount = editCount.incrementAndGet();
+    long deadlineNanos = System.nanoTime() + EDIT_TIMEOUT.toNanos();
+    // A disk that is busy with an earlier write needs a second round.
+    for (int round = 0; round < 2; round++) {
+      updateFiles(false);
+      List<Write> writes = List.copyOf(lastWrites.values());
+      writes.forEach(write -> awaitWrite(write, deadlineNanos));
+      if (writes.stream().allMatch(write -> write.editCount >= requiredCount)) {
+        return;
+      }
+    }
+  }
+
+  private static void awaitWrite(Write write, long deadlineNanos) {
+    long nowNanos = System.nanoTime();
+    long timeoutNanos =
+        Math.min(deadlineNanos - nowNanos, write.startNanos + EDIT_TIMEOUT.toNanos() - nowNanos);
+    Futures.awaitResult(
+        CompletableFuture.allOf(write.task)
+            .completeOnTimeout(null, timeoutNanos, TimeUnit.NANOSECONDS));
+  }
+
   @Override
   public void close() {
     replica.removeListener(listener);
@@ -134,6 +170,7 @@ final class RollbackWitness implements AutoCloseable {
     if (replica.getRollbackStatus().isRestricted()) {
       return;
     }
+    long coveredCount = editCount.get();
     ReplicaSnapshot snapshot = replica.getSnapshot();
     Content current =
         new Content(
@@ -146,11 +183,19 @@ final class RollbackWitness implements AutoCloseable {
         continue;
       }
       Content stored = task.join();
+      Write last = lastWrites.get(volume.id());
+      // The only member has no newer tree to wait for after a rollback.
+      boolean lacksEdit =
+          current.hasOtherMembers && coveredCount > (last == null ? 0 : last.editCount);
       if (stored.digest != current.digest
+          || lacksEdit
           || !snapshot.covers(stored.vector)
           || (isStopping && !stored.equals(current))) {
         // The disk may have been mounted since the last read.
-        tasks.put(volume.id(), startRead(volume).thenApply(old -> writeFile(volume, old, current)));
+        CompletableFuture<Content> write =
+            startRead(volume).thenApplyAsync(old -> writeFile(volume, old, current), executor);
+        tasks.put(volume.id(), write);
+        lastWrites.put(volume.id(), new Write(coveredCount, System.nanoTime(), write));
       }
     }
   }

@@ -52,6 +52,7 @@ public final class SessionGate {
   private volatile VersionVector refused = VersionVector.EMPTY;
   private VersionVector lost = VersionVector.EMPTY;
   private volatile BooleanSupplier hasReadWitnesses = () -> true;
+  private volatile Runnable witnessEdit = () -> {};
   private volatile VersionVector waived;
   private volatile IssuedToken lastIssued;
 
@@ -134,8 +135,23 @@ public final class SessionGate {
     }
   }
 
-  void setWitnessCheck(BooleanSupplier hasReadWitnesses) {
-    this.hasReadWitnesses = hasReadWitnesses;
+  void setWitness(RollbackWitness witness) {
+    hasReadWitnesses = witness::hasReadFiles;
+    witnessEdit = witness::recordEdit;
+  }
+
+  /**
+   * Returns {@code session} for a request that may write. If this device has made a change since
+   * this call, the result first leaves evidence of it outside the state directory.
+   */
+  public Supplier<String> witnessChanges(Supplier<String> session) {
+    long commitCount = replica.getLocalCommitCount();
+    return () -> {
+      if (replica.getLocalCommitCount() != commitCount) {
+        witnessEdit.run();
+      }
+      return session.get();
+    };
   }
 
   /** Waits until the volumes have been searched for evidence of a rollback, or a peer has. */

@@ -19,16 +19,19 @@ import hometree.node.SessionGate;
 import hometree.scan.ignore.IgnoreOptions;
 import hometree.store.DirectoryTrees;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -311,6 +314,37 @@ class RestoredAccessTest extends PairedClientFixture {
 
     owner.send("POST", "/v1/sync/accept-stale", "").requireJson();
     assertThat(owner.get("/v1/list?path=/Shared").getText()).contains("Songs");
+  }
+
+  @Test
+  void rollbackAfterACrashIsDetectedIfItLosesOnlyTheLastEdit() throws IOException {
+    device.enrolDevice(temporary.resolve("laptop"), "laptop").close();
+    Path backup = createBackup();
+    owner.sendJson("POST", "/v1/volumes/rescan", "{}").requireJson();
+    Path witness = disk.resolve(".hometree/witness");
+    byte[] before = Files.readAllBytes(witness);
+    long startNanos = System.nanoTime();
+    owner.send("DELETE", "/v1/folders?path=/Shared/Songs", "").requireJson();
+    if (System.nanoTime() - startNanos >= TimeUnit.SECONDS.toNanos(1)) {
+      // The response does not wait longer for a slow disk.
+      waitUntil("the witness is written", () -> !Arrays.equals(readBytes(witness), before));
+    }
+    byte[] atCrash = Files.readAllBytes(witness);
+    device.close();
+    Files.write(witness, atCrash);
+    rollBackSnapshot(backup);
+
+    waitUntil(
+        "the witness is read", () -> device.node().getReplica().getRollbackStatus().isProven());
+    owner.get("/v1/list?path=/Shared").assertProblem(503, "replica_behind");
+  }
+
+  private static byte[] readBytes(Path file) {
+    try {
+      return Files.readAllBytes(file);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   @Test

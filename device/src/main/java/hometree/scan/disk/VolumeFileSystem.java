@@ -237,6 +237,14 @@ public interface VolumeFileSystem {
     return marker == null ? List.of() : List.of(marker);
   }
 
+  /**
+   * Returns up to {@code maxBytes} of each readable file {@code name} in the {@link
+   * #MARKER_DIRECTORY} of an ancestor of the root, by the root's path below that ancestor.
+   */
+  default Map<VolumePath, byte[]> readFilesAboveRoot(String name, int maxBytes) throws IOException {
+    return Map.of();
+  }
+
   /** Returns whether the mount and the permissions allow replacing an existing marker. */
   default boolean canReplaceMarker() {
     return true;

@@ -68,6 +68,7 @@ public record DirectoryTraits(
   public static final Set<FileName> SIGNATURE_NAMES =
       Stream.of(
               List.of(IgnoreFile.NAME, STATE_FORMAT_FILE, CACHE_TAG_FILE, FileName.of("api.json")),
+              List.of(IgnoreRules.MARKER_DIRECTORY),
               STATE_NAMES,
               HOME_NAMES,
               PROFILE_NAMES,
@@ -92,6 +93,10 @@ public record DirectoryTraits(
   /** Follows the Cache Directory Tagging Specification. */
   boolean isCache() {
     return hasSignature(CACHE_TAG_FILE, CACHE_TAG);
+  }
+
+  boolean hasMarkerDirectory() {
+    return hasCandidate(IgnoreRules.MARKER_DIRECTORY);
   }
 
   boolean isHome() {

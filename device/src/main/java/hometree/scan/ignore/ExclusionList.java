@@ -5,7 +5,9 @@ import hometree.codec.ByteWriter;
 import hometree.codec.MalformedDataException;
 import hometree.index.ReplicaSnapshot;
 import hometree.model.Id;
+import hometree.model.RecordType;
 import hometree.replica.Replica;
+import hometree.scan.disk.FileName;
 import hometree.scan.disk.FileStatus;
 import hometree.scan.disk.VolumeFileSystem;
 import hometree.scan.disk.VolumePath;
@@ -17,6 +19,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -25,8 +30,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Finds the {@link ExcludedDirectory excluded directories} of one volume on its disk, also after
  * they have moved. Keeps a copy of the list in {@code .hometree/excluded}, so that a restored or
- * reinstalled device, or another host of the drive, excludes them before it has synced.
- * Thread-safe.
+ * reinstalled device, or another host of the drive, excludes them before it has synced. A volume
+ * inherits the lists of earlier volumes whose roots lie above or below its own. Thread-safe.
  */
 public final class ExclusionList {
   private static final Logger logger = LoggerFactory.getLogger(ExclusionList.class);
@@ -75,6 +80,7 @@ public final class ExclusionList {
   private final Id volume;
   private final VolumeFileSystem fileSystem;
   private final LocalExclusions local;
+  private final Set<InheritedList> nestedLists = ConcurrentHashMap.newKeySet();
   private volatile @Nullable Content content;
   private boolean hasUnwrittenContent;
 
@@ -94,11 +100,20 @@ public final class ExclusionList {
       replica.write(transaction ->
           ExcludedDirectory.updateAll(transaction, volume, current -> current.addAll(lost)));
     }
-    local.listInheritances().forEach(this::inheritDirectories);
+    // Another disk may be mounted where the other volume was, so the fingerprints must match.
+    for (InheritedList list : local.listOtherLists()) {
+      inheritTargets(list, this::isInPlace);
+    }
+    for (var file : fileSystem.readFilesAboveRoot(FILE_NAME, MAX_FILE_BYTES).entrySet()) {
+      List<FileName> root = file.getKey().getNames();
+      Content other = decodeFile(file.getValue(), "../".repeat(root.size()));
+      inheritTargets(InheritedList.rebaseContent(other, List.of(), root), _ -> true);
+    }
+    inheritNestedLists();
     ReplicaSnapshot snapshot = replica.getSnapshot();
     saveContent(
         new Content(
-            ExcludedDirectory.findRevision(snapshot, volume), listTargets(stored, snapshot)));
+            ExcludedDirectory.findRevision(snapshot, volume), listTargets(getContent(), snapshot)));
     writeFile();
   }
 
@@ -116,20 +131,31 @@ public final class ExclusionList {
     return locations;
   }
 
-  /** Another disk may be mounted where the other volume was, so the fingerprints must match. */
-  private void inheritDirectories(LocalExclusions.Inheritance inheritance) {
-    List<ExcludedDirectory> directories =
-        inheritance.directories().stream()
-            .filter(fingerprint -> isInPlace(new Target(toDirectory(fingerprint), fingerprint)))
-            .map(ExclusionList::toDirectory)
-            .toList();
-    if (!directories.isEmpty()) {
-      replica.write(transaction -> {
-        transaction.putLocal(inheritance.receipt());
-        return ExcludedDirectory.updateAll(
-            transaction, volume, current -> current.addAll(directories));
-      });
+  /** Adopts the lists that a pass has found in the roots of earlier volumes below this one's. */
+  synchronized void inheritNestedLists() {
+    for (InheritedList list : List.copyOf(nestedLists)) {
+      inheritTargets(list, _ -> true);
+      nestedLists.remove(list);
     }
+  }
+
+  private void inheritTargets(InheritedList list, Predicate<Target> filter) {
+    List<Target> targets =
+        list.listNewTargets(replica.getStore(), volume).stream().filter(filter).toList();
+    if (targets.isEmpty()) {
+      return;
+    }
+    Id revision =
+        replica.write(transaction -> {
+          targets.forEach(target -> transaction.putLocal(list.createReceipt(volume, target)));
+          return ExcludedDirectory.updateAll(
+              transaction,
+              volume,
+              current -> targets.forEach(target -> current.add(target.directory)));
+        });
+    List<Target> known = Objects.requireNonNull(content).targets;
+    saveContent(
+        new Content(revision, Stream.concat(known.stream(), targets.stream()).distinct().toList()));
   }
 
   private static ExcludedDirectory toDirectory(DirectoryFingerprint fingerprint) {
@@ -138,7 +164,10 @@ public final class ExclusionList {
 
   /** Returns the test of directories for one listing of the volume's root and what lies below. */
   Matcher createMatcher() throws IOException {
-    List<Target> targets = listTargets(getContent(), replica.getSnapshot());
+    return createMatcher(listTargets(getContent(), replica.getSnapshot()));
+  }
+
+  private Matcher createMatcher(List<Target> targets) {
     return new Matcher(targets, targets.stream().filter(target -> !isInPlace(target)).toList());
   }
 
@@ -150,6 +179,28 @@ public final class ExclusionList {
     private Matcher(List<Target> targets, List<Target> movedTargets) {
       this.targets = targets;
       this.movedTargets = movedTargets;
+    }
+
+    /** Returns the matcher below a directory, which may have been the root of an earlier volume. */
+    Matcher enterDirectory(DirectoryTraits directory) throws IOException {
+      if (!directory.hasMarkerDirectory()) {
+        return this;
+      }
+      VolumePath path = directory.path();
+      InheritedList list =
+          InheritedList.rebaseContent(
+              decodeFile(readNestedFile(path), path + "/"), path.getNames(), List.of());
+      List<Target> added = list.listNewTargets(replica.getStore(), volume);
+      if (added.isEmpty()) {
+        // The list may have been inherited since this matcher was created.
+        return list.targets().isEmpty() ? this : addTargets(createMatcher().targets);
+      }
+      nestedLists.add(list);
+      return addTargets(added);
+    }
+
+    private Matcher addTargets(List<Target> added) {
+      return createMatcher(Stream.concat(targets.stream(), added.stream()).distinct().toList());
     }
 
     boolean isExcluded(VolumePath path) {
@@ -248,15 +299,7 @@ public final class ExclusionList {
   }
 
   private Content loadContent() throws IOException {
-    Content onDisk;
-    try {
-      onDisk = Content.decode(readFile());
-    } catch (MalformedDataException e) {
-      throw new IOException(
-          "cannot use .hometree/excluded: %s; delete it, and repeat any `hometree volume exclude` that `hometree volume list` does not show"
-              .formatted(e.getMessage()),
-          e);
-    }
+    Content onDisk = decodeFile(readFile(), "");
     List<ExcludedDirectory> recorded = ExcludedDirectory.listAll(replica.getSnapshot(), volume);
     return new Content(
         onDisk.revision,
@@ -265,6 +308,27 @@ public final class ExclusionList {
                 local.readTargets().stream().filter(target -> recorded.contains(target.directory)))
             .distinct()
             .toList());
+  }
+
+  private static Content decodeFile(byte @Nullable [] bytes, String pathPrefix) throws IOException {
+    try {
+      return Content.decode(bytes);
+    } catch (MalformedDataException e) {
+      throw new IOException(
+          "cannot use %s.hometree/excluded: %s; delete it, and repeat any `hometree volume exclude` that `hometree volume list` does not show"
+              .formatted(pathPrefix, e.getMessage()),
+          e);
+    }
+  }
+
+  private byte @Nullable [] readNestedFile(VolumePath root) throws IOException {
+    VolumePath directory = root.resolve(IgnoreRules.MARKER_DIRECTORY);
+    FileName name = FileName.of(FILE_NAME);
+    FileStatus status = fileSystem.tryReadStatus(directory.resolve(name));
+    return status == null || status.type() != RecordType.FILE
+        ? null
+        : new DirectoryTraits(fileSystem, directory, Set.of())
+            .readFile(name, (int) Math.min(status.size(), MAX_FILE_BYTES));
   }
 
   private void saveContent(Content next) {

@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * move of a directory can outdate it. Thread-safe.
  */
 public final class IgnoreRules {
-  private static final FileName MARKER_DIRECTORY = FileName.of(VolumeFileSystem.MARKER_DIRECTORY);
+  static final FileName MARKER_DIRECTORY = FileName.of(VolumeFileSystem.MARKER_DIRECTORY);
   private static final int MAX_PARSED_FILES = 16;
 
   private record ParsedFile(String text, IgnoreFile file) {}
@@ -104,6 +104,7 @@ public final class IgnoreRules {
 
   /** Stores on the disk where the pass has found the excluded directories. */
   public void saveExclusions() {
+    exclusions.inheritNestedLists();
     exclusions.writeFile();
   }
 

@@ -45,7 +45,10 @@ public final class IgnoreScope {
     this.traits = traits;
     version = parent == null ? rules.getVersion() : parent.version;
     names = parent == null ? rules.rootNames : parent.resolveNames(traits.path().getName());
-    exclusions = parent == null ? rules.exclusions.createMatcher() : parent.exclusions;
+    exclusions =
+        parent == null
+            ? rules.exclusions.createMatcher()
+            : parent.exclusions.enterDirectory(traits);
     isStateDirectory = traits.isStateDirectory();
     contentReason = classifyContent(rules, traits, names);
     List<String> directoryNames = names;

@@ -14,20 +14,12 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.Stream;
 
 /**
  * This device's copy of a volume's {@link ExclusionList}. It serves a disk that is read-only or
  * full, and a later volume whose root lies above or below that of this one.
  */
 final class LocalExclusions {
-  /**
-   * The excluded directories of another volume that lie in this one, with their paths here.
-   *
-   * @param receipt to be written with them, so that a later {@code volume include} lasts
-   */
-  record Inheritance(List<DirectoryFingerprint> directories, Mutation receipt) {}
-
   private final Replica replica;
   private final Id volume;
   private final List<FileName> rootNames = new ArrayList<>();
@@ -56,52 +48,23 @@ final class LocalExclusions {
     }
   }
 
-  /** Returns the lists of other volumes that this one has not inherited in their present state. */
-  List<Inheritance> listInheritances() {
-    List<Inheritance> inheritances = new ArrayList<>();
+  /** Returns the lists of this device's other volumes, present or removed. */
+  List<InheritedList> listOtherLists() {
+    List<InheritedList> lists = new ArrayList<>();
     replica
         .getStore()
         .scan(
             startKey().toByteArray(),
             (key, value) -> {
               if (!Arrays.equals(key, createKey())) {
-                inheritances.add(readInheritance(key, value));
+                ByteReader reader = new ByteReader(value);
+                Content content = Content.decode(reader.readBytes());
+                List<FileName> otherRoot = DirectoryFingerprint.readPath(reader).getNames();
+                lists.add(InheritedList.rebaseContent(content, otherRoot, rootNames));
               }
               return true;
             });
-    inheritances.removeIf(other ->
-        other.directories.isEmpty()
-            || Arrays.equals(other.receipt.value(), replica.getStore().get(other.receipt.key())));
-    return inheritances;
-  }
-
-  private Inheritance readInheritance(byte[] otherKey, byte[] value) {
-    ByteReader reader = new ByteReader(value);
-    Content content = Content.decode(reader.readBytes());
-    List<FileName> otherRoot = DirectoryFingerprint.readPath(reader).getNames();
-    List<DirectoryFingerprint> directories = new ArrayList<>();
-    for (Target target : content.targets()) {
-      DirectoryFingerprint fingerprint = target.fingerprint();
-      List<FileName> names =
-          Stream.concat(otherRoot.stream(), fingerprint.path().getNames().stream()).toList();
-      if (names.size() > rootNames.size() && names.subList(0, rootNames.size()).equals(rootNames)) {
-        directories.add(
-            new DirectoryFingerprint(
-                VolumePath.ofSuffix(names, rootNames.size()),
-                fingerprint.identity(),
-                fingerprint.sample()));
-      }
-    }
-    return new Inheritance(
-        directories,
-        new Mutation(
-            KeySpace.SCAN
-                .startKey()
-                .writeByte('Y')
-                .writeId(volume)
-                .writeBytes(otherKey)
-                .toByteArray(),
-            new ByteWriter().writeId(content.revision()).toByteArray()));
+    return lists;
   }
 
   private byte[] createKey() {

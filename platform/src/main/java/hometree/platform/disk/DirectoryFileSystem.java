@@ -2,6 +2,7 @@ package hometree.platform.disk;
 
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
+import hometree.scan.disk.FileName;
 import hometree.scan.disk.FileStatus;
 import hometree.scan.disk.MarkerDirectories;
 import hometree.scan.disk.MetadataFiles;
@@ -17,7 +18,9 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -85,6 +88,23 @@ public abstract class DirectoryFileSystem implements VolumeFileSystem {
       }
     }
     return markers;
+  }
+
+  @Override
+  public final Map<VolumePath, byte[]> readFilesAboveRoot(String name, int maxBytes)
+      throws IOException {
+    Map<VolumePath, byte[]> files = new LinkedHashMap<>();
+    List<FileName> names = new ArrayList<>();
+    for (Path path = root.toRealPath(); path.getParent() != null; path = path.getParent()) {
+      names.addFirst(NativePaths.getName(path));
+      Path file = path.resolveSibling(MARKER_DIRECTORY).resolve(name);
+      if (Files.isRegularFile(file, NOFOLLOW_LINKS) && Files.isReadable(file)) {
+        try (InputStream input = Files.newInputStream(file, NOFOLLOW_LINKS)) {
+          files.put(VolumePath.ofSuffix(names, 0), input.readNBytes(maxBytes));
+        }
+      }
+    }
+    return files;
   }
 
   @Override
