@@ -73,10 +73,7 @@ final class DamagedIndexIsRepaired {
    * Returns whether the index is damaged, and the API would say so in answer to {@code failure}.
    */
   boolean explainsFailure(RuntimeException failure) {
-    if (replica.getSnapshot().getTable().isDamaged()) {
-      return true;
-    }
-    return isSuspect()
+    return (isSuspect() || replica.getSnapshot().getTable().isDamaged())
         && (failure instanceof HometreeException
                 ? failure
                 : replica.getSnapshot().getTable().diagnoseFailure(failure))
