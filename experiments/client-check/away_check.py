@@ -12,10 +12,10 @@ import signal
 import time
 from collections.abc import Iterator
 
-from away_support import Internet, Relay, Site, add_relays, wait_for_registrations
+from away_support import Internet, Relay, Site
 from checks import COMMON_CHECKS, describe_request
 from history import Event, Recorder, find_faults, run_check, select_events
-from household import wait_for_convergence
+from household import wait_for_convergence, wait_until
 from network_support import Fixture
 from workload import SLOT_COUNT, Member, VersionedFile, record_convergence
 
@@ -25,7 +25,8 @@ UPLINK_MBIT = 20
 REFUSAL_DEADLINE_S = 3
 # Streams that share a full uplink wait for each other also without a fault.
 CONGESTION_SLACK_S = 1
-# A device pings its relay every 25 s, and retries a failed one within 20 s.
+# A device retries a failed relay within 20 s.
+RELAY_RETRY_S = 25
 RECOVERY_SLACK_S = 60
 # A control connection starts with a TLS record of type 0x16, and a stream with a ticket.
 RELAY_FIREWALL = """table ip relays {
@@ -47,7 +48,8 @@ class Scenario:
         self.internet.namespace.set_firewall(RELAY_FIREWALL)
         self.relays = [Relay(self.internet, port) for port in (443, 444)]
         nas = home.start_device("nas")
-        add_relays(self.relays, nas)
+        for relay in self.relays:
+            nas.run_cli("relay", "add", relay.url)
         self.devices = [nas, home.start_device("desktop", nas), hotel.start_device("laptop", nas),
                         campus.start_device("student", nas)]
         self.members = [Member(recorder, device, fixture.root) for device in self.devices]
@@ -80,8 +82,8 @@ class Scenario:
         return max(self.relays, key=lambda relay: count_bytes(relay) - earlier_counts[relay])
 
     def inject_fault(self, name: str, generator: random.Random) -> None:
-        for device in self.devices:
-            wait_for_registrations(device, len(self.relays))
+        wait_until(lambda: all(relay["state"] == "registered" for device in self.devices
+                               for relay in device.call_api("GET", "relays")["relays"]), RELAY_RETRY_S)
         time.sleep(5)
         target = generator.choice(self.devices) if name.endswith("_device") else self.find_busiest_relay()
         with self.recorder.record_event("fault", fault=name, target=target.name), contextlib.ExitStack() as undo:
