@@ -1,11 +1,9 @@
 """A copy of a directory that has left its volume does not get its ID by reusing its inode number.
 
-Cause: ext4 with 128-byte inodes has no birth times, and the scanner does not read the inode's generation.
+Cause: ext4 with 128-byte inodes has no birth times, so only the inode's generation tells the two apart.
 --control uses 256-byte inodes.
 Found by: the simulator.
 """
-
-# Expected failure: the copy has the ID
 
 import shutil
 
@@ -34,6 +32,16 @@ def find_violation(fixture: Fixture) -> str | None:
     nas.rescan_volumes()
     if nas.call_api("GET", "stat", path="/Devices/nas/photos/2019/copy")["id"] == original_id:
         return "the copy has the ID of the directory that left"
+
+    copy_id = nas.call_api("GET", "stat", path="/Devices/nas/photos/2019/copy")["id"]
+    nas.kill_process()
+    renamed = copy.rename(copy.with_name("renamed"))
+    (renamed / "beach.jpg").unlink()
+    write_file(renamed / "hotel.jpg")
+    nas.start_process()
+    nas.rescan_volumes()
+    if nas.call_api("GET", "stat", path="/Devices/nas/photos/2019/renamed")["id"] != copy_id:
+        return "a renamed directory with other files lost its ID"
     return None
 
 

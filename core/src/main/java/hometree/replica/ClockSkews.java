@@ -4,7 +4,7 @@ import hometree.model.DeviceId;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
-/** Each peer's clock minus this device's, as last measured by this process. Thread-safe. */
+/** Each device's clock minus this one's, as last measured here or by a peer. Thread-safe. */
 public final class ClockSkews {
   private final Map<DeviceId, Long> skewMillisByDevice = new ConcurrentHashMap<>();
 
@@ -12,7 +12,7 @@ public final class ClockSkews {
     skewMillisByDevice.put(device, skewMillis);
   }
 
-  /** Returns 0 if {@code device} has not been connected. */
+  /** Returns 0 if {@code device} has not been measured. */
   public long getSkewMillis(DeviceId device) {
     return skewMillisByDevice.getOrDefault(device, 0L);
   }

@@ -41,6 +41,7 @@ import hometree.sync.peer.Message.Probe;
 import hometree.sync.peer.Message.Push;
 import hometree.sync.peer.Message.RecordRequest;
 import hometree.sync.peer.Message.RecordResponse;
+import hometree.sync.peer.Message.Skews;
 import hometree.sync.peer.Message.Status;
 import hometree.sync.peer.PeerLink;
 import hometree.sync.peer.PeerVector;
@@ -65,6 +66,7 @@ public final class SyncEngine {
   private final List<PeerSession> sessions = new CopyOnWriteArrayList<>();
   private final StreamDirectory directory;
   private final Confirmations confirmations;
+  private final SkewRelay skewRelay;
   private final Recovery recovery;
   private final BackoffTimer timer;
   private final Compactor compactor;
@@ -97,6 +99,7 @@ public final class SyncEngine {
             environment.scheduler(), Duration.ofMillis(TICK_INTERVAL_MILLIS), this::tick);
     directory = new StreamDirectory(replica, streamCapacityBytes);
     confirmations = new Confirmations(replica, directory);
+    skewRelay = new SkewRelay(replica, sessions);
     recovery = new Recovery(replica);
     load = replica.environment.scheduler().getLoad();
     compactor = new Compactor(replica, vector -> confirmations.computeTrimmable(vector, sessions));
@@ -303,6 +306,7 @@ public final class SyncEngine {
             confirmed,
             announcer.getRunId(),
             statusExchange.createStatus(peer, Probe.NONE)));
+    skewRelay.sendAll(peer);
     peer.measureRoundTrip(environment.monotonicNanos().getAsLong());
   }
 
@@ -341,6 +345,7 @@ public final class SyncEngine {
       case Confirmed confirmed ->
           confirmations.absorbRelayed(
               List.of(new Bundle.Confirmation(confirmed.device(), confirmed.vector())));
+      case Skews skews -> skewRelay.absorbRelayed(peer, skews.skews());
       case Push push -> {
         handlePush(peer, push.batch());
         forkDetector.observeBatch(push.batch());
@@ -384,7 +389,7 @@ public final class SyncEngine {
   private void handleStatus(PeerSession peer, Status peerStatus) {
     peer.updateStatus(peerStatus, environment.wallClockMillis().getAsLong());
     if (!peer.getSourceId().isBundle()) {
-      replica.getClockSkews().putSkewMillis(peer.device, peer.getClockSkewMillis());
+      skewRelay.recordMeasurement(peer, peerStatus.changeCount());
     }
     if (recovery.isAwaitingPeer() && !peerStatus.isRecovering()) {
       recovery.catchUpTo(peer.vector.getCompressed());

@@ -13,6 +13,7 @@ import hometree.scan.baseline.Baseline;
 import hometree.scan.baseline.BaselineTable;
 import hometree.scan.baseline.InodeLog;
 import hometree.scan.commit.EditBatch;
+import hometree.scan.diff.AbsentDiskMerge;
 import hometree.scan.diff.AssumedSaves;
 import hometree.scan.diff.BaselineAdopter;
 import hometree.scan.diff.DirectoryLister;
@@ -443,6 +444,12 @@ final class VolumeScanner implements ScannedVolume, ScannerLoop.Handler, AutoClo
       if (activity.isAwaitingWriteAccess() && context.guard().pollForeignScans()) {
         // Makes the unchanged files readable on a host that has not scanned them.
         runTask(adopter::adoptBaselines);
+      }
+      if (e.getState() == State.UNAVAILABLE
+          && context.isHostedHere()
+          && context.guard().pollForeignScans()) {
+        scheduler.requestForkRepair();
+        runTask(() -> AbsentDiskMerge.mergeEqualEntries(context));
       }
       return false;
     }

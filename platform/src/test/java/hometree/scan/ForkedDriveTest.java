@@ -1,6 +1,5 @@
 package hometree.scan;
 
-import static hometree.testing.KnownIssues.expectFailure;
 import static hometree.testing.Waiting.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -87,8 +87,55 @@ class ForkedDriveTest extends ScanTestBase {
     desktop.receiveFrom(laptop);
     desktop.rescan();
 
-    int entryCount = Records.listChildRows(desktop.replica.getSnapshot(), volume).size();
-    expectFailure("but was: 7", () -> assertThat(entryCount).isEqualTo(4));
+    waitUntil("the duplicates are merged", () -> countChildren(volume) == 4);
+    waitUntil("the files are merged", () -> countChildren(desktop.getId("trip")) == 1);
+    assertThat(desktop.listEntries())
+        .containsOnlyKeys("kept", "first", "second", "trip", "trip/photo");
+  }
+
+  /** Nothing orders the two scans, so either version may be the one on the drive. */
+  @Test
+  void differentVersionsAreBothListedUntilTheDriveReturns() throws IOException {
+    laptop.addTag(laptop.getId("first"), "beach");
+    laptop.addTag(laptop.getId("trip/photo"), "hotel");
+    writeFile("first", "edited text");
+    desktop.rescan();
+    Path absentDisk = Files.move(disk, disk.resolveSibling("absent"));
+    desktop.receiveFrom(laptop);
+    desktop.rescan();
+    waitUntil("the equal duplicates are merged", () -> countChildren(volume) == 5);
+    waitUntil("the files are merged", () -> countChildren(desktop.getId("trip")) == 1);
+    Id photo = desktop.getId("trip/photo");
+
+    Files.move(absentDisk, disk);
+    moveEntry("trip/photo", "renamed");
+    desktop.rescan();
+
+    assertMatchesDisk(desktop);
+    assertThat(desktop.getId("renamed")).isEqualTo(photo);
+    waitUntil(
+        "the tag is shared", () -> desktop.listTags(desktop.getId("first")).contains("beach"));
+    waitUntil("the tag is shared", () -> desktop.listTags(photo).contains("hotel"));
+  }
+
+  @Test
+  void swappedAndEditedFileKeepsItsTag() throws IOException {
+    laptop.addTag(laptop.getId("first"), "beach");
+    moveEntry("first", "temporary");
+    moveEntry("second", "first");
+    moveEntry("temporary", "second");
+    Files.writeString(disk.resolve("second"), " that was edited", StandardOpenOption.APPEND);
+    desktop.rescan();
+    desktop.close();
+    disk = Files.move(disk, firstMountPoint);
+    laptop.receiveFrom(desktop);
+    laptop.start();
+    laptop.volumes.acceptVolume("drive");
+    laptop.rescan();
+
+    assertMatchesDisk(laptop);
+    waitUntil("the tag is shared", () -> laptop.listTags(laptop.getId("second")).contains("beach"));
+    assertThat(laptop.listTags(laptop.getId("first"))).isEmpty();
   }
 
   @Test
@@ -154,5 +201,9 @@ class ForkedDriveTest extends ScanTestBase {
     desktop.receiveFrom(laptop);
     desktop.rescan();
     assertMatchesDisk(desktop);
+  }
+
+  private int countChildren(Id directory) {
+    return Records.listChildRows(desktop.replica.getSnapshot(), directory).size();
   }
 }

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import hometree.model.Id;
 import hometree.model.Revision;
 import hometree.scan.record.Records;
-import hometree.testing.KnownIssues;
 import hometree.tree.identity.Edges;
 import java.time.Duration;
 import java.util.List;
@@ -93,27 +92,21 @@ class HostClockSkewTest extends IdentityTestBase {
     assertThat(listTaggedPaths(nas, "kept")).containsExactly("a/trip");
   }
 
-  /** Each device has measured only the skew of the relay, which does not pass its own on. */
   @Test
-  void renamedMoveBetweenDevicesThatOnlyAThirdConnectsIsFollowed() throws Exception {
-    addTaggedFile(2);
-    TestDevice relay = createSyncedDevice("relay");
-    TestDevice nas = createSyncedDevice("nas");
-    putMeasuredSkew(relay, laptop, Duration.ofHours(2));
-    putMeasuredSkew(nas, relay, Duration.ZERO);
-    runScript("mkdir b; cp a/x/photo b/renamed; rm a/x/photo");
-    setRecordAge(Duration.ofHours(1));
-    addVolumes(nas, "b");
-    setRecordAge(Duration.ofHours(-1));
-    scanAndHash(laptop);
+  void rotatedFileThatMovedToADriveIsFollowedByItsNextHost() throws Exception {
+    addTaggedFile(0);
+    TestDevice firstHost = createSyncedDevice("first");
+    runScript("mkdir b; cp a/x/photo b/rotated");
+    setRecordAge(Duration.ofHours(2));
+    firstHost.addVolume(disk.resolveSibling("b"), "b", true);
     setRecordAge(Duration.ZERO);
-    relay.receiveFrom(laptop);
-    nas.receiveFrom(relay);
-    scanAndHash(nas);
+    laptop.receiveFrom(firstHost);
+    firstHost.close();
+    putMeasuredSkew(laptop, firstHost, Duration.ofHours(-2));
+    laptop.addVolume(disk.resolveSibling("b"), "b", true);
+    runAndScan("echo an unrelated file > new; mv new a/x/photo");
 
-    assertThat(listSuggestedPaths(nas)).containsExactly("b/renamed");
-    KnownIssues.expectFailure(
-        "b/renamed", () -> assertThat(listTaggedPaths(nas, "kept")).containsExactly("b/renamed"));
+    assertThat(listTaggedPaths(laptop, "kept")).containsExactly("a/x/photo", "b/rotated");
   }
 
   /** The raised timestamp of the deletion does not tell its time. */
@@ -141,9 +134,7 @@ class HostClockSkewTest extends IdentityTestBase {
     nas.addVolume(disk.resolveSibling("a"), "a", true);
     scanAndHash(nas);
 
-    assertThat(listSuggestedPaths(nas)).containsExactly("a/x/photo");
-    KnownIssues.expectFailure(
-        "a/x/photo", () -> assertThat(listTaggedPaths(nas, "kept")).containsExactly("a/x/photo"));
+    assertThat(listTaggedPaths(nas, "kept")).containsExactly("a/x/photo");
   }
 
   @ParameterizedTest

@@ -6,7 +6,6 @@ import hometree.codec.BodyCodec;
 import hometree.model.Id;
 import hometree.model.RecordKey;
 import hometree.model.Volume;
-import hometree.testing.KnownIssues;
 import hometree.testing.Waiting;
 import java.time.Duration;
 import java.util.List;
@@ -34,10 +33,25 @@ class LateClaimsTest extends IdentityTestBase {
           () -> isLaptopHost(volume) || getMessage().contains("also has this disk"));
     }
 
-    KnownIssues.expectFailure(
-        "also has this disk", () -> assertThat(isLaptopHost(volume)).as(getMessage()).isTrue());
-    laptop.rescan();
-    assertThat(isLaptopHost(volume)).isTrue();
+    assertThat(isLaptopHost(volume)).as(getMessage()).isTrue();
+  }
+
+  @Test
+  void hostYieldsADriveToADeviceThatAnswersEachOfItsClaims() throws Exception {
+    runScript("mkdir a; echo beach > a/photo");
+    Id volume = laptop.addVolume(disk.resolveSibling("a"), "a", true).id();
+    TestDevice nas = createSyncedDevice("nas");
+
+    for (int round = 0; round < 3; round++) {
+      nas.receiveFrom(laptop);
+      writeClaim(nas, volume);
+      laptop.receiveFrom(nas);
+      Waiting.waitUntil(
+          "the laptop claims the drive or refuses to",
+          () -> isLaptopHost(volume) || getMessage().contains("also has this disk"));
+    }
+
+    assertThat(getMessage()).contains("\"nas\" also has this disk");
   }
 
   private static void writeClaim(TestDevice host, Id volume) {

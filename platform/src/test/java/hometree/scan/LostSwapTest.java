@@ -1,6 +1,5 @@
 package hometree.scan;
 
-import static hometree.testing.KnownIssues.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hometree.store.KeyValueStore;
@@ -50,9 +49,41 @@ class LostSwapTest extends IdentityTestBase {
 
     restoreScanAndSync("echo a later version > new; mv new a/y/second; rm a/x/first");
 
-    expectFailure(
-        "a/y/second",
-        () -> assertThat(listTaggedPaths(laptop, "beach")).containsExactly("a/y/second"));
+    assertThat(listTaggedPaths(laptop, "beach")).containsExactly("a/y/second");
+  }
+
+  @Test
+  void tagsStayWithSwappedFilesThatAreBothSaved() throws Exception {
+    runAndScan(SWAP_SCRIPT);
+    addTag(laptop, "a/y/second", "beach");
+    addTag(laptop, "a/x/first", "hotel");
+    scanAndHash(laptop);
+
+    restoreScanAndSync(
+        "echo a later version > 1; echo another one > 2; mv 1 a/y/second; mv 2 a/x/first");
+
+    assertThat(listTaggedPaths(laptop, "beach")).containsExactly("a/y/second");
+    assertThat(listTaggedPaths(laptop, "hotel")).containsExactly("a/x/first");
+  }
+
+  @Test
+  void savedSuccessorOfARenamedAndDeletedFileGetsNoTag() throws Exception {
+    addTag(laptop, "a/x/first", "beach");
+    runAndScan("mv a/x/first a/y/archived", "echo unrelated > a/x/first");
+
+    restoreScanAndSync("echo a later version > new; mv new a/x/first; rm a/y/archived");
+
+    assertThat(listTaggedPaths(laptop, "beach")).isEmpty();
+  }
+
+  @Test
+  void fileThatIsSwappedBackAndEditedInPlaceKeepsItsTag() throws Exception {
+    addTag(laptop, "a/y/second", "hotel");
+    runAndScan("true", SWAP_SCRIPT);
+
+    restoreScanAndSync(SWAP_SCRIPT + "; echo more >> y/second; rm x/first");
+
+    assertThat(listTaggedPaths(laptop, "hotel")).containsExactly("a/y/second");
   }
 
   private void restoreScanAndSync(String scriptWhileStopped) throws Exception {

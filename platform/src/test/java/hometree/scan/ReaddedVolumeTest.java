@@ -2,6 +2,11 @@ package hometree.scan;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hometree.model.Body;
+import hometree.model.Fields;
+import hometree.model.Id;
+import hometree.model.RecordKey;
+import hometree.tree.identity.Component;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
@@ -46,6 +51,33 @@ class ReaddedVolumeTest extends IdentityTestBase {
 
     assertThat(listTaggedPaths(laptop, "target")).containsExactly("b/y/photo");
     assertThat(listTaggedPaths(laptop, "moved")).containsExactly("b/y/photo");
+  }
+
+  @Test
+  void tagThatLostToADismissalFollowsADirectoryThatMovedMeanwhile() throws Exception {
+    runScript("mkdir -p a/trip b; touch a/other b/other; echo beach > a/trip/photo");
+    addVolumes(laptop, "a", "b");
+    addTag(laptop, "a/trip", "late");
+    scanAndHash(laptop);
+    Id original = getId(laptop, "a/trip");
+    TestDevice nas = createSyncedDevice("nas");
+    putTag(nas, original, Body.ofText("").asDeleted());
+    nas.addTag(original, "late");
+    setRecordAge(Duration.ofSeconds(-5));
+    putTag(laptop, original, Body.ofText("").asDeleted());
+    addVolumeAgain("a");
+    runAndScan("cp -a a/trip b; rm -r a/trip");
+    laptop.receiveFrom(nas);
+    scanAndHash(laptop);
+
+    Id target = getId(laptop, "b/trip");
+    assertThat(Component.of(laptop.replica.getSnapshot(), original).containsMember(target))
+        .isTrue();
+  }
+
+  private static void putTag(TestDevice device, Id entry, Body body) {
+    device.replica.write(
+        transaction -> transaction.put(new RecordKey(entry, Fields.TAG_PREFIX + "late"), body));
   }
 
   /** The new record of the first file lacks the history that told it from the second. */

@@ -69,4 +69,16 @@ class SubdirectoryCopiesTest extends IdentityTestBase {
 
     assertThat(listTaggedPaths(laptop, "directory")).containsExactly("b/trip");
   }
+
+  @Test
+  void directoryIsFollowedBelowCopiesOfItsFormerFiles() throws Exception {
+    runAndScan("cp -a a/trip b; rm -r a/trip; touch a/other");
+    setRecordAge(Duration.ZERO);
+    runAndScan(
+        "mkdir a/parent; cp -p b/trip/* a/parent",
+        "cd b/trip; mv photo renamed; mv second other",
+        "cp -a b/trip a/parent/target; rm -r b/trip");
+
+    assertThat(listTaggedPaths(laptop, "directory")).containsExactly("a/parent/target");
+  }
 }

@@ -1,5 +1,7 @@
 package hometree.sync.peer;
 
+import hometree.codec.ByteReader;
+import hometree.codec.ByteWriter;
 import hometree.model.DeviceId;
 import hometree.model.Id;
 import hometree.model.Revision;
@@ -176,4 +178,23 @@ public sealed interface Message {
    * What a third device has confirmed. With it, the receiver can tell when that one is rolled back.
    */
   record Confirmed(DeviceId device, VersionVector vector) implements Message {}
+
+  /**
+   * The clock of {@code device} minus the sender's.
+   *
+   * @param changeCount what {@code device} reported when it was measured, which orders measurements
+   *     without any clock
+   */
+  record Skew(DeviceId device, long millis, long changeCount) {
+    public static Skew readFrom(ByteReader reader) {
+      return new Skew(reader.readDeviceId(), reader.readSignedVarint(), reader.readVarint());
+    }
+
+    public void writeTo(ByteWriter writer) {
+      writer.writeDeviceId(device).writeSignedVarint(millis).writeVarint(changeCount);
+    }
+  }
+
+  /** The skews of third devices, which the receiver may never be connected to. */
+  record Skews(List<Skew> skews) implements Message {}
 }

@@ -33,6 +33,8 @@ import hometree.sync.peer.Message.Probe;
 import hometree.sync.peer.Message.Push;
 import hometree.sync.peer.Message.RecordRequest;
 import hometree.sync.peer.Message.RecordResponse;
+import hometree.sync.peer.Message.Skew;
+import hometree.sync.peer.Message.Skews;
 import hometree.sync.peer.Message.Status;
 
 /** Converts messages to and from frames: a type byte, then the components in order. */
@@ -59,6 +61,7 @@ public final class MessageCodec {
   private static final int CONFIRMED = 19;
   private static final int PADDING_REQUEST = 20;
   private static final int PADDING_RESPONSE = 21;
+  private static final int SKEWS = 22;
 
   private MessageCodec() {}
 
@@ -100,6 +103,8 @@ public final class MessageCodec {
           out.writeByte(PADDING_RESPONSE).writeBytes(new byte[PaddingResponse.BYTE_COUNT]);
       case Holders m ->
           out.writeByte(HOLDERS).writeId(m.last()).writeList(m.runIds(), ByteWriter::writeLong);
+      case Skews m ->
+          out.writeByte(SKEWS).writeList(m.skews(), (writer, skew) -> skew.writeTo(writer));
       case Confirmed m ->
           out.writeByte(CONFIRMED).writeDeviceId(m.device()).writeVector(m.vector());
       case Push m -> out.writeByte(PUSH).writeBytes(m.batch().getBytes());
@@ -162,6 +167,7 @@ public final class MessageCodec {
             yield new PaddingResponse();
           }
           case HOLDERS -> new Holders(in.readId(), in.readList(ByteReader::readLong));
+          case SKEWS -> new Skews(in.readList(Skew::readFrom));
           case CONFIRMED -> new Confirmed(in.readDeviceId(), in.readVector());
           case PUSH -> new Push(new Batch(in.readBytes()));
           case MANIFEST_REQUEST -> new ManifestRequest(in.readVector(), in.readVarint());

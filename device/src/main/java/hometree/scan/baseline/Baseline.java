@@ -3,6 +3,7 @@ package hometree.scan.baseline;
 import hometree.model.Id;
 import hometree.scan.disk.FileStatus;
 import it.unimi.dsi.fastutil.HashCommon;
+import java.util.Optional;
 
 /**
  * What this device last observed of one entry.
@@ -26,12 +27,16 @@ public record Baseline(long identity, long changeStamp, int revisionHash, int fl
   /** The opposite of {@link FileStatus#hasUniqueIdentity}. */
   public static final int AMBIGUOUS_IDENTITY = 32;
 
+  /** The bits of {@link #flags} from here on hold the low ones of {@link FileStatus#generation}. */
+  static final int GENERATION_SHIFT = 8;
+
   /** Returns a baseline that belongs to no revision yet. */
   public static Baseline of(FileStatus status, int flags) {
     int identityFlag = status.hasUniqueIdentity() ? 0 : AMBIGUOUS_IDENTITY;
     int watchFlag = status.hasChangeTime() ? 0 : WATCHED;
+    int generation = status.hasUniqueIdentity() ? 0 : status.generation() << GENERATION_SHIFT;
     return new Baseline(
-        status.identity(), status.changeStamp(), 0, flags | identityFlag | watchFlag);
+        status.identity(), status.changeStamp(), 0, flags | identityFlag | watchFlag | generation);
   }
 
   public Baseline bindTo(Id revision) {
@@ -48,6 +53,13 @@ public record Baseline(long identity, long changeStamp, int revisionHash, int fl
 
   public boolean hasFlag(int flag) {
     return (flags & flag) != 0;
+  }
+
+  /** Returns whether {@code status} has this inode's generation, or empty if either is unknown. */
+  public Optional<Boolean> compareGeneration(FileStatus status) {
+    int recorded = flags >>> GENERATION_SHIFT;
+    int observed = (status.generation() << GENERATION_SHIFT) >>> GENERATION_SHIFT;
+    return recorded == 0 || observed == 0 ? Optional.empty() : Optional.of(recorded == observed);
   }
 
   public boolean isBoundTo(Id revision) {

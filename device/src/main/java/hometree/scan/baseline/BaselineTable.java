@@ -32,6 +32,10 @@ public final class BaselineTable {
   private static final int PAGE_SLOTS = 64;
   private static final int ABSENT = 0x80;
   private static final int NEW_STREAM = 0x40;
+  private static final int FLAG_MASK = 0x3f;
+
+  /** Never equals {@link #ABSENT}, because it implies {@link Baseline#AMBIGUOUS_IDENTITY}. */
+  private static final int HAS_GENERATION = 0x80;
 
   /** Bounds the work for a file that has thousands of hard links. */
   public static final int MAX_IDENTITY_MATCHES = 16;
@@ -330,11 +334,16 @@ public final class BaselineTable {
         writer.writeByte(ABSENT);
         continue;
       }
+      int generation = flags.get(slot) >>> Baseline.GENERATION_SHIFT;
+      int header = (flags.get(slot) & FLAG_MASK) | (generation == 0 ? 0 : HAS_GENERATION);
       if (streams.get(slot) == stream) {
-        writer.writeByte(flags.get(slot));
+        writer.writeByte(header);
       } else {
         stream = streams.get(slot);
-        writer.writeByte(flags.get(slot) | NEW_STREAM).writeLong(stream);
+        writer.writeByte(header | NEW_STREAM).writeLong(stream);
+      }
+      if (generation != 0) {
+        writer.writeVarint(generation);
       }
       writer
           .writeSignedVarint(sequences.get(slot) - sequence)
@@ -352,12 +361,12 @@ public final class BaselineTable {
       int header = reader.readByte();
       if (header != ABSENT) {
         stream = (header & NEW_STREAM) != 0 ? reader.readLong() : stream;
+        int generation = (header & HAS_GENERATION) != 0 ? (int) reader.readVarint() : 0;
+        int slotFlags = (header & FLAG_MASK) | (generation << Baseline.GENERATION_SHIFT);
         sequence += reader.readSignedVarint();
         allocatedSlots.set(slot);
         setBaseline(
-            slot,
-            new Baseline(
-                reader.readLong(), reader.readLong(), reader.readInt(), header & ~NEW_STREAM));
+            slot, new Baseline(reader.readLong(), reader.readLong(), reader.readInt(), slotFlags));
         assignSlot(slot, new Id(stream, sequence));
       }
     }

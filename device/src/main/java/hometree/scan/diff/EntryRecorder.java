@@ -197,7 +197,10 @@ public final class EntryRecorder {
       DiskEntry entry, Revision winner, @Nullable Baseline baseline, boolean recursive) {
     Id id = winner.key().subject();
     FileStatus status = entry.status();
-    boolean isCopy = baseline == null || baseline.identity() != status.identity();
+    boolean isCopy =
+        baseline == null
+            || baseline.identity() != status.identity()
+            || !baseline.compareGeneration(status).orElse(true);
     if (!MountPoints.checkDirectory(context, entry, id, acceptsDisk)) {
       return;
     }

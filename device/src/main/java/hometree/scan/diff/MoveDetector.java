@@ -25,9 +25,11 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the record whose inode has moved to an entry, or has returned there after its deletion. */
@@ -86,7 +88,7 @@ final class MoveDetector {
               ? (!hasLiveRecord || Records.isComponentMember(snapshot, id)) && canRevive(id, entry)
               : hasLeftPath(winner, entry);
       if (isFree
-          && (entry.status().hasUniqueIdentity() || isMovePlausible(winner, entry))
+          && isSameInode(winner, entry.status(), () -> isMovePlausible(winner, entry))
           && !formsCycle(id, entry)) {
         return winner;
       }
@@ -242,6 +244,17 @@ final class MoveDetector {
     return status != null && status.identity() == entry.status().identity() && isUnchanged(entry)
         ? context.fileSystem().readStatus(oldPath)
         : status;
+  }
+
+  /**
+   * Returns whether {@code status}, which has the identity of {@code winner}, is its inode. {@code
+   * contentTest} decides if there is neither a birth time nor a generation.
+   */
+  boolean isSameInode(Revision winner, FileStatus status, Supplier<Boolean> contentTest) {
+    return status.hasUniqueIdentity()
+        || Optional.ofNullable(context.baselines().find(winner.key().subject()))
+            .flatMap(baseline -> baseline.compareGeneration(status))
+            .orElseGet(contentTest);
   }
 
   /** Returns whether more than an identity suggests that {@code path} holds {@code winner}. */

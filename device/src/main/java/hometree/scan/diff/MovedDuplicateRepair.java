@@ -13,6 +13,7 @@ import hometree.scan.baseline.Baseline;
 import hometree.scan.disk.FileName;
 import hometree.scan.disk.FileStatus;
 import hometree.scan.disk.VolumePath;
+import hometree.scan.identity.AttachedDisks;
 import hometree.scan.identity.BackupNames;
 import hometree.scan.identity.InodeRecords;
 import hometree.scan.record.KnownEntries.Duplicate;
@@ -20,12 +21,14 @@ import hometree.scan.record.Records;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -43,6 +46,7 @@ final class MovedDuplicateRepair {
   private final ScanContext context;
   private final ReplicaSnapshot snapshot;
   private final Set<Id> destinations = new TreeSet<>();
+  private final Set<Long> rivalStreams = new HashSet<>();
 
   /** The batch must hold no edit of the records that are repaired. */
   MovedDuplicateRepair(ScanContext context) {
@@ -63,6 +67,7 @@ final class MovedDuplicateRepair {
       for (List<Revision> pair : List.of(List.of(kept, dropped), List.of(dropped, kept))) {
         Revision outdated = pair.getFirst();
         if (!OutdatedWinnerRepair.matchesDisk(context, outdated)) {
+          rivalStreams.add(pair.getLast().key().subject().stream());
           findRename(outdated, pair.getLast())
               .ifPresentOrElse(
                   rename -> moveRecord(outdated, rename),
@@ -92,8 +97,15 @@ final class MovedDuplicateRepair {
     RecordTable table = snapshot.getTable();
     Map<SizeAndTime, List<Revision>> candidates = new HashMap<>();
     outdated.forEach(revision -> candidates.put(SizeAndTime.of(revision), new ArrayList<>()));
+    long earliestMillis =
+        outdated.stream().mapToLong(file -> file.body().modifiedMillis()).min().orElseThrow();
+    List<Revision> laterFiles = new ArrayList<>();
     for (int row = 0; row < snapshot.getRowCount(); row++) {
       if (snapshot.isLive(row) && table.getType(row) == RecordType.FILE) {
+        if (table.getModifiedMillis(row) >= earliestMillis
+            && rivalStreams.contains(Records.getId(table, row).stream())) {
+          laterFiles.add(table.readWinner(row));
+        }
         List<Revision> equal =
             candidates.get(new SizeAndTime(table.getSize(row), table.getModifiedMillis(row)));
         if (equal != null) {
@@ -101,9 +113,17 @@ final class MovedDuplicateRepair {
         }
       }
     }
+    // A file that was also edited has only its inode left.
+    Map<Long, List<Revision>> laterFilesByIdentity =
+        laterFiles.stream().collect(Collectors.groupingBy(this::readUniqueIdentity));
+    laterFilesByIdentity.remove(AttachedDisks.UNKNOWN_IDENTITY);
     for (Revision revision : outdated) {
       List<Revision> matches =
-          Objects.requireNonNull(candidates.get(SizeAndTime.of(revision))).stream()
+          laterFilesByIdentity
+              .getOrDefault(
+                  findRecordedIdentity(revision),
+                  Objects.requireNonNull(candidates.get(SizeAndTime.of(revision))))
+              .stream()
               .filter(other -> isMove(revision.body(), other.body()) && isSameFile(revision, other))
               .toList();
       // Hard links and equal files of one name leave the outcome to the name.
@@ -135,11 +155,9 @@ final class MovedDuplicateRepair {
         || other.key().subject().stream() == id.stream()) {
       return false;
     }
-    Baseline baseline = context.baselines().find(id);
-    Revision inode = snapshot.findWinner(new RecordKey(id, Fields.INODE));
-    if (status.hasUniqueIdentity() && (baseline != null || inode != null)) {
-      return status.identity()
-          == (baseline != null ? baseline.identity() : InodeRecords.decodeIdentity(inode));
+    long identity = findRecordedIdentity(outdated);
+    if (status.hasUniqueIdentity() && identity != AttachedDisks.UNKNOWN_IDENTITY) {
+      return status.identity() == identity;
     }
     RecordState state = readState(other);
     return Stream.concat(state.leaves().stream(), state.history().stream())
@@ -147,6 +165,22 @@ final class MovedDuplicateRepair {
         .anyMatch(revision ->
             Arrays.equals(revision.body().data(), outdated.body().data())
                 && SizeAndTime.of(revision).equals(SizeAndTime.of(outdated)));
+  }
+
+  private long findRecordedIdentity(Revision file) {
+    Id id = file.key().subject();
+    Baseline baseline = context.baselines().find(id);
+    return baseline != null
+        ? baseline.identity()
+        : InodeRecords.decodeIdentity(snapshot.findWinner(new RecordKey(id, Fields.INODE)));
+  }
+
+  private long readUniqueIdentity(Revision file) {
+    VolumePath path = context.findPath(file.key().subject());
+    FileStatus status = path == null ? null : context.tryReadStatus(path);
+    return status != null && status.hasUniqueIdentity()
+        ? status.identity()
+        : AttachedDisks.UNKNOWN_IDENTITY;
   }
 
   /** The ID stays with the name if the old file has become its backup. */

@@ -56,8 +56,10 @@ final class NestedDirectoryMoves {
       }
       if (matches.entrySet().stream()
           .anyMatch(match ->
-              match.getValue().hasUniqueIdentity()
-                  || moves.resemblesRecord(known, match.getKey(), match.getValue()))) {
+              moves.isSameInode(
+                  known,
+                  match.getValue(),
+                  () -> moves.resemblesRecord(known, match.getKey(), match.getValue())))) {
         return true;
       }
     }

@@ -252,6 +252,9 @@ public final class PassScheduler implements Pass.PendingChanges {
     mayHaveForks |= context.guard().pollForeignScans();
     context.report().startFullScan();
     rules.reloadFiles();
+    if (mayHaveForks) {
+      MisplacedSaveRepair.undoSaves(context);
+    }
     if (mayHaveForks && context.isPortable()) {
       OutdatedWinnerRepair.restoreLeavesOnDisk(context, rules);
     }

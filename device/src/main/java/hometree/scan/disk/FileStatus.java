@@ -15,6 +15,8 @@ import hometree.model.RecordType;
  *     file system lacks birth times or stable inode numbers
  * @param hasTransientIdentity whether {@code identity} holds only within one mount
  * @param placeholder whether opening the file may make a cloud service download it
+ * @param generation for a directory without a unique identity, a hash that differs among the users
+ *     of one inode number; 0 if unknown
  */
 public record FileStatus(
     RecordType type,
@@ -26,7 +28,8 @@ public record FileStatus(
     long changedMillis,
     boolean hasUniqueIdentity,
     boolean hasTransientIdentity,
-    boolean placeholder) {
+    boolean placeholder,
+    int generation) {
   /** FAT stores mtimes in steps of 2 s. */
   public static final long FAT_MTIME_STEP_MILLIS = 2000;
 
@@ -53,7 +56,8 @@ public record FileStatus(
         changedMillis,
         hasUniqueIdentity,
         !hasUniqueIdentity && changedMillis == NO_CHANGE_TIME,
-        placeholder);
+        placeholder,
+        0);
   }
 
   /** Returns the status of an entry on a single file system with reliable change stamps. */
@@ -68,6 +72,21 @@ public record FileStatus(
    */
   public boolean hasChangeTime() {
     return changedMillis != NO_CHANGE_TIME;
+  }
+
+  public FileStatus withGeneration(int newGeneration) {
+    return new FileStatus(
+        type,
+        size,
+        modifiedMillis,
+        identity,
+        changeStamp,
+        mountId,
+        changedMillis,
+        hasUniqueIdentity,
+        hasTransientIdentity,
+        placeholder,
+        newGeneration);
   }
 
   public boolean isDirectory() {

@@ -167,13 +167,42 @@ final class DirectoryMatcher {
                   && (candidate.history().getCreationMillis()
                           > deletionArrivalMillis + MAX_SCAN_DELAY_MILLIS
                       || hasMemberEmptiedBefore(source, candidate));
-          matches.addMatch(
-              source,
-              candidate,
-              isLaterSelection ? Matches.Evidence.LATER_CONTENT : Matches.Evidence.CONTENT);
+          if (!isLaterSelection || !hasExistedBesideSuccessor(source, candidate)) {
+            matches.addMatch(
+                source,
+                candidate,
+                isLaterSelection ? Matches.Evidence.LATER_CONTENT : Matches.Evidence.CONTENT);
+          }
         }
       }
     }
+  }
+
+  /**
+   * Returns whether a member that outlived {@code source} was deleted after {@code candidate}
+   * appeared. Its sample is the current one, and decides whether it has moved there.
+   */
+  private boolean hasExistedBesideSuccessor(Source source, Candidate candidate) {
+    return Component.of(snapshot, source.id()).listMembers().stream()
+        .filter(member -> !DirectorySample.listStored(snapshot, member).isEmpty())
+        .map(member -> Source.findSource(context, snapshot.getTable().findRecord(member)))
+        .filter(Objects::nonNull)
+        .anyMatch(member ->
+            member.localDeletionMillis() > source.localDeletionMillis()
+                && member.localDeletionMillis() >= candidate.localRecordMillis());
+  }
+
+  /**
+   * Returns whether the member in {@code row} was deleted before {@code source}, and had no
+   * subdirectory {@code name}. A sample that is not full names every subdirectory that has a file.
+   */
+  private boolean isPredecessorWithout(
+      Source source, int row, DirectorySample sample, FileName name) {
+    return !snapshot.isLive(row)
+        && context.computeLocalMillis(snapshot.getTable().readWinner(row))
+            < source.localDeletionMillis()
+        && !sample.isFull()
+        && sample.files().stream().noneMatch(file -> listNames(file).indexOf(name) == 0);
   }
 
   /** Returns whether the files had left the target of the move when {@code candidate} appeared. */
@@ -219,6 +248,7 @@ final class DirectoryMatcher {
         names.addFirst(new FileName(table.readData(row)));
         if (containsMostFiles(memberRow, names, files, /* requiresTimes= */ false)
             || (row != candidate.row()
+                && !isPredecessorWithout(source, memberRow, memberSample, names.get(1))
                 && containsMostFiles(row, List.of(), memberFiles, hasTimes))) {
           return true;
         }

@@ -183,7 +183,13 @@ public final class IdentityMatcher {
     ReplicaSnapshot snapshot = replica.getSnapshot();
     VolumeRoles roles = VolumeRoles.readFrom(snapshot, replica.getDeviceId(), disks.getVolumes());
     return new MatchContext(
-        snapshot, roles, disks, arrivals, replica.getClockSkews(), wallClockMillis.getAsLong());
+        snapshot,
+        replica.getDeviceId(),
+        roles,
+        disks,
+        arrivals,
+        replica.getClockSkews(),
+        wallClockMillis.getAsLong());
   }
 
   private void addEdit(Consumer<Transaction> edit) {

@@ -1,6 +1,7 @@
 package hometree.scan.identity;
 
 import hometree.index.ReplicaSnapshot;
+import hometree.model.DeviceId;
 import hometree.model.Id;
 import hometree.model.RecordType;
 import hometree.model.Revision;
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** The inputs of one round of matching. */
 record MatchContext(
     ReplicaSnapshot snapshot,
+    DeviceId device,
     VolumeRoles roles,
     AttachedDisks disks,
     DeletionArrivals arrivals,
@@ -22,6 +24,10 @@ record MatchContext(
    */
   long computeLocalMillis(Revision revision) {
     return revision.timestamp() - clockSkews.getSkewMillis(snapshot.getAuthor(revision.id()));
+  }
+
+  boolean isOwnRevision(Revision revision) {
+    return snapshot.getAuthor(revision.id()).equals(device);
   }
 
   /** Returns whether the clock of the author of {@code revision} was measured to be ahead. */

@@ -240,8 +240,10 @@ final class PathMatcher {
             : children.findDescendant(volumeRow, names);
     Candidate candidate = context.findCandidate(row, source.type());
     // After the clock was set back, the timestamp of a deletion does not tell when it happened.
+    // Another host's timestamp is not compared with this clock.
     if (candidate == null
-        || vacatedMillis > context.nowMillis() + MOVE_WINDOW_MILLIS
+        || (context.isOwnRevision(source.history().revisions().getFirst())
+            && vacatedMillis > context.nowMillis() + MOVE_WINDOW_MILLIS)
         || source.isPrecededBy(candidate)
         || isOlderRenamedFile(source, candidate, vacatedMillis)
         || isLinkOfOlderFile(source, candidate)) {

@@ -6,6 +6,7 @@ import static hometree.scan.identity.EntryHistory.SAVE_WINDOW_MILLIS;
 import hometree.index.RecordTable;
 import hometree.index.ReplicaSnapshot;
 import hometree.model.Body;
+import hometree.model.DeviceId;
 import hometree.model.Fields;
 import hometree.model.Id;
 import hometree.model.RecordKey;
@@ -20,6 +21,7 @@ import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
@@ -69,6 +71,7 @@ final class ReplacedContentMatcher {
         if (source != null && !isSaveProvenByInode(source, replaced.data())) {
           matchContent(
               source, source.deletionMillis(), save.body().modifiedMillis(), Long.MAX_VALUE);
+          matchOnFormerHostsClocks(source, save.body().modifiedMillis());
           // A former host whose clock is ahead has stamped the target of a move too. A timestamp
           // that was only raised above its predecessor's dates nothing.
           if (save.timestamp()
@@ -82,6 +85,24 @@ final class ReplacedContentMatcher {
     }
     if (!history.isCreationRetained()) {
       matchUnretainedContent(row, revisions.getLast());
+    }
+  }
+
+  /** Matches the files that a drive's former host has stamped with its own clock. */
+  private void matchOnFormerHostsClocks(Source source, long writtenMillis) {
+    for (DeviceId host : snapshot.getHousehold().members().keySet()) {
+      long skewMillis = context.clockSkews().getSkewMillis(host);
+      if (Math.abs(skewMillis) > SAVE_WINDOW_MILLIS) {
+        matchContent(
+            source,
+            source.deletionMillis() + skewMillis,
+            writtenMillis + skewMillis,
+            source.deletionMillis() + skewMillis + MOVE_WINDOW_MILLIS,
+            candidate ->
+                snapshot.getAuthor(candidate.getId()).equals(host)
+                    && candidate.history().isCreationRetained()
+                    && !candidate.history().hasReappeared());
+      }
     }
   }
 
@@ -257,6 +278,15 @@ final class ReplacedContentMatcher {
    */
   private void matchContent(
       Source source, long savedMillis, long writtenMillis, long latestMillis) {
+    matchContent(source, savedMillis, writtenMillis, latestMillis, _ -> true);
+  }
+
+  private void matchContent(
+      Source source,
+      long savedMillis,
+      long writtenMillis,
+      long latestMillis,
+      Predicate<Candidate> filter) {
     tracker.addSourceSize(snapshot, snapshot.getTable().getRecord(source.row()), source.size());
     // A crawl records its saves last. A file that was recorded before the new content was written
     // has coexisted with the previous content, and is a copy.
@@ -278,6 +308,7 @@ final class ReplacedContentMatcher {
       Candidate candidate = context.findCandidate(row, RecordType.FILE);
       if (candidate != null
           && candidate.row() != source.row()
+          && filter.test(candidate)
           // An earlier content under a backup name shows a save.
           && !BackupNames.isBackupName(candidate.getName().bytes())
           // The record of a hard link may not show a write in place yet.

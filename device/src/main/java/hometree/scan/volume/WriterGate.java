@@ -4,6 +4,7 @@ import hometree.index.ReplicaSnapshot;
 import hometree.model.DeviceId;
 import hometree.model.HometreeException;
 import hometree.model.Member;
+import hometree.model.RecordKey;
 import hometree.model.Volume;
 import hometree.replica.Replica;
 import hometree.scan.ScanStoppedException;
@@ -94,7 +95,8 @@ final class WriterGate {
     Volume volume =
         Objects.requireNonNull(snapshot.getHousehold().volumes().get(attachment.volume()));
     if (!volume.host().equals(replica.getDeviceId())) {
-      if (claimCount >= MAX_CLAIMS) {
+      boolean isContested = !hasLosingClaim(snapshot);
+      if (isContested && claimCount >= MAX_CLAIMS) {
         throw ScanStoppedException.ofUnavailable(
             "device \"%s\" also has this disk attached and scans it; detach it from one of them"
                 .formatted(snapshot.getHousehold().getDeviceName(volume.host())));
@@ -106,9 +108,17 @@ final class WriterGate {
         updateBundle.run();
         throw e;
       }
-      claimCount++;
+      claimCount += isContested ? 1 : 0;
     }
     writer.requireWritableDrive(root);
+  }
+
+  /** A claim that won without having seen this device's may be a former host's, and late. */
+  private boolean hasLosingClaim(ReplicaSnapshot snapshot) {
+    return Objects.requireNonNull(snapshot.findState(RecordKey.ofEntity(attachment.volume())))
+        .leaves()
+        .stream()
+        .anyMatch(claim -> snapshot.getAuthor(claim.id()).equals(replica.getDeviceId()));
   }
 
   void allowClaims() {

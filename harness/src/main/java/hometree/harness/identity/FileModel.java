@@ -127,9 +127,11 @@ final class FileModel {
   /** Returns the evidence of {@code entry} that a scanner can use. */
   Set<Evidence> getUsableEvidence(LogicalEntry entry) {
     Set<Evidence> usable = EnumSet.copyOf(entry.evidence);
-    // An excluded entry passes its annotations to no other path.
-    if (families.hasNewDetachment(entry)
-        || (entry.ignoredPath != null && !entry.ignoredPath.equals(entry.getPath()))) {
+    if (entry.ignoredPath != null && !entry.ignoredPath.equals(entry.getPath())) {
+      // No copy gets the annotations of an excluded entry, but it keeps its ID in its volume.
+      usable.removeIf(kind -> kind != Evidence.INODE || !entry.getRoot().equals(entry.listedRoot));
+    }
+    if (families.hasNewDetachment(entry)) {
       usable.clear();
     } else if (families.isAmbiguous(entry)) {
       // A device decides between a save and a move from what its own volumes hold.

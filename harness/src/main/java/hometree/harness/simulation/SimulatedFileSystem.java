@@ -38,13 +38,16 @@ final class SimulatedFileSystem {
   private final World world;
   private final SimulatedInode root;
   private final NavigableSet<Long> freeNumbers = new TreeSet<>();
+  private final boolean hasGenerations;
   private long nextNumber = 2;
+  private int lastGeneration;
 
   SimulatedFileSystem(World world, int device, RandomGenerator random) {
     this.world = world;
     this.device = device;
     isWatchable = random.nextInt(6) > 0;
     hasBirthTimes = random.nextInt(6) > 0;
+    hasGenerations = !hasBirthTimes && device % 2 == 0;
     root = allocateInode(true);
   }
 
@@ -131,7 +134,8 @@ final class SimulatedFileSystem {
         freeNumbers.isEmpty() ? nextNumber++ : freeNumbers.removeFirst(),
         getNowNanos(),
         hasBirthTimes,
-        isDirectory);
+        isDirectory,
+        isDirectory && hasGenerations ? ++lastGeneration : 0);
   }
 
   private void linkInode(VolumePath path, SimulatedInode inode) {

@@ -12,12 +12,15 @@ final class SimulatedInode {
   final long birthNanos;
   final boolean isDirectory;
   final NavigableMap<String, SimulatedInode> children = new TreeMap<>();
+  private final int generation;
   byte[] bytes = new byte[0];
   long modifiedNanos;
   long changedNanos;
   int linkCount;
 
-  SimulatedInode(long number, long nowNanos, boolean hasBirthTime, boolean isDirectory) {
+  SimulatedInode(
+      long number, long nowNanos, boolean hasBirthTime, boolean isDirectory, int generation) {
+    this.generation = generation;
     this.number = number;
     this.birthNanos = hasBirthTime ? nowNanos : 0;
     this.isDirectory = isDirectory;
@@ -46,6 +49,7 @@ final class SimulatedInode {
             0,
             true,
             false)
-        .toStatus();
+        .toStatus()
+        .withGeneration(generation);
   }
 }

@@ -54,7 +54,8 @@ public record InodeAttributes(
         hasStableInode && birthNanos != 0,
         // A FUSE driver without a ctime invents inode numbers too, and this identity includes them.
         hasStableInode && birthNanos == 0 && changedMillis == FileStatus.NO_CHANGE_TIME,
-        placeholder);
+        placeholder,
+        /* generation= */ 0);
   }
 
   private static long combine(long first, long second) {

@@ -101,6 +101,9 @@ public final class LinuxFileSystem extends UnixFileSystem {
   private static final Set<Long> LOCAL_MAGICS =
       Set.of(EXT4_MAGIC, 0x58465342L, 0x9123683eL, 0xf2f52010L, 0x2fc12fc1L, 0x01021994L);
 
+  /** ext2 to ext4, XFS and NFS, whose handles outlast a mount and name one use of an inode. */
+  private static final Set<Long> GENERATION_MAGICS = Set.of(EXT4_MAGIC, 0x58465342L, 0x6969L);
+
   /** tmpfs, ramfs, hugetlbfs and overlayfs, where a sync may leave a mapped page writable. */
   private static final Set<Long> NO_WRITE_BACK_MAGICS =
       Set.of(0x01021994L, 0x858458f6L, 0x958458f6L, 0x794c7630L);
@@ -218,7 +221,7 @@ public final class LinuxFileSystem extends UnixFileSystem {
     int descriptor = requireSuccess(openPath(path, O_PATH | O_NOFOLLOW), path);
     try {
       // Without a handle, nothing proves that the inode number is the file's own.
-      return !OverlayHandles.namesUpperLayer(descriptor);
+      return !FileHandles.namesUpperLayer(descriptor);
     } finally {
       closeDescriptor(descriptor);
     }
@@ -568,19 +571,23 @@ public final class LinuxFileSystem extends UnixFileSystem {
             && statx.getInt(STX_CTIME + Long.BYTES) == 0
             && readNanos(statx, STX_CTIME) == readNanos(statx, STX_MTIME);
     long size = statx.getLong(STX_SIZE);
-    return new InodeAttributes(
-            type,
-            size,
-            readMillis(statx, STX_MTIME),
-            readNanos(statx, STX_MTIME),
-            lacksChangeTime ? FileStatus.NO_CHANGE_TIME : readMillis(statx, STX_CTIME),
-            readChangeTime(parent, buffer, nameOffset),
-            (statx.getInt(0) & STATX_BTIME) == 0 ? 0 : readNanos(statx, STX_BTIME),
-            statx.getLong(STX_INO) & inodeMask,
-            mountId,
-            magic != MSDOS_MAGIC && magic != EXFAT_MAGIC,
-            statx.getLong(STX_BLOCKS) == 0 && size > MIN_PLACEHOLDER_BYTES)
-        .toStatus();
+    FileStatus status =
+        new InodeAttributes(
+                type,
+                size,
+                readMillis(statx, STX_MTIME),
+                readNanos(statx, STX_MTIME),
+                lacksChangeTime ? FileStatus.NO_CHANGE_TIME : readMillis(statx, STX_CTIME),
+                readChangeTime(parent, buffer, nameOffset),
+                (statx.getInt(0) & STATX_BTIME) == 0 ? 0 : readNanos(statx, STX_BTIME),
+                statx.getLong(STX_INO) & inodeMask,
+                mountId,
+                magic != MSDOS_MAGIC && magic != EXFAT_MAGIC,
+                statx.getLong(STX_BLOCKS) == 0 && size > MIN_PLACEHOLDER_BYTES)
+            .toStatus();
+    return status.isDirectory() && !status.hasUniqueIdentity() && GENERATION_MAGICS.contains(magic)
+        ? status.withGeneration(FileHandles.hashHandle(parent, buffer.address() + nameOffset))
+        : status;
   }
 
   private static long readMagic(long parent, FileName name, VolumePath path) throws IOException {
