@@ -12,6 +12,19 @@ Shifting only the window's start was rejected: after a clock jump, every old cop
 
 **Cost.** One number per peer, in memory. With a clock that has jumped, a copy of just that age shares the annotations.
 
-**Limit.** A device that is reached only through a bundle or a third device [has no measured skew](bug-undecidable-moves.md#a-renamed-move-from-a-device-whose-clock-is-ahead).
+**Limit.** A device that is reached only through a bundle [has no measured skew](bug-undecidable-moves.md#a-renamed-move-from-a-device-whose-clock-is-ahead).
 
 **Tests.** The two `renamedMove` tests of `HostClockSkewTest`, and `cases/identity/clock_skew_hides_renamed_move.py`.
+
+## Through a third device
+
+| Option (only the last was built) | Verdict |
+|---|---|
+| A replicated record of each measurement | It is in another stream than the deletion, so it can arrive after the match. Measured zeros need records too |
+| The skews in every `Status` | An idle link would carry about 300 more bytes per probe |
+| Prefer the fewest hops | The measurement from the day of joining would outrank every later one |
+| Prefer the latest by a clock | That clock is the one in doubt, and latency makes a value that returns through a cycle look newer |
+| A `Skews` frame after the hello and after a change of 10 s, ordered by the change count that the measured device reported | Chosen. It precedes the batches on each link, and a cycle cannot raise the count |
+
+`SkewRelay` stores the table, because a relay may restart between its two peers. Tests: `SkewRelayTest`, and `cases/identity/clock_skew_hides_relayed_move.py`.
+The case replaces an expected failure of `HostClockSkewTest`, whose devices exchange only bundles and so have no frames to carry a skew.

@@ -1,6 +1,6 @@
 # A directory that moves into its own backup gets no annotations
 
-**Found by** the simulator: `DISKS` seeds 140015277 and 140025289, and `FILES` seed 140010575, on `da2e4a3d`. **Open.**
+**Found by** the simulator: `DISKS` seeds 140015277 and 140025289, and `FILES` seed 140010575, on `da2e4a3d`. The outcome is now [defined](bug-undecidable-moves.md).
 
 **Symptom.** A directory shared its annotations with a backup on another volume, and moved into that backup under a new name. Only the backup had them afterwards.
 

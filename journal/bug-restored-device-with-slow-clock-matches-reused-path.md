@@ -1,6 +1,6 @@
 # A restored device whose clock was set back matches a reused path
 
-**Found by** the simulator: `DISKS` seed 156002862 on `6b702648`. **Open.**
+**Found by** the simulator: `DISKS` seed 156002862 on `6b702648`. It was [fixed later](single-writer.md#a-path-that-is-reused-after-a-lost-deletion).
 
 **Symptom.** A file was deleted, and an unrelated one took its path two days later. The device was restored to a state before the deletion, and scanned with its clock set back before it synced.
 The later file had the deleted one's annotations, also after the sync. `detach` repairs it.

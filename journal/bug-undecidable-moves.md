@@ -28,12 +28,8 @@ A scanner sees names, inodes, sizes, times and bytes, at the moments at which it
 | A swap with a new file, and the annotated inode is trashed | A save through that file | Same disks, until the inode returns | `swapWithANewFileIsASaveUntilTheInodeReturnsFromTheTrash` |
 | Without notifications, an unrelated file takes a path after a minute | A save that deletes first, and a second save after a minute | Same disks: the first version lived between two scans | `pathThatIsFilledAfterAMinuteIsASaveOnAnUnwatchedVolume`, `fileAtThePathOfOneThatMovedAndWasSavedUnscannedIsASaveOnAnUnwatchedVolume` |
 
-The review narrowed two proofs, and what they no longer cover is **open**:
-
-| Not covered | Unused evidence | Expected failure |
-|---|---|---|
-| The three rows without birth times, on ext2, ext3, ext4 with 128-byte inodes, XFS v4 and NFS | The inode's generation, which `name_to_handle_at` returns. FAT and FUSE have none | `cases/identity/reused_directory_inode_takes_id.py` |
-| The skew of two devices that only a third connects | That device's measurements, which no frame carries | `HostClockSkewTest.renamedMoveBetweenDevicesThatOnlyAThirdConnectsIsFollowed` |
+The review narrowed two proofs. The three rows without birth times hold only where there is no [generation](bug-reused-directory-inode-takes-id.md#generations) either, as on FAT and FUSE.
+The row on clock skew holds only if no chain of connections [passes the skew on](bug-clock-skew-hides-renamed-move.md#through-a-third-device).
 
 ## A rotation shares annotations with the new file
 

@@ -46,7 +46,7 @@ In 222000013, this device's clock had passed a deletion's future timestamp, whic
 `FILES` 910000509 on `ba71c54c`: a directory moved below one that had unrelated files with the names and sizes of its former sample, and passed for a subdirectory of that one.
 The mtimes must now be equal too, if the moved files have kept theirs: `SubdirectoryCopiesTest.directoryIsFollowedBelowUnrelatedFilesThatResembleItsFormerOnes`.
 
-**Open:** in `DISKS` 910000034 on that commit, the ancestor had a real copy of the only file of the former sample. The annotations are listed as missing.
+In `DISKS` 910000034 on that commit, the ancestor had a real copy of the only file of the former sample. [That is fixed too](rare-identity-failures.md#the-last-open-seeds).
 
 ## Three seeds of `FILES` on `54846531`
 

@@ -84,7 +84,7 @@ In 20,000 seeds the rule applied to 18 annotations with reduced evidence, and st
 The first run, the third, and the last two together each fail about 1 seed in 5,000, so they show no lower rate.
 1202983 and 1205461 fail with the same changes on `7c630c3`. The match of kept originals, added between the first two, caused about 13 of the 33.
 
-## Still failing
+## Seeds that the first fixes left
 
 These are seeds of `298e23a` unless a commit is named.
 
@@ -110,11 +110,11 @@ A core runs about 13,000 `FILES` seeds an hour. Each explained failure has a `bu
 | `f6764732` | 8,000 from 70,060,000 | 0 |
 | `d1ff9c5b` | 28,000 from 70,070,000 | 7 |
 
-One still fails: [70045558](bug-undecidable-moves.md).
+70045558 has [a defined outcome](bug-undecidable-moves.md).
 
-## Open seeds
+## Seeds from 90,000,000
 
-These failed on `5ebc067d`, and replay only there. Those that still fail are marked as open.
+These failed on `5ebc067d`, and replay only there.
 
 ### Copies, listings and the index
 
@@ -150,7 +150,7 @@ but the first fix below changes the random draws of each run with a full disk, s
 | | 90048785 | [A temporary copy passed for a move](bug-late-deletion-of-temporary-copy-blocks-path.md) |
 | 90026362 | 90016481 | After the clock was set back, `MatchVetoes` withdrew a correct edge. That was fixed soon after `5ebc067d` |
 | 90010547 | | The oracle. A directory was annotated and moved under a new name before any file was recorded in it. The oracle counted a file that was listed at its previous path as its content |
-| 90031111, 90033588 | 90006466, 90032576 | **Open:** [another history leaves the same records](bug-undecidable-moves.md#other-histories-that-leave-the-same-records) |
+| 90031111, 90033588 | 90006466, 90032576 | Defined: [another history leaves the same records](bug-undecidable-moves.md#other-histories-that-leave-the-same-records) |
 
 ## Later seeds
 
@@ -161,30 +161,30 @@ but the first fix below changes the random draws of each run with a full disk, s
 | 110028258; 130027464, both of `FILES` | `299f956d`; `c3b91d4c` | [A restored device moved an ID to a backup](bug-restored-device-moves-id-to-backup.md) |
 | 127000725 | `ee211a57` | [The first host revived a replaced directory](bug-first-host-revives-replaced-directory.md) |
 | 130008983, 130009127, 130011355, 130017389, 130020288 | `c3b91d4c` | [A former host's clock hid a change](bug-former-hosts-clock-hides-a-change.md) |
-| 110002836 | `299f956d` | **Open**, in the oracle. A swapped and trashed file passed for a save, and took its note back when it returned. The oracle also requires the note on the other file. `SaveOrMoveTest.swappedFileThatReturnsFromTheTrashTakesItsTagBack` passes |
-| 110007755; 130031787 | `299f956d`; `c3b91d4c` | **Open.** A restored device recorded a file again before it synced. Both IDs had been shown, so one must change: `RestoredStateTest.fileThatIsRecordedAgainWithoutAPeerKeepsItsIdOnBothDevices` |
-| 110029511 of `FILES` | `299f956d` | **Open:** [a directory returned to its inode number](bug-undecidable-moves.md#a-directory-that-returns-to-its-inode-number) |
+| 110002836 | `299f956d` | [Defined](bug-undecidable-moves.md): a swapped and trashed file passed for a save, and took its note back when it returned. The oracle also requires the note on the other file. `SaveOrMoveTest.swappedFileThatReturnsFromTheTrashTakesItsTagBack` |
+| 110007755; 130031787 | `299f956d`; `c3b91d4c` | A restored device recorded a file again before it synced. It [now waits](single-writer.md): `RestoredStateTest.fileOfALostScanKeepsItsId`. After `volume accept`, both IDs resolve |
+| 110029511 of `FILES` | `299f956d` | [A directory returned to its inode number](bug-undecidable-moves.md#a-directory-that-returns-to-its-inode-number). [Its generation](bug-reused-directory-inode-takes-id.md#generations) now decides; without one the outcome is defined |
 | 130005879, 130034477; 130006458, 130010707, both of `FILES` | `c3b91d4c` | [Later changes outdated the evidence](bug-evidence-expires-before-match.md) |
 | 130027486, 130034042 | `c3b91d4c` | Not examined. They pass with the fixes above |
-| 130008577 | `c3b91d4c` | **Open**, after [a failed attempt](bug-evidence-expires-before-match.md#failed-attempts). A drive changed hosts before a refilled path was matched, and only the former host knew the time of the deletion: `HostClockSkewTest.nextHostFollowsAFileThatWasDeletedAndWrittenAgain` |
-| 130025037 | `c3b91d4c` | **Open**, after [a failed attempt](bug-evidence-expires-before-match.md#failed-attempts). Without birth times, a directory's copy took its path and was emptied between two scans: `AmbiguousIdentityTest.copyThatReplacesADirectoryLateAndIsEmptiedUnseenKeepsTheTag` |
+| 130008577 | `c3b91d4c` | A drive changed hosts before a refilled path was matched. [The time of the deletion is now a record](identity-fixes.md): `HostClockSkewTest.nextHostFollowsAFileThatWasDeletedAndWrittenAgain` |
+| 130025037 | `c3b91d4c` | Without birth times, a directory's copy took its path and was emptied between two scans. [Its generation](bug-reused-directory-inode-takes-id.md#generations) now decides; without one the outcome is [defined](bug-undecidable-moves.md) |
 | 127003705 of `FILES` | `c3b91d4c` | Fails `ReplicasConverge` because of the simulator's reduced limits. A transfer of 369 chunks with a window of one chunk and a round trip of about 150 ms needs 56 s, and changes of its source took the rest. It progressed throughout |
 | 130043844 | `da2e4a3d` | [A restored device moved an ID to a backup](bug-restored-device-moves-id-to-backup.md) |
-| 130054004 | `da2e4a3d` | **Open**, as 110007755, and with its test |
+| 130054004 | `da2e4a3d` | As 110007755 |
 | 130047825, 130048244, 130052156, 130053497 | `c3b91d4c` | Not examined. They pass on `da2e4a3d` |
 | 130064816 of `FILES`; 140011142 of `RECORDS` | `c3b91d4c`; `da2e4a3d` | [A write met an undecodable row](bug-undecodable-row-fails-writes.md) |
 | 140003543 | `da2e4a3d` | [A hard link was displaced in a volume that was added again](bug-readded-volume-displaces-sources.md#a-hard-link) |
 | 140008610, 140024686 | `da2e4a3d` | [A former host's clock hid a change](bug-former-hosts-clock-hides-a-change.md) |
 | 140010932 | `da2e4a3d` | [A cycle of renames passed for a save](bug-rename-cycle-shares-annotations.md) |
-| 140015277, 140025289 | `da2e4a3d` | **Open:** [a directory moved into its backup](bug-directory-moved-into-its-backup.md) |
-| 140012624 | `da2e4a3d` | **Open.** Before it synced, a restored device took a later file at a path for a save. A read-only volume has no deletion log: `RestoredStateTest.reusedPathIsToldFromASaveWithoutTheDeletionLog` |
-| 140026975 | `da2e4a3d` | **Open:** [a move under clock skew was displaced in a volume that was added again](bug-readded-volume-displaces-sources.md#open-a-move-under-clock-skew) |
-| 156001719 of `FILES` | `6b702648` | **Open:** [a directory moved into an outdated backup](bug-directory-moved-into-its-backup.md#open-a-backup-that-lacks-half-of-the-files) |
+| 140015277, 140025289 | `da2e4a3d` | [Defined](bug-undecidable-moves.md): [a directory moved into its backup](bug-directory-moved-into-its-backup.md) |
+| 140012624 | `da2e4a3d` | Before it synced, a restored device took a later file at a path for a save. It now waits, also on a read-only volume: `RestoredStateTest.laterFileOfEqualSizeIsNotRecordedBeforeTheFirstSync` |
+| 140026975 | `da2e4a3d` | A move under clock skew was displaced in a volume that was added again. [Fixed](identity-fixes.md): `ReaddedVolumeTest.annotatedTargetOfAMoveGetsTheTagDespiteClockSkew` |
+| 156001719 of `FILES` | `6b702648` | [Defined](bug-undecidable-moves.md): [a directory moved into its backup](bug-directory-moved-into-its-backup.md) |
 | 156100359 | `6b702648` | [A next host's clock blocked a match by path](bug-former-hosts-clock-hides-a-change.md) |
 | 156101203 of `FILES` | `6b702648` | [A path's first holder was forgotten](bug-forgotten-first-holder-of-path.md) |
-| 156201071 of `FILES` | `6b702648` | **Open**, not traced. `SimulationTest` replays it. A directory's volume was added again, its annotations were dismissed meanwhile, and it moved to another volume. A concurrent link did not follow |
-| 500167; 170002508 | `6b702648`; `ce3628d8` | **Open**, not traced. A note did not follow its entry. `SimulationTest` replays them |
-| 156002862 | `6b702648` | **Open:** [a restored device whose clock was set back matched a reused path](bug-restored-device-with-slow-clock-matches-reused-path.md) |
+| 156201071 of `FILES` | `6b702648` | [Traced and fixed](#the-last-open-seeds) |
+| 500167; 170002508 | `6b702648`; `ce3628d8` | [Traced and fixed](#the-last-open-seeds) |
+| 156002862 | `6b702648` | A restored device whose clock was set back matched a reused path. [Fixed](single-writer.md#a-path-that-is-reused-after-a-lost-deletion): `RestoredStateTest.pathReusedAfterLostDeletionGetsNoTagThoughTheClockWasSetBack` |
 
 These failed on `da2e4a3d`, and replay on `6b702648` too:
 
@@ -195,10 +195,10 @@ These failed on `da2e4a3d`, and replay on `6b702648` too:
 | 140023833 | [A restored device took a swap for two saves](bug-restored-device-takes-swap-for-saves.md) |
 | 140028232 | [A sample matched although the inode was found](bug-sample-matches-despite-inode.md) |
 | 140030667 | [A similar file in the parent blocked a second move](bug-lookalike-in-parent-blocks-second-move.md) |
-| 130065320 | **Open:** [a directory returned to its inode number](bug-undecidable-moves.md#a-directory-that-returns-to-its-inode-number) while a full disk stopped the scanner |
+| 130065320 | [A directory returned to its inode number](bug-undecidable-moves.md#a-directory-that-returns-to-its-inode-number). [Its generation](bug-reused-directory-inode-takes-id.md#generations) now decides; without one the outcome is defined |
 | 140001961 | [A directory's copy lost the sampled file before it took the path](bug-copy-loses-sampled-file-before-replacement.md) |
-| 140010575 | **Open:** [a directory moved into its backup](bug-directory-moved-into-its-backup.md) |
-| 140018167 | **Open:** [a save after a lost swap was recorded under the other ID](bug-save-after-lost-swap-takes-other-id.md) |
+| 140010575 | [Defined](bug-undecidable-moves.md): [a directory moved into its backup](bug-directory-moved-into-its-backup.md) |
+| 140018167 | A save after a lost swap was recorded under the other ID. [Fixed](bug-save-after-lost-swap-takes-other-id.md) |
 
 ## Earlier sweeps
 
@@ -222,19 +222,32 @@ These failed on `da2e4a3d`, and replay on `6b702648` too:
 
 ## Seeds that replay only on `54846531`
 
-`FILES` 156201071 and `DISKS` 500167 and 170002508 stopped failing when [a volume got a single writer](single-writer.md), and not through the nomination of copies, as was first assumed. Nobody traced why.
-That change writes other markers, which can alter a seed's schedule, so their causes count as open. `FILES` 51002476, 51006364 and 51010892 [were traced](identity-fixes.md#three-seeds-of-files-on-54846531).
+`FILES` 156201071 and `DISKS` 500167 and 170002508 stopped failing when [a volume got a single writer](single-writer.md), and not through the nomination of copies, as was first assumed.
+That change only altered their schedules; [their causes](#the-last-open-seeds) were traced later. `FILES` 51002476, 51006364 and 51010892 [were traced](identity-fixes.md#three-seeds-of-files-on-54846531).
 
 ## Six late seeds
 
-All six pass on `fe1d15f2`, which proves nothing, because later changes alter a seed's schedule. So the open ones have unit tests instead of entries in `SimulationTest`.
+All six pass on `fe1d15f2`, which proves nothing, because later changes alter a seed's schedule. So they have unit tests instead of entries in `SimulationTest`.
 The first four replay on a build of about `55cb58f5`.
 
 | Seed | Trace | Result |
 |---|---|---|
 | `DISKS` 223000294 | A device resolved a conflict, replaced that note, was restored, and resolved the conflict again. A parent was in the future, so both resolutions got one timestamp, and the second was hidden as a salvaged copy of the first (A1) | [Fixed](salvaged-edits.md#an-edit-that-is-repeated-after-a-restore). With the fix as a patch, the run is the same until that note shows as a conflict, and passes |
-| `DISKS` 223001145 | A directory was replaced by its copy, and the drive moved before the match, to a host whose clock was 2.5 hours behind. `PathMatcher.findReplacementAt` refuses a deletion in the future, as after a clock was set back. The note is listed as missing | **Open:** `HostClockSkewTest.nextHostWhoseClockIsBehindFollowsAFileThatWasDeletedAndWrittenAgain`. The seed passes without that condition. Limiting it to this device's own deletions was not tried, and needs a sweep |
-| `DISKS` 223001408 | Two former hosts had claimed a drive with later timestamps than its current host's. Their claims arrived one after the other, and each won. `WriterGate` allows two claims, and then reports that another device has the disk attached | **Open:** `LateClaimsTest`. `volume rescan` ends it. A claim should count only if the winner had seen it; not tried |
+| `DISKS` 223001145 | A directory was replaced by its copy, and the drive moved before the match, to a host whose clock was 2.5 hours behind. `PathMatcher.findReplacementAt` refuses a deletion in the future, as after a clock was set back. The note is listed as missing | Fixed: that condition applies only to this device's own deletions. `HostClockSkewTest.nextHostWhoseClockIsBehindFollowsAFileThatWasDeletedAndWrittenAgain` |
+| `DISKS` 223001408 | Two former hosts had claimed a drive with later timestamps than its current host's. Their claims arrived one after the other, and each won. `WriterGate` allows two claims, and then reports that another device has the disk attached | Fixed: a claim counts only if it has superseded this device's. Each new claim supersedes its rival, so two devices that share a disk still stop. `LateClaimsTest` |
 | `FILES` 223001228 | A host was reinstalled while the only other member's disk was full. The successor gave up the last scan, which that member showed later | The history that [`a7d41c3e` fixes](single-writer.md) (`PendingBatchesTest`). Not replayed with that fix |
 | `FILES` 221002094, on a build before `cb63be58` | The process died after a volume without birth times was added again, before its first scan. The disk passed for another one | The history that [`cb63be58` fixes](which-disk.md) (`SwappedDiskTest`). Judged from the log, and not replayed with that fix |
-| `DISKS` 910000034 on `ba71c54c` | [An ancestor had a real copy of a sampled file](identity-fixes.md#unrelated-files-in-an-ancestor) | **Open**, without a test. Not replayed |
+| `DISKS` 910000034 on `ba71c54c` | [An ancestor had a real copy of a sampled file](identity-fixes.md#unrelated-files-in-an-ancestor) | [Fixed](#the-last-open-seeds) |
+
+## The last open seeds
+
+Each was replayed on its own commit, and reduced to a test that failed on the current code.
+
+| Seed | Trace | Fix | Test |
+|---|---|---|---|
+| `DISKS` 910000034 | A directory moved below one that had a copy of the only file of its predecessor's sample, and passed for a sorted subdirectory. The reduced history showed a second fault: the predecessor then matched that parent, which got the tag (A3) | A predecessor whose complete sample lacks the subdirectory has not sorted anything. Its sample matches no later selection that existed beside a successor | `SubdirectoryCopiesTest.directoryIsFollowedBelowCopiesOfItsFormerFiles` |
+| `DISKS` 500167 | A rotated file moved to a drive whose host's clock was 2.4 hours behind. The drive then came to the source's device, which looked for the old content only around its own time | `ReplacedContentMatcher` also searches by each former host's clock, among that host's records | `HostClockSkewTest.rotatedFileThatMovedToADriveIsFollowedByItsNextHost` |
+| `DISKS` 170002508 | Without birth times, a directory's temporary copy reused its inode number and took its ID | [The generation](bug-reused-directory-inode-takes-id.md#generations) | `cases/identity/reused_directory_inode_takes_id.py` |
+| `FILES` 156201071 | A directory with a removed link yielded its target to a likelier origin: a directory that had its only file among four others | An origin needs half of its own sample in the target | `ReaddedVolumeTest.tagThatLostToADismissalFollowsADirectoryThatMovedMeanwhile` |
+
+Wrong guess: 156201071 was first blamed on the dismissal alone, and a test of only that passed.

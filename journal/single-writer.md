@@ -83,7 +83,7 @@ The old file was rewritten whole, up to minutes after a commit. The log is appen
 | 600 `DISKS` seeds from 731000000 | All pass | All pass |
 | 87 tests of restores, handovers and forks | All pass | 15 fail: 8 of a reused path, 3 of a save with a backup, 4 of an outdated winner on an unmarked drive |
 
-So the simulator no longer needs them, but each one decides a history that can still occur, and they stay. They do not make such forks safe: `ForkedDriveTest` and `LostSwapTest` hold the expected failures.
+So the simulator no longer needs them, but each one decides a history that can still occur, and they stay.
 
 `ForkRepair` merged any two records of one name, so swapped files shared their annotations. `MovedDuplicateRepair` now runs first. If the two differ and the disk contradicts one, that one moves:
 
@@ -95,7 +95,18 @@ So the simulator no longer needs them, but each one decides a history that can s
 Size and mtime alone were rejected: a copy with preserved times would take the annotations of a file that was then edited. The search reads every row once per directory with such a pair; it was not timed.
 Queuing the destination for a later pass was tried first, and left a name listed twice in between.
 
-Still open: duplicates are merged only while the drive is attached; a file that was moved and also edited is merged by name, as is one that was moved before the second scan if its inode is unknown; and a save after a lost swap stays with the name's former ID.
+A file that was moved and also edited is found by its inode among the other scan's newer files. A save after a lost swap [has its own repair](bug-save-after-lost-swap-takes-other-id.md).
+
+While the disk is absent, its host merges only what the attached repair would merge whatever the disk holds (`AbsentDiskMerge`). Unlike `AbsentDriveRepair` it deletes nothing for being unseen, and its revisions lose to every concurrent one, since the disk may be at an unsynced host.
+Hiding one of two equal names in the tree was rejected: directories would need a union in listings, searches and sums.
+
+No fix can exist for the rest, and [the manual](../docs/identity.md#two-scans-of-one-disk) states each outcome:
+
+| History | Its twin | Test |
+|---|---|---|
+| Host A records one version, then B another, and the drive is unplugged | B records its version, then A. Neither wrote to the drive or had the other's records, and either clock can be ahead | `ForkedDriveTest.differentVersionsAreBothListedUntilTheDriveReturns` |
+| A file without a known inode is moved before the second scan, and another takes its name | It is copied with its mtime, and saved | `ForkedDriveTest.editedFileKeepsItsTagThoughACopyHasItsFormerContent` |
+| A person annotates the misplaced save, meaning the file | They mean the entry whose annotations they saw on it | `LostSwapTest.saveThatIsAnnotatedBeforeTheSyncKeepsItsId` |
 
 ## Cost
 

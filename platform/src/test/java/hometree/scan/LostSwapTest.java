@@ -86,13 +86,35 @@ class LostSwapTest extends IdentityTestBase {
     assertThat(listTaggedPaths(laptop, "hotel")).containsExactly("a/y/second");
   }
 
+  @Test
+  void saveThatIsAnnotatedBeforeTheSyncKeepsItsId() throws Exception {
+    runAndScan(SWAP_SCRIPT);
+    addTag(laptop, "a/y/second", "beach");
+    restoreAndScan("echo a later version > new; mv new a/y/second; rm a/x/first");
+    addTag(laptop, "a/y/second", "later");
+
+    syncAndScan();
+
+    assertThat(listTaggedPaths(laptop, "later")).containsExactly("a/y/second");
+    assertThat(listTaggedPaths(laptop, "beach")).isEmpty();
+    assertThat(listSuggestedPaths(laptop)).containsExactly("a/y/second");
+  }
+
   private void restoreScanAndSync(String scriptWhileStopped) throws Exception {
+    restoreAndScan(scriptWhileStopped);
+    syncAndScan();
+  }
+
+  private void restoreAndScan(String scriptWhileStopped) throws Exception {
     laptop.close();
     nas.receiveFrom(laptop);
     runScript(scriptWhileStopped);
     laptop.startFrom(backup);
     laptop.volumes.acceptVolume("a");
     scanAndHash(laptop);
+  }
+
+  private void syncAndScan() {
     laptop.receiveFrom(nas);
     laptop.volumes.acceptVolume("a");
     scanAndHash(laptop);

@@ -55,17 +55,21 @@ class ReaddedVolumeTest extends IdentityTestBase {
 
   @Test
   void tagThatLostToADismissalFollowsADirectoryThatMovedMeanwhile() throws Exception {
-    runScript("mkdir -p a/trip b; touch a/other b/other; echo beach > a/trip/photo");
+    setRecordAge(Duration.ofMinutes(2));
+    runScript("mkdir -p a/trip b/all; touch a/other; echo beach > a/trip/photo");
+    runScript("cp -p a/trip/photo b/all; echo dunes > b/all/1; echo hotel > b/all/2");
     addVolumes(laptop, "a", "b");
     addTag(laptop, "a/trip", "late");
+    addTag(laptop, "b/all", "late");
     scanAndHash(laptop);
     Id original = getId(laptop, "a/trip");
     TestDevice nas = createSyncedDevice("nas");
     putTag(nas, original, Body.ofText("").asDeleted());
     nas.addTag(original, "late");
-    setRecordAge(Duration.ofSeconds(-5));
+    setRecordAge(Duration.ofMinutes(1));
     putTag(laptop, original, Body.ofText("").asDeleted());
     addVolumeAgain("a");
+    setRecordAge(Duration.ZERO);
     runAndScan("cp -a a/trip b; rm -r a/trip");
     laptop.receiveFrom(nas);
     scanAndHash(laptop);

@@ -1,5 +1,6 @@
 package hometree.scan.identity;
 
+import hometree.index.RecordTable;
 import hometree.index.ReplicaSnapshot;
 import hometree.model.Id;
 import hometree.scan.disk.FileName;
@@ -46,7 +47,8 @@ final class DuplicateMembers {
             .filter(record ->
                 record != snapshot.getTable().getRecord(candidate.row())
                     && hasOutlived(record, source)
-                    && !mayBeMoveTarget(record, source))
+                    && !mayBeMoveTarget(record, source)
+                    && mayBeOriginOf(record, candidate))
             .map(record -> Component.ofRecord(snapshot, record))
             .anyMatch(duplicate -> MatchVetoes.removesValueOf(context, component, duplicate));
   }
@@ -60,6 +62,19 @@ final class DuplicateMembers {
         .stream()
         .filter(sharedCount -> sharedCount.getValue() * 2 > contents.size())
         .map(Map.Entry::getKey);
+  }
+
+  /** A directory that has the files of the source among many others is no origin of these few. */
+  private boolean mayBeOriginOf(int record, Candidate candidate) {
+    List<DirectorySample.SampledFile> files =
+        DirectorySample.readStored(snapshot, snapshot.getTable().getRecordId(record)).files();
+    ChildIndex children = new ChildIndex(snapshot);
+    long presentCount =
+        files.stream()
+            .map(file -> file.names().stream().map(FileName::new).toList())
+            .filter(names -> children.findDescendant(candidate.row(), names) != RecordTable.NONE)
+            .count();
+    return presentCount * 2 >= files.size();
   }
 
   /** The target of a move can move again before a round of matching has connected it. */

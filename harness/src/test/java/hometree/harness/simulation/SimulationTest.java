@@ -121,10 +121,10 @@ class SimulationTest {
         .containsKeys("edits applied by a further member", "delayed requests", "changed albums");
   }
 
-  /** These fail on commit 54846531, for unknown causes: see journal/rare-identity-failures.md. */
+  /** These fail on commit 54846531: see journal/rare-identity-failures.md. */
   @ParameterizedTest
   @CsvSource({"FILES, 156201071", "DISKS, 500167", "DISKS, 170002508"})
-  void annotationsFollowEntriesOnAnUntracedSeed(Scenario scenario, long seed) {
+  void annotationsFollowEntriesOnAFormerlyFailingSeed(Scenario scenario, long seed) {
     assertThatCode(() -> scenario.runSeed(seed, PROMISES)).doesNotThrowAnyException();
   }
 
