@@ -130,7 +130,8 @@ def find_violation() -> str | None:
         # A peer's pin may or may not serve the pinned file to the other devices.
         unpinned = {path: content for path, content in contents.items() if path != f"{SHARE}/pinned.txt"}
         for device in devices:
-            violations.append(check_reads(device, contents if device is laptop else unpinned, {f"{SHARE}/unpinned.txt"}))
+            expected = contents if device is laptop else unpinned
+            violations.append(check_reads(device, expected, {f"{SHARE}/unpinned.txt"}))
         os.kill(daemon.pid, signal.SIGCONT)
         nas.rescan_volumes()
         violations += [check_reads(device, contents, set()) for device in devices]
