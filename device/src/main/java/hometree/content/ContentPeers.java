@@ -39,6 +39,11 @@ public interface ContentPeers {
   /** Returns how long ago the newest ping or request that {@code device} has answered was sent. */
   Duration getReplyAge(DeviceId device);
 
+  /** Returns what the probes of {@link #sendPing} show about the route to {@code device}. */
+  default PathState getPathState(DeviceId device) {
+    return PathState.NORMAL;
+  }
+
   /** Notes an answer to a request that was sent at {@code sentNanos} of {@link System#nanoTime}. */
   void recordReply(DeviceId device, long sentNanos);
 

@@ -1,5 +1,6 @@
 package hometree.content;
 
+import java.util.Objects;
 import hometree.content.peer.Protocol;
 import java.time.Duration;
 import java.util.Collections;
@@ -17,6 +18,9 @@ public final class ReadDeadline {
 
   private final long startNanos;
   private @Nullable Deadline holderDeadline;
+
+  /** When a source last reported that it is working on the read, if one has. */
+  private volatile @Nullable Long heartbeatNanos;
 
   /**
    * Counts the queueing since {@code arrivalNanos}, as far as that leaves the owner {@link
@@ -37,6 +41,11 @@ public final class ReadDeadline {
     return new ReadDeadline(Collections.min(List.of(elapsed, Protocol.REFUSAL_TIMEOUT)));
   }
 
+  /** Returns a deadline that started {@code elapsed} ago. */
+  public static ReadDeadline startBefore(Duration elapsed) {
+    return new ReadDeadline(elapsed);
+  }
+
   public static ReadDeadline startNow() {
     return new ReadDeadline(System.nanoTime());
   }
@@ -52,6 +61,16 @@ public final class ReadDeadline {
 
   public Duration getElapsed() {
     return Duration.ofNanos(System.nanoTime() - startNanos);
+  }
+
+  /** Notes that a source is waiting for its disk. Any thread may call it. */
+  public void recordHeartbeat() {
+    heartbeatNanos = System.nanoTime();
+  }
+
+  /** Returns how long the read has had neither bytes nor a heartbeat. Any thread may call it. */
+  public Duration getProgressAge() {
+    return Duration.ofNanos(System.nanoTime() - Objects.requireNonNullElse(heartbeatNanos, startNanos));
   }
 
   /** Returns how long the stream of a holder may be silent. */

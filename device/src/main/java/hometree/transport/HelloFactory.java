@@ -21,6 +21,10 @@ final class HelloFactory {
     addresses = listener.findAddresses();
   }
 
+  long getRunId() {
+ return runId;
+ }
+
   List<Address> getAddresses() {
     return addresses;
   }

@@ -88,6 +88,7 @@ final class LinkManager implements RouteService.Links {
             hellos,
             dialer,
             new Dialer(tls, sockets, threads),
+ listener.getProber(),
             sockets,
             threads,
             this);
@@ -112,7 +113,7 @@ final class LinkManager implements RouteService.Links {
   CompletableFuture<?> startAccepting() {
     threads.execute(
         () -> listener.runAcceptLoop(socket -> acceptor.accept(socket, this::serveInbound)));
-    threads.execute(() -> listener.getProber().runReceiveLoop(this::handleProbe));
+    threads.execute(() -> listener.getProber().runReceiveLoop(this::handleProbe, routes::handleDatagram));
     return CompletableFuture.allOf(
         redialers.keySet().stream()
             .filter(this::isDialable)
@@ -363,7 +364,7 @@ final class LinkManager implements RouteService.Links {
     try {
       threads.execute(link::runWriter);
       addRunningLink(
-          link, link.isDirect() && LocalHosts.isOnLink(link.getConnection().getRemoteHost()));
+          link, peerHello, link.isDirect() && LocalHosts.isOnLink(link.getConnection().getRemoteHost()));
       store.recordVerdict(peer.getId(), false);
       directory.rememberAddresses(link.getConnection(), peerHello);
       TransportHandler.Receiver receiver = getHandler().openSession(link);
@@ -405,11 +406,11 @@ final class LinkManager implements RouteService.Links {
     }
   }
 
-  private synchronized void addRunningLink(Link link, boolean isLocal) {
+  private synchronized void addRunningLink(Link link, Hello peerHello, boolean isLocal) {
     runningLinks.put(link, isLocal);
     sendRetirements(link);
     if (!link.isClosed()) {
-      routes.addLink(link);
+      routes.addLink(link, peerHello);
     }
   }
 

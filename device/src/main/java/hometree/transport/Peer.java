@@ -147,6 +147,12 @@ final class Peer {
     }
   }
 
+  /** Like {@link #recordReply}, for a reply that did not arrive on one of this peer's sockets. */
+  void recordProbeReply(long sentNanos) {
+    traffic.arrivalNanos().set(System.nanoTime());
+    recordReply(sentNanos);
+  }
+
   /** See {@link hometree.content.ContentPeers#getReplyAge}. */
   Duration getReplyAge() {
     findChannel().ifPresent(channel -> recordReply(channel.getAnsweredNanos()));
@@ -156,11 +162,13 @@ final class Peer {
         : Duration.ofNanos(System.nanoTime() - sentNanos);
   }
 
-  /** See {@link hometree.content.ContentPeers#getSilence}. */
+  boolean isDialable() {
+    return dialable;
+  }
+
+  /** Returns how long ago the device last sent anything. */
   Duration getSilence() {
-    return dialable
-        ? Duration.ofNanos(System.nanoTime() - traffic.arrivalNanos().get())
-        : ChronoUnit.FOREVER.getDuration();
+    return Duration.ofNanos(System.nanoTime() - traffic.arrivalNanos().get());
   }
 
   /** Returns the channel of the link that has most recently answered, if there is a link. */

@@ -1,5 +1,10 @@
 package hometree.transport;
 
+import java.time.temporal.ChronoUnit;
+import java.net.InetSocketAddress;
+import hometree.transport.discovery.Prober;
+import hometree.transport.route.PathMonitor;
+import hometree.content.PathState;
 import hometree.content.ContentStream;
 import hometree.model.DeviceId;
 import hometree.runtime.SystemTaskRunner;
@@ -49,6 +54,8 @@ final class RouteService implements RelayPool.Listener {
   private final Links links;
   private final RelayPool relays;
   private final Router router;
+  private final LinkDatagrams datagrams;
+  private final PathMonitor paths;
   private final StreamDialer dialer;
   private final StreamServer server;
   private final InterfaceSelector interfaces;
@@ -62,6 +69,7 @@ final class RouteService implements RelayPool.Listener {
       HelloFactory hellos,
       Dialer addressDialer,
       Dialer relayDialer,
+ Prober prober,
       SocketRegistry sockets,
       TaskGroup threads,
       Links links) {
@@ -77,6 +85,8 @@ final class RouteService implements RelayPool.Listener {
             localDevice,
             new RouterActions(peers, directory, relays, threads, this::dialRelayedLink),
             SystemTaskRunner.INSTANCE);
+    datagrams = new LinkDatagrams(peers, prober);
+ paths = new PathMonitor(localDevice, datagrams, System::nanoTime);
     dialer =
         new StreamDialer(peers, directory, router, relays, addressDialer, hellos, sockets, threads);
     server = new StreamServer(router, dialer, threads, links::getHandler, links::serveSocket);
@@ -123,16 +133,37 @@ final class RouteService implements RelayPool.Listener {
           router,
           interfaces);
     } catch (IOException e) {
-      peer.recordDialFailure(startNanos, racesAllRoutes);
+      if (!paths.isBackoffExpected(device)) {
+ peer.recordDialFailure(startNanos, racesAllRoutes);
+}
       throw e;
     }
+  }
+
+  PathState getPathState(DeviceId device) {
+    return paths.getState(device);
+  }
+
+  /** See {@link hometree.content.ContentPeers#getSilence}. */
+  Duration getSilence(DeviceId device) {
+    Peer peer = peers.getPeer(device);
+    return peer.isDialable() || paths.isBackoffExpected(device)
+        ? peer.getSilence()
+        : ChronoUnit.FOREVER.getDuration();
   }
 
   /** Makes {@code device} send something, over whichever route still works. */
   void sendPing(DeviceId device) {
     Peer peer = peers.getPeer(device);
+    List<Route> routes = rankRoutes(device);
+    if (!routes.isEmpty()) {
+      paths.probeRoute(device, routes.getFirst());
+    }
+    if (paths.getState(device) == PathState.CONGESTED) {
+      return; // The datagrams show that the device runs.
+    }
     peer.listLinks().forEach(Link::sendPing);
-    if (peer.hasDirectLink() && peer.getSilence().compareTo(MIN_SILENCE_FOR_PROBES) < 0) {
+    if (peer.hasDirectLink() && getSilence(device).compareTo(MIN_SILENCE_FOR_PROBES) < 0) {
       return;
     }
     router.probeRoutes(device);
@@ -140,7 +171,6 @@ final class RouteService implements RelayPool.Listener {
       relays.requestTest(relay);
     }
     // A relay that passes probes and no streams would otherwise keep the reader waiting.
-    List<Route> routes = rankRoutes(device);
     if (!routes.isEmpty() && routes.getFirst() instanceof Route.Relayed relay) {
       relays.requestTest(relay);
     }
@@ -160,7 +190,12 @@ final class RouteService implements RelayPool.Listener {
     }
   }
 
-  void addLink(Link link) {
+  void handleDatagram(byte[] datagram, InetSocketAddress source) {
+    datagrams.handleDatagram(datagram, source, paths::handleProbe);
+  }
+
+  void addLink(Link link, Hello peerHello) {
+    datagrams.addLink(link, hellos.getRunId(), peerHello);
     router.addLink(link.getDevice(), link.getConnection().getRoute());
     interfaces.forgetMeasurement(link.getDevice());
     handlePresenceChange(); // The link may have admitted the device.

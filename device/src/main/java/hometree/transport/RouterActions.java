@@ -29,9 +29,7 @@ record RouterActions(
 
   @Override
   public void handleReply(DeviceId device, long sentNanos) {
-    Peer peer = peers.getPeer(device);
-    peer.getTraffic().arrivalNanos().set(System.nanoTime());
-    peer.recordReply(sentNanos);
+    peers.getPeer(device).recordProbeReply(sentNanos);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package hometree.transport;
 
+import hometree.content.PathState;
 import hometree.content.ContentPeers;
 import hometree.content.ContentStream;
 import hometree.model.DeviceId;
@@ -233,7 +234,12 @@ public final class Transport implements ContentPeers, AutoCloseable {
 
   @Override
   public Duration getSilence(DeviceId device) {
-    return links.getPeer(device).getSilence();
+    return links.getRoutes().getSilence(device);
+  }
+
+  @Override
+  public PathState getPathState(DeviceId device) {
+    return links.getRoutes().getPathState(device);
   }
 
   @Override

@@ -49,12 +49,12 @@ public final class ConnectionPool implements AutoCloseable {
 
   /** Returns the timeout after which devices other than {@code device} are asked. */
   IdleTimeout createFallbackTimeout(DeviceId device, ReadDeadline deadline) {
-    return new IdleTimeout(peers, device, deadline.getStartNanos(), Protocol.SILENCE_TIMEOUT);
+    return new IdleTimeout(peers, device, deadline, Protocol.SILENCE_TIMEOUT);
   }
 
   /** Returns the timeout after which {@code device} is unreachable. */
   public IdleTimeout createRefusalTimeout(DeviceId device, ReadDeadline deadline) {
-    return new IdleTimeout(peers, device, deadline.getStartNanos(), Protocol.REFUSAL_TIMEOUT);
+    return new IdleTimeout(peers, device, deadline, Protocol.REFUSAL_TIMEOUT);
   }
 
   boolean isReachable(DeviceId device) {
@@ -63,9 +63,8 @@ public final class ConnectionPool implements AutoCloseable {
 
   /** Returns whether {@code device} is connected and has answered within the refusal timeout. */
   boolean isResponsive(DeviceId device) {
-    long startNanos = System.nanoTime() - Protocol.BUSY_TIMEOUT.toNanos();
     return isReachable(device)
-        && !new IdleTimeout(peers, device, startNanos, Protocol.REFUSAL_TIMEOUT).isExceeded();
+        && !createRefusalTimeout(device, ReadDeadline.startBefore(Protocol.BUSY_TIMEOUT)).isExceeded();
   }
 
   /**

@@ -1,5 +1,7 @@
 package hometree.content.peer;
 
+import hometree.content.ReadDeadline;
+import hometree.content.PathState;
 import hometree.content.ContentPeers;
 import hometree.model.DeviceId;
 import java.net.SocketTimeoutException;
@@ -10,13 +12,13 @@ import java.time.Duration;
  * stream's silence is not enough, because on a saturated link TCP's retransmission backoff stalls
  * single connections for seconds.
  *
- * @param startNanos when the wait began; earlier silence does not count
+ * @param deadline that of the waiting read; earlier silence does not count
  * @param maxSilence how long {@code device} may send nothing. It may answer nothing for {@link
  *     #REPLY_ALLOWANCE} longer: when only this device's packets are lost, the other's keep
  *     arriving.
  */
 public record IdleTimeout(
-    ContentPeers peers, DeviceId device, long startNanos, Duration maxSilence) {
+    ContentPeers peers, DeviceId device, ReadDeadline deadline, Duration maxSilence) {
   /** How often a waiting thread must call {@link #checkDevice}. */
   static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
@@ -24,7 +26,14 @@ public record IdleTimeout(
 
   public boolean isExceeded() {
     return hasLasted(peers.getSilence(device), maxSilence)
-        || hasLasted(peers.getReplyAge(device), maxSilence.plus(REPLY_ALLOWANCE));
+        || hasLasted(peers.getReplyAge(device), maxSilence.plus(REPLY_ALLOWANCE))
+        // Small replies pass a black hole, so only the read's own progress counts there.
+        || (deadline.getProgressAge().compareTo(maxSilence.plus(REPLY_ALLOWANCE)) >= 0
+            && getPathState() == PathState.BLACK_HOLE);
+  }
+
+  PathState getPathState() {
+    return peers.getPathState(device);
   }
 
   /** Notes that the device has answered a request that was sent at {@code sentNanos}. */
@@ -42,6 +51,6 @@ public record IdleTimeout(
   }
 
   private boolean hasLasted(Duration age, Duration limit) {
-    return System.nanoTime() - startNanos >= limit.toNanos() && age.compareTo(limit) >= 0;
+    return deadline.getElapsed().compareTo(limit) >= 0 && age.compareTo(limit) >= 0;
   }
 }

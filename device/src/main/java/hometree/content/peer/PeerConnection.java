@@ -76,7 +76,7 @@ final class PeerConnection implements AutoCloseable {
     timeout.recordReply(sentNanos);
     onReceipt.run();
     roundTripNanos = peers.updateRoundTrip(device, System.nanoTime() - sentNanos);
-    Header header = awaitAnswer(receipt, request.deadline());
+    Header header = awaitAnswer(skipHeartbeat(receipt), timeout, request.deadline());
     if (header.type() != FrameType.RESULT) {
       throw new ProtocolException("expected a result but got " + header);
     }
@@ -113,7 +113,7 @@ final class PeerConnection implements AutoCloseable {
       }
       channel.flush();
       long sentNanos = pendingReads.getFirst().sentNanos();
-      ChunkRun run = receiveRun(key, deadline);
+      ChunkRun run = receiveRun(key, timeout, deadline);
       timeout.recordReply(sentNanos);
       sink.accept(run);
       if (run.contains(position)) {
@@ -168,11 +168,11 @@ final class PeerConnection implements AutoCloseable {
     pendingReads.addLast(new PendingRead(position, length, inFlightBytes, System.nanoTime()));
   }
 
-  private ChunkRun receiveRun(ContentKey key, Deadline deadline) throws IOException {
+  private ChunkRun receiveRun(ContentKey key, IdleTimeout timeout, Deadline deadline) throws IOException {
     midResponse = true;
     PendingRead read = pendingReads.removeFirst();
     inFlightBytes -= read.length();
-    Header header = awaitAnswer(channel.readHeader(Protocol.MAX_RESPONSE_BYTES), deadline);
+    Header header = awaitAnswer(channel.readHeader(Protocol.MAX_RESPONSE_BYTES), timeout, deadline);
     int byteCount = Math.clamp(key.size() - read.position(), 0, read.length());
     ChunkRun run = channel.readRun(header, read.position(), byteCount);
     if (!run.isIntact(key.version())) {
@@ -191,15 +191,24 @@ final class PeerConnection implements AutoCloseable {
     return run;
   }
 
-  private Header awaitAnswer(Header first, Deadline deadline) throws IOException {
+  /** Returns the next header if {@code header} is a heartbeat, and otherwise {@code header}. */
+  private Header skipHeartbeat(Header header) throws IOException {
+    if (header.type() != FrameType.HEARTBEAT) {
+      return header;
+    }
+    channel.readPayload(header.length());
+    return channel.readHeader(Protocol.MAX_RESPONSE_BYTES);
+  }
+
+  private Header awaitAnswer(Header first, IdleTimeout timeout, Deadline deadline) throws IOException {
     Header header = first;
     while (header.type() == FrameType.HEARTBEAT) {
       if (deadline.hasPassed()) {
         throw new HometreeException(
             ErrorCode.OWNER_UNREACHABLE, "its disk has not answered in time");
       }
-      channel.readPayload(header.length());
-      header = channel.readHeader(Protocol.MAX_RESPONSE_BYTES);
+      timeout.deadline().recordHeartbeat();
+      header = skipHeartbeat(header);
     }
     if (header.type() == FrameType.ERROR) {
       byte[] error = channel.readPayload(header.length());

@@ -1,5 +1,6 @@
 package hometree.content.peer;
 
+import hometree.content.PathState;
 import hometree.content.ContentStream;
 import java.io.FilterInputStream;
 import java.io.IOException;
@@ -15,6 +16,12 @@ final class PolledInputStream extends FilterInputStream {
    * file within 3 s.
    */
   private static final int MAX_POLL_COUNT = 18;
+
+  /** About 0.5 s, which leaves most of the 3 s for other routes and for holders. */
+  private static final int BLACK_HOLE_POLL_COUNT = 5;
+
+  /** About 10 s. Abandoning a stream loses the part of a chunk that has crossed the link. */
+  private static final int CONGESTED_POLL_COUNT = 100;
 
   private @Nullable IdleTimeout timeout;
   private int maxPollCount = MAX_POLL_COUNT;
@@ -40,11 +47,19 @@ final class PolledInputStream extends FilterInputStream {
       try {
         return in.read(target, offset, length);
       } catch (SocketTimeoutException e) {
-        if (timeout == null || pollCount == maxPollCount) {
+        if (timeout == null || pollCount >= getPollLimit(timeout.getPathState())) {
           throw e;
         }
         timeout.checkDevice();
       }
     }
+  }
+
+  private int getPollLimit(PathState state) {
+    return switch (state) {
+      case NORMAL -> maxPollCount;
+      case CONGESTED -> maxPollCount < MAX_POLL_COUNT ? maxPollCount : CONGESTED_POLL_COUNT;
+      case BLACK_HOLE -> Math.min(maxPollCount, BLACK_HOLE_POLL_COUNT);
+    };
   }
 }

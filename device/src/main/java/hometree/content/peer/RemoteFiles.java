@@ -138,7 +138,7 @@ public final class RemoteFiles {
               current, permissions, isOwner, mayHideWrites, lease, null, Duration.ZERO);
         }
       }
-      Duration holderSearchTime = isOwner ? Duration.ZERO : deadline.getElapsed();
+      Duration holderSearchTime = isOwner ? deadline.getProgressAge() : deadline.getElapsed();
       return createOpenedFile(
           current, permissions, isOwner, mayHideWrites, lease, connection, holderSearchTime);
     } catch (RuntimeException e) {

@@ -31,7 +31,7 @@ final class RemoteReader implements ChunkReader {
   /** False once the owner is unreachable, because the cache is then served unconfirmed. */
   private boolean mayHideWrites;
 
-  /** How long it took to find the holder that has opened the file. The first fetch counts it. */
+  /** How long it took to find the device that has opened the file. The first fetch counts it. */
   private Duration holderSearchTime;
 
   /** Takes ownership of {@code lease} and of {@code connection}, on which the file is open. */

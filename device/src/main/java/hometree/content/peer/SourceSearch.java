@@ -1,5 +1,6 @@
 package hometree.content.peer;
 
+import hometree.content.PathState;
 import hometree.content.Deadline;
 import hometree.content.ListedFile;
 import hometree.content.ReadDeadline;
@@ -97,9 +98,11 @@ public final class SourceSearch {
     wasTransferInterrupted |= device.equals(owner);
     if (failure instanceof SocketTimeoutException) {
       stalledDevices.add(device);
+      IdleTimeout timeout = pool.createFallbackTimeout(owner, deadline);
       if (!isExcluded(owner)
           && pool.isReachable(owner)
-          && !pool.createFallbackTimeout(owner, deadline).isExceeded()
+          && !timeout.isExceeded()
+ && timeout.getPathState() != PathState.BLACK_HOLE
           && !deadline.getBusyDeadline().hasPassed()) {
         holderSearchDeadline = ReadDeadline.startNow();
       }
@@ -190,6 +193,7 @@ public final class SourceSearch {
       requests.startAttempt(request, timeout);
       hedgeDeadline = Deadline.after(hedgeDelay);
     } else if (hedgeDeadline.hasPassed()
+ && timeout.getPathState() != PathState.CONGESTED
         && !requests.hasPending(attempt -> isToOwner(attempt) && attempt.receipt().isDone())) {
       pool.closeIdle(owner);
       requests.startAttempt(request.withoutRead(), timeout);

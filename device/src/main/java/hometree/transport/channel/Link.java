@@ -82,6 +82,11 @@ public final class Link implements PeerLink {
     }
   }
 
+  /** Notes evidence, other than a frame, that the peer still has this link. */
+  public void restartTimeout() {
+    channel.getFailureDetector().recordFrame(System.nanoTime());
+  }
+
   /** Ends the link and discards queued frames. Idempotent, and never blocks. */
   @Override
   public void close(String reason) {

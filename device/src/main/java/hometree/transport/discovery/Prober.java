@@ -1,5 +1,6 @@
 package hometree.transport.discovery;
 
+import java.util.function.BiConsumer;
 import hometree.transport.Address;
 import java.io.IOException;
 import java.net.BindException;
@@ -22,6 +23,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class Prober implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Prober.class);
+  private static final int MAX_DATAGRAM_BYTES = 1500;
   private static final byte[] REQUEST = {'h', '?'};
   private static final byte[] REPLY = {'h', '!'};
 
@@ -65,18 +67,30 @@ public final class Prober implements AutoCloseable {
     return hasNewRoute;
   }
 
+  /** Sends {@code payload}, which must be longer than a request. A failure counts as a loss. */
+  public void sendDatagram(byte[] payload, InetSocketAddress target) {
+    try {
+      socket.send(new DatagramPacket(payload, payload.length, target));
+    } catch (IOException e) {
+      LOG.debug("cannot send a datagram to {}: {}", target, e.toString());
+    }
+  }
+
   /**
    * Passes the source of each request and reply to {@code sourceListener} until {@link #close}, and
-   * answers a request if it returns true.
+   * answers a request if it returns true. Other datagrams go to {@code datagramListener}.
    */
-  public void runReceiveLoop(Predicate<Address> sourceListener) {
+  public void runReceiveLoop(Predicate<Address> sourceListener, BiConsumer<byte[], InetSocketAddress> datagramListener) {
+ byte[] buffer = new byte[MAX_DATAGRAM_BYTES];
     while (!socket.isClosed()) {
-      DatagramPacket packet = new DatagramPacket(new byte[REQUEST.length + 1], REQUEST.length + 1);
+      DatagramPacket packet = new DatagramPacket(buffer, buffer.length);
       try {
         socket.receive(packet);
         byte[] payload = Arrays.copyOf(packet.getData(), packet.getLength());
         boolean isRequest = Arrays.equals(payload, REQUEST);
-        if ((isRequest || Arrays.equals(payload, REPLY))
+        if (payload.length > REQUEST.length) {
+ datagramListener.accept(payload, new InetSocketAddress(packet.getAddress(), packet.getPort()));
+ } else if ((isRequest || Arrays.equals(payload, REPLY))
             && sourceListener.test(Address.of(packet.getAddress(), packet.getPort()))
             && isRequest) {
           socket.send(new DatagramPacket(REPLY, REPLY.length, packet.getSocketAddress()));

@@ -1,5 +1,6 @@
 package hometree.transport.route;
 
+import java.util.ArrayList;
 import hometree.model.DeviceId;
 import hometree.transport.Address;
 import java.util.List;
@@ -21,6 +22,15 @@ public sealed interface Route {
 
   /** Returns a phrase for people, such as {@code through nas}. */
   String describe(Function<DeviceId, String> deviceNames);
+
+  /** Returns the members from {@code source} to {@code target}, both included. */
+  default List<DeviceId> createPath(DeviceId source, DeviceId target) {
+    List<DeviceId> path = new ArrayList<>(List.of(source, target));
+    if (this instanceof Chain chain) {
+      path.addAll(1, chain.members());
+    }
+    return path;
+  }
 
   /** A TCP connection between the two devices, whichever of them dials. */
   record Direct() implements Route {

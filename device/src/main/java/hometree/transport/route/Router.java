@@ -149,7 +149,7 @@ public final class Router {
       DeviceId device = path.getFirst();
       listRoutes(device).stream()
           .filter(route -> !(route instanceof Route.Relayed))
-          .filter(route -> createPath(route, device).equals(path.reversed()))
+          .filter(route -> route.createPath(localDevice, device).equals(path.reversed()))
           .forEach(route -> handleProbeReply(device, route, probe.sentNanos()));
     }
   }
@@ -195,17 +195,9 @@ public final class Router {
     if (route instanceof Route.Relayed relay) {
       network.sendRelayedProbe(relay, device, nowNanos);
     } else {
-      List<DeviceId> path = createPath(route, device);
+      List<DeviceId> path = route.createPath(localDevice, device);
       network.sendMessage(path.get(1), new Probe(path, false, nowNanos));
     }
-  }
-
-  private List<DeviceId> createPath(Route route, DeviceId device) {
-    List<DeviceId> path = new ArrayList<>(List.of(localDevice, device));
-    if (route instanceof Route.Chain chain) {
-      path.addAll(1, chain.members());
-    }
-    return path;
   }
 
   private List<Route> listRoutes(DeviceId device) {

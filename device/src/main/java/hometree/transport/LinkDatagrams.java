@@ -1,0 +1,126 @@
+package hometree.transport;
+
+import hometree.codec.ByteWriter;
+import hometree.codec.MalformedDataException;
+import hometree.model.DeviceId;
+import hometree.transport.channel.Connection;
+import hometree.transport.channel.Link;
+import hometree.transport.discovery.Prober;
+import hometree.transport.route.PathMonitor;
+import hometree.transport.route.PathProbe;
+import hometree.transport.tls.DatagramKey;
+import java.net.Inet6Address;
+import java.net.InetSocketAddress;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Carries a {@link PathMonitor}'s probes in UDP datagrams beside the direct links. Thread-safe. */
+final class LinkDatagrams implements PathMonitor.Network {
+  private static final Logger LOG = LoggerFactory.getLogger(LinkDatagrams.class);
+
+  /** The UDP payloads that fill an Ethernet frame. */
+  private static final int LARGE_IPV4_BYTES = 1472;
+
+  private static final int LARGE_IPV6_BYTES = 1452;
+
+  /** {@code address} is null while the peer's UDP port is unknown. */
+  private record Endpoint(Link link, DatagramKey key, @Nullable InetSocketAddress address) {}
+
+  private final Peers peers;
+  private final Prober prober;
+  private final Map<DeviceId, Endpoint> endpoints = new ConcurrentHashMap<>();
+
+  LinkDatagrams(Peers peers, Prober prober) {
+    this.peers = peers;
+    this.prober = prober;
+  }
+
+  /** Replaces the peer's previous link, unless {@code link} is relayed. */
+  void addLink(Link link, long localRunId, Hello peerHello) {
+    if (link.isDirect()) {
+      byte[] secret =
+          new ByteWriter()
+              .writeLong(link.getId())
+              .writeLong(localRunId ^ link.getRunId())
+              .toByteArray();
+      InetSocketAddress address = findAddress(link.getConnection(), peerHello);
+      endpoints.put(link.getDevice(), new Endpoint(link, new DatagramKey(secret), address));
+    }
+  }
+
+  /** Passes the probe in {@code datagram}, if it belongs to an open link, to {@code receiver}. */
+  void handleDatagram(
+      byte[] datagram, InetSocketAddress source, BiConsumer<DeviceId, PathProbe> receiver) {
+    for (Endpoint endpoint : endpoints.values()) {
+      Link link = endpoint.link();
+      byte[] plaintext = link.isClosed() ? null : endpoint.key().decrypt(datagram);
+      if (plaintext != null && source.getAddress().equals(link.getConnection().getRemoteHost())) {
+        // A NAT may have changed the port.
+        endpoints.replace(link.getDevice(), endpoint, new Endpoint(link, endpoint.key(), source));
+        try {
+          receiver.accept(link.getDevice(), PathProbe.decode(plaintext));
+        } catch (MalformedDataException e) {
+          LOG.debug("device {} has sent a malformed probe: {}", link.getDevice(), e.getMessage());
+        }
+      }
+    }
+  }
+
+  @Override
+  public void sendProbe(DeviceId neighbor, PathProbe probe) {
+    Endpoint endpoint = endpoints.get(neighbor);
+    InetSocketAddress address = endpoint == null ? null : endpoint.address();
+    if (endpoint == null || address == null || endpoint.link().isClosed()) {
+      return;
+    }
+    byte[] plaintext = probe.encode();
+    if (probe.kind() == PathProbe.Kind.LARGE) {
+      boolean isIpv6 = address.getAddress() instanceof Inet6Address;
+      plaintext =
+          Arrays.copyOf(
+              plaintext,
+              (isIpv6 ? LARGE_IPV6_BYTES : LARGE_IPV4_BYTES) - DatagramKey.OVERHEAD_BYTES);
+    }
+    prober.sendDatagram(endpoint.key().encrypt(plaintext), address);
+  }
+
+  @Override
+  public long getRoundTripNanos(DeviceId neighbor) {
+    return findLink(neighbor).map(link -> link.getChannel().getRoundTripNanos()).orElse(0L);
+  }
+
+  @Override
+  public void keepLinkAlive(DeviceId neighbor) {
+    findLink(neighbor).ifPresent(Link::restartTimeout);
+  }
+
+  @Override
+  public void handleReply(DeviceId device, long sentNanos) {
+    peers.getPeer(device).recordProbeReply(sentNanos);
+  }
+
+  private Optional<Link> findLink(DeviceId neighbor) {
+    return Optional.ofNullable(endpoints.get(neighbor)).map(Endpoint::link);
+  }
+
+  /** A device receives datagrams on the number of its TCP port. */
+  private static @Nullable InetSocketAddress findAddress(Connection connection, Hello peerHello) {
+    Address dialedAddress = connection.getDialedAddress();
+    int port =
+        dialedAddress != null
+            ? dialedAddress.port()
+            : peerHello.addresses().stream()
+                .filter(address ->
+                    address.findLiteralHost().equals(Optional.of(connection.getRemoteHost())))
+                .mapToInt(Address::port)
+                .findFirst()
+                .orElse(peerHello.observablePort());
+    return port == 0 ? null : new InetSocketAddress(connection.getRemoteHost(), port);
+  }
+}

@@ -1,0 +1,99 @@
+package hometree.transport.route;
+
+import hometree.content.PathState;
+import hometree.model.DeviceId;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongSupplier;
+
+/**
+ * Tells why a device's connections are silent. It probes with datagrams, which do not wait for
+ * TCP's retransmissions. See {@code journal/congested-paths.md}. Thread-safe.
+ */
+public final class PathMonitor {
+  /** The monitor's actions. None may block. */
+  public interface Network {
+    /** Sends {@code probe} in a datagram, if there is a direct link to {@code neighbor}. */
+    void sendProbe(DeviceId neighbor, PathProbe probe);
+
+    /** Returns the shortest round trip of the link to {@code neighbor}. */
+    long getRoundTripNanos(DeviceId neighbor);
+
+    /** Restarts the timeout of the link to {@code neighbor}. */
+    void keepLinkAlive(DeviceId neighbor);
+
+    /** Reports that {@code device} has answered a probe that was sent at {@code sentNanos}. */
+    void handleReply(DeviceId device, long sentNanos);
+  }
+
+  private final DeviceId localDevice;
+  private final Network network;
+  private final LongSupplier nanoClock;
+  private final Map<DeviceId, PathCondition> conditions = new HashMap<>();
+
+  public PathMonitor(DeviceId localDevice, Network network, LongSupplier nanoClock) {
+    this.localDevice = localDevice;
+    this.network = network;
+    this.nanoClock = nanoClock;
+  }
+
+  public synchronized PathState getState(DeviceId device) {
+    return getCondition(device).getState(nanoClock.getAsLong());
+  }
+
+  /** Returns whether recent congestion explains why the connections to {@code device} are silent. */
+  public synchronized boolean isBackoffExpected(DeviceId device) {
+    return getCondition(device).isBackoffExpected(nanoClock.getAsLong());
+  }
+
+  /** Probes {@code route}. Rate-limited; call it while waiting for {@code device}. */
+  public void probeRoute(DeviceId device, Route route) {
+    if (route instanceof Route.Relayed) {
+      return;
+    }
+    List<DeviceId> path = route.createPath(localDevice, device);
+    long nowNanos = nanoClock.getAsLong();
+    List<PathProbe.Kind> kinds;
+    synchronized (this) {
+      kinds = getCondition(device).claimProbes(path, nowNanos);
+    }
+    for (PathProbe.Kind kind : kinds) {
+      forwardProbe(
+          path.get(1), new PathProbe(path, kind, false, isBackoffExpected(device), nowNanos, 0));
+    }
+  }
+
+  /** Forwards, answers or records {@code probe}, if its path leads from {@code neighbor} to here. */
+  public void handleProbe(DeviceId neighbor, PathProbe probe) {
+    List<DeviceId> path = probe.path();
+    int index = path.indexOf(localDevice);
+    if (index < 1 || !path.get(index - 1).equals(neighbor)) {
+      return;
+    }
+    if (probe.keepsLinksAlive()) {
+      network.keepLinkAlive(neighbor);
+    }
+    if (index + 1 < path.size()) {
+      forwardProbe(path.get(index + 1), probe);
+    } else if (!probe.isReply()) {
+      network.sendProbe(neighbor, probe.createReply());
+    } else if (recordReply(probe)) {
+      network.handleReply(path.getFirst(), probe.sentNanos());
+    }
+  }
+
+  private void forwardProbe(DeviceId neighbor, PathProbe probe) {
+    network.sendProbe(
+        neighbor, probe.isReply() ? probe : probe.addHop(network.getRoundTripNanos(neighbor)));
+  }
+
+  private synchronized boolean recordReply(PathProbe reply) {
+    PathCondition condition = conditions.get(reply.path().getFirst());
+    return condition != null && condition.recordReply(reply, nanoClock.getAsLong());
+  }
+
+  private PathCondition getCondition(DeviceId device) {
+    return conditions.computeIfAbsent(device, _ -> new PathCondition(nanoClock.getAsLong()));
+  }
+}
