@@ -255,6 +255,7 @@ interface Status {
   /** If true, the members that describe the household are absent. */
   scoped: boolean;
   paused: boolean;
+  metered?: boolean;
   retired: boolean;
   transfer?: { received_bytes: number; total_bytes: number };
   pending_changes: number;
@@ -286,6 +287,20 @@ interface Relay {
   state: "unused" | "connecting" | "registered" | "failed";
   device_count: number;
   last_error: string | null;
+}
+
+interface PortMapping {
+  enabled: boolean;
+  phones: boolean;
+  state: "off" | "pending" | "mapped" | "failed";
+  address: string | null;
+  phone_port: number | null;
+  error: string | null;
+}
+
+interface MeteredSetting {
+  mode: "on" | "off" | "auto";
+  metered: boolean;
 }
 
 interface Volume {

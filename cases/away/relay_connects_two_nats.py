@@ -1,7 +1,7 @@
 """Through a relay on port 443, a laptop joins, syncs and reads in both directions, over one link (docs/away.md).
 
 Both sites are behind a symmetric NAT, and the hotel passes only TCP port 443. At home again, the laptop connects
-directly. `--control` uses cone NATs, and the hotel passes every port.
+directly. With `--control` the hotel passes every port.
 """
 
 from away_support import Internet, Relay, add_relays, find_read_violation, get_route, require_condition, share_file
@@ -10,7 +10,7 @@ from network_support import IS_CONTROL, Fixture, run_case
 
 
 def find_violation(fixture: Fixture) -> str | None:
-    internet = Internet(fixture, is_symmetric=not IS_CONTROL)
+    internet = Internet(fixture)
     if not IS_CONTROL:
         internet.hotel.set_rules(filter_rule='meta l4proto udp drop; iifname "lan" tcp dport != 443 drop')
     relay = Relay(internet, 443)

@@ -38,7 +38,7 @@ public final class ReadDeadline {
 
   /** Continues a read that has waited for {@code elapsed} and has received no content yet. */
   public static ReadDeadline resumeAfter(Duration elapsed) {
-    return new ReadDeadline(Collections.min(List.of(elapsed, Protocol.REFUSAL_TIMEOUT)));
+    return new ReadDeadline(Collections.min(List.of(elapsed, Protocol.REFUSAL_TIMEOUT.plus(MIN_ANSWER_TIME))));
   }
 
   /** Returns a deadline that started {@code elapsed} ago. */
@@ -76,7 +76,8 @@ public final class ReadDeadline {
   /** Returns how long the stream of a holder may be silent. */
   public Duration getHolderSilenceLimit() {
     Duration remaining = Protocol.REFUSAL_TIMEOUT.minus(getElapsed());
-    return Collections.max(List.of(remaining, MIN_ANSWER_TIME));
+    // A holder that was found late has half of the time, so that the refusal is not late too.
+    return Collections.max(List.of(remaining, MIN_ANSWER_TIME.dividedBy(allowsRetryOfHolder() ? 1 : 2)));
   }
 
   /** Returns whether a holder that has stalled can be given another try before the refusal. */

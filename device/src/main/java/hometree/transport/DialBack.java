@@ -40,7 +40,7 @@ final class DialBack {
         throw new IOException("device " + peer.getId() + " has disconnected");
       }
       peer.sendMessage(new RouteMessage.DialBack(request.token()));
-      Connection connection = awaitConnection(result, timeout);
+      Connection connection = awaitResult(result, timeout);
       scope.register(connection.getSocket());
       return connection;
     } catch (IOException e) {
@@ -67,7 +67,8 @@ final class DialBack {
     });
   }
 
-  private static Connection awaitConnection(CompletableFuture<Connection> result, Duration timeout)
+  /** Waits for what the other device sends in response to a request on the link. */
+  static <T> T awaitResult(CompletableFuture<T> result, Duration timeout)
       throws IOException {
     try {
       return result.get(timeout.toNanos(), TimeUnit.NANOSECONDS);

@@ -32,12 +32,10 @@ final class LinkDatagrams implements PathMonitor.Network {
   /** {@code address} is null while the peer's UDP port is unknown. */
   private record Endpoint(Link link, DatagramKey key, @Nullable InetSocketAddress address) {}
 
-  private final Peers peers;
   private final Prober prober;
   private final Map<DeviceId, Endpoint> endpoints = new ConcurrentHashMap<>();
 
-  LinkDatagrams(Peers peers, Prober prober) {
-    this.peers = peers;
+  LinkDatagrams(Prober prober) {
     this.prober = prober;
   }
 
@@ -98,11 +96,6 @@ final class LinkDatagrams implements PathMonitor.Network {
   @Override
   public void keepLinkAlive(DeviceId neighbor) {
     findLink(neighbor).ifPresent(Link::restartTimeout);
-  }
-
-  @Override
-  public void handleReply(DeviceId device, long sentNanos) {
-    peers.getPeer(device).recordProbeReply(sentNanos);
   }
 
   private Optional<Link> findLink(DeviceId neighbor) {

@@ -19,6 +19,7 @@ final class NetworkWatcher implements ReachabilityMonitor.Network, AutoCloseable
   private final PeerDirectory directory;
   private final ReachabilityMonitor monitor;
   private final @Nullable Discovery discovery;
+  private final Runnable hostChangeListener;
   private List<InetAddress> hosts;
   private boolean isEnabled;
   private boolean closed;
@@ -27,7 +28,8 @@ final class NetworkWatcher implements ReachabilityMonitor.Network, AutoCloseable
       LinkManager links,
       Listener listener,
       PeerDirectory directory,
-      @Nullable Discovery discovery) {
+      @Nullable Discovery discovery, Runnable hostChangeListener) {
+ this.hostChangeListener = hostChangeListener;
     this.links = links;
     this.listener = listener;
     this.directory = directory;
@@ -145,6 +147,7 @@ final class NetworkWatcher implements ReachabilityMonitor.Network, AutoCloseable
       links.refreshAddresses();
       setEnabled(isEnabled);
     }
+    hostChangeListener.run();
     links.reconnectAll();
   }
 }

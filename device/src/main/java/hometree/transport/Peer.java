@@ -95,6 +95,10 @@ final class Peer {
         .anyMatch(link -> link.isDirect() && link.getConnection().getDialedAddress() == null);
   }
 
+  boolean hasPunchedLink() {
+ return listLinks().stream().anyMatch(link -> link.getConnection().getSocket().isPunched());
+}
+
   boolean hasDirectLink() {
     return hasDirectLink;
   }
@@ -238,6 +242,9 @@ final class Peer {
     }
     connected = true;
     provenRoute = link.getConnection().getDialedAddress() != null ? Route.DIRECT : null;
+    if (link.getConnection().getSocket().isPunched()) {
+ markDialable();
+}
     hasDirectLink = linksByRun.values().stream().anyMatch(Link::isDirect);
     refusesThisDevice = false;
     lastError = null;

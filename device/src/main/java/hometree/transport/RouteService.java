@@ -1,5 +1,7 @@
 package hometree.transport;
 
+import hometree.transport.channel.ConnectionRace;
+import java.util.Collections;
 import java.time.temporal.ChronoUnit;
 import java.net.InetSocketAddress;
 import hometree.transport.discovery.Prober;
@@ -35,6 +37,11 @@ final class RouteService implements RelayPool.Listener {
   /** While a direct neighbor's bytes keep arriving, probes would only take its bandwidth. */
   private static final Duration MIN_SILENCE_FOR_PROBES = Duration.ofMillis(200);
 
+  /** The delay between attempts to replace a relayed link doubles within these limits. */
+  private static final Duration MIN_UPGRADE_DELAY = Duration.ofSeconds(5);
+
+  private static final Duration MAX_UPGRADE_DELAY = Duration.ofHours(1);
+
   /** What routes need from the links. */
   interface Links {
     TransportHandler getHandler();
@@ -46,6 +53,7 @@ final class RouteService implements RelayPool.Listener {
     void establishLink(Peer peer, Connection connection) throws IOException;
   }
 
+  private final DeviceId localDevice;
   private final Peers peers;
   private final PeerDirectory directory;
   private final HelloFactory hellos;
@@ -73,6 +81,7 @@ final class RouteService implements RelayPool.Listener {
       SocketRegistry sockets,
       TaskGroup threads,
       Links links) {
+    this.localDevice = localDevice;
     this.peers = peers;
     this.directory = directory;
     this.hellos = hellos;
@@ -85,8 +94,8 @@ final class RouteService implements RelayPool.Listener {
             localDevice,
             new RouterActions(peers, directory, relays, threads, this::dialRelayedLink),
             SystemTaskRunner.INSTANCE);
-    datagrams = new LinkDatagrams(peers, prober);
- paths = new PathMonitor(localDevice, datagrams, System::nanoTime);
+    datagrams = new LinkDatagrams(prober);
+ paths = new PathMonitor(localDevice, datagrams, router, System::nanoTime);
     dialer =
         new StreamDialer(peers, directory, router, relays, addressDialer, hellos, sockets, threads);
     server = new StreamServer(router, dialer, threads, links::getHandler, links::serveSocket);
@@ -156,13 +165,10 @@ final class RouteService implements RelayPool.Listener {
   void sendPing(DeviceId device) {
     Peer peer = peers.getPeer(device);
     List<Route> routes = rankRoutes(device);
-    if (!routes.isEmpty()) {
-      paths.probeRoute(device, routes.getFirst());
+    paths.probeRoutes(device, routes);
+    if (paths.getState(device) != PathState.CONGESTED) {
+      peer.listLinks().forEach(Link::sendPing);
     }
-    if (paths.getState(device) == PathState.CONGESTED) {
-      return; // The datagrams show that the device runs.
-    }
-    peer.listLinks().forEach(Link::sendPing);
     if (peer.hasDirectLink() && getSilence(device).compareTo(MIN_SILENCE_FOR_PROBES) < 0) {
       return;
     }
@@ -199,6 +205,9 @@ final class RouteService implements RelayPool.Listener {
     router.addLink(link.getDevice(), link.getConnection().getRoute());
     interfaces.forgetMeasurement(link.getDevice());
     handlePresenceChange(); // The link may have admitted the device.
+    if (!link.isDirect() && localDevice.compareTo(link.getDevice()) < 0) {
+      scheduleUpgrade(link, MIN_UPGRADE_DELAY);
+    }
   }
 
   /** Reports that the last link to {@code device} has ended. */
@@ -212,6 +221,8 @@ final class RouteService implements RelayPool.Listener {
       case RouteMessage.Advertisement advertisement ->
           router.handleAdvertisement(peer.getId(), advertisement);
       case RouteMessage.Probe probe -> router.handleProbe(peer.getId(), probe);
+case RouteMessage.PunchRequest request -> dialer.getPuncher().handleRequest(peer, request.token(), sockets, links::serveSocket);
+case RouteMessage.PunchAddress address -> dialer.getPuncher().handleAddress(peer, address);
       case RouteMessage.DialBack request -> {
         if (peer.getDialBackPermits().tryAcquire()) {
           threads.execute(() -> serveDialBack(peer, request.token()));
@@ -264,15 +275,39 @@ final class RouteService implements RelayPool.Listener {
     }
   }
 
+  /** Tries a simultaneous open after {@code delay}, by when a backlog has usually crossed. */
+  private void scheduleUpgrade(Link link, Duration delay) {
+    var _ = threads.schedule(() -> {
+      Peer peer = peers.getPeer(link.getDevice());
+      if (link.isClosed()) {
+        return;
+      }
+      try {
+        dialLink(peer, scope -> dialer.connectThroughNats(peer, scope));
+      } catch (IOException e) {
+        LOG.debug("the link to device {} stays relayed: {}", peer.getId(), e.toString());
+        scheduleUpgrade(link, Collections.min(List.of(delay.multipliedBy(2), MAX_UPGRADE_DELAY)));
+      }
+    }, delay);
+  }
+
   private void dialRelayedLink(Peer peer, Route.Relayed relay) {
+    try {
+      dialLink(peer, scope -> dialer.connectThroughRelay(peer, relay, scope));
+    } catch (IOException e) {
+      peer.recordFailure(e);
+      relays.requestTest(relay);
+    }
+  }
+
+  private void dialLink(Peer peer, ConnectionRace.Attempt attempt) throws IOException {
     SocketRegistry scope = sockets.createChild();
     var timeout = threads.schedule(() -> scope.setEnabled(false), Acceptor.HANDSHAKE_TIMEOUT);
     try {
-      links.establishLink(peer, dialer.connectThroughRelay(peer, relay, scope));
+      links.establishLink(peer, attempt.connect(scope));
     } catch (IOException e) {
       scope.setEnabled(false);
-      peer.recordFailure(e);
-      relays.requestTest(relay);
+ throw e;
     } finally {
       timeout.cancel();
     }

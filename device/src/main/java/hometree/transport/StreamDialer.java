@@ -32,6 +32,7 @@ final class StreamDialer {
   private final SocketRegistry sockets;
   private final Executor executor;
   private final DialBack dialBack = new DialBack();
+  private final HolePuncher puncher;
 
   StreamDialer(
       Peers peers,
@@ -50,11 +51,16 @@ final class StreamDialer {
     this.hellos = hellos;
     this.sockets = sockets;
     this.executor = executor;
+ puncher = new HolePuncher(relays, executor);
   }
 
   DialBack getDialBack() {
     return dialBack;
   }
+
+  HolePuncher getPuncher() {
+ return puncher;
+}
 
   /** Opens a stream to {@code device} over one of {@code routes}, or directly if there is none. */
   Connection openStream(
@@ -78,6 +84,11 @@ final class StreamDialer {
   Connection connectThroughRelay(Peer peer, Route.Relayed relay, SocketRegistry scope)
       throws IOException {
     return connectOver(relays.connect(relay, peer.getId(), scope), peer);
+  }
+
+  /** Returns a TLS connection to {@code peer} by a simultaneous open, before any hello. */
+  Connection connectThroughNats(Peer peer, SocketRegistry scope) throws IOException {
+    return connectOver(puncher.requestSocket(peer, scope), peer);
   }
 
   private Connection openTunnel(List<DeviceId> path, Duration timeout, SocketRegistry scope)
@@ -158,6 +169,11 @@ final class StreamDialer {
   private Connection connectDirectly(Peer peer, Duration timeout, SocketRegistry scope)
       throws IOException {
     Hello hello = hellos.createHello(Hello.Purpose.STREAM, peer);
+    if (peer.hasPunchedLink()) {
+      ConnectionRace race = new ConnectionRace(executor, timeout);
+      race.addAttempt(child -> exchangeHellos(connectThroughNats(peer, child), peer, hello, timeout));
+      return race.awaitWinner(scope, timeout, "device " + peer.getId());
+    }
     ConnectionRace.Attempt outbound =
         child -> dialStream(peer, directory.getAddresses(peer.getId()), hello, timeout, child);
     if (!peer.hasInboundLink()) {

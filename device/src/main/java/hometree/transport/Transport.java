@@ -1,5 +1,7 @@
 package hometree.transport;
 
+import hometree.runtime.Scheduler;
+import hometree.transport.mapping.PortMapping;
 import hometree.content.PathState;
 import hometree.content.ContentPeers;
 import hometree.content.ContentStream;
@@ -41,6 +43,7 @@ public final class Transport implements ContentPeers, AutoCloseable {
   private final Listener listener;
   private final LinkManager links;
   private final NetworkWatcher network;
+  private final PortMapping mapping;
   private final Object pauseLock = new Object();
   private volatile boolean paused;
   private boolean started;
@@ -64,7 +67,8 @@ public final class Transport implements ContentPeers, AutoCloseable {
         options.discovery()
             ? new Discovery(localDevice, listener.getPort(), links::handleDiscovered)
             : null;
-    network = new NetworkWatcher(links, listener, directory, discovery);
+    mapping = new PortMapping(store, listener.getPort(), Scheduler.ofSystem());
+    network = new NetworkWatcher(links, listener, directory, discovery, mapping::requestRenewal);
   }
 
   /**
@@ -77,6 +81,7 @@ public final class Transport implements ContentPeers, AutoCloseable {
     started = true;
     applySettings();
     network.startMonitoring();
+ mapping.requestRenewal();
     return links.startAccepting();
   }
 
@@ -140,7 +145,7 @@ public final class Transport implements ContentPeers, AutoCloseable {
 
   /** Returns where peers can connect, as of the last {@link #refresh}. */
   public List<Address> getAddresses() {
-    return Stream.concat(links.getAddresses().stream(), getManualAddresses(localDevice).stream())
+    return Stream.of(links.getAddresses().stream(), getManualAddresses(localDevice).stream(), Stream.ofNullable(mapping.getStatus().address())).flatMap(Function.identity())
         .distinct()
         .toList();
   }
@@ -163,6 +168,10 @@ public final class Transport implements ContentPeers, AutoCloseable {
       links.dialNow(device);
     }
   }
+
+  public PortMapping getPortMapping() {
+ return mapping;
+}
 
   public RelayPool getRelays() {
     return links.getRoutes().getRelays();
@@ -287,6 +296,7 @@ public final class Transport implements ContentPeers, AutoCloseable {
     }
     listener.close();
     network.close();
+ mapping.close();
     threads.close();
   }
 

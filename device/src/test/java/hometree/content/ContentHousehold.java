@@ -2,6 +2,7 @@ package hometree.content;
 
 import hometree.codec.BodyCodec;
 import hometree.content.peer.NegativeCache;
+import hometree.content.pin.PinHold;
 import hometree.content.pin.PinManager;
 import hometree.media.TestPrograms;
 import hometree.media.thumbnail.ProgramRunner;
@@ -103,6 +104,7 @@ public final class ContentHousehold implements AutoCloseable {
     final Path cacheDirectory;
     final AtomicInteger acceptedStreamCount = new AtomicInteger();
     volatile ContentService content;
+    final MeteredLink meteredLink;
     volatile PinManager pins;
 
     /** Takes effect at the next {@link #restart}. */
@@ -140,6 +142,7 @@ public final class ContentHousehold implements AutoCloseable {
               RecordKey.ofHousehold(Fields.MEMBER_PREFIX + id),
               BodyCodec.encodeMember(new Member(id, name, "AAAA"))));
       volume = new MemoryVolume(replica, portable ? "travel" : "disk", portable);
+      meteredLink = new MeteredLink(replica.getStore(), () -> false);
       tree = new Tree(replica);
       cacheDirectory = directory.resolve(name);
       content = createService();
@@ -149,7 +152,7 @@ public final class ContentHousehold implements AutoCloseable {
               replica,
               tree::getView,
               content,
-              () -> isRecovering.getAsBoolean());
+              () -> isRecovering.getAsBoolean(), new PinHold(meteredLink, volume));
     }
 
     void restart() {
@@ -161,7 +164,7 @@ public final class ContentHousehold implements AutoCloseable {
               replica,
               tree::getView,
               content,
-              () -> isRecovering.getAsBoolean());
+              () -> isRecovering.getAsBoolean(), new PinHold(meteredLink, volume));
     }
 
     void setConnected(boolean value) {

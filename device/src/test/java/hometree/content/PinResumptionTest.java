@@ -46,6 +46,23 @@ class PinResumptionTest extends CopyTestBase {
   }
 
   @Test
+  void meteredLinkHoldsPinsAndNoRead() {
+    Id held = publishFile("held", BYTES);
+    Id read = publishFile("read", createBytes(2, 50_000));
+    laptop.meteredLink.setMode(MeteredLink.Mode.ON);
+
+    laptop.pins.addPin("/Devices/nas", false);
+
+    waitUntil("no file is queued", () -> laptop.pins.createReport().queuedFileCount() == 0);
+    assertThat(laptop.pins.createReport().toString()).contains(MeteredLink.HOLD_REASON);
+    assertThat(laptop.content.getCache().getStoredBytes(new ContentKey(held, held, BYTES.length))).isZero();
+    assertThat(laptop.readFile(read)).isEqualTo(createBytes(2, 50_000));
+
+    laptop.meteredLink.setMode(MeteredLink.Mode.AUTO);
+    waitUntil("the pin is ready", () -> laptop.pins.createReport().ready());
+  }
+
+  @Test
   void repeatedPinRequestRetriesAtOnce() {
     failFirstDownload();
 

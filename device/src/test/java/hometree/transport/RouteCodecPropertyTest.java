@@ -2,6 +2,7 @@ package hometree.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hometree.transport.route.PathProbe;
 import hometree.model.DeviceId;
 import hometree.model.HometreeException;
 import hometree.transport.membership.Invitation;
@@ -46,10 +47,13 @@ class RouteCodecPropertyTest {
       for (RouteMessage message :
           List.of(
               new RouteMessage.DialBack(random.nextLong()),
+new RouteMessage.PunchRequest(random.nextLong()), new RouteMessage.PunchAddress(random.nextLong(), new Address("192.0.2.1", index + 1)),
               new RouteMessage.Advertisement(links),
               new RouteMessage.Probe(devices, random.nextBoolean(), random.nextLong()))) {
         checkCodec(message, message.encode(), RouteMessage::decode);
       }
+      PathProbe probe = new PathProbe(devices, PathProbe.Kind.values()[index % 3], random.nextBoolean(), random.nextBoolean(), random.nextLong(), index);
+      checkCodec(probe, probe.encode(), PathProbe::decode);
       StreamRequest request = new StreamRequest(StreamRequest.Service.TUNNEL, devices);
       checkCodec(request, request.encode(), StreamRequest::decode);
     }

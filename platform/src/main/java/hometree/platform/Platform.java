@@ -86,6 +86,11 @@ public interface Platform {
     return () -> {};
   }
 
+  /** Returns whether the system reports the network of the default route as metered. May block. */
+  default boolean isNetworkMetered() {
+    return false;
+  }
+
   default PageMemory getPageMemory() {
     return PageMemory.PORTABLE;
   }

@@ -2,6 +2,7 @@ package hometree.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import hometree.api.endpoint.RemoteEndpoints;
 import hometree.api.access.Credential;
 import hometree.api.access.LocalAccounts;
 import hometree.api.access.LoginCodes;
@@ -100,6 +101,7 @@ public final class ApiServer implements AutoCloseable {
                 new LocalDirectoryEndpoints(),
                 new DeviceEndpoints(node),
                 new RouteEndpoints(node.getRouteSettings()),
+ new RemoteEndpoints(node.getRouteSettings().getPortMapping(), node.getMeteredLink()),
                 new RecoveryEndpoints(node.getRecoveryService()),
                 new BundleEndpoints(node),
                 new StatusEndpoints(node),

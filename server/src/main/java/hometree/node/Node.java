@@ -1,5 +1,7 @@
 package hometree.node;
 
+import hometree.content.pin.PinHold;
+import hometree.content.MeteredLink;
 import hometree.content.ContentService;
 import hometree.content.cache.ExcludedContentEvictor;
 import hometree.content.pin.PinManager;
@@ -69,6 +71,7 @@ public final class Node implements AutoCloseable {
   private final RouteSettings routes;
   private final RecoveryService recovery;
   private final PauseSwitch pause;
+  private final MeteredLink meteredLink;
   private final InvitationService invitations;
   private final Tree tree;
   private final BundleService bundles;
@@ -127,6 +130,7 @@ public final class Node implements AutoCloseable {
     recovery = new RecoveryService(replica, devices, Futures.awaitResult(key));
     routes = new RouteSettings(replica, transport, devices);
     pause = new PauseSwitch(transport, directory);
+    meteredLink = new MeteredLink(store, Platform.detectPlatform()::isNetworkMetered);
     invitations =
         new InvitationService(
             replica,
@@ -198,7 +202,7 @@ public final class Node implements AutoCloseable {
     pins =
         registerForClose(
             PinManager.start(
-                scheduler, replica, tree::getBackgroundView, content, engine::isRecovering));
+                scheduler, replica, tree::getBackgroundView, content, engine::isRecovering, new PinHold(meteredLink, volumes.getLocalFiles())));
     startSyncing(Futures.awaitResult(key).getPublicKey());
   }
 
@@ -274,6 +278,10 @@ public final class Node implements AutoCloseable {
   public BundleService getBundleService() {
     return bundles;
   }
+
+  public MeteredLink getMeteredLink() {
+ return meteredLink;
+}
 
   public RouteSettings getRouteSettings() {
     return routes;
@@ -426,8 +434,9 @@ public final class Node implements AutoCloseable {
             .orTimeout(STARTUP_GRACE.toMillis(), TimeUnit.MILLISECONDS)
             .whenComplete((_, _) -> engine.endStartupGrace());
     registerForClose(engine.startTimer());
+    Job meteredCheck = registerForClose(meteredLink.startChecks(scheduler));
     try {
-      registerForClose(Platform.detectPlatform().watchRoutes(transport::handleRouteChange));
+      registerForClose(Platform.detectPlatform().watchRoutes(() -> { transport.handleRouteChange(); meteredCheck.signalAfter(MeteredLink.SETTLE_DELAY); }));
     } catch (IOException e) {
       LoggerFactory.getLogger(Node.class)
           .info("routes are polled, because their notifications are denied: {}", e.getMessage());

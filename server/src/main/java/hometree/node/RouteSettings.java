@@ -1,5 +1,6 @@
 package hometree.node;
 
+import hometree.transport.mapping.PortMapping;
 import hometree.index.Household;
 import hometree.index.RecordTable;
 import hometree.index.ReplicaSnapshot;
@@ -79,6 +80,10 @@ public final class RouteSettings {
       transport.setManualAddresses(device, addresses);
     }
   }
+
+  public PortMapping getPortMapping() {
+ return transport.getPortMapping();
+}
 
   public List<RelayPool.RelayStatus> listRelays() {
     return transport.getRelays().listRelays();

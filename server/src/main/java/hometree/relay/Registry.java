@@ -131,6 +131,16 @@ final class Registry {
     return splice;
   }
 
+  /** Returns the device that has signed {@code ticket}, or null if it is forged or was used. */
+  synchronized @Nullable Device redeemSignature(Ticket.Caller ticket) {
+    Device caller = devicesByHandle.get(ticket.callerHandle());
+    if (caller == null || !ticket.isSignedWith(caller.secret) || !caller.tickets.tryUse(ticket.sequence())) {
+      metrics.recordRefusal(Refusal.TICKET);
+      return null;
+    }
+    return caller;
+  }
+
   synchronized List<String> listTokenFingerprints() {
     return List.copyOf(households.keySet());
   }
@@ -156,13 +166,12 @@ final class Registry {
   }
 
   private @Nullable Splice startSplice(Ticket.Caller ticket) {
-    Device caller = devicesByHandle.get(ticket.callerHandle());
+    Device caller = redeemSignature(ticket);
+    if (caller == null) {
+      return null;
+    }
     Device callee = devicesByHandle.get(ticket.calleeHandle());
-    if (caller == null
-        || callee == null
-        || !caller.household.equals(callee.household)
-        || !ticket.isSignedWith(caller.secret)
-        || !caller.tickets.tryUse(ticket.sequence())) {
+    if (callee == null || !caller.household.equals(callee.household)) {
       metrics.recordRefusal(Refusal.TICKET);
       return null;
     }

@@ -1,5 +1,6 @@
 package hometree.relay;
 
+import io.netty.buffer.Unpooled;
 import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
 import hometree.transport.Address;
@@ -180,6 +181,13 @@ public final class RelayServer implements AutoCloseable {
     }
 
     private void startDataConnection(Ticket ticket) {
+      if (ticket instanceof Ticket.Caller caller && caller.calleeHandle() == Ticket.OBSERVER_HANDLE) {
+        if (registry.redeemSignature(caller) != null) {
+          channel.writeAndFlush(Unpooled.wrappedBuffer(Ticket.encodeObservation(channel.remoteAddress())));
+        }
+        channel.close();
+        return;
+      }
       Splice splice = registry.redeemTicket(ticket);
       if (splice == null) {
         channel.close();

@@ -718,6 +718,29 @@ paths:
       responses:
         "200": { $ref: "#/components/responses/Empty" }
         default: { $ref: "#/components/responses/Problem" }
+  /v1/remote:
+    get:
+      summary: The state of this device's port mapping
+      x-owner-only: true
+      x-always-answers: true
+      responses:
+        "200": { $ref: "#/components/responses/PortMapping" }
+        default: { $ref: "#/components/responses/Problem" }
+    put:
+      summary: Keep this device's port mapped on the router, which is asked in the background
+      x-owner-only: true
+      x-always-answers: true
+      parameters: [{ name: phones, in: query, description: Also map the port of the LAN listener, schema: { type: boolean } }]
+      responses:
+        "200": { $ref: "#/components/responses/PortMapping" }
+        default: { $ref: "#/components/responses/Problem" }
+    delete:
+      summary: Remove the mappings from the router
+      x-owner-only: true
+      x-always-answers: true
+      responses:
+        "200": { $ref: "#/components/responses/PortMapping" }
+        default: { $ref: "#/components/responses/Problem" }
   /v1/relays:
     get:
       summary: The household's relays, the preferred ones first
@@ -878,6 +901,22 @@ paths:
       x-always-answers: true
       responses:
         "200": { $ref: "#/components/responses/Empty" }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/sync/metered:
+    get:
+      summary: Whether pins, backups and thumbnails ahead of use are held
+      x-owner-only: true
+      x-always-answers: true
+      responses:
+        "200": { $ref: "#/components/responses/Metered" }
+        default: { $ref: "#/components/responses/Problem" }
+    put:
+      summary: Set whether this device's link is metered; survives a restart
+      x-owner-only: true
+      x-always-answers: true
+      parameters: [{ name: mode, in: query, required: true, schema: { enum: ["on", "off", auto] } }]
+      responses:
+        "200": { $ref: "#/components/responses/Metered" }
         default: { $ref: "#/components/responses/Problem" }
   /v1/sync/resume:
     post:
@@ -1151,6 +1190,22 @@ components:
     OrderOutcome:
       description: The devices that are active again, and all active ones, as in `GET /v1/devices`
       content: { application/json: { schema: { type: object, properties: { reinstated: { type: array, items: { type: object } }, active: { type: array, items: { type: object } } } } } }
+    Metered:
+      description: The setting, and its effect now
+      content: { application/json: { schema: { type: object, properties: { mode: { enum: ["on", "off", auto] }, metered: { type: boolean } } } } }
+    PortMapping:
+      description: The outcome of the latest request to the router
+      content:
+        application/json:
+          schema:
+            type: object
+            properties:
+              enabled: { type: boolean }
+              phones: { type: boolean }
+              state: { enum: ["off", pending, mapped, failed] }
+              address: { type: [string, "null"], description: The public HOST:PORT for members }
+              phone_port: { type: [integer, "null"] }
+              error: { type: [string, "null"] }
     RecoveryKey:
       description: The state of the recovery key on this device
       content: { application/json: { schema: { type: object, properties: { fingerprint: { type: [string, "null"] }, announced: { type: array, items: { type: object, properties: { fingerprint: { type: string }, device: { type: string }, device_retired: { type: boolean } } } } } } } }
@@ -1471,6 +1526,7 @@ components:
         scoped: { type: boolean, description: "Whether this client is limited to chosen folders. It then gets only `state`, `tree_digest`, `device_name` and these two" }
         addresses: { type: array, items: { type: string } }
         paused: { type: boolean }
+        metered: { type: boolean }
         transfer:
           type: object
           description: Present during a state transfer

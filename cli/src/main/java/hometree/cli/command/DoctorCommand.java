@@ -101,6 +101,10 @@ final class DoctorCommand implements Callable<Integer> {
         reportResult(Level.OK, "routes", subject + ": " + relay.path("state").asText());
       }
     }
+    JsonNode mapping = context.getClient().sendRequest(ApiRequest.get("/v1/remote"));
+    if (mapping.path("enabled").asBoolean()) {
+      reportResult(mapping.hasNonNull("error") ? Level.WARNING : Level.OK, "routes", "port mapping: " + RemoteCommand.describeMapping(mapping));
+    }
     String relayFinding;
     if (relays.isEmpty()) {
       relayFinding = "the household has no relay";
@@ -122,7 +126,7 @@ final class DoctorCommand implements Callable<Integer> {
           Level.WARNING,
           "ports",
           ("device \"%s\" at %s is not connected (%s), no connected member reaches it, and %s: if it runs,"
-                  + " allow its port or this device's through the firewall, or see \"hometree device address\""
+                  + " allow its port or this device's through the firewall, or see \"hometree remote\", \"hometree device address\""
                   + " and \"hometree relay\"")
               .formatted(
                   name,

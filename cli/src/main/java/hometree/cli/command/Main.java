@@ -54,6 +54,7 @@ public final class Main {
           StatusCommand.class,
           DeviceCommand.class,
           RelayCommand.class,
+          RemoteCommand.class,
           RecoveryKeyCommand.class,
           SyncCommand.class,
           BundleCommand.class,

@@ -1,5 +1,7 @@
 package hometree.cli.command;
 
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Parameters;
 import com.fasterxml.jackson.databind.JsonNode;
 import hometree.cli.client.ApiRequest;
 import hometree.cli.output.CommandException;
@@ -28,6 +30,23 @@ final class SyncCommand {
   @Command(name = "resume", description = "Resume peer traffic.")
   void resumeSync() {
     sendAction("resume", "Sync has resumed. \"hometree sync wait\" shows its progress.");
+  }
+
+  @Command(
+      name = "metered",
+      description = "Hold pins, backups and thumbnails ahead of use. Metadata and reads continue.")
+  void setMetered(
+      @Parameters(
+              paramLabel = "on|off|auto",
+              arity = "0..1",
+              description = "auto follows the operating system. Without a mode, show the setting.")
+          @Nullable String mode) {
+    String path = "/v1/sync/metered";
+    JsonNode result =
+        context.getClient().sendRequest(mode == null ? ApiRequest.get(path) : new ApiRequest("PUT", path).withParameter("mode", mode));
+    context.printResult(
+        result,
+        "The mode is %s: %s.".formatted(result.path("mode").asText(), result.path("metered").asBoolean() ? "pins, backups and thumbnails ahead of use are held" : "nothing is held"));
   }
 
   @Command(

@@ -33,6 +33,9 @@ public final class SourceSearch {
    */
   private static final Duration INITIAL_HEDGE_DELAY = Duration.ofMillis(500);
 
+  /** Added on a congested path. The first stream may still have taken a route that has failed. */
+  private static final Duration CONGESTED_HEDGE_DELAY = Duration.ofSeconds(3);
+
   /** Timeouts are not counted, because {@link IdleTimeout} decides whether a device is silent. */
   private static final int MAX_FAILURES_PER_DEVICE = 3;
 
@@ -55,6 +58,7 @@ public final class SourceSearch {
   private Deadline hedgeDeadline = Deadline.after(INITIAL_HEDGE_DELAY);
   private boolean hasOwnerFailed;
   private boolean wasTransferInterrupted;
+  private boolean hasHolderTimeEnded;
   private @Nullable String ownerRefusal;
 
   public SourceSearch(
@@ -105,6 +109,8 @@ public final class SourceSearch {
  && timeout.getPathState() != PathState.BLACK_HOLE
           && !deadline.getBusyDeadline().hasPassed()) {
         holderSearchDeadline = ReadDeadline.startNow();
+      } else {
+        hasHolderTimeEnded = !device.equals(owner) && !deadline.allowsRetryOfHolder();
       }
     }
   }
@@ -137,7 +143,7 @@ public final class SourceSearch {
 
   private @Nullable Response runAttempts(
       PeerRequest request, boolean usesHolders, BooleanSupplier isCached) {
-    boolean isFallbackPending = usesHolders;
+    boolean isFallbackPending = usesHolders && !hasHolderTimeEnded;
     try (ParallelRequests requests = new ParallelRequests(pool)) {
       while (true) {
         if (!requests.hasDeferredResponse()) {
@@ -192,14 +198,19 @@ public final class SourceSearch {
     if (!requests.hasPending(this::isToOwner)) {
       requests.startAttempt(request, timeout);
       hedgeDeadline = Deadline.after(hedgeDelay);
-    } else if (hedgeDeadline.hasPassed()
- && timeout.getPathState() != PathState.CONGESTED
+    } else if (isHedgeDue(timeout)
         && !requests.hasPending(attempt -> isToOwner(attempt) && attempt.receipt().isDone())) {
       pool.closeIdle(owner);
       requests.startAttempt(request.withoutRead(), timeout);
       hedgeDelay = hedgeDelay.multipliedBy(2);
       hedgeDeadline = Deadline.after(hedgeDelay);
     }
+  }
+
+  private boolean isHedgeDue(IdleTimeout timeout) {
+    long extraNanos =
+        timeout.getPathState() == PathState.CONGESTED ? CONGESTED_HEDGE_DELAY.toNanos() : 0;
+    return new Deadline(hedgeDeadline.nanoTime() + extraNanos).hasPassed();
   }
 
   private boolean isFallbackDue(ParallelRequests requests) {

@@ -45,7 +45,7 @@ public final class PinManager implements AutoCloseable {
       Replica replica,
       Supplier<TreeView> views,
       ContentService content,
-      BooleanSupplier isRecovering) {
+      BooleanSupplier isRecovering, PinHold hold) {
     this.replica = replica;
     this.store = replica.getStore();
     this.views = views;
@@ -61,7 +61,7 @@ public final class PinManager implements AutoCloseable {
             content,
             fetcher,
             Pin.loadAll(store, views),
-            isRecovering,
+            isRecovering, hold,
             () -> {
               updateTargets();
               markDirectories();
@@ -78,8 +78,9 @@ public final class PinManager implements AutoCloseable {
       Replica replica,
       Supplier<TreeView> views,
       ContentService content,
-      BooleanSupplier isRecovering) {
-    PinManager manager = new PinManager(scheduler, replica, views, content, isRecovering);
+      BooleanSupplier isRecovering, PinHold hold) {
+    PinManager manager = new PinManager(scheduler, replica, views, content, isRecovering, hold);
+ hold.meteredLink().addListener(manager.worker::retryFailedFiles);
     replica.addListener(_ -> manager.worker.signalChange());
     content.setSettingsListener(manager.worker::signalChange);
     manager.worker.start();

@@ -1,5 +1,7 @@
 package hometree.content.pin;
 
+import hometree.model.Id;
+import hometree.content.MeteredLink;
 import hometree.content.ContentService;
 import hometree.content.ContentSettings;
 import hometree.content.Sources;
@@ -39,6 +41,7 @@ final class PinWorker implements AutoCloseable {
   private final ContentService content;
   private final PinFetcher fetcher;
   private final BooleanSupplier isRecovering;
+  private final PinHold hold;
   private final Runnable targetUpdater;
   private final AtomicBoolean hasNewPins = new AtomicBoolean(true);
   private volatile List<Pin> pins;
@@ -70,7 +73,7 @@ final class PinWorker implements AutoCloseable {
       PinFetcher fetcher,
       List<Pin> pins,
       BooleanSupplier isRecovering,
-      Runnable targetUpdater) {
+ PinHold hold,     Runnable targetUpdater) {
     job = scheduler.createJob("updating the pinned content", WorkClass.BLOCKING, this::runJob);
     tasks = new SourceTasks(scheduler.getExecutor(WorkClass.BLOCKING), this::signalAfterPause);
     this.views = views;
@@ -78,6 +81,7 @@ final class PinWorker implements AutoCloseable {
     this.fetcher = fetcher;
     this.pins = pins;
     this.isRecovering = isRecovering;
+    this.hold = hold;
     this.targetUpdater = targetUpdater;
   }
 
@@ -146,7 +150,7 @@ final class PinWorker implements AutoCloseable {
     if (tasks.isIdle()) {
       activePlan = null;
     }
-    if (fetcher.isWaitingForSources()) {
+    if (isWaitingForSources()) {
       signalChange(); // No event reports that a source has returned.
     } else if (!pins.isEmpty()) {
       job.signalAfter(Duration.ofNanos(retryNanos - System.nanoTime()));
@@ -161,7 +165,7 @@ final class PinWorker implements AutoCloseable {
     ContentSettings settings = content.getSettings();
     // Asking for the sources polls the other devices, so it is done only while something is
     // missing.
-    boolean sourcesChanged = fetcher.isWaitingForSources() && updateSources();
+    boolean sourcesChanged = isWaitingForSources() && updateSources();
     boolean restarted = pinsChanged || sourcesChanged || !settings.equals(plannedSettings);
     boolean retryDue = restarted || startNanos - retryNanos >= 0;
     TreeView view = views.get();
@@ -184,16 +188,33 @@ final class PinWorker implements AutoCloseable {
       return true;
     }
     long replanNanos = startNanos + REPLAN_INTERVAL.toNanos();
+    boolean wasMetered = hold.meteredLink().isMetered();
     BooleanSupplier isCancelled =
         () ->
             closed
+ || (hold.meteredLink().isMetered() && !wasMetered)
                 || pins != current
                 || (System.nanoTime() - replanNanos > 0
                     && views.get().getSnapshot() != view.getSnapshot());
     activePlan = plan;
     fetcher.releaseUnneeded(plan);
-    fetcher.createTasks(plan, isCancelled).forEach(tasks::startUnlessBusy);
+    markHeldFiles(plan);
+    Map<Id, Runnable> tasksBySource = fetcher.createTasks(plan, isCancelled);
+    tasksBySource.keySet().removeIf(hold::isHeld);
+    tasksBySource.forEach(tasks::startUnlessBusy);
     return true;
+  }
+
+  private void markHeldFiles(PinPlan plan) {
+    for (PlannedFile file : plan.getFiles()) {
+      if (hold.isHeld(file.source()) && !fetcher.confirmations.isReady(file)) {
+        fetcher.getErrors().put(file.getVersionItem(), MeteredLink.HOLD_REASON);
+      }
+    }
+  }
+
+  private boolean isWaitingForSources() {
+    return fetcher.isWaitingForSources() && !hold.meteredLink().isMetered();
   }
 
   /** Returns whether a file has failed for the first time, or after some progress. */

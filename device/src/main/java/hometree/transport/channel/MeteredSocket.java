@@ -33,6 +33,7 @@ public sealed class MeteredSocket extends Socket permits TunnelSocket {
   private final List<Consumer<MeteredSocket>> closeListeners = new CopyOnWriteArrayList<>();
   private final AtomicBoolean isClosing = new AtomicBoolean();
   private final AtomicLong receivedBytes = new AtomicLong();
+  private volatile boolean isPunched;
   private volatile long lastReadNanos;
   private volatile Route route = Route.DIRECT;
   private volatile LongConsumer arrivalListener = _ -> {};
@@ -65,6 +66,15 @@ public sealed class MeteredSocket extends Socket permits TunnelSocket {
 
   public void setRoute(Route route) {
     this.route = route;
+  }
+
+  /** Returns whether both ends dialed, so that neither accepts further connections this way. */
+  public boolean isPunched() {
+    return isPunched;
+  }
+
+  public void markPunched() {
+    isPunched = true;
   }
 
   public long getReceivedBytes() {

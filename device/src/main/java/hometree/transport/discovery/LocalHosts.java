@@ -45,6 +45,19 @@ public final class LocalHosts {
 
   private LocalHosts() {}
 
+  /** Returns whether {@code host} can be dialed from the internet. */
+  public static boolean isPublic(InetAddress host) {
+    byte[] bytes = host.getAddress();
+    boolean isCarrierGrade = bytes.length == 4 && bytes[0] == 100 && (bytes[1] & 0xc0) == 64;
+    boolean isUniqueLocal = bytes.length == 16 && (bytes[0] & 0xfe) == 0xfc;
+    return !isCarrierGrade
+        && !isUniqueLocal
+        && !host.isSiteLocalAddress()
+        && !host.isLinkLocalAddress()
+        && !host.isLoopbackAddress()
+        && !host.isAnyLocalAddress();
+  }
+
   /**
    * Returns the addresses of a socket bound to {@code boundHost}, most widely reachable first;
    * never empty.

@@ -1,5 +1,6 @@
 package hometree.transport.membership;
 
+import hometree.transport.mapping.PortMapping;
 import hometree.codec.ByteReader;
 import hometree.codec.ByteWriter;
 import hometree.model.DeviceId;
@@ -31,6 +32,8 @@ public final class TransportStore {
       KeySpace.NODE.startKey().writeByte('A').toByteArray();
   private static final byte[] INVITATION_RELAYS_KEY =
       KeySpace.NODE.startKey().writeByte('R').toByteArray();
+
+  private static final byte[] MAPPING_KEY = KeySpace.NODE.startKey().writeByte('M').toByteArray();
 
   /** An address that a person has given for a device. */
   private record ManualAddress(DeviceId device, Address address) {}
@@ -73,7 +76,8 @@ public final class TransportStore {
             RETIREMENT_KEY,
             MANUAL_ADDRESSES_KEY,
             INVITATION_RELAYS_KEY,
-            startContactKey().toByteArray())
+ MAPPING_KEY,
+           startContactKey().toByteArray())
         .anyMatch(prefix -> KeyValueStore.hasPrefix(key, prefix));
   }
 
@@ -85,6 +89,17 @@ public final class TransportStore {
     if (paused != readPaused()) {
       store.putDurably(PAUSED_KEY, paused ? new byte[0] : null);
     }
+  }
+
+  @SuppressWarnings("EnumOrdinal") // The enum states that its ordinals are stored.
+  public PortMapping.Scope readMappingScope() {
+    byte[] value = store.get(MAPPING_KEY);
+    return PortMapping.Scope.values()[value == null ? 0 : value[0]];
+  }
+
+  @SuppressWarnings("EnumOrdinal")
+  public void writeMappingScope(PortMapping.Scope scope) {
+    store.putDurably(MAPPING_KEY, new byte[] {(byte) scope.ordinal()});
   }
 
   /** Returns the port of the previous run, or 0. */

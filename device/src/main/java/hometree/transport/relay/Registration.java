@@ -62,6 +62,7 @@ public final class Registration implements AutoCloseable {
   /** Bounds the threads that wait for a relay that has stopped reading. */
   private final Semaphore sendPermits = new Semaphore(MAX_PENDING_ANSWER_COUNT);
 
+  private volatile Runnable forwardingListener = () -> {};
   private boolean isAwaitingPing;
 
   /** When the next ping is due, or its answer. */
@@ -111,6 +112,19 @@ public final class Registration implements AutoCloseable {
       throw new IOException("the device is not registered with relay " + route.address());
     }
     return call(handle, scope, TIMEOUT);
+  }
+
+  /** See {@link RelayPool#observeAddress}. */
+  InetSocketAddress observeAddress(MeteredSocket socket, Duration timeout) throws IOException {
+    sendTicket(socket, signTicket(Ticket.OBSERVER_HANDLE), timeout);
+    socket.setSoTimeout((int) timeout.toMillis());
+    // The relay closes first, so that this port is free again at once.
+    return Ticket.decodeObservation(socket.getInputStream().readNBytes(RelayMessage.MAX_FRAME_BYTES));
+  }
+
+  /** Runs {@code listener} whenever bytes of another device's call arrive. */
+  void setForwardingListener(Runnable listener) {
+    forwardingListener = listener;
   }
 
   /** Handles the next message or the next ping, and fails if a ping has gone unanswered. */
@@ -225,6 +239,7 @@ public final class Registration implements AutoCloseable {
           socket.getOutputStream().write(0);
         }
       } else {
+        socket.setArrivalListener(_ -> forwardingListener.run());
         listener.serveSocket(socket);
       }
     } catch (IOException e) {
@@ -234,13 +249,19 @@ public final class Registration implements AutoCloseable {
 
   private MeteredSocket call(long calleeHandle, SocketRegistry scope, Duration timeout)
       throws IOException {
-    Ticket ticket =
-        Ticket.Caller.sign(
-            grant.handle(), calleeHandle, sequence.incrementAndGet(), grant.secret());
-    return openDataSocket(ticket, scope, timeout);
+    return openDataSocket(signTicket(calleeHandle), scope, timeout);
+  }
+
+  private Ticket signTicket(long calleeHandle) {
+    return Ticket.Caller.sign(grant.handle(), calleeHandle, sequence.incrementAndGet(), grant.secret());
   }
 
   /** Dials the control connection's host, because a name may stand for several relays. */
+  private void sendTicket(MeteredSocket socket, Ticket ticket, Duration timeout) throws IOException {
+    socket.connect(new InetSocketAddress(control.getRemoteHost(), route.address().port()), (int) timeout.toMillis());
+    socket.getOutputStream().write(ticket.encode());
+  }
+
   private MeteredSocket openDataSocket(Ticket ticket, SocketRegistry scope, Duration timeout)
       throws IOException {
     MeteredSocket socket = new MeteredSocket();
@@ -248,10 +269,7 @@ public final class Registration implements AutoCloseable {
     try {
       dataSockets.register(socket);
       scope.register(socket);
-      socket.connect(
-          new InetSocketAddress(control.getRemoteHost(), route.address().port()),
-          (int) timeout.toMillis());
-      socket.getOutputStream().write(ticket.encode());
+      sendTicket(socket, ticket, timeout);
       return socket;
     } catch (IOException e) {
       socket.close();

@@ -136,6 +136,8 @@ final class RelayClient implements AutoCloseable {
       if (!isSuspect) {
         attempt.activate(next);
       }
+      // A link can arrive before the test has ended, and its files need the route.
+      next.setForwardingListener(() -> attempt.activate(next));
       threads.execute(() -> attempt.runTest(next));
       while (true) {
         next.handleNextMessage();

@@ -1,5 +1,8 @@
 package hometree.transport.relay;
 
+import java.util.stream.Stream;
+import java.time.Duration;
+import java.net.InetSocketAddress;
 import hometree.model.DeviceId;
 import hometree.runtime.TaskGroup;
 import hometree.transport.Dialer;
@@ -119,6 +122,16 @@ public final class RelayPool {
         .map(RelayClient::findRegistration)
         .orElseThrow(() -> new IOException("not registered with relay " + relay.address()))
         .connect(device, scope);
+  }
+
+  /** Connects the bound {@code socket} to a relay, and returns the address that the relay sees. */
+  public InetSocketAddress observeAddress(MeteredSocket socket, Duration timeout) throws IOException {
+    return rankedRelays.stream()
+        .flatMap(url -> Stream.ofNullable(clients.get(url)))
+        .flatMap(client -> Stream.ofNullable(client.findRegistration()))
+        .findFirst()
+        .orElseThrow(() -> new IOException("this device is registered with no relay"))
+        .observeAddress(socket, timeout);
   }
 
   /** Never blocks. */

@@ -1,5 +1,11 @@
 package hometree.transport.relay;
 
+import java.util.Arrays;
+import java.nio.ByteBuffer;
+import java.net.ProtocolException;
+import java.net.InetSocketAddress;
+import java.net.InetAddress;
+import java.io.IOException;
 import hometree.codec.ByteReader;
 import hometree.codec.ByteWriter;
 import hometree.codec.MalformedDataException;
@@ -17,6 +23,9 @@ public sealed interface Ticket {
   int CALLER_TYPE = 0xa1;
 
   int CALLEE_TYPE = 0xa2;
+
+  /** The callee of a ticket that the relay answers with the address that it sees. */
+  long OBSERVER_HANDLE = 0;
 
   /** The caller signs its own ticket, which saves a round trip on the control connection. */
   record Caller(long callerHandle, long calleeHandle, long sequence, RelayToken signature)
@@ -57,6 +66,19 @@ public sealed interface Ticket {
   }
 
   byte[] encode();
+
+  /** Returns the answer to a ticket for {@link #OBSERVER_HANDLE}: the port, then the IP address. */
+  static byte[] encodeObservation(InetSocketAddress address) {
+    byte[] host = address.getAddress().getAddress();
+    return ByteBuffer.allocate(Character.BYTES + host.length).putChar((char) address.getPort()).put(host).array();
+  }
+
+  static InetSocketAddress decodeObservation(byte[] bytes) throws IOException {
+    if (bytes.length != Character.BYTES + 4 && bytes.length != Character.BYTES + 16) {
+      throw new ProtocolException("the relay has sent an address of " + bytes.length + " bytes");
+    }
+    return new InetSocketAddress(InetAddress.getByAddress(Arrays.copyOfRange(bytes, Character.BYTES, bytes.length)), ByteBuffer.wrap(bytes).getChar());
+  }
 
   /** Returns the length of a ticket that starts with {@code type}, or 0 if none does. */
   static int getLength(int type) {

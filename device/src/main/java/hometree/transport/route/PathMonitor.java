@@ -22,17 +22,16 @@ public final class PathMonitor {
 
     /** Restarts the timeout of the link to {@code neighbor}. */
     void keepLinkAlive(DeviceId neighbor);
-
-    /** Reports that {@code device} has answered a probe that was sent at {@code sentNanos}. */
-    void handleReply(DeviceId device, long sentNanos);
   }
 
   private final DeviceId localDevice;
   private final Network network;
+  private final Router router;
   private final LongSupplier nanoClock;
   private final Map<DeviceId, PathCondition> conditions = new HashMap<>();
 
-  public PathMonitor(DeviceId localDevice, Network network, LongSupplier nanoClock) {
+  public PathMonitor(DeviceId localDevice, Network network, Router router, LongSupplier nanoClock) {
+ this.router = router;
     this.localDevice = localDevice;
     this.network = network;
     this.nanoClock = nanoClock;
@@ -47,20 +46,23 @@ public final class PathMonitor {
     return getCondition(device).isBackoffExpected(nanoClock.getAsLong());
   }
 
-  /** Probes {@code route}. Rate-limited; call it while waiting for {@code device}. */
-  public void probeRoute(DeviceId device, Route route) {
-    if (route instanceof Route.Relayed) {
+  /**
+   * Probes the first of {@code rankedRoutes}, and the direct one, which TCP's backoff may have
+   * demoted. Rate-limited; call it while waiting for {@code device}.
+   */
+  public void probeRoutes(DeviceId device, List<Route> rankedRoutes) {
+    if (rankedRoutes.isEmpty() || rankedRoutes.getFirst() instanceof Route.Relayed) {
       return;
     }
-    List<DeviceId> path = route.createPath(localDevice, device);
+    List<DeviceId> path = rankedRoutes.getFirst().createPath(localDevice, device);
     long nowNanos = nanoClock.getAsLong();
     List<PathProbe.Kind> kinds;
     synchronized (this) {
       kinds = getCondition(device).claimProbes(path, nowNanos);
     }
-    for (PathProbe.Kind kind : kinds) {
-      forwardProbe(
-          path.get(1), new PathProbe(path, kind, false, isBackoffExpected(device), nowNanos, 0));
+    kinds.forEach(kind -> startProbe(path, kind, nowNanos));
+    if (!kinds.isEmpty() && rankedRoutes.indexOf(Route.DIRECT) > 0) {
+      startProbe(List.of(localDevice, device), PathProbe.Kind.SMALL, nowNanos);
     }
   }
 
@@ -79,8 +81,13 @@ public final class PathMonitor {
     } else if (!probe.isReply()) {
       network.sendProbe(neighbor, probe.createReply());
     } else if (recordReply(probe)) {
-      network.handleReply(path.getFirst(), probe.sentNanos());
+      router.handlePathReply(path.reversed(), probe.sentNanos());
     }
+  }
+
+  private void startProbe(List<DeviceId> path, PathProbe.Kind kind, long nowNanos) {
+    forwardProbe(
+        path.get(1), new PathProbe(path, kind, false, isBackoffExpected(path.getLast()), nowNanos, 0));
   }
 
   private void forwardProbe(DeviceId neighbor, PathProbe probe) {

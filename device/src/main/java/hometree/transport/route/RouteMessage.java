@@ -1,5 +1,6 @@
 package hometree.transport.route;
 
+import hometree.transport.Address;
 import hometree.codec.ByteReader;
 import hometree.codec.ByteWriter;
 import hometree.codec.MalformedDataException;
@@ -19,6 +20,8 @@ public sealed interface RouteMessage {
   int DIAL_BACK_TYPE = 0xf0;
   int ADVERTISEMENT_TYPE = 0xf1;
   int PROBE_TYPE = 0xf2;
+  int PUNCH_REQUEST_TYPE = 0xf3;
+  int PUNCH_ADDRESS_TYPE = 0xf4;
 
   /** The limit for a path, both ends included. */
   int MAX_PATH_LENGTH = 32;
@@ -32,6 +35,24 @@ public sealed interface RouteMessage {
     @Override
     public byte[] encode() {
       return new ByteWriter().writeByte(DIAL_BACK_TYPE).writeLong(token).toByteArray();
+    }
+  }
+
+  /** Starts a TCP simultaneous open. Both sides then send a {@link PunchAddress}. */
+  record PunchRequest(long token) implements RouteMessage {
+    @Override
+    public byte[] encode() {
+      return new ByteWriter().writeByte(PUNCH_REQUEST_TYPE).writeLong(token).toByteArray();
+    }
+  }
+
+  /** The public address from which the sender dials the receiver's. */
+  record PunchAddress(long token, Address address) implements RouteMessage {
+    @Override
+    public byte[] encode() {
+      ByteWriter writer = new ByteWriter().writeByte(PUNCH_ADDRESS_TYPE).writeLong(token);
+      Address.write(writer, address);
+      return writer.toByteArray();
     }
   }
 
@@ -107,6 +128,8 @@ public sealed interface RouteMessage {
     RouteMessage message =
         switch (Byte.toUnsignedInt(frame[0])) {
           case DIAL_BACK_TYPE -> new DialBack(reader.readLong());
+case PUNCH_REQUEST_TYPE -> new PunchRequest(reader.readLong());
+case PUNCH_ADDRESS_TYPE -> new PunchAddress(reader.readLong(), Address.read(reader));
           case ADVERTISEMENT_TYPE -> Advertisement.read(reader);
           case PROBE_TYPE ->
               new Probe(

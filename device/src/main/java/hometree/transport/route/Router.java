@@ -146,12 +146,17 @@ public final class Router {
     } else if (!probe.isReply()) {
       network.sendMessage(neighbor, new Probe(path.reversed(), true, probe.sentNanos()));
     } else {
-      DeviceId device = path.getFirst();
-      listRoutes(device).stream()
-          .filter(route -> !(route instanceof Route.Relayed))
-          .filter(route -> route.createPath(localDevice, device).equals(path.reversed()))
-          .forEach(route -> handleProbeReply(device, route, probe.sentNanos()));
+      handlePathReply(path.reversed(), probe.sentNanos());
     }
+  }
+
+  /** Records the reply to a probe that this device has sent along {@code path}. */
+  synchronized void handlePathReply(List<DeviceId> path, long sentNanos) {
+    DeviceId device = path.getLast();
+    listRoutes(device).stream()
+        .filter(route -> !(route instanceof Route.Relayed))
+        .filter(route -> route.createPath(localDevice, device).equals(path))
+        .forEach(route -> handleProbeReply(device, route, sentNanos));
   }
 
   public synchronized void handleProbeReply(DeviceId device, Route route, long sentNanos) {

@@ -59,6 +59,11 @@ public final class LinuxPlatform implements Platform {
   }
 
   @Override
+  public boolean isNetworkMetered() {
+ return NetworkManager.isNetworkMetered();
+}
+
+  @Override
   public PageMemory getPageMemory() {
     return hasKnownSyscallNumbers() ? new LinuxPageMemory() : PageMemory.PORTABLE;
   }

@@ -57,6 +57,7 @@ public final class StatusEndpoints implements Endpoints {
     json.writeStringField("device_id", status.id().toString());
     Json.writeStrings(json, "addresses", status.addresses());
     json.writeBooleanField("paused", status.paused());
+    json.writeBooleanField("metered", node.getMeteredLink().isMetered());
     json.writeBooleanField("retired", node.isRetired());
     Json.writeText(
         json, "reference_date", node.getReplica().getSnapshot().getHousehold().referenceDate());

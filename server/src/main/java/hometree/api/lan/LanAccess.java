@@ -107,7 +107,8 @@ public final class LanAccess implements AutoCloseable {
       reportFailure(e);
     }
     tryReopenListener();
-    updateJob.repeatEvery(Scheduler.POLL_INTERVAL);
+ node.getRouteSettings().getPortMapping().setPhonePortSupplier(this::getListeningPort);
+   updateJob.repeatEvery(Scheduler.POLL_INTERVAL);
   }
 
   /**
@@ -147,6 +148,11 @@ public final class LanAccess implements AutoCloseable {
       publishSuccessor(previous.listenerId());
     }
     tryPublishListener();
+  }
+
+  private int getListeningPort() {
+    Listening current = listening;
+    return current == null ? 0 : current.listener().getPort();
   }
 
   /** Stops listening. Clients stay paired. */
@@ -485,6 +491,7 @@ public final class LanAccess implements AutoCloseable {
     listenerStarter.accept(
         listener,
         new RequestGuard(HostPolicy.ofLocalNetwork(names), this::listCredentials, visitors));
+    node.getRouteSettings().getPortMapping().requestRenewal();
     return listener.getPort();
   }
 

@@ -15,6 +15,7 @@ import { createBundlesSection } from "./bundles.js";
 import { openInvitationDialog } from "./invitation.js";
 import { createPhonesSection } from "./phones.js";
 import { createRecoverySection } from "./recovery.js";
+import { createRemoteCard } from "./remote.js";
 import { createReportPage, createSectionHeader } from "./report-page.js";
 import { createRoutesSection } from "./routes.js";
 import { createVolumesSection } from "./volumes.js";
@@ -27,12 +28,14 @@ const MIN_REPORTED_SKEW_MILLIS = 120_000;
  */
 export function createDevicesPage(_parameters, signal) {
   async function loadContent() {
-    const [{ devices }, volumes, lan, recoveryKey, routes] = await Promise.all([
+    const [{ devices }, volumes, lan, recoveryKey, routes, mapping, metered] = await Promise.all([
       getJson("devices", {}, signal),
       getJson("volumes", {}, signal),
       findOwnerJson("lan", signal),
       findOwnerJson("recovery-key", signal),
       findOwnerJson("relays", signal),
+      findOwnerJson("remote", signal),
+      findOwnerJson("sync/metered", signal),
     ]);
     const isOwner = lan !== null;
     const isPaused = liveState.status?.paused ?? false;
@@ -71,6 +74,7 @@ export function createDevicesPage(_parameters, signal) {
       createVolumesSection(volumes, isOwner),
       lan && createPhonesSection(lan),
       routes && createRoutesSection(routes.relays, devices),
+      mapping && metered && createRemoteCard(mapping, metered),
       createBundlesSection(),
       recoveryKey && createRecoverySection(recoveryKey, devices),
     ];

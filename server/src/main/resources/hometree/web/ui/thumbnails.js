@@ -2,7 +2,7 @@
 // the visible ones first, then those that are about to be.
 import { ApiError, sendRequest } from "../core/api.js";
 import { getFileType, mayHaveThumbnail } from "../core/file-types.js";
-import { subscribe } from "../core/live.js";
+import { liveState, subscribe } from "../core/live.js";
 import { createElement } from "./dom.js";
 import { createIcon } from "./icons.js";
 
@@ -90,7 +90,10 @@ function updateRequests() {
     else if (isInViewport(element)) visibleEntries.push(entry);
     else hiddenEntries.push(entry);
   }
-  const entries = [...visibleEntries, ...hiddenEntries, ...upcomingEntries].filter(needsRequest);
+  const entriesAhead = [...hiddenEntries, ...upcomingEntries].filter(
+    (entry) => !liveState.status?.metered || ["local", "cached"].includes(entry.availability),
+  );
+  const entries = [...visibleEntries, ...entriesAhead].filter(needsRequest);
   const keys = new Set(entries.map(getCacheKey));
   activeRequests.forEach((controller, key) => keys.has(key) || controller.abort());
   for (const entry of entries) {
