@@ -39,24 +39,9 @@ Each stream stays a connection of its own; multiplexing was **not built or measu
 - **Advertisements were always throttled to one per 100 ms**, so a new link's changes could arrive before its routes, and a file that was just listed was refused. One that adds a device is now sent at once.
 - **Idle traffic** was 0.91 MB an hour at first: ICMP errors for UDP probes 0.36, the probes 0.20, discovery 0.19, the link and two relays 0.12. Searching as one of a group of six while away leaves 0.27.
 
-## Still open: a link that suddenly collapses
+## A link that suddenly collapses
 
-When an owner's link drops to 256 kbit/s with a short queue while three devices read and sync, its connections go into retransmission backoff. A read that has heard the
-owner for some seconds can then hear nothing for 1.8 s, or get no reply for 2.4 s, and is refused 3 to 12 s after its request although the owner runs. In most such refusals bytes were arriving and
-only the replies were missing. Counting arriving content as a reply changed nothing (11 late refusals in 1,548 reads under mixed faults, against 8 in 1,803 and 9 in 1,616 without; the build before routes had 6 in 1,661), and was removed. Waiting longer is no fix: the same silence from a dead owner must be reported within 3 s.
-Three concurrent reads alone on such a link were never refused (24 of 24).
-
-Twelve concurrent reads of 40 KB (`experiments/away/congest_owner.py`) showed that routes had made it worse. The bytes need 15 s; hedged requests and their handshakes take the rest.
-
-| Build | Failed reads | The slowest of a round |
-|---|---|---|
-| Before routes | 0 of 48 | 45 to 54 s |
-| Dial-back raced after 150 ms, and other routes after 400 ms | 24 of 48, from 3 s on | 38 to 69 s |
-| A route that has carried a stream is not raced, and the cheapest keeps its rank 0.6 s longer | 13 of 72, from 13 s on | 42 to 70 s |
-| Nor after a timeout; a link that this device dialed proves the route | 4 of 24, all at the 60 s deadline | 64 to 69 s |
-| No probes while a neighbor's bytes arrive | 3 of 36, all at that deadline | 62 to 73 s |
-
-The remaining difference is not traced. A limit on concurrent handshakes to one device was not tried.
+See [congested paths](congested-paths.md).
 
 ## The faster interface
 

@@ -74,6 +74,8 @@ interface Responses {
   pins: PinReport;
   "recovery-key": RecoveryKeyState;
   relays: { relays: Relay[] };
+  remote: PortMapping;
+  "sync/metered": MeteredSetting;
   search: EntryPage;
   stat: Details;
   status: Status;

@@ -1,14 +1,14 @@
 package hometree.content;
 
-import hometree.runtime.WorkClass;
-import hometree.runtime.Scheduler;
-import hometree.runtime.Job;
-import java.time.Duration;
 import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
+import hometree.runtime.Job;
+import hometree.runtime.Scheduler;
+import hometree.runtime.WorkClass;
 import hometree.store.KeySpace;
 import hometree.store.KeyValueStore;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
@@ -91,7 +91,8 @@ public final class MeteredLink {
 
   /** Starts the job that asks the operating system. Signal it after a change of network. */
   public Job startChecks(Scheduler scheduler) {
-    Job job = scheduler.createJob("checking for a metered link", WorkClass.BLOCKING, this::refreshState);
+    Job job =
+        scheduler.createJob("checking for a metered link", WorkClass.BLOCKING, this::refreshState);
     job.repeatEvery(CHECK_INTERVAL);
     job.signal();
     return job;

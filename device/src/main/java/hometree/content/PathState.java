@@ -1,6 +1,8 @@
 package hometree.content;
 
-/** What datagram probes show about the route to a device. See {@code journal/congested-paths.md}. */
+/**
+ * What datagram probes show about the route to a device. See {@code journal/congested-paths.md}.
+ */
 public enum PathState {
   /** Nothing explains a silent stream. This includes a route that passes no datagram. */
   NORMAL,

@@ -1,10 +1,10 @@
 package hometree.content;
 
-import java.util.Objects;
 import hometree.content.peer.Protocol;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,7 +38,8 @@ public final class ReadDeadline {
 
   /** Continues a read that has waited for {@code elapsed} and has received no content yet. */
   public static ReadDeadline resumeAfter(Duration elapsed) {
-    return new ReadDeadline(Collections.min(List.of(elapsed, Protocol.REFUSAL_TIMEOUT.plus(MIN_ANSWER_TIME))));
+    return new ReadDeadline(
+        Collections.min(List.of(elapsed, Protocol.REFUSAL_TIMEOUT.plus(MIN_ANSWER_TIME))));
   }
 
   /** Returns a deadline that started {@code elapsed} ago. */
@@ -70,14 +71,16 @@ public final class ReadDeadline {
 
   /** Returns how long the read has had neither bytes nor a heartbeat. Any thread may call it. */
   public Duration getProgressAge() {
-    return Duration.ofNanos(System.nanoTime() - Objects.requireNonNullElse(heartbeatNanos, startNanos));
+    return Duration.ofNanos(
+        System.nanoTime() - Objects.requireNonNullElse(heartbeatNanos, startNanos));
   }
 
   /** Returns how long the stream of a holder may be silent. */
   public Duration getHolderSilenceLimit() {
     Duration remaining = Protocol.REFUSAL_TIMEOUT.minus(getElapsed());
     // A holder that was found late has half of the time, so that the refusal is not late too.
-    return Collections.max(List.of(remaining, MIN_ANSWER_TIME.dividedBy(allowsRetryOfHolder() ? 1 : 2)));
+    return Collections.max(
+        List.of(remaining, MIN_ANSWER_TIME.dividedBy(allowsRetryOfHolder() ? 1 : 2)));
   }
 
   /** Returns whether a holder that has stalled can be given another try before the refusal. */

@@ -68,8 +68,7 @@ final class DialBack {
   }
 
   /** Waits for what the other device sends in response to a request on the link. */
-  static <T> T awaitResult(CompletableFuture<T> result, Duration timeout)
-      throws IOException {
+  static <T> T awaitResult(CompletableFuture<T> result, Duration timeout) throws IOException {
     try {
       return result.get(timeout.toNanos(), TimeUnit.NANOSECONDS);
     } catch (TimeoutException e) {

@@ -22,8 +22,8 @@ final class HelloFactory {
   }
 
   long getRunId() {
- return runId;
- }
+    return runId;
+  }
 
   List<Address> getAddresses() {
     return addresses;

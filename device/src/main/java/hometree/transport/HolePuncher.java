@@ -52,8 +52,7 @@ final class HolePuncher {
   }
 
   /** Answers {@link #requestSocket} in the background, and passes the socket to {@code server}. */
-  void handleRequest(
-      Peer peer, long token, SocketRegistry scope, Consumer<MeteredSocket> server) {
+  void handleRequest(Peer peer, long token, SocketRegistry scope, Consumer<MeteredSocket> server) {
     if (!peer.getDialBackPermits().tryAcquire()) {
       return;
     }

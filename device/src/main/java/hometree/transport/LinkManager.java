@@ -88,7 +88,7 @@ final class LinkManager implements RouteService.Links {
             hellos,
             dialer,
             new Dialer(tls, sockets, threads),
- listener.getProber(),
+            listener.getProber(),
             sockets,
             threads,
             this);
@@ -113,7 +113,8 @@ final class LinkManager implements RouteService.Links {
   CompletableFuture<?> startAccepting() {
     threads.execute(
         () -> listener.runAcceptLoop(socket -> acceptor.accept(socket, this::serveInbound)));
-    threads.execute(() -> listener.getProber().runReceiveLoop(this::handleProbe, routes::handleDatagram));
+    threads.execute(
+        () -> listener.getProber().runReceiveLoop(this::handleProbe, routes::handleDatagram));
     return CompletableFuture.allOf(
         redialers.keySet().stream()
             .filter(this::isDialable)
@@ -364,7 +365,9 @@ final class LinkManager implements RouteService.Links {
     try {
       threads.execute(link::runWriter);
       addRunningLink(
-          link, peerHello, link.isDirect() && LocalHosts.isOnLink(link.getConnection().getRemoteHost()));
+          link,
+          peerHello,
+          link.isDirect() && LocalHosts.isOnLink(link.getConnection().getRemoteHost()));
       store.recordVerdict(peer.getId(), false);
       directory.rememberAddresses(link.getConnection(), peerHello);
       TransportHandler.Receiver receiver = getHandler().openSession(link);

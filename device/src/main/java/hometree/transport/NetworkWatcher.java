@@ -28,8 +28,9 @@ final class NetworkWatcher implements ReachabilityMonitor.Network, AutoCloseable
       LinkManager links,
       Listener listener,
       PeerDirectory directory,
-      @Nullable Discovery discovery, Runnable hostChangeListener) {
- this.hostChangeListener = hostChangeListener;
+      @Nullable Discovery discovery,
+      Runnable hostChangeListener) {
+    this.hostChangeListener = hostChangeListener;
     this.links = links;
     this.listener = listener;
     this.directory = directory;

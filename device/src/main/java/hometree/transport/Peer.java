@@ -96,8 +96,8 @@ final class Peer {
   }
 
   boolean hasPunchedLink() {
- return listLinks().stream().anyMatch(link -> link.getConnection().getSocket().isPunched());
-}
+    return listLinks().stream().anyMatch(link -> link.getConnection().getSocket().isPunched());
+  }
 
   boolean hasDirectLink() {
     return hasDirectLink;
@@ -243,8 +243,8 @@ final class Peer {
     connected = true;
     provenRoute = link.getConnection().getDialedAddress() != null ? Route.DIRECT : null;
     if (link.getConnection().getSocket().isPunched()) {
- markDialable();
-}
+      markDialable();
+    }
     hasDirectLink = linksByRun.values().stream().anyMatch(Link::isDirect);
     refusesThisDevice = false;
     lastError = null;

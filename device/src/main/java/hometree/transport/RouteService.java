@@ -1,27 +1,27 @@
 package hometree.transport;
 
-import hometree.transport.channel.ConnectionRace;
-import java.util.Collections;
-import java.time.temporal.ChronoUnit;
-import java.net.InetSocketAddress;
-import hometree.transport.discovery.Prober;
-import hometree.transport.route.PathMonitor;
-import hometree.content.PathState;
 import hometree.content.ContentStream;
+import hometree.content.PathState;
 import hometree.model.DeviceId;
 import hometree.runtime.SystemTaskRunner;
 import hometree.runtime.TaskGroup;
 import hometree.transport.channel.Connection;
+import hometree.transport.channel.ConnectionRace;
 import hometree.transport.channel.Link;
 import hometree.transport.channel.MeteredSocket;
 import hometree.transport.channel.SocketRegistry;
+import hometree.transport.discovery.Prober;
 import hometree.transport.membership.PeerDirectory;
 import hometree.transport.relay.RelayPool;
+import hometree.transport.route.PathMonitor;
 import hometree.transport.route.Route;
 import hometree.transport.route.RouteMessage;
 import hometree.transport.route.Router;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -77,7 +77,7 @@ final class RouteService implements RelayPool.Listener {
       HelloFactory hellos,
       Dialer addressDialer,
       Dialer relayDialer,
- Prober prober,
+      Prober prober,
       SocketRegistry sockets,
       TaskGroup threads,
       Links links) {
@@ -95,7 +95,7 @@ final class RouteService implements RelayPool.Listener {
             new RouterActions(peers, directory, relays, threads, this::dialRelayedLink),
             SystemTaskRunner.INSTANCE);
     datagrams = new LinkDatagrams(prober);
- paths = new PathMonitor(localDevice, datagrams, router, System::nanoTime);
+    paths = new PathMonitor(localDevice, datagrams, router, SystemTaskRunner.INSTANCE);
     dialer =
         new StreamDialer(peers, directory, router, relays, addressDialer, hellos, sockets, threads);
     server = new StreamServer(router, dialer, threads, links::getHandler, links::serveSocket);
@@ -143,8 +143,8 @@ final class RouteService implements RelayPool.Listener {
           interfaces);
     } catch (IOException e) {
       if (!paths.isBackoffExpected(device)) {
- peer.recordDialFailure(startNanos, racesAllRoutes);
-}
+        peer.recordDialFailure(startNanos, racesAllRoutes);
+      }
       throw e;
     }
   }
@@ -221,8 +221,9 @@ final class RouteService implements RelayPool.Listener {
       case RouteMessage.Advertisement advertisement ->
           router.handleAdvertisement(peer.getId(), advertisement);
       case RouteMessage.Probe probe -> router.handleProbe(peer.getId(), probe);
-case RouteMessage.PunchRequest request -> dialer.getPuncher().handleRequest(peer, request.token(), sockets, links::serveSocket);
-case RouteMessage.PunchAddress address -> dialer.getPuncher().handleAddress(peer, address);
+      case RouteMessage.PunchRequest request ->
+          dialer.getPuncher().handleRequest(peer, request.token(), sockets, links::serveSocket);
+      case RouteMessage.PunchAddress address -> dialer.getPuncher().handleAddress(peer, address);
       case RouteMessage.DialBack request -> {
         if (peer.getDialBackPermits().tryAcquire()) {
           threads.execute(() -> serveDialBack(peer, request.token()));
@@ -277,18 +278,22 @@ case RouteMessage.PunchAddress address -> dialer.getPuncher().handleAddress(peer
 
   /** Tries a simultaneous open after {@code delay}, by when a backlog has usually crossed. */
   private void scheduleUpgrade(Link link, Duration delay) {
-    var _ = threads.schedule(() -> {
-      Peer peer = peers.getPeer(link.getDevice());
-      if (link.isClosed()) {
-        return;
-      }
-      try {
-        dialLink(peer, scope -> dialer.connectThroughNats(peer, scope));
-      } catch (IOException e) {
-        LOG.debug("the link to device {} stays relayed: {}", peer.getId(), e.toString());
-        scheduleUpgrade(link, Collections.min(List.of(delay.multipliedBy(2), MAX_UPGRADE_DELAY)));
-      }
-    }, delay);
+    var _ =
+        threads.schedule(
+            () -> {
+              Peer peer = peers.getPeer(link.getDevice());
+              if (link.isClosed()) {
+                return;
+              }
+              try {
+                dialLink(peer, scope -> dialer.connectThroughNats(peer, scope));
+              } catch (IOException e) {
+                LOG.debug("the link to device {} stays relayed: {}", peer.getId(), e.toString());
+                scheduleUpgrade(
+                    link, Collections.min(List.of(delay.multipliedBy(2), MAX_UPGRADE_DELAY)));
+              }
+            },
+            delay);
   }
 
   private void dialRelayedLink(Peer peer, Route.Relayed relay) {
@@ -307,7 +312,7 @@ case RouteMessage.PunchAddress address -> dialer.getPuncher().handleAddress(peer
       links.establishLink(peer, attempt.connect(scope));
     } catch (IOException e) {
       scope.setEnabled(false);
- throw e;
+      throw e;
     } finally {
       timeout.cancel();
     }

@@ -51,7 +51,7 @@ final class StreamDialer {
     this.hellos = hellos;
     this.sockets = sockets;
     this.executor = executor;
- puncher = new HolePuncher(relays, executor);
+    puncher = new HolePuncher(relays, executor);
   }
 
   DialBack getDialBack() {
@@ -59,8 +59,8 @@ final class StreamDialer {
   }
 
   HolePuncher getPuncher() {
- return puncher;
-}
+    return puncher;
+  }
 
   /** Opens a stream to {@code device} over one of {@code routes}, or directly if there is none. */
   Connection openStream(
@@ -171,7 +171,8 @@ final class StreamDialer {
     Hello hello = hellos.createHello(Hello.Purpose.STREAM, peer);
     if (peer.hasPunchedLink()) {
       ConnectionRace race = new ConnectionRace(executor, timeout);
-      race.addAttempt(child -> exchangeHellos(connectThroughNats(peer, child), peer, hello, timeout));
+      race.addAttempt(
+          child -> exchangeHellos(connectThroughNats(peer, child), peer, hello, timeout));
       return race.awaitWinner(scope, timeout, "device " + peer.getId());
     }
     ConnectionRace.Attempt outbound =

@@ -1,15 +1,15 @@
 package hometree.transport;
 
-import hometree.runtime.Scheduler;
-import hometree.transport.mapping.PortMapping;
-import hometree.content.PathState;
 import hometree.content.ContentPeers;
 import hometree.content.ContentStream;
+import hometree.content.PathState;
 import hometree.model.DeviceId;
+import hometree.runtime.Scheduler;
 import hometree.runtime.TaskGroup;
 import hometree.store.KeyValueStore;
 import hometree.sync.peer.PeerChannel;
 import hometree.transport.discovery.Discovery;
+import hometree.transport.mapping.PortMapping;
 import hometree.transport.membership.AdmissionChain;
 import hometree.transport.membership.Invitation;
 import hometree.transport.membership.Membership;
@@ -81,7 +81,7 @@ public final class Transport implements ContentPeers, AutoCloseable {
     started = true;
     applySettings();
     network.startMonitoring();
- mapping.requestRenewal();
+    mapping.requestRenewal();
     return links.startAccepting();
   }
 
@@ -145,7 +145,11 @@ public final class Transport implements ContentPeers, AutoCloseable {
 
   /** Returns where peers can connect, as of the last {@link #refresh}. */
   public List<Address> getAddresses() {
-    return Stream.of(links.getAddresses().stream(), getManualAddresses(localDevice).stream(), Stream.ofNullable(mapping.getStatus().address())).flatMap(Function.identity())
+    return Stream.of(
+            links.getAddresses().stream(),
+            getManualAddresses(localDevice).stream(),
+            Stream.ofNullable(mapping.getStatus().address()))
+        .flatMap(Function.identity())
         .distinct()
         .toList();
   }
@@ -170,8 +174,8 @@ public final class Transport implements ContentPeers, AutoCloseable {
   }
 
   public PortMapping getPortMapping() {
- return mapping;
-}
+    return mapping;
+  }
 
   public RelayPool getRelays() {
     return links.getRoutes().getRelays();
@@ -296,7 +300,7 @@ public final class Transport implements ContentPeers, AutoCloseable {
     }
     listener.close();
     network.close();
- mapping.close();
+    mapping.close();
     threads.close();
   }
 

@@ -152,7 +152,8 @@ public final class ContentHousehold implements AutoCloseable {
               replica,
               tree::getView,
               content,
-              () -> isRecovering.getAsBoolean(), new PinHold(meteredLink, volume));
+              () -> isRecovering.getAsBoolean(),
+              new PinHold(meteredLink, volume));
     }
 
     void restart() {
@@ -164,7 +165,8 @@ public final class ContentHousehold implements AutoCloseable {
               replica,
               tree::getView,
               content,
-              () -> isRecovering.getAsBoolean(), new PinHold(meteredLink, volume));
+              () -> isRecovering.getAsBoolean(),
+              new PinHold(meteredLink, volume));
     }
 
     void setConnected(boolean value) {

@@ -55,7 +55,8 @@ class PinResumptionTest extends CopyTestBase {
 
     waitUntil("no file is queued", () -> laptop.pins.createReport().queuedFileCount() == 0);
     assertThat(laptop.pins.createReport().toString()).contains(MeteredLink.HOLD_REASON);
-    assertThat(laptop.content.getCache().getStoredBytes(new ContentKey(held, held, BYTES.length))).isZero();
+    assertThat(laptop.content.getCache().getStoredBytes(new ContentKey(held, held, BYTES.length)))
+        .isZero();
     assertThat(laptop.readFile(read)).isEqualTo(createBytes(2, 50_000));
 
     laptop.meteredLink.setMode(MeteredLink.Mode.AUTO);

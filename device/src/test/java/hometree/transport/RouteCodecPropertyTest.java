@@ -2,7 +2,6 @@ package hometree.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import hometree.transport.route.PathProbe;
 import hometree.model.DeviceId;
 import hometree.model.HometreeException;
 import hometree.transport.membership.Invitation;
@@ -10,6 +9,7 @@ import hometree.transport.relay.RelayMessage;
 import hometree.transport.relay.RelayToken;
 import hometree.transport.relay.RelayUrl;
 import hometree.transport.relay.Ticket;
+import hometree.transport.route.PathProbe;
 import hometree.transport.route.RouteMessage;
 import java.net.ProtocolException;
 import java.nio.charset.StandardCharsets;
@@ -47,12 +47,20 @@ class RouteCodecPropertyTest {
       for (RouteMessage message :
           List.of(
               new RouteMessage.DialBack(random.nextLong()),
-new RouteMessage.PunchRequest(random.nextLong()), new RouteMessage.PunchAddress(random.nextLong(), new Address("192.0.2.1", index + 1)),
+              new RouteMessage.PunchRequest(random.nextLong()),
+              new RouteMessage.PunchAddress(random.nextLong(), new Address("192.0.2.1", index + 1)),
               new RouteMessage.Advertisement(links),
               new RouteMessage.Probe(devices, random.nextBoolean(), random.nextLong()))) {
         checkCodec(message, message.encode(), RouteMessage::decode);
       }
-      PathProbe probe = new PathProbe(devices, PathProbe.Kind.values()[index % 3], random.nextBoolean(), random.nextBoolean(), random.nextLong(), index);
+      PathProbe probe =
+          new PathProbe(
+              devices,
+              PathProbe.Kind.values()[index % 3],
+              random.nextBoolean(),
+              random.nextBoolean(),
+              random.nextLong(),
+              index);
       checkCodec(probe, probe.encode(), PathProbe::decode);
       StreamRequest request = new StreamRequest(StreamRequest.Service.TUNNEL, devices);
       checkCodec(request, request.encode(), StreamRequest::decode);

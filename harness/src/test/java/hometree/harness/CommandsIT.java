@@ -22,9 +22,23 @@ class CommandsIT {
 
   @Test
   void demoShowsTheMainJobAndLeavesNothingBehind() throws IOException {
+    assertThat(runDemo("--devices 3 --files 500", 3))
+        .contains("Photos 2019", "Recent work", "250 g flour", "is unreachable")
+        .contains("All 3 devices had the same tree", "Add blueberries", "export HOMETREE_HOME=");
+  }
+
+  @Test
+  void demoThroughRelaysSurvivesTheLossOfOne() throws IOException {
+    assertThat(runDemo("--devices 2 --files 100 --relays 2", 3))
+        .contains("All 2 devices had the same tree", "went through a relay")
+        .contains("each laptop had read an uncached file");
+  }
+
+  /** Returns the output up to the prompt, after checking that nothing outlasts the demo. */
+  private String runDemo(String options, int expectedProcessCount) throws IOException {
     Process demo =
         ChildProcesses.startProcess(
-            buildCommand("demo --devices 3 --files 500 --home", directory.toString())
+            buildCommand("demo " + options + " --home", directory.toString())
                 .redirectErrorStream(true));
     StringBuilder output = new StringBuilder();
     List<ProcessHandle> devices;
@@ -36,11 +50,12 @@ class CommandsIT {
     }
 
     assertThat(ChildProcesses.waitForExit(demo, Duration.ofMinutes(1))).isTrue();
-    assertThat(output)
-        .contains("Photos 2019", "Recent work", "250 g flour", "is unreachable")
-        .contains("All 3 devices had the same tree", "Add blueberries", "export HOMETREE_HOME=");
-    assertThat(devices).hasSize(3).noneMatch(ProcessHandle::isAlive);
+    assertThat(devices)
+        .as("%s", output)
+        .hasSize(expectedProcessCount)
+        .noneMatch(ProcessHandle::isAlive);
     assertThat(directory).isEmptyDirectory();
+    return output.toString();
   }
 
   @Test

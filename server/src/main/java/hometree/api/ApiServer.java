@@ -2,7 +2,6 @@ package hometree.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import hometree.api.endpoint.RemoteEndpoints;
 import hometree.api.access.Credential;
 import hometree.api.access.LocalAccounts;
 import hometree.api.access.LoginCodes;
@@ -24,6 +23,7 @@ import hometree.api.endpoint.LocalDirectoryEndpoints;
 import hometree.api.endpoint.MetricsEndpoints;
 import hometree.api.endpoint.PinEndpoints;
 import hometree.api.endpoint.RecoveryEndpoints;
+import hometree.api.endpoint.RemoteEndpoints;
 import hometree.api.endpoint.ReportEndpoints;
 import hometree.api.endpoint.RequestMetrics;
 import hometree.api.endpoint.ResourceEndpoints;
@@ -101,7 +101,8 @@ public final class ApiServer implements AutoCloseable {
                 new LocalDirectoryEndpoints(),
                 new DeviceEndpoints(node),
                 new RouteEndpoints(node.getRouteSettings()),
- new RemoteEndpoints(node.getRouteSettings().getPortMapping(), node.getMeteredLink()),
+                new RemoteEndpoints(
+                    node.getRouteSettings().getPortMapping(), node.getMeteredLink()),
                 new RecoveryEndpoints(node.getRecoveryService()),
                 new BundleEndpoints(node),
                 new StatusEndpoints(node),

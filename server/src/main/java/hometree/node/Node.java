@@ -1,9 +1,9 @@
 package hometree.node;
 
-import hometree.content.pin.PinHold;
-import hometree.content.MeteredLink;
 import hometree.content.ContentService;
+import hometree.content.MeteredLink;
 import hometree.content.cache.ExcludedContentEvictor;
+import hometree.content.pin.PinHold;
 import hometree.content.pin.PinManager;
 import hometree.index.FileImageStore;
 import hometree.index.OffHeapPageAllocator;
@@ -202,7 +202,12 @@ public final class Node implements AutoCloseable {
     pins =
         registerForClose(
             PinManager.start(
-                scheduler, replica, tree::getBackgroundView, content, engine::isRecovering, new PinHold(meteredLink, volumes.getLocalFiles())));
+                scheduler,
+                replica,
+                tree::getBackgroundView,
+                content,
+                engine::isRecovering,
+                new PinHold(meteredLink, volumes.getLocalFiles())));
     startSyncing(Futures.awaitResult(key).getPublicKey());
   }
 
@@ -280,8 +285,8 @@ public final class Node implements AutoCloseable {
   }
 
   public MeteredLink getMeteredLink() {
- return meteredLink;
-}
+    return meteredLink;
+  }
 
   public RouteSettings getRouteSettings() {
     return routes;
@@ -436,7 +441,12 @@ public final class Node implements AutoCloseable {
     registerForClose(engine.startTimer());
     Job meteredCheck = registerForClose(meteredLink.startChecks(scheduler));
     try {
-      registerForClose(Platform.detectPlatform().watchRoutes(() -> { transport.handleRouteChange(); meteredCheck.signalAfter(MeteredLink.SETTLE_DELAY); }));
+      registerForClose(
+          Platform.detectPlatform()
+              .watchRoutes(() -> {
+                transport.handleRouteChange();
+                meteredCheck.signalAfter(MeteredLink.SETTLE_DELAY);
+              }));
     } catch (IOException e) {
       LoggerFactory.getLogger(Node.class)
           .info("routes are polled, because their notifications are denied: {}", e.getMessage());

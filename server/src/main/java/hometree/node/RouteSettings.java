@@ -1,6 +1,5 @@
 package hometree.node;
 
-import hometree.transport.mapping.PortMapping;
 import hometree.index.Household;
 import hometree.index.RecordTable;
 import hometree.index.ReplicaSnapshot;
@@ -13,6 +12,7 @@ import hometree.model.RecordKey;
 import hometree.replica.Replica;
 import hometree.transport.Address;
 import hometree.transport.Transport;
+import hometree.transport.mapping.PortMapping;
 import hometree.transport.relay.RelayPool;
 import hometree.transport.relay.RelayUrl;
 import java.util.ArrayList;
@@ -82,8 +82,8 @@ public final class RouteSettings {
   }
 
   public PortMapping getPortMapping() {
- return transport.getPortMapping();
-}
+    return transport.getPortMapping();
+  }
 
   public List<RelayPool.RelayStatus> listRelays() {
     return transport.getRelays().listRelays();

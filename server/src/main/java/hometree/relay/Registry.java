@@ -134,7 +134,9 @@ final class Registry {
   /** Returns the device that has signed {@code ticket}, or null if it is forged or was used. */
   synchronized @Nullable Device redeemSignature(Ticket.Caller ticket) {
     Device caller = devicesByHandle.get(ticket.callerHandle());
-    if (caller == null || !ticket.isSignedWith(caller.secret) || !caller.tickets.tryUse(ticket.sequence())) {
+    if (caller == null
+        || !ticket.isSignedWith(caller.secret)
+        || !caller.tickets.tryUse(ticket.sequence())) {
       metrics.recordRefusal(Refusal.TICKET);
       return null;
     }

@@ -1,6 +1,5 @@
 package hometree.relay;
 
-import io.netty.buffer.Unpooled;
 import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
 import hometree.transport.Address;
@@ -10,6 +9,7 @@ import hometree.transport.tls.Tls;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.PooledByteBufAllocator;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
@@ -181,9 +181,11 @@ public final class RelayServer implements AutoCloseable {
     }
 
     private void startDataConnection(Ticket ticket) {
-      if (ticket instanceof Ticket.Caller caller && caller.calleeHandle() == Ticket.OBSERVER_HANDLE) {
+      if (ticket instanceof Ticket.Caller caller
+          && caller.calleeHandle() == Ticket.OBSERVER_HANDLE) {
         if (registry.redeemSignature(caller) != null) {
-          channel.writeAndFlush(Unpooled.wrappedBuffer(Ticket.encodeObservation(channel.remoteAddress())));
+          channel.writeAndFlush(
+              Unpooled.wrappedBuffer(Ticket.encodeObservation(channel.remoteAddress())));
         }
         channel.close();
         return;

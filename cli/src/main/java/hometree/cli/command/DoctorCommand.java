@@ -103,7 +103,10 @@ final class DoctorCommand implements Callable<Integer> {
     }
     JsonNode mapping = context.getClient().sendRequest(ApiRequest.get("/v1/remote"));
     if (mapping.path("enabled").asBoolean()) {
-      reportResult(mapping.hasNonNull("error") ? Level.WARNING : Level.OK, "routes", "port mapping: " + RemoteCommand.describeMapping(mapping));
+      reportResult(
+          mapping.hasNonNull("error") ? Level.WARNING : Level.OK,
+          "routes",
+          "port mapping: " + RemoteCommand.describeMapping(mapping));
     }
     String relayFinding;
     if (relays.isEmpty()) {

@@ -35,7 +35,7 @@ final class StatusCommand implements Runnable {
         "State:",
         status.path("state").asText()
             + (status.path("paused").asBoolean() ? ", sync paused" : "")
- + (status.path("metered").asBoolean() ? ", metered link" : "")
+            + (status.path("metered").asBoolean() ? ", metered link" : "")
             + (status.path("scanning").asBoolean() ? ", scanning" : "")
             + (status.path("comparing").asBoolean() ? ", comparing copies" : ""));
     summary.addRow("Files:", Formats.formatCount(status.path("file_count").asLong()));

@@ -1,7 +1,5 @@
 package hometree.cli.command;
 
-import org.jspecify.annotations.Nullable;
-import picocli.CommandLine.Parameters;
 import com.fasterxml.jackson.databind.JsonNode;
 import hometree.cli.client.ApiRequest;
 import hometree.cli.output.CommandException;
@@ -11,8 +9,10 @@ import hometree.model.ErrorCode;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
 
 @Command(name = "sync", description = "Control the exchange of changes with other devices.")
 final class SyncCommand {
@@ -43,10 +43,20 @@ final class SyncCommand {
           @Nullable String mode) {
     String path = "/v1/sync/metered";
     JsonNode result =
-        context.getClient().sendRequest(mode == null ? ApiRequest.get(path) : new ApiRequest("PUT", path).withParameter("mode", mode));
+        context
+            .getClient()
+            .sendRequest(
+                mode == null
+                    ? ApiRequest.get(path)
+                    : new ApiRequest("PUT", path).withParameter("mode", mode));
     context.printResult(
         result,
-        "The mode is %s: %s.".formatted(result.path("mode").asText(), result.path("metered").asBoolean() ? "pins, backups and thumbnails ahead of use are held" : "nothing is held"));
+        "The mode is %s: %s."
+            .formatted(
+                result.path("mode").asText(),
+                result.path("metered").asBoolean()
+                    ? "pins, backups and thumbnails ahead of use are held"
+                    : "nothing is held"));
   }
 
   @Command(

@@ -64,7 +64,8 @@ public final class ConnectionPool implements AutoCloseable {
   /** Returns whether {@code device} is connected and has answered within the refusal timeout. */
   boolean isResponsive(DeviceId device) {
     return isReachable(device)
-        && !createRefusalTimeout(device, ReadDeadline.startBefore(Protocol.BUSY_TIMEOUT)).isExceeded();
+        && !createRefusalTimeout(device, ReadDeadline.startBefore(Protocol.BUSY_TIMEOUT))
+            .isExceeded();
   }
 
   /**

@@ -1,8 +1,8 @@
 package hometree.content.peer;
 
-import hometree.content.ReadDeadline;
-import hometree.content.PathState;
 import hometree.content.ContentPeers;
+import hometree.content.PathState;
+import hometree.content.ReadDeadline;
 import hometree.model.DeviceId;
 import java.net.SocketTimeoutException;
 import java.time.Duration;

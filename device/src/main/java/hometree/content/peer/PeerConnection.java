@@ -168,7 +168,8 @@ final class PeerConnection implements AutoCloseable {
     pendingReads.addLast(new PendingRead(position, length, inFlightBytes, System.nanoTime()));
   }
 
-  private ChunkRun receiveRun(ContentKey key, IdleTimeout timeout, Deadline deadline) throws IOException {
+  private ChunkRun receiveRun(ContentKey key, IdleTimeout timeout, Deadline deadline)
+      throws IOException {
     midResponse = true;
     PendingRead read = pendingReads.removeFirst();
     inFlightBytes -= read.length();
@@ -200,7 +201,8 @@ final class PeerConnection implements AutoCloseable {
     return channel.readHeader(Protocol.MAX_RESPONSE_BYTES);
   }
 
-  private Header awaitAnswer(Header first, IdleTimeout timeout, Deadline deadline) throws IOException {
+  private Header awaitAnswer(Header first, IdleTimeout timeout, Deadline deadline)
+      throws IOException {
     Header header = first;
     while (header.type() == FrameType.HEARTBEAT) {
       if (deadline.hasPassed()) {

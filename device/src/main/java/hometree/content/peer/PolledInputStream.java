@@ -1,7 +1,7 @@
 package hometree.content.peer;
 
-import hometree.content.PathState;
 import hometree.content.ContentStream;
+import hometree.content.PathState;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.net.SocketTimeoutException;

@@ -1,8 +1,8 @@
 package hometree.content.peer;
 
-import hometree.content.PathState;
 import hometree.content.Deadline;
 import hometree.content.ListedFile;
+import hometree.content.PathState;
 import hometree.content.ReadDeadline;
 import hometree.content.peer.ConnectionPool.Response;
 import hometree.content.peer.ParallelRequests.Attempt;
@@ -106,7 +106,7 @@ public final class SourceSearch {
       if (!isExcluded(owner)
           && pool.isReachable(owner)
           && !timeout.isExceeded()
- && timeout.getPathState() != PathState.BLACK_HOLE
+          && timeout.getPathState() != PathState.BLACK_HOLE
           && !deadline.getBusyDeadline().hasPassed()) {
         holderSearchDeadline = ReadDeadline.startNow();
       } else {

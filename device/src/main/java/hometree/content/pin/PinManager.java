@@ -45,7 +45,8 @@ public final class PinManager implements AutoCloseable {
       Replica replica,
       Supplier<TreeView> views,
       ContentService content,
-      BooleanSupplier isRecovering, PinHold hold) {
+      BooleanSupplier isRecovering,
+      PinHold hold) {
     this.replica = replica;
     this.store = replica.getStore();
     this.views = views;
@@ -61,7 +62,8 @@ public final class PinManager implements AutoCloseable {
             content,
             fetcher,
             Pin.loadAll(store, views),
-            isRecovering, hold,
+            isRecovering,
+            hold,
             () -> {
               updateTargets();
               markDirectories();
@@ -78,9 +80,10 @@ public final class PinManager implements AutoCloseable {
       Replica replica,
       Supplier<TreeView> views,
       ContentService content,
-      BooleanSupplier isRecovering, PinHold hold) {
+      BooleanSupplier isRecovering,
+      PinHold hold) {
     PinManager manager = new PinManager(scheduler, replica, views, content, isRecovering, hold);
- hold.meteredLink().addListener(manager.worker::retryFailedFiles);
+    hold.meteredLink().addListener(manager.worker::retryFailedFiles);
     replica.addListener(_ -> manager.worker.signalChange());
     content.setSettingsListener(manager.worker::signalChange);
     manager.worker.start();

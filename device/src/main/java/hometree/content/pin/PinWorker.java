@@ -1,13 +1,13 @@
 package hometree.content.pin;
 
-import hometree.model.Id;
-import hometree.content.MeteredLink;
 import hometree.content.ContentService;
 import hometree.content.ContentSettings;
+import hometree.content.MeteredLink;
 import hometree.content.Sources;
 import hometree.content.pin.PinPlan.Item;
 import hometree.content.pin.PinPlan.PlannedFile;
 import hometree.index.ReplicaSnapshot;
+import hometree.model.Id;
 import hometree.runtime.Job;
 import hometree.runtime.Scheduler;
 import hometree.runtime.WorkClass;
@@ -73,7 +73,8 @@ final class PinWorker implements AutoCloseable {
       PinFetcher fetcher,
       List<Pin> pins,
       BooleanSupplier isRecovering,
- PinHold hold,     Runnable targetUpdater) {
+      PinHold hold,
+      Runnable targetUpdater) {
     job = scheduler.createJob("updating the pinned content", WorkClass.BLOCKING, this::runJob);
     tasks = new SourceTasks(scheduler.getExecutor(WorkClass.BLOCKING), this::signalAfterPause);
     this.views = views;
@@ -192,7 +193,7 @@ final class PinWorker implements AutoCloseable {
     BooleanSupplier isCancelled =
         () ->
             closed
- || (hold.meteredLink().isMetered() && !wasMetered)
+                || (hold.meteredLink().isMetered() && !wasMetered)
                 || pins != current
                 || (System.nanoTime() - replanNanos > 0
                     && views.get().getSnapshot() != view.getSnapshot());

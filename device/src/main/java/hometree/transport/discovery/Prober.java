@@ -1,6 +1,5 @@
 package hometree.transport.discovery;
 
-import java.util.function.BiConsumer;
 import hometree.transport.Address;
 import java.io.IOException;
 import java.net.BindException;
@@ -12,6 +11,7 @@ import java.net.SocketException;
 import java.util.Arrays;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -80,8 +80,9 @@ public final class Prober implements AutoCloseable {
    * Passes the source of each request and reply to {@code sourceListener} until {@link #close}, and
    * answers a request if it returns true. Other datagrams go to {@code datagramListener}.
    */
-  public void runReceiveLoop(Predicate<Address> sourceListener, BiConsumer<byte[], InetSocketAddress> datagramListener) {
- byte[] buffer = new byte[MAX_DATAGRAM_BYTES];
+  public void runReceiveLoop(
+      Predicate<Address> sourceListener, BiConsumer<byte[], InetSocketAddress> datagramListener) {
+    byte[] buffer = new byte[MAX_DATAGRAM_BYTES];
     while (!socket.isClosed()) {
       DatagramPacket packet = new DatagramPacket(buffer, buffer.length);
       try {
@@ -89,8 +90,9 @@ public final class Prober implements AutoCloseable {
         byte[] payload = Arrays.copyOf(packet.getData(), packet.getLength());
         boolean isRequest = Arrays.equals(payload, REQUEST);
         if (payload.length > REQUEST.length) {
- datagramListener.accept(payload, new InetSocketAddress(packet.getAddress(), packet.getPort()));
- } else if ((isRequest || Arrays.equals(payload, REPLY))
+          datagramListener.accept(
+              payload, new InetSocketAddress(packet.getAddress(), packet.getPort()));
+        } else if ((isRequest || Arrays.equals(payload, REPLY))
             && sourceListener.test(Address.of(packet.getAddress(), packet.getPort()))
             && isRequest) {
           socket.send(new DatagramPacket(REPLY, REPLY.length, packet.getSocketAddress()));

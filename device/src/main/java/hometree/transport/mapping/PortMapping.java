@@ -1,11 +1,11 @@
 package hometree.transport.mapping;
 
-import hometree.transport.discovery.LocalHosts;
 import com.offbynull.portmapper.mapper.PortType;
 import hometree.runtime.Job;
 import hometree.runtime.Scheduler;
 import hometree.runtime.WorkClass;
 import hometree.transport.Address;
+import hometree.transport.discovery.LocalHosts;
 import hometree.transport.mapping.RouterSession.Port;
 import hometree.transport.membership.TransportStore;
 import java.io.IOException;
@@ -80,7 +80,7 @@ public final class PortMapping implements AutoCloseable {
   /** {@code supplier} returns the port of the LAN listener, or 0 while that is off. */
   public void setPhonePortSupplier(IntSupplier supplier) {
     phonePortSupplier = supplier;
- requestRenewal();
+    requestRenewal();
   }
 
   /** Asks the router again soon, as after a start or a change of network. */
@@ -109,7 +109,8 @@ public final class PortMapping implements AutoCloseable {
       next = new Status(previous.scope(), State.FAILED, null, 0, e.getMessage() + remedy);
       job.signalAfter(retryDelay);
       retryDelay =
-          Duration.ofSeconds(Math.min(2 * retryDelay.toSeconds(), MAX_RENEWAL_INTERVAL.toSeconds()));
+          Duration.ofSeconds(
+              Math.min(2 * retryDelay.toSeconds(), MAX_RENEWAL_INTERVAL.toSeconds()));
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       return;
@@ -133,7 +134,8 @@ public final class PortMapping implements AutoCloseable {
       session = router;
     }
     List<Port> ports =
-        new ArrayList<>(List.of(new Port(PortType.TCP, peerPort), new Port(PortType.UDP, peerPort)));
+        new ArrayList<>(
+            List.of(new Port(PortType.TCP, peerPort), new Port(PortType.UDP, peerPort)));
     int phonePort = scope == Scope.PEERS_AND_PHONES ? phonePortSupplier.getAsInt() : 0;
     if (phonePort != 0) {
       ports.add(new Port(PortType.TCP, phonePort));

@@ -1,6 +1,5 @@
 package hometree.transport.membership;
 
-import hometree.transport.mapping.PortMapping;
 import hometree.codec.ByteReader;
 import hometree.codec.ByteWriter;
 import hometree.model.DeviceId;
@@ -8,6 +7,7 @@ import hometree.model.HometreeException;
 import hometree.store.KeySpace;
 import hometree.store.KeyValueStore;
 import hometree.transport.Address;
+import hometree.transport.mapping.PortMapping;
 import hometree.transport.relay.RelayUrl;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -76,8 +76,8 @@ public final class TransportStore {
             RETIREMENT_KEY,
             MANUAL_ADDRESSES_KEY,
             INVITATION_RELAYS_KEY,
- MAPPING_KEY,
-           startContactKey().toByteArray())
+            MAPPING_KEY,
+            startContactKey().toByteArray())
         .anyMatch(prefix -> KeyValueStore.hasPrefix(key, prefix));
   }
 

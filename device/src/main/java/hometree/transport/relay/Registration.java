@@ -119,7 +119,8 @@ public final class Registration implements AutoCloseable {
     sendTicket(socket, signTicket(Ticket.OBSERVER_HANDLE), timeout);
     socket.setSoTimeout((int) timeout.toMillis());
     // The relay closes first, so that this port is free again at once.
-    return Ticket.decodeObservation(socket.getInputStream().readNBytes(RelayMessage.MAX_FRAME_BYTES));
+    return Ticket.decodeObservation(
+        socket.getInputStream().readNBytes(RelayMessage.MAX_FRAME_BYTES));
   }
 
   /** Runs {@code listener} whenever bytes of another device's call arrive. */
@@ -253,12 +254,16 @@ public final class Registration implements AutoCloseable {
   }
 
   private Ticket signTicket(long calleeHandle) {
-    return Ticket.Caller.sign(grant.handle(), calleeHandle, sequence.incrementAndGet(), grant.secret());
+    return Ticket.Caller.sign(
+        grant.handle(), calleeHandle, sequence.incrementAndGet(), grant.secret());
   }
 
   /** Dials the control connection's host, because a name may stand for several relays. */
-  private void sendTicket(MeteredSocket socket, Ticket ticket, Duration timeout) throws IOException {
-    socket.connect(new InetSocketAddress(control.getRemoteHost(), route.address().port()), (int) timeout.toMillis());
+  private void sendTicket(MeteredSocket socket, Ticket ticket, Duration timeout)
+      throws IOException {
+    socket.connect(
+        new InetSocketAddress(control.getRemoteHost(), route.address().port()),
+        (int) timeout.toMillis());
     socket.getOutputStream().write(ticket.encode());
   }
 

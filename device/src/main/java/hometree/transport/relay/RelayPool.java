@@ -1,8 +1,5 @@
 package hometree.transport.relay;
 
-import java.util.stream.Stream;
-import java.time.Duration;
-import java.net.InetSocketAddress;
 import hometree.model.DeviceId;
 import hometree.runtime.TaskGroup;
 import hometree.transport.Dialer;
@@ -10,6 +7,8 @@ import hometree.transport.channel.MeteredSocket;
 import hometree.transport.channel.SocketRegistry;
 import hometree.transport.route.Route;
 import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -18,6 +17,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** This device's registrations with the household's relays. Without any, it sends nothing. */
@@ -125,7 +125,8 @@ public final class RelayPool {
   }
 
   /** Connects the bound {@code socket} to a relay, and returns the address that the relay sees. */
-  public InetSocketAddress observeAddress(MeteredSocket socket, Duration timeout) throws IOException {
+  public InetSocketAddress observeAddress(MeteredSocket socket, Duration timeout)
+      throws IOException {
     return rankedRelays.stream()
         .flatMap(url -> Stream.ofNullable(clients.get(url)))
         .flatMap(client -> Stream.ofNullable(client.findRegistration()))

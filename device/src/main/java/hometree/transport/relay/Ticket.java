@@ -1,16 +1,16 @@
 package hometree.transport.relay;
 
-import java.util.Arrays;
-import java.nio.ByteBuffer;
-import java.net.ProtocolException;
-import java.net.InetSocketAddress;
-import java.net.InetAddress;
-import java.io.IOException;
 import hometree.codec.ByteReader;
 import hometree.codec.ByteWriter;
 import hometree.codec.MalformedDataException;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ProtocolException;
+import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
+import java.util.Arrays;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 
@@ -70,14 +70,19 @@ public sealed interface Ticket {
   /** Returns the answer to a ticket for {@link #OBSERVER_HANDLE}: the port, then the IP address. */
   static byte[] encodeObservation(InetSocketAddress address) {
     byte[] host = address.getAddress().getAddress();
-    return ByteBuffer.allocate(Character.BYTES + host.length).putChar((char) address.getPort()).put(host).array();
+    return ByteBuffer.allocate(Character.BYTES + host.length)
+        .putChar((char) address.getPort())
+        .put(host)
+        .array();
   }
 
   static InetSocketAddress decodeObservation(byte[] bytes) throws IOException {
     if (bytes.length != Character.BYTES + 4 && bytes.length != Character.BYTES + 16) {
       throw new ProtocolException("the relay has sent an address of " + bytes.length + " bytes");
     }
-    return new InetSocketAddress(InetAddress.getByAddress(Arrays.copyOfRange(bytes, Character.BYTES, bytes.length)), ByteBuffer.wrap(bytes).getChar());
+    return new InetSocketAddress(
+        InetAddress.getByAddress(Arrays.copyOfRange(bytes, Character.BYTES, bytes.length)),
+        ByteBuffer.wrap(bytes).getChar());
   }
 
   /** Returns the length of a ticket that starts with {@code type}, or 0 if none does. */

@@ -10,6 +10,12 @@ import java.util.List;
 final class PathCondition {
   private static final long PROBE_INTERVAL_NANOS = Duration.ofMillis(140).toNanos();
 
+  /** A full queue drops most packets, so unanswered probes of a congested path follow faster. */
+  static final long RETRY_INTERVAL_NANOS = Duration.ofMillis(25).toNanos();
+
+  private static final int MIN_UNANSWERED_COUNT = 3;
+  private static final int MAX_UNANSWERED_COUNT = 64;
+
   /** A reply is delayed if it is this late, and a quarter of the unloaded round trip. */
   private static final long MIN_QUEUE_NANOS = Duration.ofMillis(100).toNanos();
 
@@ -36,6 +42,7 @@ final class PathCondition {
   private long delayedReplyNanos;
   private long lossNanos;
   private int lossCount;
+  private int unansweredCount;
 
   PathCondition(long nowNanos) {
     long pastNanos = nowNanos - MAX_ROUND_TRIP_NANOS;
@@ -58,19 +65,28 @@ final class PathCondition {
     return nowNanos - delayedReplyNanos < BACKOFF_LIFETIME_NANOS;
   }
 
+  /** Returns whether the next probe is due after {@link #RETRY_INTERVAL_NANOS}. */
+  boolean isRetrying(long nowNanos) {
+    return isBackoffExpected(nowNanos)
+        && unansweredCount >= MIN_UNANSWERED_COUNT
+        && unansweredCount < MAX_UNANSWERED_COUNT;
+  }
+
   /** Returns the probes that the caller must send along {@code currentPath} now, in order. */
   List<Kind> claimProbes(List<DeviceId> currentPath, long nowNanos) {
-    if (nowNanos - probeSentNanos < PROBE_INTERVAL_NANOS) {
+    if (nowNanos - probeSentNanos
+        < (isRetrying(nowNanos) ? RETRY_INTERVAL_NANOS : PROBE_INTERVAL_NANOS)) {
       return List.of();
     }
     probeSentNanos = nowNanos;
+    unansweredCount++;
     int currentLossCount = countLosses(nowNanos);
     boolean isLargeDue =
         !currentPath.equals(path)
             || (currentLossCount > 0 && currentLossCount < BLACK_HOLE_LOSS_COUNT)
             || nowNanos - largeProbeSentNanos >= LARGE_PROBE_INTERVAL_NANOS;
     // A full queue drops large packets first, so their loss would show nothing.
-    if (!isLargeDue || isCongested(nowNanos)) {
+    if (!isLargeDue || isCongested(nowNanos) || isRetrying(nowNanos)) {
       return List.of(Kind.SMALL);
     }
     path = currentPath;
@@ -87,6 +103,7 @@ final class PathCondition {
     if (roundTripNanos < 0 || roundTripNanos > MAX_ROUND_TRIP_NANOS) {
       return false;
     }
+    unansweredCount = 0;
     if (reply.kind() == Kind.LARGE) {
       answeredLargeProbeSentNanos = reply.sentNanos();
       lossCount = 0;

@@ -2,10 +2,10 @@ package hometree.transport.route;
 
 import hometree.content.PathState;
 import hometree.model.DeviceId;
+import hometree.runtime.TaskRunner;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.LongSupplier;
 
 /**
  * Tells why a device's connections are silent. It probes with datagrams, which do not wait for
@@ -27,23 +27,25 @@ public final class PathMonitor {
   private final DeviceId localDevice;
   private final Network network;
   private final Router router;
-  private final LongSupplier nanoClock;
+  private final TaskRunner clock;
   private final Map<DeviceId, PathCondition> conditions = new HashMap<>();
 
-  public PathMonitor(DeviceId localDevice, Network network, Router router, LongSupplier nanoClock) {
- this.router = router;
+  public PathMonitor(DeviceId localDevice, Network network, Router router, TaskRunner clock) {
+    this.router = router;
     this.localDevice = localDevice;
     this.network = network;
-    this.nanoClock = nanoClock;
+    this.clock = clock;
   }
 
   public synchronized PathState getState(DeviceId device) {
-    return getCondition(device).getState(nanoClock.getAsLong());
+    return getCondition(device).getState(clock.getMonotonicNanos());
   }
 
-  /** Returns whether recent congestion explains why the connections to {@code device} are silent. */
+  /**
+   * Returns whether recent congestion explains why the connections to {@code device} are silent.
+   */
   public synchronized boolean isBackoffExpected(DeviceId device) {
-    return getCondition(device).isBackoffExpected(nanoClock.getAsLong());
+    return getCondition(device).isBackoffExpected(clock.getMonotonicNanos());
   }
 
   /**
@@ -55,10 +57,15 @@ public final class PathMonitor {
       return;
     }
     List<DeviceId> path = rankedRoutes.getFirst().createPath(localDevice, device);
-    long nowNanos = nanoClock.getAsLong();
+    long nowNanos = clock.getMonotonicNanos();
     List<PathProbe.Kind> kinds;
     synchronized (this) {
       kinds = getCondition(device).claimProbes(path, nowNanos);
+      if (!kinds.isEmpty() && getCondition(device).isRetrying(nowNanos)) {
+        var _ =
+            clock.startTimer(
+                PathCondition.RETRY_INTERVAL_NANOS, () -> probeRoutes(device, rankedRoutes));
+      }
     }
     kinds.forEach(kind -> startProbe(path, kind, nowNanos));
     if (!kinds.isEmpty() && rankedRoutes.indexOf(Route.DIRECT) > 0) {
@@ -66,7 +73,9 @@ public final class PathMonitor {
     }
   }
 
-  /** Forwards, answers or records {@code probe}, if its path leads from {@code neighbor} to here. */
+  /**
+   * Forwards, answers or records {@code probe}, if its path leads from {@code neighbor} to here.
+   */
   public void handleProbe(DeviceId neighbor, PathProbe probe) {
     List<DeviceId> path = probe.path();
     int index = path.indexOf(localDevice);
@@ -87,7 +96,8 @@ public final class PathMonitor {
 
   private void startProbe(List<DeviceId> path, PathProbe.Kind kind, long nowNanos) {
     forwardProbe(
-        path.get(1), new PathProbe(path, kind, false, isBackoffExpected(path.getLast()), nowNanos, 0));
+        path.get(1),
+        new PathProbe(path, kind, false, isBackoffExpected(path.getLast()), nowNanos, 0));
   }
 
   private void forwardProbe(DeviceId neighbor, PathProbe probe) {
@@ -97,10 +107,10 @@ public final class PathMonitor {
 
   private synchronized boolean recordReply(PathProbe reply) {
     PathCondition condition = conditions.get(reply.path().getFirst());
-    return condition != null && condition.recordReply(reply, nanoClock.getAsLong());
+    return condition != null && condition.recordReply(reply, clock.getMonotonicNanos());
   }
 
   private PathCondition getCondition(DeviceId device) {
-    return conditions.computeIfAbsent(device, _ -> new PathCondition(nanoClock.getAsLong()));
+    return conditions.computeIfAbsent(device, _ -> new PathCondition(clock.getMonotonicNanos()));
   }
 }

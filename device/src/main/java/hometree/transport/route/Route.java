@@ -1,8 +1,8 @@
 package hometree.transport.route;
 
-import java.util.ArrayList;
 import hometree.model.DeviceId;
 import hometree.transport.Address;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Collectors;

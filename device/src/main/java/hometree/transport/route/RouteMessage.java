@@ -1,10 +1,10 @@
 package hometree.transport.route;
 
-import hometree.transport.Address;
 import hometree.codec.ByteReader;
 import hometree.codec.ByteWriter;
 import hometree.codec.MalformedDataException;
 import hometree.model.DeviceId;
+import hometree.transport.Address;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -128,8 +128,8 @@ public sealed interface RouteMessage {
     RouteMessage message =
         switch (Byte.toUnsignedInt(frame[0])) {
           case DIAL_BACK_TYPE -> new DialBack(reader.readLong());
-case PUNCH_REQUEST_TYPE -> new PunchRequest(reader.readLong());
-case PUNCH_ADDRESS_TYPE -> new PunchAddress(reader.readLong(), Address.read(reader));
+          case PUNCH_REQUEST_TYPE -> new PunchRequest(reader.readLong());
+          case PUNCH_ADDRESS_TYPE -> new PunchAddress(reader.readLong(), Address.read(reader));
           case ADVERTISEMENT_TYPE -> Advertisement.read(reader);
           case PROBE_TYPE ->
               new Probe(

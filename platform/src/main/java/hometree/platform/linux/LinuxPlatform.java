@@ -60,8 +60,8 @@ public final class LinuxPlatform implements Platform {
 
   @Override
   public boolean isNetworkMetered() {
- return NetworkManager.isNetworkMetered();
-}
+    return NetworkManager.isNetworkMetered();
+  }
 
   @Override
   public PageMemory getPageMemory() {

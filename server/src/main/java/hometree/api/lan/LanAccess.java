@@ -107,8 +107,8 @@ public final class LanAccess implements AutoCloseable {
       reportFailure(e);
     }
     tryReopenListener();
- node.getRouteSettings().getPortMapping().setPhonePortSupplier(this::getListeningPort);
-   updateJob.repeatEvery(Scheduler.POLL_INTERVAL);
+    node.getRouteSettings().getPortMapping().setPhonePortSupplier(this::getListeningPort);
+    updateJob.repeatEvery(Scheduler.POLL_INTERVAL);
   }
 
   /**

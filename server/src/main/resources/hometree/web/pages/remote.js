@@ -1,6 +1,12 @@
 // This device's settings for use away from home: port mapping and metered links.
 import { sendJson } from "../core/api.js";
-import { createButton, createErrorText, createField, createSelect, runAction } from "../ui/controls.js";
+import {
+  createButton,
+  createErrorText,
+  createField,
+  createSelect,
+  runAction,
+} from "../ui/controls.js";
 import { createBox, createUserText } from "../ui/dom.js";
 
 /**
@@ -9,7 +15,11 @@ import { createBox, createUserText } from "../ui/dom.js";
  */
 export function createRemoteCard(mapping, setting) {
   const select = createSelect(
-    [["auto", "As the system reports"], ["on", "Yes"], ["off", "No"]],
+    [
+      ["auto", "As the system reports"],
+      ["on", "Yes"],
+      ["off", "No"],
+    ],
     setting.mode,
     { id: "metered-mode" },
   );
@@ -21,7 +31,8 @@ export function createRemoteCard(mapping, setting) {
     createBox(
       "row",
       createUserText(describeMapping(mapping), "grow"),
-      mapping.enabled && !mapping.phones &&
+      mapping.enabled &&
+        !mapping.phones &&
         createButton("Also for phones", () => sendJson("PUT", "remote", { phones: "true" })),
       mapping.enabled
         ? createButton("Remove the mapping", () => sendJson("DELETE", "remote"))

@@ -1,0 +1,138 @@
+package hometree.transport.route;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import hometree.content.PathState;
+import hometree.model.DeviceId;
+import hometree.transport.route.SimulatedNetwork.Node;
+import java.time.Duration;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
+
+/** A reader probes an owner through one forwarding member, in virtual time. */
+class PathMonitorSimulationTest {
+  private static final int SEED_COUNT = 200;
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+
+  /** The faults apply to what the owner sends. */
+  private static final class Scenario {
+    final Random random;
+    final SimulatedNetwork network;
+    final Node reader;
+    final Node owner;
+    final long hopNanos;
+    final Map<DeviceId, PathMonitor> monitors = new HashMap<>();
+    final Set<PathState> states = EnumSet.noneOf(PathState.class);
+    Duration queueDelay = Duration.ZERO;
+    Predicate<PathProbe> isDropped = _ -> false;
+    Duration maxSilence = Duration.ZERO;
+
+    Scenario(int seed) {
+      random = new Random(seed);
+      network = new SimulatedNetwork(3, random);
+      reader = network.nodes.get(0);
+      owner = network.nodes.get(2);
+      hopNanos = Duration.ofMillis(random.nextInt(1, 76)).toNanos();
+      network.connect(reader, network.nodes.get(1), Route.DIRECT);
+      network.connect(network.nodes.get(1), owner, Route.DIRECT);
+      network.runFor(Duration.ofSeconds(5));
+      for (Node node : network.nodes) {
+        monitors.put(node.id, new PathMonitor(node.id, createNetwork(node), node.router, network));
+      }
+    }
+
+    /** Polls as a waiting read does, and records the states and the longest silence. */
+    void waitForOwner(Duration duration) {
+      states.clear();
+      maxSilence = Duration.ZERO;
+      Duration silence = Duration.ZERO;
+      for (long count = duration.dividedBy(POLL_INTERVAL); count > 0; count--) {
+        List<Route> routes = reader.router.rankRoutes(owner.id);
+        monitors.get(reader.id).probeRoutes(owner.id, routes);
+        network.runFor(POLL_INTERVAL);
+        states.add(monitors.get(reader.id).getState(owner.id));
+        silence =
+            reader.answeredDevices.remove(owner.id) ? Duration.ZERO : silence.plus(POLL_INTERVAL);
+        maxSilence = silence.compareTo(maxSilence) > 0 ? silence : maxSilence;
+      }
+    }
+
+    private PathMonitor.Network createNetwork(Node sender) {
+      return new PathMonitor.Network() {
+        @Override
+        public void sendProbe(DeviceId neighbor, PathProbe probe) {
+          boolean isFromOwner = sender.equals(owner);
+          if (!isFromOwner || !isDropped.test(probe)) {
+            network.startTimer(
+                hopNanos + (isFromOwner ? queueDelay.toNanos() : 0),
+                () -> monitors.get(neighbor).handleProbe(sender.id, probe));
+          }
+        }
+
+        @Override
+        public long getRoundTripNanos(DeviceId neighbor) {
+          return 2 * hopNanos;
+        }
+
+        @Override
+        public void keepLinkAlive(DeviceId neighbor) {}
+      };
+    }
+  }
+
+  @Test
+  void lossyPathIsNormalAndItsRepliesDoNotCount() {
+    for (int seed = 0; seed < SEED_COUNT; seed++) {
+      Scenario scenario = new Scenario(seed);
+      scenario.isDropped = _ -> scenario.random.nextDouble() < 0.02;
+      scenario.waitForOwner(Duration.ofSeconds(20));
+      assertThat(scenario.states).as("seed %d", seed).containsOnly(PathState.NORMAL);
+      assertThat(scenario.maxSilence).as("seed %d", seed).isEqualTo(Duration.ofSeconds(20));
+    }
+  }
+
+  @Test
+  void congestedOwnerIsHeardUntilItIsCutOff() {
+    for (int seed = 0; seed < SEED_COUNT; seed++) {
+      Scenario scenario = new Scenario(seed);
+      scenario.queueDelay = Duration.ofMillis(400);
+      scenario.waitForOwner(Duration.ofSeconds(1));
+      scenario.isDropped =
+          probe -> probe.kind() == PathProbe.Kind.LARGE || scenario.random.nextDouble() < 0.5;
+      scenario.waitForOwner(Duration.ofSeconds(20));
+      assertThat(scenario.maxSilence).as("seed %d", seed).isLessThan(Duration.ofMillis(1800));
+      assertThat(scenario.states)
+          .contains(PathState.CONGESTED)
+          .doesNotContain(PathState.BLACK_HOLE);
+
+      scenario.isDropped = _ -> true;
+      scenario.waitForOwner(Duration.ofMillis(2400));
+      assertThat(scenario.maxSilence)
+          .as("seed %d", seed)
+          .isGreaterThanOrEqualTo(Duration.ofMillis(1800));
+    }
+  }
+
+  @Test
+  void blackHoleIsFoundBeforeTheRefusalAndEndsWithIt() {
+    for (int seed = 0; seed < SEED_COUNT; seed++) {
+      Scenario scenario = new Scenario(seed);
+      scenario.waitForOwner(Duration.ofMillis(scenario.random.nextInt(2000)));
+      scenario.isDropped = probe -> probe.kind() == PathProbe.Kind.LARGE;
+      scenario.waitForOwner(Duration.ofMillis(2400));
+      scenario.waitForOwner(Duration.ofSeconds(10));
+      assertThat(scenario.states).as("seed %d", seed).containsOnly(PathState.BLACK_HOLE);
+
+      scenario.isDropped = _ -> false;
+      scenario.waitForOwner(Duration.ofMillis(1200));
+      scenario.waitForOwner(Duration.ofSeconds(1));
+      assertThat(scenario.states).as("seed %d", seed).containsOnly(PathState.NORMAL);
+    }
+  }
+}
