@@ -31,7 +31,7 @@ Twelve concurrent reads of 40 KB at 256 kbit/s (`cases/sync/congested_owner_serv
 | A deadline of 3 s for progress in bytes | It refuses a cold JVM's handshake on a busy machine, and a new stream at 300 ms with one loss |
 | **UDP probes beside each direct link, forwarded along chains** | Chosen. They need no retransmission, their delay shows the queue, and their size shows a black hole |
 
-A prompt reply does not count as a sign of life: a firewall may pass UDP and drop TCP. A reply counts only within 3 s of a delayed one, when there is a reason for TCP's silence.
+A prompt reply does not count as a sign of life: a firewall may pass UDP and drop TCP. A reply counts only within 3 s of a delayed one, or on a path longer than 150 ms, when there is a reason for TCP's silence.
 A black hole does not demote its route by itself, because a path with a clamped MSS may drop full-sized datagrams and carry TCP well. It only shortens the wait of a read that makes no progress.
 
 ## What failed
@@ -39,6 +39,7 @@ A black hole does not demote its route by itself, because a path with a clamped 
 - **No hedging at all under congestion.** A request that had taken a dead direct route waited 10 s for its dial. Congestion now adds 3 s to the hedge delay.
 - **Probing only the first route.** TCP's backoff demoted the direct route, and reads moved to a chain across the same congested uplink. The direct route is probed too, and a datagram's reply restores its rank.
 - **Five probes a second.** With about 30 connections behind a 13 KB queue, a reader heard none for 1.8 s. Once three are unanswered on a congested path, they follow every 25 ms.
+- **The link's own round trip as the baseline.** A link that opened during congestion took the queue for its path. The baseline now carries over between the same two hosts.
 - **A second search for holders.** A holder that opened the file after 2.2 s and stalled started another search, and the refusal came at 3.5 s.
 
 ## A link before its route

@@ -10,6 +10,7 @@ import hometree.transport.route.PathMonitor;
 import hometree.transport.route.PathProbe;
 import hometree.transport.tls.DatagramKey;
 import java.net.Inet6Address;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.Arrays;
 import java.util.Map;
@@ -29,8 +30,28 @@ final class LinkDatagrams implements PathMonitor.Network {
 
   private static final int LARGE_IPV6_BYTES = 1452;
 
-  /** {@code address} is null while the peer's UDP port is unknown. */
-  private record Endpoint(Link link, DatagramKey key, @Nullable InetSocketAddress address) {}
+  /**
+   * One direct link.
+   *
+   * @param address null while the peer's UDP port is unknown
+   * @param earlierRoundTripNanos that of earlier links between the same hosts, because a link that
+   *     opens during congestion has never seen the unloaded path
+   */
+  private record Endpoint(
+      Link link,
+      DatagramKey key,
+      @Nullable InetSocketAddress address,
+      InetAddress localHost,
+      long earlierRoundTripNanos) {
+    long getRoundTripNanos() {
+      return Math.min(earlierRoundTripNanos, link.getChannel().getRoundTripNanos());
+    }
+
+    boolean hasHostsOf(Connection other) {
+      return link.getConnection().getRemoteHost().equals(other.getRemoteHost())
+          && localHost.equals(other.getLocalHost());
+    }
+  }
 
   private final Prober prober;
   private final Map<DeviceId, Endpoint> endpoints = new ConcurrentHashMap<>();
@@ -48,7 +69,19 @@ final class LinkDatagrams implements PathMonitor.Network {
               .writeLong(localRunId ^ link.getRunId())
               .toByteArray();
       InetSocketAddress address = findAddress(link.getConnection(), peerHello);
-      endpoints.put(link.getDevice(), new Endpoint(link, new DatagramKey(secret), address));
+      Endpoint previous = endpoints.get(link.getDevice());
+      long earlierNanos =
+          previous != null && previous.hasHostsOf(link.getConnection())
+              ? previous.getRoundTripNanos()
+              : Long.MAX_VALUE;
+      endpoints.put(
+          link.getDevice(),
+          new Endpoint(
+              link,
+              new DatagramKey(secret),
+              address,
+              link.getConnection().getLocalHost(),
+              earlierNanos));
     }
   }
 
@@ -60,7 +93,15 @@ final class LinkDatagrams implements PathMonitor.Network {
       byte[] plaintext = link.isClosed() ? null : endpoint.key().decrypt(datagram);
       if (plaintext != null && source.getAddress().equals(link.getConnection().getRemoteHost())) {
         // A NAT may have changed the port.
-        endpoints.replace(link.getDevice(), endpoint, new Endpoint(link, endpoint.key(), source));
+        endpoints.replace(
+            link.getDevice(),
+            endpoint,
+            new Endpoint(
+                link,
+                endpoint.key(),
+                source,
+                endpoint.localHost(),
+                endpoint.earlierRoundTripNanos()));
         try {
           receiver.accept(link.getDevice(), PathProbe.decode(plaintext));
         } catch (MalformedDataException e) {
@@ -90,16 +131,16 @@ final class LinkDatagrams implements PathMonitor.Network {
 
   @Override
   public long getRoundTripNanos(DeviceId neighbor) {
-    return findLink(neighbor).map(link -> link.getChannel().getRoundTripNanos()).orElse(0L);
+    return findEndpoint(neighbor).map(Endpoint::getRoundTripNanos).orElse(0L);
   }
 
   @Override
   public void keepLinkAlive(DeviceId neighbor) {
-    findLink(neighbor).ifPresent(Link::restartTimeout);
+    findEndpoint(neighbor).map(Endpoint::link).ifPresent(Link::restartTimeout);
   }
 
-  private Optional<Link> findLink(DeviceId neighbor) {
-    return Optional.ofNullable(endpoints.get(neighbor)).map(Endpoint::link);
+  private Optional<Endpoint> findEndpoint(DeviceId neighbor) {
+    return Optional.ofNullable(endpoints.get(neighbor));
   }
 
   /** A device receives datagrams on the number of its TCP port. */

@@ -19,6 +19,9 @@ final class PathCondition {
   /** A reply is delayed if it is this late, and a quarter of the unloaded round trip. */
   private static final long MIN_QUEUE_NANOS = Duration.ofMillis(100).toNanos();
 
+  /** On a longer path, two retransmissions can outlast a read's timeout even without a queue. */
+  private static final long LONG_ROUND_TRIP_NANOS = Duration.ofMillis(150).toNanos();
+
   private static final long CONGESTION_LIFETIME_NANOS = Duration.ofMillis(600).toNanos();
 
   /** TCP's retransmission backoff outlasts the queue that caused it. */
@@ -30,7 +33,7 @@ final class PathCondition {
   /** At 2% loss each way, chance loses this many large probes in a row once in 400,000 times. */
   private static final int BLACK_HOLE_LOSS_COUNT = 4;
 
-  private static final long LOSS_LIFETIME_NANOS = Duration.ofSeconds(2).toNanos();
+  private static final long LOSS_LIFETIME_NANOS = Duration.ofSeconds(4).toNanos();
 
   /** The interval between large probes unless a black hole is suspected. */
   private static final long LARGE_PROBE_INTERVAL_NANOS = Duration.ofMillis(700).toNanos();
@@ -95,8 +98,8 @@ final class PathCondition {
   }
 
   /**
-   * Returns whether {@code reply} counts as an answer of the device. Without congestion it does
-   * not, because a firewall may pass datagrams and no connection.
+   * Returns whether {@code reply} counts as an answer of the device. On a short path without
+   * congestion it does not, because a firewall may pass datagrams and no connection.
    */
   boolean recordReply(PathProbe reply, long nowNanos) {
     long roundTripNanos = nowNanos - reply.sentNanos();
@@ -114,7 +117,7 @@ final class PathCondition {
       lossCount = countLosses(nowNanos) + 1;
       lossNanos = nowNanos;
     }
-    return isBackoffExpected(nowNanos);
+    return isBackoffExpected(nowNanos) || roundTripNanos > LONG_ROUND_TRIP_NANOS;
   }
 
   private boolean isCongested(long nowNanos) {

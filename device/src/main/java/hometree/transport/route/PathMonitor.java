@@ -56,7 +56,7 @@ public final class PathMonitor {
     if (rankedRoutes.isEmpty() || rankedRoutes.getFirst() instanceof Route.Relayed) {
       return;
     }
-    List<DeviceId> path = rankedRoutes.getFirst().createPath(localDevice, device);
+    List<DeviceId> path = Route.createPath(localDevice, rankedRoutes.getFirst(), device);
     long nowNanos = clock.getMonotonicNanos();
     List<PathProbe.Kind> kinds;
     synchronized (this) {

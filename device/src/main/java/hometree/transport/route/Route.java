@@ -24,9 +24,9 @@ public sealed interface Route {
   String describe(Function<DeviceId, String> deviceNames);
 
   /** Returns the members from {@code source} to {@code target}, both included. */
-  default List<DeviceId> createPath(DeviceId source, DeviceId target) {
+  static List<DeviceId> createPath(DeviceId source, Route route, DeviceId target) {
     List<DeviceId> path = new ArrayList<>(List.of(source, target));
-    if (this instanceof Chain chain) {
+    if (route instanceof Chain chain) {
       path.addAll(1, chain.members());
     }
     return path;

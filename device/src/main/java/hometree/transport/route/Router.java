@@ -155,7 +155,7 @@ public final class Router {
     DeviceId device = path.getLast();
     listRoutes(device).stream()
         .filter(route -> !(route instanceof Route.Relayed))
-        .filter(route -> route.createPath(localDevice, device).equals(path))
+        .filter(route -> Route.createPath(localDevice, route, device).equals(path))
         .forEach(route -> handleProbeReply(device, route, sentNanos));
   }
 
@@ -200,7 +200,7 @@ public final class Router {
     if (route instanceof Route.Relayed relay) {
       network.sendRelayedProbe(relay, device, nowNanos);
     } else {
-      List<DeviceId> path = route.createPath(localDevice, device);
+      List<DeviceId> path = Route.createPath(localDevice, route, device);
       network.sendMessage(path.get(1), new Probe(path, false, nowNanos));
     }
   }

@@ -87,13 +87,16 @@ class PathMonitorSimulationTest {
   }
 
   @Test
-  void lossyPathIsNormalAndItsRepliesDoNotCount() {
+  void lossyPathIsNormalAndItsRepliesCountOnlyIfItIsLong() {
     for (int seed = 0; seed < SEED_COUNT; seed++) {
       Scenario scenario = new Scenario(seed);
       scenario.isDropped = _ -> scenario.random.nextDouble() < 0.02;
       scenario.waitForOwner(Duration.ofSeconds(20));
       assertThat(scenario.states).as("seed %d", seed).containsOnly(PathState.NORMAL);
-      assertThat(scenario.maxSilence).as("seed %d", seed).isEqualTo(Duration.ofSeconds(20));
+      boolean isLongPath = 4 * scenario.hopNanos > Duration.ofMillis(150).toNanos();
+      assertThat(scenario.maxSilence.toSeconds())
+          .as("seed %d", seed)
+          .isEqualTo(isLongPath ? 0 : 20);
     }
   }
 
