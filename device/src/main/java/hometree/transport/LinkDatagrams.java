@@ -13,6 +13,7 @@ import java.net.Inet6Address;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
@@ -88,7 +89,7 @@ final class LinkDatagrams implements PathMonitor.Network {
   /** Passes the probe in {@code datagram}, if it belongs to an open link, to {@code receiver}. */
   void handleDatagram(
       byte[] datagram, InetSocketAddress source, BiConsumer<DeviceId, PathProbe> receiver) {
-    for (Endpoint endpoint : endpoints.values()) {
+    for (Endpoint endpoint : List.copyOf(endpoints.values())) {
       Link link = endpoint.link();
       byte[] plaintext = link.isClosed() ? null : endpoint.key().decrypt(datagram);
       if (plaintext != null && source.getAddress().equals(link.getConnection().getRemoteHost())) {

@@ -196,6 +196,12 @@ record CertificateAuthority(String text, X509Certificate certificate, PrivateKey
     }
   }
 
+  /** Returns whether {@code name}, a host name, can resolve outside a local network. */
+  static boolean isPublicName(String name) {
+    return name.contains(".")
+        && PRIVATE_HOSTS.stream().noneMatch(suffix -> ("." + name).endsWith("." + suffix));
+  }
+
   /** Certifies the permitted ones of {@code hosts}: any other would invalidate the certificate. */
   X509Certificate issueCertificate(PublicKey serverKey, List<String> hosts)
       throws GeneralSecurityException, IOException {

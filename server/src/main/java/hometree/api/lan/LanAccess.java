@@ -190,7 +190,9 @@ public final class LanAccess implements AutoCloseable {
         : settings.clients().stream()
             .filter(client -> client.credential().token().equals(token))
             .flatMap(client ->
-                directory.listReachableMembers(client, current.getAuthority().get()).stream())
+                directory
+                    .listReachableMembers(settings, client, current.getAuthority().get())
+                    .stream())
             .toList();
   }
 

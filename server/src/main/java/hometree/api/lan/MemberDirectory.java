@@ -43,8 +43,9 @@ final class MemberDirectory {
     List<Listener> others = listOtherListeners();
     for (PairedClient client : settings.clients()) {
       Map<String, String> tokenDigests =
-          others.stream()
-              .map(Listener::device)
+          Stream.concat(
+                  others.stream().map(Listener::device),
+                  Stream.of(self).filter(_ -> !listPublicNames(settings).isEmpty()))
               .collect(
                   Collectors.toMap(
                       DeviceId::toString,
@@ -80,18 +81,34 @@ final class MemberDirectory {
     }
   }
 
-  List<ReachableMember> listReachableMembers(PairedClient client, CertificateAuthority authority) {
+  /** Returns the other members, and this one under its public names, for a phone that is away. */
+  List<ReachableMember> listReachableMembers(
+      LanSettings settings, PairedClient client, CertificateAuthority authority) {
     Listener own = records.findListener(self);
-    return listOtherListeners().stream()
-        .map(other ->
-            new ReachableMember(
-                other.device(),
-                listExclusiveHosts(other).stream()
-                    .filter(host ->
-                        own != null && authority.permitsHost(host) && isTrusted(own, other, host))
-                    .map(host -> "https://" + new Address(host, other.port()))
-                    .toList(),
-                MemberTokens.deriveToken(self, client, other.device())))
+    List<String> publicUrls =
+        own == null
+            ? List.of()
+            : listPublicNames(settings).stream()
+                .map(name -> "https://" + new Address(name, own.port()))
+                .toList();
+    Stream<ReachableMember> others =
+        listOtherListeners().stream()
+            .map(other ->
+                new ReachableMember(
+                    other.device(),
+                    listExclusiveHosts(other).stream()
+                        .filter(host ->
+                            own != null
+                                && authority.permitsHost(host)
+                                && isTrusted(own, other, host))
+                        .map(host -> "https://" + new Address(host, other.port()))
+                        .toList(),
+                    MemberTokens.deriveToken(self, client, other.device())));
+    return Stream.concat(
+            others,
+            Stream.of(
+                new ReachableMember(
+                    self, publicUrls, MemberTokens.deriveToken(self, client, self))))
         .filter(member -> !member.urls().isEmpty())
         .toList();
   }
@@ -175,6 +192,10 @@ final class MemberDirectory {
 
   private List<Listener> listOtherListeners() {
     return records.listListeners().stream().filter(other -> !other.device().equals(self)).toList();
+  }
+
+  private static List<String> listPublicNames(LanSettings settings) {
+    return settings.names().stream().filter(CertificateAuthority::isPublicName).toList();
   }
 
   private static List<String> listClientIds(LanSettings settings) {
