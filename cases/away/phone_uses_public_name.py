@@ -1,13 +1,13 @@
-"""A phone that is paired at `nas.lan` syncs and reads at the NAS's public name once it is away (docs/away.md).
+"""A phone that is paired under a local name syncs and reads at the NAS's public name once it is away (docs/away.md).
 
-Trigger: `nas.lan` stops resolving. --control omits that.
+Trigger: the local name stops resolving. --control omits that.
 """
 
 import contextlib
 
 from household import start_household
 from member_support import read_json, read_members
-from phone_support import IS_CONTROL, Phone, find_free_port, require_condition, run_phone_case, write_files
+from phone_support import HOST_NAME, IS_CONTROL, Phone, find_free_port, require_condition, run_phone_case, write_files
 
 PUBLIC_NAME = "home.example"
 TICKET = "/Devices/nas/disk/ticket.txt"
@@ -18,14 +18,14 @@ def find_violation() -> str | None:
         write_files(root / "disk", {"ticket.txt": "seat 12A"})
         nas.add_volume(root / "disk")
         port = find_free_port()
-        nas.call_api("PUT", "lan", {"listen": f"127.0.0.1:{port}", "names": ["nas.lan", PUBLIC_NAME]})
+        nas.call_api("PUT", "lan", {"listen": f"127.0.0.1:{port}", "names": [HOST_NAME, PUBLIC_NAME]})
         with contextlib.closing(Phone(root / "phone", nas, port)) as phone:
             phone.host_rules.insert(0, f"MAP {PUBLIC_NAME} 127.0.0.1")
             phone.start_browser()
             phone.pair_with_device()
             require_condition(lambda: read_members(phone), "the public name")
             if not IS_CONTROL:
-                phone.host_rules = [rule for rule in phone.host_rules if "nas.lan" not in rule]
+                phone.host_rules = [rule for rule in phone.host_rules if HOST_NAME not in rule]
             phone.restart_browser()
             nas.edit_entry(TICKET, add_tags=["train"])
             require_condition(lambda: read_json(phone, "stat", path=TICKET)["tags"] == ["train"], "the tag")

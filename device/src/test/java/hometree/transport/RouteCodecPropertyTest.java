@@ -56,7 +56,7 @@ class RouteCodecPropertyTest {
       PathProbe probe =
           new PathProbe(
               devices,
-              PathProbe.Kind.values()[index % 3],
+              List.of(PathProbe.Kind.values()).get(index % 3),
               random.nextBoolean(),
               random.nextBoolean(),
               random.nextLong(),
