@@ -38,8 +38,15 @@ interface QueuedEdit {
     base_revisions?: string[];
     edited_at?: string;
     base_deliveries?: string[];
+    folder_delivery?: string;
+    folder_revisions?: string[];
   };
+  /** The changes that `request` refers to and that the edits which it names have written. */
+  ownChanges?: string[];
   deliveredMillis?: number;
+  /** The changes with which each member has applied it. */
+  receipts?: { first: string; last: string }[];
+  isReplicated?: boolean;
   /** Why the device refused it. */
   error?: string;
 }

@@ -38,7 +38,7 @@ interface Manifest extends Inventory {
   /** The snapshot is no newer than this token. */
   coveringToken: string | null;
   syncMillis: number;
-  /** The queued edits that were delivered before the sync. */
+  /** The queued edits that the snapshot is known to include. */
   includedSequences: number[];
   deviceName: string;
   isReadOnly: boolean;
@@ -51,6 +51,8 @@ interface DeltaHeader {
   frame_keys: string[];
   removed_keys: string[];
   session_token: string;
+  /** As in `POST /v1/offline/receipts`. */
+  held: string[];
   device_name: string;
   read_only: boolean;
   scoped: boolean;

@@ -9,7 +9,7 @@ import signal
 import time
 
 from household import wait_for_convergence
-from member_support import PAGE_SCRIPT, TICKET, read_json, start_members, wait_for_member
+from member_support import NOTE_SCRIPT, PAGE_SCRIPT, TICKET, read_json, start_members, wait_for_member
 from phone_support import IS_CONTROL, Phone, list_descendants, require_condition, run_phone_case, send_signal
 
 DROP_RESPONSES_SCRIPT = """
@@ -21,12 +21,6 @@ window.fetch = async (url, options) => {
   if (isDropping && url.startsWith("v1/")) throw new TypeError("the response is lost");
   return response;
 };
-"""
-NOTE_SCRIPT = """
-const { getJson, sendJson } = modules["core/api.js"];
-const { id, attribute_revisions: revisions } = await getJson("stat", { path: arguments[0] });
-const edit = { id, set: { note: arguments[1] }, base_revisions: { note: revisions.note ?? null } };
-await sendJson("POST", "edits", {}, { edits: [edit] });
 """
 
 

@@ -22,7 +22,7 @@ import java.util.stream.Stream;
 public final class DeliveredEdits {
   /** The delivery {@code sequence} wrote {@code count} revisions, starting at {@code first}. */
   public record Range(long sequence, Id first, long count) {
-    static Range decodeBody(Body body) {
+    public static Range decodeBody(Body body) {
       ByteReader reader = new ByteReader(body.data());
       return new Range(reader.readVarint(), reader.readId(), reader.readVarint());
     }
@@ -91,6 +91,33 @@ public final class DeliveredEdits {
         .flatMap(Range::streamRevisions)
         .flatMap(id -> Stream.ofNullable(snapshot.findWinner(RecordKey.ofEntity(id))))
         .anyMatch(winner -> !winner.id().equals(winner.key().subject()));
+  }
+
+  /**
+   * Returns whether the link of {@code entry} into {@code folder} only repeats a link into a
+   * duplicate of that folder, where it has been removed or replaced.
+   */
+  public static boolean isRemovedDuplicateLink(ReplicaSnapshot snapshot, Id entry, Id folder) {
+    List<Receipt> receipts = readReceipts(snapshot, entry);
+    RecordState link =
+        receipts.size() < 2
+            ? null
+            : snapshot.findState(new RecordKey(entry, Fields.LINK_PREFIX + folder));
+    if (link == null) {
+      return false;
+    }
+    RecordTable table = snapshot.getTable();
+    List<Id> removedIds = new ArrayList<>();
+    snapshot.forEachProperty(
+        table.findRecord(entry),
+        row -> {
+          String field = table.getField(table.getRecord(row));
+          if (field.startsWith(Fields.LINK_PREFIX) && !field.equals(link.key().field())) {
+            table.readState(row).history().forEach(revision -> removedIds.add(revision.id()));
+          }
+        });
+    return listDuplicates(receipts, link.winner().id()).stream()
+        .anyMatch(duplicate -> removedIds.stream().anyMatch(duplicate::containsRevision));
   }
 
   /** Returns the leaves of an annotation's {@code state} whose duplicate has been superseded. */

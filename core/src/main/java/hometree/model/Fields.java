@@ -73,6 +73,12 @@ public final class Fields {
    */
   public static final String DELIVERY_PREFIX = "delivery:";
 
+  /**
+   * Followed by the ID of a limited client whose own edit has moved the subject out of its folders:
+   * the time of that edit, and a digest of the subject's state.
+   */
+  public static final String LEASE_PREFIX = "lease:";
+
   /** On a virtual folder that a client's offline edit created: the ID of that client's queue. */
   public static final String CREATING_QUEUE = "creating_queue";
 

@@ -81,6 +81,17 @@ final class Confirmations {
   }
 
   /**
+   * Returns the part of the full vector {@code vector} that another active member holds, or all of
+   * it if there is no such member.
+   */
+  VersionVector computeHeldByAny(VersionVector vector) {
+    return listOtherMembers().stream()
+        .map(device -> intersectVectors(vector, List.of(get(device))))
+        .reduce(VersionVector::join)
+        .orElse(vector);
+  }
+
+  /**
    * Returns the part of the full vector {@code vector} that no peer will request from the log.
    *
    * <p>An absent member that lacks a trimmed change needs a state transfer, so the rest of the log

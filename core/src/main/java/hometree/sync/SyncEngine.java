@@ -230,6 +230,15 @@ public final class SyncEngine {
         environment.applyExecutor());
   }
 
+  /**
+   * Returns the part of {@code held}, which this replica covers, that a second active member has
+   * confirmed. A household without one can expect no second copy, and gets all of it.
+   */
+  public CompletableFuture<VersionVector> computeReplicated(VersionVector held) {
+    return CompletableFuture.supplyAsync(
+        () -> confirmations.computeHeldByAny(held), environment.applyExecutor());
+  }
+
   /** Reads the apply thread's state, and returns the part of the export that reads the store. */
   private Supplier<Bundle> prepareExport(boolean includesAll) {
     VersionVector base =

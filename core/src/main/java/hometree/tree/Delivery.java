@@ -1,7 +1,20 @@
 package hometree.tree;
 
+import hometree.index.DeliveredEdits;
+import hometree.index.DeliveredEdits.Range;
+import hometree.index.ReplicaSnapshot;
+import hometree.model.Fields;
 import hometree.model.Id;
+import hometree.model.RecordKey;
+import hometree.model.RecordState;
+import hometree.model.Revision;
+import hometree.tree.identity.Component;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,4 +38,53 @@ public record Delivery(
 
   /** The canonical path, size and mtime of a disk entry in the client's copy of the tree. */
   public record SeenEntry(String path, long size, long modifiedMillis) {}
+
+  /** One member has applied an edit with the changes from {@code first} to {@code last}. */
+  public record Receipt(Id first, Id last) {}
+
+  /**
+   * Returns an application of this edit in {@code snapshot}, or null. If its receipt has left the
+   * history, that of a later edit of the queue stands in for it, without that edit's revisions.
+   */
+  public @Nullable Receipt findReceipt(ReplicaSnapshot snapshot) {
+    return Stream.ofNullable(snapshot.findState(createReceiptKey(id)))
+        .flatMap(RecordState::streamRevisions)
+        .map(revision -> Map.entry(revision.id(), Range.decodeBody(revision.body())))
+        .filter(receipt -> receipt.getValue().sequence() >= id.sequence())
+        .min(Comparator.comparingLong(receipt -> receipt.getValue().sequence()))
+        .map(receipt ->
+            new Receipt(
+                receipt.getValue().sequence() == id.sequence()
+                    ? receipt.getValue().first()
+                    : receipt.getKey(),
+                receipt.getKey()))
+        .orElse(null);
+  }
+
+  /**
+   * Returns whether a member that lacks other changes of the client's session gives this edit the
+   * same base and timestamp as one that has them all.
+   *
+   * @param requiredChanges what the edit refers to, except the revisions of {@link #baseDeliveries}
+   */
+  public boolean canApplyTo(ReplicaSnapshot snapshot, Collection<Id> requiredChanges) {
+    Set<Id> annotationRevisions =
+        Component.of(snapshot, subject).readAnnotations().values().stream()
+            .flatMap(RecordState::streamRevisions)
+            .map(Revision::id)
+            .collect(Collectors.toSet());
+    return editMillis != null
+        && requiredChanges.stream().allMatch(snapshot::covers)
+        // The subject may inherit a base through an edge that has not arrived.
+        && baseRevisions.stream().filter(snapshot::covers).allMatch(annotationRevisions::contains)
+        && Stream.ofNullable(baseDeliveries)
+            .flatMap(Set::stream)
+            .allMatch(base ->
+                DeliveredEdits.readRanges(snapshot, createReceiptKey(base))
+                    .anyMatch(range -> range.sequence() == base.sequence()));
+  }
+
+  private RecordKey createReceiptKey(DeliveryId delivery) {
+    return new RecordKey(subject, Fields.DELIVERY_PREFIX + delivery.queueId());
+  }
 }

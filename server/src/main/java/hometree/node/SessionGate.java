@@ -9,6 +9,7 @@ import hometree.model.HometreeException;
 import hometree.model.Id;
 import hometree.model.StreamHeader;
 import hometree.model.VersionVector;
+import hometree.replica.Futures;
 import hometree.replica.Replica;
 import hometree.replica.RollbackStatus;
 import hometree.store.KeySpace;
@@ -79,6 +80,28 @@ public final class SessionGate {
     if (!allowStale) {
       awaitVector(required);
     }
+  }
+
+  /** Returns whether {@link #awaitReadable} would return at once. */
+  public boolean coversToken(@Nullable String token) {
+    return isReadable(decodeToken(token));
+  }
+
+  /**
+   * Returns whether {@code token} names a change that no active member has any more, as after a
+   * restore. That is known only while all of them are connected.
+   */
+  public boolean namesLostChange(@Nullable String token) {
+    return !engine.isRecovering()
+        && !coversToken(token)
+        && Futures.awaitResult(engine.probePeers()).peers().values().stream()
+            .allMatch(peer -> peer.isConnected() && peer.changesAhead() == 0)
+        && !coversToken(token);
+  }
+
+  /** See {@link SyncEngine#computeReplicated}. */
+  public VersionVector computeReplicated(VersionVector held) {
+    return Futures.awaitResult(engine.computeReplicated(held));
   }
 
   /** As {@link #awaitReadable}, for a token that requires only {@code revision}. */

@@ -1104,6 +1104,7 @@ paths:
                 vectors: { type: array, items: { type: string }, description: Version vectors of earlier responses }
                 parts: { type: array, items: { type: string }, description: "For each stored part: its key, its digest and optionally an index into vectors, separated by spaces" }
                 token: { type: string, description: The session token of the stored tree. A device that does not cover it refuses }
+                receipts: { type: array, items: { type: string }, description: "As in `/v1/offline/receipts`. The header has `held`" }
       responses:
         "200": { description: "A header and the parts that differ, always in the content coding `deflate`", content: { application/octet-stream: {} } }
         default: { $ref: "#/components/responses/Problem" }
@@ -1130,11 +1131,40 @@ paths:
                 remove_tags: { type: array, items: { type: string } }
                 folder: { type: string, description: A path }
                 folder_id: { type: string, description: "Replaces `folder` in `link` and `unlink`" }
-                folder_delivery: { type: string, description: "The `delivery_id` of a `create_folder`. If that created a folder, it replaces `folder` in `link` and `unlink`" }
+                folder_delivery: { type: string, description: "The `delivery_id` of a `create_folder`. If that created a folder, it replaces `folder` in `link` and `unlink`, and a `folder_id` that the member lacks" }
                 seen_ancestor: { type: object, description: "`id` and `path` of a folder above `folder`. With it, `folder` follows a move of that folder" }
                 folder_revisions: { type: array, items: { type: string }, description: "The `attribute_revisions.location` of that folder and its ancestors. With it, a link also keeps a folder whose deletion the client had not seen and which is still shown for a subfolder" }
+                required_changes: { type: array, items: { type: string }, description: "The IDs and revisions that the edit refers to or must follow, except those that `base_deliveries` and `folder_delivery` wrote. With it and `edited_at`, a member that is behind the session applies the edit if it has these changes and those deliveries. Its only refusal is `replica_behind`" }
+                required_token: { type: string, description: A session token that such a member must also cover }
       responses:
-        "200": { description: The edit is durable, content: { application/json: { schema: { type: object, properties: { duplicate: { type: boolean } } } } } }
+        "200": { description: "The edit is durable on this member, in the changes from `first_change` to `receipt`", content: { application/json: { schema: { type: object, properties: { duplicate: { type: boolean }, first_change: { type: string }, receipt: { type: string } } } } } }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/offline/receipts:
+    post:
+      summary: Which delivered edits this member holds, and which a second member holds. It changes nothing, and a member that is behind the session answers too
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                receipts: { type: array, items: { type: string }, description: "The greatest `receipt` of each stream, which is the part before the hyphen" }
+      responses:
+        "200":
+          description: For each of those streams, the last change up to its receipt
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  held: { type: array, items: { type: string } }
+                  replicated: { type: array, items: { type: string }, description: "Equal to `held` in a household of one device, and empty if this member is behind the session" }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/offline/session:
+    get:
+      summary: Whether the session has seen a change that no active member has any more. A member that is behind the session answers too
+      responses:
+        "200": { description: "`lost` is true only while every active member is connected. The client can then drop its token", content: { application/json: { schema: { type: object, properties: { lost: { type: boolean } } } } } }
         default: { $ref: "#/components/responses/Problem" }
   /v1/offline/http-cache:
     delete:

@@ -105,6 +105,8 @@ class GrantTest extends PairedClientFixture {
             "/v1/lan/members",
             "/v1/list",
             "/v1/offline/delta",
+            "/v1/offline/receipts",
+            "/v1/offline/session",
             "/v1/search",
             "/v1/stat",
             "/v1/status");
@@ -180,7 +182,10 @@ class GrantTest extends PairedClientFixture {
                 .filter(route -> tablet.send(route.method(), route.path(), "").getStatus() != 403)
                 .map(Route::path))
         .containsExactlyInAnyOrder(
-            "/v1/archive/selections", "/v1/offline/delta", "/v1/offline/excluded");
+            "/v1/archive/selections",
+            "/v1/offline/delta",
+            "/v1/offline/excluded",
+            "/v1/offline/receipts");
     assertThat(tablet.get("/dav" + SECRET_FILE).getStatus()).isEqualTo(200);
   }
 

@@ -2,10 +2,15 @@ package hometree.api;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.awt.image.BufferedImage;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.zip.InflaterInputStream;
 import javax.imageio.ImageIO;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -79,6 +84,16 @@ abstract class PairedClientFixture {
             .requireJson()
             .path("token")
             .asText());
+  }
+
+  /** Returns the uncompressed response. */
+  static byte[] fetchDelta(TestClient client, String request) {
+    byte[] compressed = client.send("POST", "/v1/offline/delta", request).response().body();
+    try (InputStream input = new InflaterInputStream(new ByteArrayInputStream(compressed))) {
+      return input.readAllBytes();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   JsonNode getDetails(String path) {

@@ -6,10 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import hometree.api.offline.PageProcess;
 import hometree.testing.RequiresPrograms;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -21,7 +18,6 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import java.util.zip.InflaterInputStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -256,14 +252,9 @@ class StoredTreeApiTest extends PairedClientFixture {
   private void syncPage(TestClient client) throws IOException {
     boolean isComplete =
         page.syncTree(request -> {
-          byte[] compressed = client.send("POST", "/v1/offline/delta", request).response().body();
-          try (InputStream input = new InflaterInputStream(new ByteArrayInputStream(compressed))) {
-            byte[] response = input.readAllBytes();
-            receivedText.append(new String(response, ISO_8859_1));
-            return response;
-          } catch (IOException e) {
-            throw new UncheckedIOException(e);
-          }
+          byte[] response = fetchDelta(client, request);
+          receivedText.append(new String(response, ISO_8859_1));
+          return response;
         });
     assertThat(isComplete).isTrue();
   }

@@ -1,5 +1,6 @@
 package hometree.tree.structure;
 
+import hometree.index.DeliveredEdits;
 import hometree.index.ReplicaSnapshot;
 import hometree.index.SalvagedEdits;
 import hometree.model.Fields;
@@ -60,10 +61,13 @@ public final class FolderAliases {
     return Objects.requireNonNull(findWinner(snapshot, folder, RecordKey::ofEntity));
   }
 
-  /** Returns whether a later removal from an alias of {@code folder} overrides its link. */
+  /**
+   * Returns whether a later removal from an alias or a duplicate of {@code folder} overrides its
+   * link.
+   */
   public boolean isLinkRemoved(ReplicaSnapshot snapshot, Id entry, Id folder) {
     if (!aliasesById.containsKey(folder)) {
-      return false;
+      return DeliveredEdits.isRemovedDuplicateLink(snapshot, entry, folder);
     }
     Revision winner =
         findWinner(snapshot, folder, alias -> new RecordKey(entry, Fields.LINK_PREFIX + alias));

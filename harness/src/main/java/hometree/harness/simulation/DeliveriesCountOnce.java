@@ -36,6 +36,8 @@ final class DeliveriesCountOnce implements Invariant {
   /** By path: the linked files. */
   private final Map<String, Set<Id>> albums = new TreeMap<>();
 
+  private final Set<Id> filesWithLostBase = new HashSet<>();
+
   private int nameCount;
 
   DeliveriesCountOnce(Counters counters) {
@@ -75,6 +77,19 @@ final class DeliveriesCountOnce implements Invariant {
     Objects.requireNonNull(albums.get(path)).add(file);
   }
 
+  void recordUnlink(String path, Id file) {
+    Objects.requireNonNull(albums.get(path)).remove(file);
+  }
+
+  /**
+   * An edit of {@code file} has replaced a revision that no member holds any more, so it conflicts
+   * with what that revision had replaced.
+   */
+  void recordLostBase(Id file) {
+    counters.increment("edits whose base was lost");
+    filesWithLostBase.add(file);
+  }
+
   /** {@code newPath} is null for a deletion. */
   void recordAlbumChange(String path, @Nullable String newPath) {
     Set<Id> links = Objects.requireNonNull(albums.remove(path));
@@ -91,7 +106,9 @@ final class DeliveriesCountOnce implements Invariant {
           .ifPresent(winner -> {
             VersionVector replacement = replacements.get(winner.body().decodeText());
             require(
-                replacement == null || !snapshot.covers(replacement),
+                replacement == null
+                    || filesWithLostBase.contains(file)
+                    || !snapshot.covers(replacement),
                 () -> process.machine + " shows the replaced " + winner.body().decodeText());
           });
     }
@@ -106,7 +123,9 @@ final class DeliveriesCountOnce implements Invariant {
               .map(leaf -> leaf.body().decodeText())
               .collect(Collectors.toSet());
       require(
-          notes.equals(expectedNotes),
+          filesWithLostBase.contains(file)
+              ? notes.containsAll(expectedNotes)
+              : notes.equals(expectedNotes),
           () -> file + " has the notes " + notes + ", expected " + expectedNotes);
     });
     Map<String, Set<Id>> shownAlbums = new TreeMap<>();

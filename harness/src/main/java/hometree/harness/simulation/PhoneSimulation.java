@@ -15,6 +15,8 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** One run of {@link Scenario#PHONES}. */
@@ -28,19 +30,30 @@ final class PhoneSimulation {
 
   private PhoneSimulation() {}
 
+  /** Runs {@code seed} twice: the second time, one member is lost for good. */
   static Map<String, Long> runSeed(long seed) {
+    Map<String, Long> counts = new TreeMap<>(runHousehold(seed, false));
+    runHousehold(seed, true).forEach((name, count) -> counts.merge(name, count, Long::sum));
+    return counts;
+  }
+
+  private static Map<String, Long> runHousehold(long seed, boolean losesMember) {
     World world = new World(seed);
     DeliveriesCountOnce invariant = new DeliveriesCountOnce(world.counters);
     world.addInvariant(invariant);
-    Simulation.foundHousehold(world, world.random.nextInt(2, 5));
+    Simulation.foundHousehold(world, world.random.nextInt(losesMember ? 3 : 2, 5));
     SimulatedProcess founder = world.getRunningProcesses().getFirst();
     List<Id> files = createFiles(world, founder);
     VersionVector session = founder.replica.getSnapshot().getFullVector();
     List<SimulatedPhone> phones =
-        Stream.generate(() -> new SimulatedPhone(world, invariant, files, session))
+        Stream.generate(() -> new SimulatedPhone(world, invariant, files, session, !losesMember))
             .limit(world.random.nextInt(1, 4))
             .toList();
     FaultInjector faults = new FaultInjector(world);
+    int lossStep = losesMember ? world.random.nextInt(1, 40) : 0;
+    if (losesMember) {
+      ReplicasConverge.await(world, world.events.getNowMicros());
+    }
     for (int step = world.random.nextInt(100, 300); step > 0; step--) {
       for (SimulatedPhone phone : phones) {
         if (world.random.nextInt(5) == 0) {
@@ -50,18 +63,39 @@ final class PhoneSimulation {
       if (world.random.nextInt(5) == 0) {
         faults.injectFault((fault, _) -> !OMITTED_FAULTS.contains(fault));
       }
+      if (step == lossStep) {
+        Machine lost = world.machines.remove(world.random.nextInt(world.machines.size()));
+        world.crash(lost);
+      }
       runStep(world, phones, true);
     }
     faults.healAll();
-    for (int step = 0; phones.stream().anyMatch(SimulatedPhone::hasPendingEdits); step++) {
+    if (losesMember) {
+      // No operator acts until only the edits that refer to another writer's lost change remain.
+      deliverEdits(
+          world,
+          phones,
+          phone ->
+              world.getRunningProcesses().stream()
+                  .anyMatch(process -> phone.hasDeliverableEdit(process.replica.getSnapshot())));
+      ReplicasConverge.await(world, world.events.getNowMicros());
+      var snapshot = world.getRunningProcesses().getFirst().replica.getSnapshot();
+      phones.forEach(phone -> phone.waiveLostChanges(snapshot));
+    }
+    deliverEdits(world, phones, SimulatedPhone::hasEdits);
+    ReplicasConverge.await(world, world.events.getNowMicros());
+    world.getRunningProcesses().forEach(invariant::checkFinalTree);
+    return world.counters.getCounts();
+  }
+
+  private static void deliverEdits(
+      World world, List<SimulatedPhone> phones, Predicate<SimulatedPhone> isBusy) {
+    for (int step = 0; phones.stream().anyMatch(isBusy); step++) {
       if (step == MAX_FINAL_STEPS) {
         throw new InvariantViolation("PhonesDeliver", "edits are pending after " + step + " steps");
       }
       runStep(world, phones, false);
     }
-    ReplicasConverge.await(world, world.events.getNowMicros());
-    world.getRunningProcesses().forEach(invariant::checkFinalTree);
-    return world.counters.getCounts();
   }
 
   private static void runStep(World world, List<SimulatedPhone> phones, boolean areLinksLossy) {

@@ -2,6 +2,7 @@ package hometree.harness.simulation;
 
 import static hometree.harness.simulation.EventQueue.SECOND;
 
+import hometree.index.ReplicaSnapshot;
 import hometree.model.ErrorCode;
 import hometree.model.Fields;
 import hometree.model.HometreeException;
@@ -15,24 +16,26 @@ import hometree.tree.Entry;
 import hometree.tree.FolderEdit;
 import hometree.tree.Tree;
 import hometree.tree.TreeEditor;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The web page's outbox: it sends its oldest edit to any member that covers its session, and sends
- * it again after a lost response. A request that it has given up on may arrive much later.
+ * The web page's outbox: it sends a member the oldest edit that this member lacks, and keeps each
+ * edit until a second member holds it. A member that is behind its session takes an edit if it has
+ * what the edit refers to. A request that the phone has given up on may arrive much later.
  */
 final class SimulatedPhone {
   private static final int MAX_EDITS_PER_QUEUE = 16;
@@ -42,11 +45,32 @@ final class SimulatedPhone {
 
   private static final long MAX_CLOCK_ERROR_MILLIS = 86_400_000;
 
-  /** {@code delivery} is null for a request that the page sends only online. */
+  /**
+   * @param delivery null for a request that the page sends only online
+   * @param references the changes that it refers to, except those of its base deliveries
+   * @param handleSuccess receives the vector of the first member that acknowledges it
+   */
   private record Request(
       @Nullable Delivery delivery,
-      Consumer<SimulatedProcess> action,
-      Consumer<VersionVector> handleSuccess) {}
+      List<Id> references,
+      Action action,
+      Consumer<VersionVector> handleSuccess,
+      List<Delivery.Receipt> receipts) {
+    List<Id> listHeldReceipts(ReplicaSnapshot snapshot) {
+      return receipts.stream().map(Delivery.Receipt::last).filter(snapshot::covers).toList();
+    }
+
+    boolean hasWritten(Id change) {
+      return receipts.stream()
+          .anyMatch(receipt ->
+              receipt.first().compareTo(change) <= 0 && change.compareTo(receipt.last()) <= 0);
+    }
+  }
+
+  private interface Action {
+    /** {@code requiredChanges} is null if {@code process} covers the session. */
+    void runOn(SimulatedProcess process, @Nullable List<Id> requiredChanges);
+  }
 
   /** The notes that the next edit replaces, and the revisions or pending edit that wrote them. */
   private record ShownNote(List<String> texts, Set<Id> revisions, Set<DeliveryId> deliveries) {}
@@ -55,80 +79,170 @@ final class SimulatedPhone {
   private final RandomGenerator random;
   private final DeliveriesCountOnce model;
   private final List<Id> files;
-  private final Deque<Request> outbox = new ArrayDeque<>();
+  private final boolean changesAlbums;
+  private final List<Request> outbox = new ArrayList<>();
   private final Map<Id, ShownNote> shownNotes = new HashMap<>();
   private final List<String> albumPaths = new ArrayList<>();
   private final Map<String, DeliveryId> albumDeliveries = new HashMap<>();
+  private final Set<Id> linksOfLastAlbum = new HashSet<>();
+
+  /** By the album's path and the file. */
+  private final Map<String, Set<DeliveryId>> linkEdits = new HashMap<>();
+
   private VersionVector session;
+
+  /** Covers the requests that have left {@link #outbox}. */
+  private VersionVector predecessors;
+
   private UUID queueId = new UUID(0, 0);
   private long editCount;
 
-  SimulatedPhone(World world, DeliveriesCountOnce model, List<Id> files, VersionVector session) {
+  /** {@code changesAlbums} adds renames and deletions, which bypass the page's outbox. */
+  SimulatedPhone(
+      World world,
+      DeliveriesCountOnce model,
+      List<Id> files,
+      VersionVector session,
+      boolean changesAlbums) {
     this.world = world;
     this.random = world.random;
     this.model = model;
     this.files = files;
     this.session = session;
+    this.predecessors = session;
+    this.changesAlbums = changesAlbums;
   }
 
-  boolean hasPendingEdits() {
+  boolean hasEdits() {
     return !outbox.isEmpty();
+  }
+
+  /**
+   * Returns whether {@code snapshot} lacks an edit although it holds all that the edit and the
+   * earlier ones refer to.
+   */
+  boolean hasDeliverableEdit(ReplicaSnapshot snapshot) {
+    return outbox.stream()
+        .filter(request -> request.listHeldReceipts(snapshot).isEmpty())
+        .limit(1)
+        .anyMatch(request ->
+            snapshot.covers(predecessors)
+                && request.references().stream().allMatch(snapshot::covers));
+  }
+
+  /** As {@code sync accept-stale} on the members, which all hold {@code snapshot}. */
+  void waiveLostChanges(ReplicaSnapshot snapshot) {
+    session = session.intersect(snapshot.getFullVector());
+    for (Request request : outbox) {
+      if (!request.references().stream().allMatch(snapshot::covers)) {
+        model.recordLostBase(Objects.requireNonNull(request.delivery()).subject());
+      }
+    }
   }
 
   void queueRandomEdit() {
     Id file = files.get(random.nextInt(files.size()));
-    int action = random.nextInt(10);
+    int action = random.nextInt(12);
     if (action < 6) {
       queueNote(file);
     } else if (albumPaths.isEmpty() || action == 6) {
       queueAlbum();
-    } else if (action < 9) {
+    } else if (action >= 10 && linksOfLastAlbum.contains(file)) {
+      queueUnlink(albumPaths.getLast(), file);
+    } else if (action != 9 || !changesAlbums) {
       queueLink(albumPaths.getLast(), file);
     } else {
+      linksOfLastAlbum.clear();
       queueAlbumChange(albumPaths.removeLast());
     }
   }
 
-  /** Sends the oldest edit to {@code process}, or fetches its tree if there is none. */
+  /** Sends {@code process} the oldest edit that it lacks, or else fetches its tree. */
   void contactMember(SimulatedProcess process, boolean isLinkLossy) {
-    if (!canServe(process, session)) {
+    if (!canServe(process)) {
       return;
     }
-    Request request = outbox.peek();
+    ReplicaSnapshot snapshot = process.replica.getSnapshot();
+    Request request =
+        outbox.stream()
+            .filter(queued -> queued.listHeldReceipts(snapshot).isEmpty())
+            .findFirst()
+            .orElse(null);
     if (request == null) {
-      readNotes(process);
+      if (snapshot.covers(session)) {
+        readNotes(process);
+        releaseEdits(process, snapshot);
+      }
       return;
     }
+    VersionVector sentSession = session;
+    List<Id> requiredChanges =
+        Stream.concat(predecessors.getEntries().stream(), request.references().stream()).toList();
+    BooleanSupplier send = () -> trySend(process, request, sentSession, requiredChanges);
     boolean isLost = isLinkLossy && request.delivery() != null && random.nextInt(3) == 0;
     if (isLost && random.nextBoolean()) {
-      VersionVector sentSession = session;
       process.schedule(
           random.nextLong(20 * SECOND),
           () -> {
-            if (canServe(process, sentSession) && trySend(process, request)) {
+            if (canServe(process) && send.getAsBoolean()) {
               world.counters.increment("delayed requests");
             }
           });
-    } else if (trySend(process, request) && !isLost) {
-      outbox.remove();
-      session = session.join(process.replica.getSnapshot().getFullVector());
-      request.handleSuccess().accept(session);
+    } else if (send.getAsBoolean() && !isLost) {
+      handleResponse(request, process.replica.getSnapshot());
     }
   }
 
-  private static boolean canServe(SimulatedProcess process, VersionVector requiredVector) {
-    return process.isAlive()
-        && !process.isFrozen()
-        && !process.engine.isRecovering()
-        && process.replica.getSnapshot().covers(requiredVector);
+  private void handleResponse(Request request, ReplicaSnapshot snapshot) {
+    session = session.join(snapshot.getFullVector());
+    if (request.receipts().isEmpty()) {
+      request.handleSuccess().accept(snapshot.getFullVector());
+    } else {
+      world.counters.increment("redelivered edits");
+    }
+    Delivery delivery = request.delivery();
+    if (delivery == null) {
+      outbox.remove(request);
+      predecessors = predecessors.join(session);
+    } else {
+      request.receipts().add(Objects.requireNonNull(delivery.findReceipt(snapshot)));
+    }
   }
 
-  private boolean trySend(SimulatedProcess process, Request request) {
+  private void releaseEdits(SimulatedProcess process, ReplicaSnapshot snapshot) {
+    List<Request> requests = List.copyOf(outbox);
+    var _ =
+        process
+            .engine
+            .computeReplicated(snapshot.getFullVector())
+            .thenAccept(replicated ->
+                requests.stream()
+                    .filter(request ->
+                        request.listHeldReceipts(snapshot).stream().allMatch(replicated::covers))
+                    .forEach(request -> {
+                      outbox.remove(request);
+                      predecessors =
+                          predecessors.join(VersionVector.of(request.listHeldReceipts(snapshot)));
+                    }));
+  }
+
+  private static boolean canServe(SimulatedProcess process) {
+    return process.isAlive() && !process.isFrozen() && !process.engine.isRecovering();
+  }
+
+  private boolean trySend(
+      SimulatedProcess process, Request request, VersionVector sentSession, List<Id> required) {
+    boolean isBehind = !process.replica.getSnapshot().covers(sentSession);
+    if (isBehind && request.delivery() == null) {
+      return false;
+    }
     try {
-      process.runBlockingTask(() -> request.action().accept(process));
+      process.runBlockingTask(() -> request.action().runOn(process, isBehind ? required : null));
       return process.isAlive();
     } catch (HometreeException e) {
-      if (e.getCode() == ErrorCode.STORAGE_FAILURE || e.getCode() == ErrorCode.REPLICA_BEHIND) {
+      if (isBehind
+          || e.getCode() == ErrorCode.STORAGE_FAILURE
+          || e.getCode() == ErrorCode.REPLICA_BEHIND) {
         return false;
       }
       throw e;
@@ -171,6 +285,7 @@ final class SimulatedPhone {
   private void queueAlbum() {
     String path = model.createAlbum();
     albumPaths.add(path);
+    linksOfLastAlbum.clear();
     albumDeliveries.put(
         path,
         queueDelivery(
@@ -195,14 +310,31 @@ final class SimulatedPhone {
             editor.addLinks(Objects.requireNonNull(entry.path()), List.of(file));
           }
         };
-    queueDelivery(file, Set.of(), Set.of(), edit, _ -> {});
+    linksOfLastAlbum.add(file);
+    queueLinkEdit(path, file, edit);
+  }
+
+  private void queueUnlink(String path, Id file) {
+    model.recordUnlink(path, file);
+    linksOfLastAlbum.remove(file);
+    BiConsumer<Tree, TreeEditor> edit =
+        (_, editor) -> {
+          Id album = editor.findCreatedFolder(Objects.requireNonNull(albumDeliveries.get(path)));
+          editor.removeLinkFromDeletedFolder(Objects.requireNonNull(album), file);
+        };
+    queueLinkEdit(path, file, edit);
+  }
+
+  private void queueLinkEdit(String path, Id file, BiConsumer<Tree, TreeEditor> edit) {
+    Set<DeliveryId> earlierEdits = linkEdits.computeIfAbsent(path + file, _ -> new HashSet<>());
+    earlierEdits.add(queueDelivery(file, Set.of(), earlierEdits, edit, _ -> {}));
   }
 
   private void queueAlbumChange(String path) {
     String newPath = random.nextBoolean() ? path + " renamed" : null;
     model.recordAlbumChange(path, newPath);
-    Consumer<SimulatedProcess> action =
-        process -> {
+    Action action =
+        (process, _) -> {
           if (process.tree.getView().find(path) == null) {
             return;
           }
@@ -215,7 +347,9 @@ final class SimulatedPhone {
                 .editFolder(path, new FolderEdit(null, null, newPath, Map.of()));
           }
         };
-    outbox.add(new Request(null, action, _ -> world.counters.increment("changed albums")));
+    outbox.add(
+        new Request(
+            null, List.of(), action, _ -> world.counters.increment("changed albums"), List.of()));
   }
 
   private DeliveryId queueDelivery(
@@ -231,17 +365,29 @@ final class SimulatedPhone {
         world.getWallClockMillis(world.machines.getFirst())
             + random.nextLong(-MAX_CLOCK_ERROR_MILLIS, MAX_CLOCK_ERROR_MILLIS);
     DeliveryId id = new DeliveryId(queueId, editCount);
-    Delivery delivery = new Delivery(id, subject, baseRevisions, baseDeliveries, null, editMillis);
-    Consumer<SimulatedProcess> action =
-        process -> {
-          if (process
-              .tree
-              .getEditor()
-              .deliverEdit(delivery, editor -> edit.accept(process.tree, editor))) {
+    List<Id> references = new ArrayList<>(baseRevisions);
+    Set<DeliveryId> bases = new HashSet<>(baseDeliveries);
+    for (Request retained : outbox) {
+      if (references.removeIf(retained::hasWritten)) {
+        bases.add(Objects.requireNonNull(retained.delivery()).id());
+      }
+    }
+    Delivery delivery = new Delivery(id, subject, baseRevisions, bases, null, editMillis);
+    Action action =
+        (process, requiredChanges) -> {
+          Consumer<TreeEditor> apply =
+              editor -> {
+                if (requiredChanges != null
+                    && !delivery.canApplyTo(process.replica.getSnapshot(), requiredChanges)) {
+                  throw new HometreeException(ErrorCode.REPLICA_BEHIND, "a dependency is missing");
+                }
+                edit.accept(process.tree, editor);
+              };
+          if (process.tree.getEditor().deliverEdit(delivery, apply)) {
             model.recordApplication(id);
           }
         };
-    outbox.add(new Request(delivery, action, handleSuccess));
+    outbox.add(new Request(delivery, references, action, handleSuccess, new ArrayList<>()));
     return id;
   }
 }

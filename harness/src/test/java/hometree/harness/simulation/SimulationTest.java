@@ -118,7 +118,11 @@ class SimulationTest {
   @Test
   void editsOfPhonesCountOnceOnTheFixedSeeds() {
     assertThat(runSeeds(Scenario.PHONES, 60))
-        .containsKeys("edits applied by a further member", "delayed requests", "changed albums");
+        .containsKeys(
+            "edits applied by a further member",
+            "delayed requests",
+            "changed albums",
+            "redelivered edits");
   }
 
   /** These fail on commit 54846531: see journal/rare-identity-failures.md. */

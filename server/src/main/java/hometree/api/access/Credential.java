@@ -9,6 +9,7 @@ import java.security.MessageDigest;
 import java.security.SecureRandom;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.HexFormat;
 
 /**
  * A token and the browser credentials derived from it, none of which reveals the token.
@@ -41,6 +42,13 @@ public record Credential(String token, Route.Role role, Grant grant) {
     // rclone takes a password that is valid Base64 as already obscured. The dot prevents that.
     String secret = new Credential(ownerToken, Route.Role.OWNER).deriveSecret("reader");
     return new Credential("read." + secret, Route.Role.READER);
+  }
+
+  /** Returns the ID of the client with {@code token}, which is the same on every member. */
+  public static String computeClientId(String token) {
+    return token.startsWith(Visitors.TOKEN_PREFIX)
+        ? token.split("\\.", -1)[2]
+        : HexFormat.of().formatHex(Sha256.computeDigest(("id:" + token).getBytes(UTF_8)));
   }
 
   /** Returns {@code /b/KEY/}. */

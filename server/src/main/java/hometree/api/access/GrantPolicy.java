@@ -15,7 +15,11 @@ final class GrantPolicy {
 
   /** The routes that change nothing, although their method is POST. */
   private static final Set<String> QUERY_ROUTES =
-      Set.of(SELECTION_ROUTE, "POST /v1/offline/delta", "POST /v1/offline/excluded");
+      Set.of(
+          SELECTION_ROUTE,
+          "POST /v1/offline/delta",
+          "POST /v1/offline/excluded",
+          "POST /v1/offline/receipts");
 
   /** The routes that reach entries only through {@link hometree.http.Exchange#openTree}. */
   private static final Set<String> SCOPED_ROUTES =
@@ -34,6 +38,8 @@ final class GrantPolicy {
           "GET /v1/lan/members",
           "POST /v1/offline/delta",
           "POST /v1/offline/edits",
+          "POST /v1/offline/receipts",
+          "GET /v1/offline/session",
           "POST /v1/edits",
           "POST /v1/folders/link",
           "POST /v1/folders/unlink",

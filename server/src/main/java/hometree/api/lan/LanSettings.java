@@ -1,20 +1,16 @@
 package hometree.api.lan;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.fasterxml.jackson.core.JsonGenerator;
 import hometree.api.access.Credential;
 import hometree.http.Grant;
 import hometree.http.Json;
 import hometree.http.JsonObject;
 import hometree.http.Route;
-import hometree.model.Sha256;
 import hometree.node.RevocationLog;
 import hometree.node.StateDirectory;
 import hometree.transport.Address;
 import java.io.IOException;
 import java.nio.file.Files;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -57,8 +53,7 @@ record LanSettings(
 
     /** Returns a name for the token that does not reveal it. */
     String computeId() {
-      byte[] digest = Sha256.computeDigest(("id:" + credential.token()).getBytes(UTF_8));
-      return HexFormat.of().formatHex(digest);
+      return Credential.computeClientId(credential.token());
     }
   }
 

@@ -1,18 +1,24 @@
 package hometree.api.offline;
 
+import com.fasterxml.jackson.core.JsonGenerator;
 import hometree.api.endpoint.CopyEdit;
 import hometree.api.endpoint.EditEndpoints;
 import hometree.api.endpoint.FolderEndpoints;
 import hometree.http.Endpoints;
 import hometree.http.Exchange;
 import hometree.http.Grant;
+import hometree.http.Json;
 import hometree.http.JsonObject;
+import hometree.http.Query;
 import hometree.http.Route;
+import hometree.index.ReplicaSnapshot;
 import hometree.model.ErrorCode;
 import hometree.model.HometreeException;
 import hometree.model.Id;
+import hometree.model.VersionVector;
 import hometree.node.Node;
 import hometree.node.SessionGate;
+import hometree.replica.Replica;
 import hometree.tree.Delivery;
 import hometree.tree.DeliveryId;
 import hometree.tree.Edit;
@@ -41,21 +47,60 @@ public final class DeliveryEndpoints implements Endpoints {
   private static final Pattern DELIVERY_ID =
       Pattern.compile("(\\p{XDigit}{8}(?:-\\p{XDigit}{4}){3}-\\p{XDigit}{12})/([1-9][0-9]{0,14})");
 
+  private static final Set<String> ENTRY_ACTIONS = Set.of("annotate", "link", "unlink");
   private static final long MAX_EDIT_MILLIS = Instant.parse("9999-12-31T23:59:59Z").toEpochMilli();
 
   private final Tree tree;
   private final SessionGate sessions;
   private final EditLeases leases;
+  private final Replica replica;
 
   public DeliveryEndpoints(Node node) {
     this.tree = node.getTree();
     this.sessions = node.getSessionGate();
-    this.leases = new EditLeases(tree, node.getStore());
+    this.leases = new EditLeases(tree, node.getReplica());
+    this.replica = node.getReplica();
   }
 
   @Override
   public List<Route> getRoutes() {
-    return List.of(Route.of("POST", "/v1/offline/edits", this::deliverEdit));
+    return List.of(
+        Route.of("POST", "/v1/offline/edits", this::deliverEdit).withDeferredSessionCheck(),
+        Route.of("POST", "/v1/offline/receipts", this::sendReceipts).withDeferredSessionCheck(),
+        Route.of("GET", "/v1/offline/session", this::sendSessionState).withDeferredSessionCheck());
+  }
+
+  /** Returns, for the stream of each of the body's {@code receipts}, how much of it is held. */
+  static VersionVector findHeldChanges(ReplicaSnapshot snapshot, JsonObject body) {
+    return VersionVector.of(
+        parseIds(body, "receipts").stream()
+            .filter(id -> snapshot.getSequence(id.stream()) > 0)
+            .map(id ->
+                new Id(id.stream(), Math.min(id.sequence(), snapshot.getSequence(id.stream()))))
+            .toList());
+  }
+
+  static void writeVector(JsonGenerator json, String name, VersionVector vector)
+      throws IOException {
+    Json.writeStrings(json, name, vector.getEntries().stream().map(Id::toString).toList());
+  }
+
+  private void sendSessionState(Exchange exchange) throws IOException {
+    sessions.awaitConfirmedState();
+    boolean isLost = sessions.namesLostChange(exchange.findHeader(SessionGate.HEADER));
+    exchange.sendJson(json -> json.writeBooleanField("lost", isLost));
+  }
+
+  private void sendReceipts(Exchange exchange) throws IOException {
+    JsonObject body = exchange.readJson("receipts");
+    sessions.awaitConfirmedState();
+    boolean isBehind = !sessions.coversToken(exchange.findHeader(SessionGate.HEADER));
+    VersionVector held = findHeldChanges(replica.getSnapshot(), body);
+    VersionVector replicated = isBehind ? VersionVector.EMPTY : sessions.computeReplicated(held);
+    exchange.sendJson(json -> {
+      writeVector(json, "held", held);
+      writeVector(json, "replicated", replicated);
+    });
   }
 
   private void deliverEdit(Exchange exchange) throws IOException {
@@ -75,16 +120,70 @@ public final class DeliveryEndpoints implements Endpoints {
             "folder",
             "folder_id",
             "folder_delivery",
-            "folder_revisions");
+            "folder_revisions",
+            "required_changes",
+            "required_token");
     // A restored store may lack this delivery's receipt.
     sessions.awaitConfirmedState();
+    sessions.awaitCurrentTree();
+    String token = exchange.findHeader(SessionGate.HEADER);
+    if (body.hasMember("required_changes") && !sessions.coversToken(token)) {
+      try {
+        applyDelivery(exchange, body, /* isBehind= */ true);
+        return;
+      } catch (HometreeException e) {
+        // The changes that this member lacks may lift any refusal.
+        if (e.getCode() == ErrorCode.STORAGE_FAILURE) {
+          throw e;
+        }
+      }
+    }
+    sessions.awaitReadable(token, exchange.getQuery().getBoolean(Query.ALLOW_STALE));
+    applyDelivery(exchange, body, /* isBehind= */ false);
+  }
+
+  private void applyDelivery(Exchange exchange, JsonObject body, boolean isBehind)
+      throws IOException {
     List<CopyEdit> copyEdits = listCopyEdits(exchange.openTree(tree), body);
+    Delivery delivery = parseDelivery(body, exchange.getGrant(), copyEdits);
     boolean isNew =
         tree.getEditor()
             .deliverEdit(
-                parseDelivery(body, exchange.getGrant(), copyEdits),
-                editor -> applyAction(exchange, body, copyEdits, editor));
-    exchange.sendJson(json -> json.writeBooleanField("duplicate", !isNew));
+                delivery,
+                editor -> {
+                  if (isBehind && !hasDependencies(exchange, body, delivery, editor)) {
+                    throw new HometreeException(
+                        ErrorCode.REPLICA_BEHIND, "the edit depends on a missing change");
+                  }
+                  applyAction(exchange, body, copyEdits, editor);
+                });
+    Delivery.Receipt receipt = delivery.findReceipt(replica.getSnapshot());
+    exchange.sendJson(json -> {
+      json.writeBooleanField("duplicate", !isNew);
+      if (receipt != null) {
+        Json.writeText(json, "first_change", receipt.first());
+        Json.writeText(json, "receipt", receipt.last());
+      }
+    });
+  }
+
+  /** On a member that is behind, a path may name another folder than the client has seen. */
+  private boolean hasDependencies(
+      Exchange exchange, JsonObject body, Delivery delivery, TreeEditor editor) {
+    return sessions.coversToken(body.findString("required_token"))
+        && delivery.canApplyTo(replica.getSnapshot(), parseIds(body, "required_changes"))
+        && switch (body.requireString("action")) {
+          case "link", "unlink" -> findFolderId(body, editor) != null;
+          case "create_folder" -> {
+            TreeReader view = exchange.openTree(tree);
+            yield view.find(resolveFolderPath(view, body)) == null;
+          }
+          default -> true;
+        };
+  }
+
+  private static List<Id> parseIds(JsonObject body, String memberName) {
+    return body.getStrings(memberName, TreeEditor.MAX_EDITS).stream().map(Id::parse).toList();
   }
 
   private static List<CopyEdit> listCopyEdits(TreeReader view, JsonObject body) {
@@ -111,35 +210,34 @@ public final class DeliveryEndpoints implements Endpoints {
     List<Id> editedIds =
         Stream.concat(Stream.of(id), copyEdits.stream().map(edit -> edit.copy().id())).toList();
     TreeEditor editor = deliveryEditor.withBindings(view.listBindings(editedIds));
+    Long leaseStartMillis = grant.isScoped() ? leases.findStartMillis(exchange, id) : null;
+    if (leaseStartMillis == null && ENTRY_ACTIONS.contains(action)) {
+      view.authorizeEdit(id);
+    }
     switch (action) {
       case "annotate" ->
           editor.applyEdits(
-              Stream.concat(
-                      Stream.of(parseEdit(authorizeEntry(view, exchange, id), body)),
-                      copyEdits.stream().map(CopyEdit::edit))
+              Stream.concat(Stream.of(parseEdit(id, body)), copyEdits.stream().map(CopyEdit::edit))
                   .toList());
       case "link" -> {
-        Id entry = authorizeEntry(view, exchange, id);
         Id folderId = findFolderId(body, editor);
         if (folderId != null && !grant.isScoped() && isDeletedMeanwhile(folderId, body)) {
-          editor.addLinkToDeletedFolder(folderId, entry);
+          editor.addLinkToDeletedFolder(folderId, id);
         } else if (folderId != null && tree.getView().findById(folderId) == null) {
           // Reviving the folder would let a limited client undo the withdrawal of its files.
           view.authorizeDeletedFolder(folderId);
-          editor.addInertLink(folderId, entry);
+          editor.addInertLink(folderId, id);
         } else {
-          writeLinks(view, body, editor, (writer, path) -> writer.addLinks(path, List.of(entry)));
+          writeLinks(view, body, editor, (writer, path) -> writer.addLinks(path, List.of(id)));
         }
       }
       case "unlink" -> {
-        Id entry = authorizeEntry(view, exchange, id);
         Id folderId = findFolderId(body, editor);
         if (folderId != null && tree.getView().findById(folderId) == null) {
           view.authorizeDeletedFolder(folderId);
-          editor.removeLinkFromDeletedFolder(folderId, entry);
+          editor.removeLinkFromDeletedFolder(folderId, id);
         } else {
-          writeLinks(
-              view, body, editor, (writer, path) -> writer.removeLinks(path, List.of(entry)));
+          writeLinks(view, body, editor, (writer, path) -> writer.removeLinks(path, List.of(id)));
         }
       }
       case "create_folder" -> {
@@ -159,13 +257,11 @@ public final class DeliveryEndpoints implements Endpoints {
               ErrorCode.INVALID_REQUEST,
               "\"action\" is \"" + action + "\": expected annotate, link, unlink or create_folder");
     }
-    if (grant.isScoped()) {
-      if (isInEditScope(tree.getScopedView(grant.folderIds()), id)) {
-        leases.endLease(exchange, id);
-      } else if (isInEditScope(view, id)) {
-        leases.startLease(exchange, id);
-      } else {
-        leases.updateLease(exchange, id);
+    if (grant.isScoped() && !isInEditScope(tree.getScopedView(grant.folderIds()), id)) {
+      if (isInEditScope(view, id)) {
+        leases.putLease(exchange, id, System.currentTimeMillis());
+      } else if (leaseStartMillis != null) {
+        leases.putLease(exchange, id, leaseStartMillis);
       }
     }
   }
@@ -175,17 +271,13 @@ public final class DeliveryEndpoints implements Endpoints {
     TreeView view = tree.getView();
     return view.findById(folder) == null
         || (body.hasMember("folder_revisions")
-            && view.hasUnseenDeletion(
-                folder,
-                body.getStrings("folder_revisions", TreeEditor.MAX_EDITS).stream()
-                    .map(Id::parse)
-                    .toList()));
+            && view.hasUnseenDeletion(folder, parseIds(body, "folder_revisions")));
   }
 
-  private static void writeLinks(
+  private void writeLinks(
       TreeReader view, JsonObject body, TreeEditor editor, BiConsumer<TreeEditor, String> edit) {
     Id folderId = findFolderId(body, editor);
-    if (body.hasMember("folder_id")) {
+    if (folderId != null && folderId.toString().equals(body.findString("folder_id"))) {
       FolderEndpoints.writeLinks(view, body, editor, edit);
       return;
     }
@@ -197,12 +289,13 @@ public final class DeliveryEndpoints implements Endpoints {
     edit.accept(editor, path);
   }
 
-  private static @Nullable Id findFolderId(JsonObject body, TreeEditor editor) {
+  /** A member that lacks {@code folder_id} may have applied the edit that created it. */
+  private @Nullable Id findFolderId(JsonObject body, TreeEditor editor) {
     String id = body.findString("folder_id");
-    if (id != null) {
+    String delivery = body.findString("folder_delivery");
+    if (id != null && (delivery == null || replica.getSnapshot().covers(Id.parse(id)))) {
       return Id.parse(id);
     }
-    String delivery = body.findString("folder_delivery");
     return delivery == null
         ? null
         : editor.findCreatedFolder(parseDeliveryId("folder_delivery", delivery));
@@ -254,18 +347,8 @@ public final class DeliveryEndpoints implements Endpoints {
         : id;
   }
 
-  private Id authorizeEntry(TreeReader view, Exchange exchange, Id id) {
-    if (!leases.hasLease(exchange, id)) {
-      view.authorizeEdit(id);
-    }
-    return id;
-  }
-
   private static Delivery parseDelivery(JsonObject body, Grant grant, List<CopyEdit> copyEdits) {
-    Set<Id> baseRevisions =
-        body.getStrings("base_revisions", TreeEditor.MAX_EDITS).stream()
-            .map(Id::parse)
-            .collect(Collectors.toCollection(HashSet::new));
+    Set<Id> baseRevisions = new HashSet<>(parseIds(body, "base_revisions"));
     for (CopyEdit edit : copyEdits) {
       if (baseRevisions.contains(edit.copy().shownRevision())) {
         baseRevisions.add(edit.copy().revision());

@@ -6,6 +6,7 @@ import hometree.http.Grant;
 import hometree.http.JsonObject;
 import hometree.http.Route;
 import hometree.index.ReplicaSnapshot;
+import hometree.model.VersionVector;
 import hometree.node.Node;
 import hometree.node.SessionGate;
 import hometree.store.DirectoryTrees;
@@ -92,7 +93,7 @@ public final class DeltaEndpoints implements Endpoints {
   }
 
   private void sendDelta(Exchange exchange) throws IOException {
-    JsonObject body = exchange.readJson("vectors", "parts", "token");
+    JsonObject body = exchange.readJson("vectors", "parts", "token", "receipts");
     DeltaRequest request = DeltaRequest.parseJson(body);
     // The stored tree may be newer than the session, whose token is in the request's header.
     node.getSessionGate().awaitReadable(body.findString("token"), /* allowStale= */ false);
@@ -104,6 +105,7 @@ public final class DeltaEndpoints implements Endpoints {
         cachesByFolderIds
             .computeIfAbsent(grant.folderIds(), _ -> new IndexCache())
             .loadIndex(node.getReplica().getSnapshot(), () -> exchange.openTree(node.getTree()));
+    VersionVector held = DeliveryEndpoints.findHeldChanges(index.view.getState().snapshot, body);
     DeltaWriter writer = new DeltaWriter(index, request);
     String deviceName = node.getStatus().name();
     exchange.getResponseHeaders().put("Content-Encoding", "deflate");
@@ -115,6 +117,7 @@ public final class DeltaEndpoints implements Endpoints {
         output,
         json -> {
           json.writeStringField("session_token", sessionToken);
+          DeliveryEndpoints.writeVector(json, "held", held);
           json.writeStringField("device_name", deviceName);
           json.writeBooleanField("read_only", grant.isReadOnly());
           json.writeBooleanField("scoped", grant.isScoped());

@@ -2,21 +2,26 @@ package hometree.api.offline;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import hometree.api.access.Credential;
 import hometree.codec.ByteReader;
 import hometree.codec.ByteWriter;
 import hometree.http.Exchange;
+import hometree.model.Body;
+import hometree.model.Fields;
 import hometree.model.HometreeException;
 import hometree.model.Id;
+import hometree.model.RecordKey;
+import hometree.model.RecordType;
 import hometree.model.Sha256;
-import hometree.store.KeySpace;
-import hometree.store.KeyValueStore;
+import hometree.replica.Futures;
+import hometree.replica.Replica;
 import hometree.tree.EntryDetails;
 import hometree.tree.Tree;
 import hometree.tree.TreeView;
 import java.time.Duration;
 import java.util.HexFormat;
-import java.util.LinkedHashMap;
-import java.util.SequencedMap;
+import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -27,89 +32,61 @@ import org.slf4j.LoggerFactory;
  * The entries that a limited client's own edit has moved out of its folders. Its other queued edits
  * of them were made while it could see them, and stay allowed for {@link #DURATION}. They can move
  * an entry back in, so any other change of the entry, its subtree, its annotations or the folders'
- * rules ends the lease. Leases are stored, and so outlast a restart. Thread-safe.
+ * rules ends the lease. A lease is a property of its entry, so every member honours it.
+ * Thread-safe.
  */
 final class EditLeases {
   private static final Duration DURATION = Duration.ofHours(1);
-  private static final int MAX_LEASES = 20_000;
+  private static final int DIGEST_CHARACTERS = 32;
 
   private record Lease(long startMillis, String stateDigest) {
+    static Lease decodeBody(Body body) {
+      ByteReader reader = new ByteReader(body.data());
+      return new Lease(reader.readLong(), reader.readString());
+    }
+
+    Body encodeBody() {
+      ByteWriter writer = new ByteWriter().writeLong(startMillis).writeString(stateDigest);
+      return Body.of(RecordType.PROPERTY, Id.NONE, writer.toByteArray());
+    }
+
+    /** The clock of the member that wrote it may be ahead. */
     boolean isExpired() {
-      long ageMillis = System.currentTimeMillis() - startMillis;
-      return ageMillis < 0 || ageMillis >= DURATION.toMillis();
+      return Math.abs(System.currentTimeMillis() - startMillis) >= DURATION.toMillis();
     }
   }
 
   private final Tree tree;
-  private final KeyValueStore store;
-  private final SequencedMap<String, Lease> leasesByKey = new LinkedHashMap<>();
+  private final Replica replica;
 
-  EditLeases(Tree tree, KeyValueStore store) {
+  EditLeases(Tree tree, Replica replica) {
     this.tree = tree;
-    this.store = store;
-    store.scan(
-        startStoreKey().toByteArray(),
-        (_, value) -> {
-          ByteReader reader = new ByteReader(value);
-          leasesByKey.put(reader.readString(), new Lease(reader.readLong(), reader.readString()));
-          return true;
-        });
+    this.replica = replica;
   }
 
-  synchronized void startLease(Exchange exchange, Id entry) {
-    putLease(exchange, entry, System.currentTimeMillis());
+  /** Returns the start of the client's lease of {@code entry}, or null if it has no valid one. */
+  @Nullable Long findStartMillis(Exchange exchange, Id entry) {
+    // Members that have not synced each write one.
+    return Stream.ofNullable(replica.getSnapshot().findState(createKey(exchange, entry)))
+        .flatMap(state -> state.leaves().stream())
+        .map(leaf -> Lease.decodeBody(leaf.body()))
+        .filter(lease ->
+            !lease.isExpired() && lease.stateDigest().equals(computeStateDigest(exchange, entry)))
+        .map(Lease::startMillis)
+        .findAny()
+        .orElse(null);
   }
 
-  /** Accepts the state of {@code entry} after an edit under its lease, and keeps the expiry. */
-  synchronized void updateLease(Exchange exchange, Id entry) {
-    Lease lease = leasesByKey.get(createKey(exchange, entry));
-    if (lease != null) {
-      putLease(exchange, entry, lease.startMillis());
-    }
-  }
-
-  synchronized boolean hasLease(Exchange exchange, Id entry) {
-    Lease lease = leasesByKey.get(createKey(exchange, entry));
-    return lease != null
-        && !lease.isExpired()
-        && lease.stateDigest().equals(computeStateDigest(exchange, entry));
-  }
-
-  synchronized void endLease(Exchange exchange, Id entry) {
-    deleteLease(createKey(exchange, entry));
-  }
-
-  private void putLease(Exchange exchange, Id entry, long startMillis) {
-    String key = createKey(exchange, entry);
+  /** Accepts the present state of {@code entry}. The edit is saved by now, so this cannot fail. */
+  void putLease(Exchange exchange, Id entry, long startMillis) {
     String stateDigest = computeStateDigest(exchange, entry);
     if (stateDigest == null) {
-      deleteLease(key);
       return;
     }
-    while (!leasesByKey.isEmpty()
-        && (leasesByKey.size() >= MAX_LEASES || leasesByKey.firstEntry().getValue().isExpired())) {
-      deleteLease(leasesByKey.firstEntry().getKey());
-    }
-    leasesByKey.putLast(key, new Lease(startMillis, stateDigest));
-    writeValue(
-        key,
-        new ByteWriter()
-            .writeString(key)
-            .writeLong(startMillis)
-            .writeString(stateDigest)
-            .toByteArray());
-  }
-
-  private void deleteLease(String key) {
-    if (leasesByKey.remove(key) != null) {
-      writeValue(key, null);
-    }
-  }
-
-  /** The edit is saved by now. A stored lease that is outdated fails the test of its digest. */
-  private void writeValue(String key, byte @Nullable [] value) {
+    Body body = new Lease(startMillis, stateDigest).encodeBody();
     try {
-      store.putDurably(startStoreKey().writeString(key).toByteArray(), value);
+      Futures.awaitResult(
+          replica.submit(transaction -> transaction.putResolved(createKey(exchange, entry), body)));
     } catch (HometreeException e) {
       LoggerFactory.getLogger(EditLeases.class).debug("cannot store a lease: {}", e.getMessage());
     }
@@ -124,27 +101,28 @@ final class EditLeases {
     EntryDetails details = view.statById(id.toString());
     String state =
         Stream.concat(Stream.of(details), details.annotatedCopies().stream())
-            .map(copy -> copy.entry().revision() + copy.path() + new TreeMap<>(copy.revisions()))
+            .map(copy -> copy.entry().revision() + copy.path() + describeAnnotations(copy))
             .collect(Collectors.joining("\n"));
-    return computeDigest(exchange.openTree(tree).describeGrantInputs(id) + "\n" + state);
+    String inputs =
+        exchange.getGrant().folderIds() + exchange.openTree(tree).describeGrantInputs(id);
+    return HexFormat.of()
+        .formatHex(Sha256.computeDigest((inputs + "\n" + state).getBytes(UTF_8)))
+        .substring(0, DIGEST_CHARACTERS);
   }
 
-  /** The credential distinguishes clients that have equal grants. */
-  private static String createKey(Exchange exchange, Id entry) {
-    return computeDigest(
-        "%s %s %s %s"
-            .formatted(
-                exchange.findHeader("Authorization"),
-                exchange.findListHeader("Cookie"),
-                exchange.getGrant().folderIds(),
-                entry));
+  /** The duplicates of an edit have different revisions, but equal timestamps and values. */
+  private static String describeAnnotations(EntryDetails details) {
+    Map<String, String> winners = new TreeMap<>();
+    details.revisions().forEach((field, revision) -> winners.put(field, revision.toString()));
+    details.history().stream()
+        .filter(info -> info.revision().equals(details.revisions().get(info.field())))
+        .forEach(info -> winners.put(info.field(), info.timestampMillis() + " " + info.value()));
+    return winners.toString();
   }
 
-  private static ByteWriter startStoreKey() {
-    return KeySpace.NODE.startKey().writeByte('e');
-  }
-
-  private static String computeDigest(String text) {
-    return HexFormat.of().formatHex(Sha256.computeDigest(text.getBytes(UTF_8)));
+  private static RecordKey createKey(Exchange exchange, Id entry) {
+    String clientId =
+        Credential.computeClientId(Objects.requireNonNull(exchange.findClientToken()));
+    return new RecordKey(entry, Fields.LEASE_PREFIX + clientId.substring(0, DIGEST_CHARACTERS));
   }
 }

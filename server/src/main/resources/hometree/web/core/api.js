@@ -99,6 +99,11 @@ export function getSessionToken() {
   return tokenStorage.getItem(SESSION_STORAGE_KEY);
 }
 
+/** Lets a member answer from an older state than this page has shown. */
+export function clearSessionToken() {
+  tokenStorage.setItem(SESSION_STORAGE_KEY, "");
+}
+
 /** Returns the paths of this origin's pages that have been signed in. */
 export function listSessionPaths() {
   return Object.keys(tokenStorage)

@@ -1,9 +1,15 @@
 // Delivers edits, and keeps the stored tree and the pins current, while the page is open.
-import { getSessionToken, setTransport } from "../core/api.js";
+import { getSessionToken, hasErrorCode, setTransport } from "../core/api.js";
 import { liveState, subscribe } from "../core/live.js";
 import { coalesceCalls, sleep } from "../core/tasks.js";
 import { readValues } from "./database.js";
-import { deliverEdits, isPending, listDeliveredSequences, readEdits } from "./outbox.js";
+import {
+  deliverEdits,
+  isPending,
+  listDeliveredEdits,
+  readEdits,
+  selectLaterEdits,
+} from "./outbox.js";
 import { restoreOutbox } from "./outbox-store.js";
 import { addPhoneAvailability } from "./phone-availability.js";
 import { syncPins } from "./phone-pins.js";
@@ -13,7 +19,13 @@ import { deleteDataIfRevoked } from "./revocation.js";
 import { refreshStorageState, requestPersistence } from "./storage-manager.js";
 import { routeRequest } from "./transport.js";
 import { isStoreVerified } from "./tree-store.js";
-import { loadManifest, syncTree } from "./tree-sync.js";
+import {
+  acceptOlderTree,
+  isSessionLost,
+  loadManifest,
+  releaseSecuredEdits,
+  syncTree,
+} from "./tree-sync.js";
 
 const RETRY_DELAY_MILLIS = 3000;
 const PIN_RETRY_DELAY_MILLIS = 30_000;
@@ -22,6 +34,8 @@ export const phoneState = {
   manifest: /** @type {Manifest | null} */ (null),
   pendingCount: 0,
   refusedCount: 0,
+  /** Whether the stored tree has gone back, because the household has lost changes. */
+  hasLostChanges: false,
   /** @type {Map<string, unknown>} the latest failure, by task */
   errors: new Map(),
 };
@@ -33,6 +47,11 @@ let syncedChangeCount = -1;
 let resumeCount = 0;
 let lastPinSync = { key: "", millis: 0 };
 
+/** Returns whether the stored tree has all that the selected member has reported. */
+export function isTreeCurrent() {
+  return phoneState.manifest?.sessionToken === getSessionToken();
+}
+
 export function startOfflineSupport() {
   setTransport(addPhoneAvailability(routeRequest));
   registerServiceWorker().then(
@@ -43,7 +62,10 @@ export function startOfflineSupport() {
   subscribe("connection", () => liveState.errorCode || updateServiceWorker().catch(() => null));
   restoreOutbox().catch(() => null); // The next write of the outbox tries again.
   scheduleTask("state", refreshState);
-  scheduleTask("edits", async () => liveState.errorCode || deliverEdits());
+  scheduleTask(
+    "edits",
+    async () => liveState.errorCode || deliverEdits().then(releaseSecuredEdits),
+  );
   subscribe("records", () => changeCount++);
   subscribe("records", scheduleTask("tree", updateTree));
   subscribe("change", scheduleTask("pins", updatePins));
@@ -94,13 +116,21 @@ async function updateTree() {
   if (!status || errorCode) return;
   const startCount = changeCount;
   // A repeated delivery changes no token, but only a sync removes its edit from the queue.
+  const manifest = await loadManifest();
   const isCurrent =
-    (await loadManifest())?.sessionToken === getSessionToken() &&
+    manifest?.sessionToken === getSessionToken() &&
     (await isStoreVerified()) &&
-    (await listDeliveredSequences()).length === 0;
+    selectLaterEdits(await listDeliveredEdits(), manifest).length === 0;
   if (isCurrent && pinState.isTreeCurrent && syncedChangeCount === startCount) return;
   const startResumeCount = resumeCount;
-  await syncTree();
+  try {
+    await syncTree();
+  } catch (error) {
+    if (!hasErrorCode(error, "replica_behind") || !(await isSessionLost())) throw error;
+    await acceptOlderTree();
+    phoneState.hasLostChanges = true;
+  }
+  phoneState.manifest = await loadManifest();
   syncedChangeCount = startCount;
   pinState.isTreeCurrent = resumeCount === startResumeCount;
 }

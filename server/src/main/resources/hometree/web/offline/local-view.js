@@ -2,8 +2,9 @@
 /** @import { TreeView } from "./tree-view.js" */
 import { ApiError } from "../core/api.js";
 import { getRating, getTags, scopeDetails } from "../details/entry-edits.js";
+import { applyQueuedEdits } from "./edited-details.js";
 import { readListingPage } from "./listing-page.js";
-import { applyQueuedEdits, readEdits, selectLaterEdits } from "./outbox.js";
+import { readEdits, selectLaterEdits } from "./outbox.js";
 import { UnsupportedRuleError } from "./rule-parser.js";
 import { checkStoredContent } from "./stored-files.js";
 import { openTreeView, resolveLocation } from "./stored-listing.js";

@@ -1,7 +1,7 @@
-// Exports the undelivered edits as a JSON file, and imports them in any origin or browser. They keep
-// their delivery IDs, so the device applies each once however many phones send it.
+// Exports the edits that are not secured as a JSON file, and imports them in any origin or browser.
+// They keep their delivery IDs, so the device applies each once however many phones send it.
 import { readEdits } from "./outbox.js";
-import { writeOutbox } from "./outbox-store.js";
+import { isSecured, writeOutbox } from "./outbox-store.js";
 import { computeSha256 } from "./sha256.js";
 
 const FORMAT = "hometree edits 1";
@@ -10,8 +10,13 @@ const MAX_FILE_BYTES = 200_000_000;
 /** Resolves to the text of the file. */
 export async function exportEdits() {
   const edits = (await readEdits())
-    .filter((edit) => edit.deliveredMillis === undefined)
-    .map((edit) => ({ ...edit, sequence: undefined }));
+    .filter((edit) => !isSecured(edit))
+    .map((edit) => ({
+      ...edit,
+      sequence: undefined,
+      deliveredMillis: undefined,
+      receipts: undefined,
+    }));
   return JSON.stringify({ format: FORMAT, sha256: await computeChecksum(edits), edits });
 }
 

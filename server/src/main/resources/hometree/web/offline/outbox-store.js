@@ -1,5 +1,5 @@
-// Stores the queued edits, and a second copy of the undelivered ones. Chromium evicts or discards
-// IndexedDB without localStorage.
+// Stores the queued edits, and a second copy of those that are not secured. Chromium evicts or
+// discards IndexedDB without localStorage.
 import { isStorageFull, readValues, runTransaction, writeValue } from "./database.js";
 
 const STORAGE_KEY = "outbox";
@@ -8,12 +8,21 @@ const RESTORED_KEY = "outbox-restored";
 /** Leaves most of localStorage's 5 million characters to the pairing's token. */
 const MAX_BACKUP_CHARACTERS = 2_000_000;
 /** The page's keys. Any other gives way, because the edits exist nowhere else. */
-const ESSENTIAL_KEY = /^(outbox|pairing-path|queue-id|session:.*)$/;
+const ESSENTIAL_KEY = /^(outbox|pairing-path|queue-id|(session|predecessors):.*)$/;
 
 /** @type {Promise<Stores["outbox"][]> | null} */
 let cachedEdits = null;
 const changeChannel = new BroadcastChannel("outbox");
 changeChannel.onmessage = () => (cachedEdits = null);
+
+/**
+ * Returns whether the household can no longer lose `edit` with one member. Earlier releases stored
+ * no receipts.
+ * @param {Stores["outbox"]} edit
+ */
+export function isSecured({ deliveredMillis, receipts, isReplicated }) {
+  return deliveredMillis !== undefined && (!receipts || Boolean(isReplicated));
+}
 
 /** Callers must not modify the result. */
 export async function readOutbox() {
@@ -62,19 +71,32 @@ async function listLostEdits() {
 }
 
 async function writeBackup() {
+  const edits = (await readOutbox()).filter((edit) => edit.deliveryId && !isSecured(edit));
+  const texts = new Map();
   let characterCount = 0;
-  const values = (await readOutbox())
-    .filter((edit) => edit.deliveryId && edit.deliveredMillis === undefined)
-    .map((edit) => JSON.stringify({ ...edit, sequence: undefined }))
-    .filter((value) => (characterCount += value.length) <= MAX_BACKUP_CHARACTERS);
-  const text = `[${values.join()}]`;
+  // The edits that no member holds come first.
+  for (const edit of edits.toSorted(
+    (left, right) => (left.receipts ? 1 : 0) - (right.receipts ? 1 : 0),
+  )) {
+    const text = JSON.stringify({ ...edit, sequence: undefined });
+    if ((characterCount += text.length) > MAX_BACKUP_CHARACTERS) break;
+    texts.set(edit, text);
+  }
+  writeEssentialValue(STORAGE_KEY, `[${edits.flatMap((edit) => texts.get(edit) ?? []).join()}]`);
+}
+
+/**
+ * @param {string} storageKey of localStorage
+ * @param {string} text
+ */
+export function writeEssentialValue(storageKey, text) {
   try {
-    localStorage[STORAGE_KEY] = text;
+    localStorage[storageKey] = text;
   } catch (error) {
     if (!isStorageFull(error)) throw error;
     for (const key of Object.keys(localStorage)) {
       if (!ESSENTIAL_KEY.test(key)) localStorage.removeItem(key);
     }
-    localStorage[STORAGE_KEY] = text;
+    localStorage[storageKey] = text;
   }
 }

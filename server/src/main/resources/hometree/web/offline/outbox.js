@@ -1,10 +1,14 @@
-// The durable queue of edits. An edit stays until the stored tree includes it or, if the device
-// refuses it, until the user discards it.
+// The durable queue of edits. An edit stays until the stored tree includes it and a second member
+// holds it or, if the device refuses it, until the user discards it.
 import { ApiError, apiEvents, sendToDevice } from "../core/api.js";
-import { foldCase } from "../core/paths.js";
-import { findTagSpelling } from "../details/entry-edits.js";
 import { isStorageFull, readValues } from "./database.js";
-import { readOutbox, writeOutbox } from "./outbox-store.js";
+import {
+  describeDependencies,
+  fetchReceiptFilters,
+  linkOwnChanges,
+  recordReleasedEdits,
+} from "./edit-receipts.js";
+import { isSecured, readOutbox, writeOutbox } from "./outbox-store.js";
 
 const DELIVERY_TIMEOUT_MILLIS = 30_000;
 /** Storing outcomes rereads the whole queue. An edit without one is only sent again. */
@@ -91,10 +95,17 @@ async function storeMissingEditTimes() {
 }
 
 /** @param {NewEdit[]} edits */
-export function appendEdits(edits) {
+export async function appendEdits(edits) {
+  const retainedEdits = Map.groupBy(
+    (await readEdits()).filter((edit) => edit.receipts),
+    (edit) => edit.request.id,
+  );
   return writeOutbox((store) =>
     edits.map((edit) =>
-      store.add({ ...addEditTime(edit), deliveryId: createDeliveryId(edit.request.id) }),
+      store.add({
+        ...addEditTime(linkOwnChanges(edit, retainedEdits)),
+        deliveryId: createDeliveryId(edit.request.id),
+      }),
     ),
   );
 }
@@ -112,19 +123,34 @@ export function sendEdit(request, deliveryId, isSilent) {
   });
 }
 
-/** Sends the pending edits in order. The device recognizes one whose response was lost. */
+/**
+ * Sends, in order, the edits that the selected member lacks. It recognizes one whose response was
+ * lost.
+ */
 export function deliverEdits() {
   return navigator.locks.request("outbox", async () => {
     try {
       await storeMissingEditTimes();
       const edits = await readEdits();
       const editsById = new Map(edits.map((edit) => [edit.deliveryId, edit]));
-      for (const [index, queued] of edits.filter(isPending).entries()) {
+      let filters = await fetchReceiptFilters(edits);
+      const lackedEdits = edits.filter((edit) =>
+        edit.receipts ? filters.listHeld(edit).length === 0 : isPending(edit),
+      );
+      for (const [index, queued] of lackedEdits.entries()) {
         const edit = { ...queued, request: inheritRefusedBases(queued.request, editsById) };
         Object.assign(edit, await deliverEdit(edit));
         editsById.set(edit.deliveryId, edit);
         unstoredEdits.set(edit.sequence, edit);
         if ((index + 1) % MAX_UNSTORED_OUTCOMES === 0) await storeOutcomes();
+      }
+      const unsecuredEdits = [...editsById.values()].filter((edit) => !isSecured(edit));
+      if (lackedEdits.length > 0) filters = await fetchReceiptFilters(unsecuredEdits);
+      for (const edit of unsecuredEdits) {
+        // The stored tree may show any application that this member holds.
+        const heldCount = filters.listHeld(edit).length;
+        if (heldCount > 0 && filters.listReplicated(edit).length === heldCount)
+          unstoredEdits.set(edit.sequence, { ...edit, isReplicated: true });
       }
     } finally {
       await storeOutcomes();
@@ -153,11 +179,14 @@ function inheritRefusedBases(request, editsById) {
 /** @param {QueuedEdit} edit */
 async function deliverEdit(edit) {
   try {
-    await sendEdit(edit.request, edit.deliveryId, true);
-    return { deliveredMillis: Date.now() };
+    const request = { ...edit.request, ...describeDependencies(edit) };
+    const response = await sendEdit(request, edit.deliveryId, true);
+    const { first_change: first, receipt: last } = await response.json();
+    const receipts = last && [...(edit.receipts ?? []), { first, last }];
+    return { deliveredMillis: Date.now(), receipts, isReplicated: false };
   } catch (error) {
     if (!(error instanceof ApiError && FINAL_ERROR_CODES.includes(error.code))) throw error;
-    return { error: error.message };
+    return { error: error.message, deliveredMillis: undefined, receipts: undefined };
   }
 }
 
@@ -179,10 +208,25 @@ export async function deleteEdits(sequences) {
   sequences.forEach((sequence) => unstoredEdits.delete(sequence));
 }
 
-/** Resolves to the sequences of the edits that a snapshot includes if it is requested afterwards. */
-export async function listDeliveredSequences() {
-  const edits = (await readEdits()).filter((edit) => edit.deliveredMillis !== undefined);
-  return edits.map((edit) => edit.sequence);
+export async function listDeliveredEdits() {
+  return (await readEdits()).filter((edit) => edit.deliveredMillis !== undefined);
+}
+
+/**
+ * Resolves to the edits that neither the household nor the snapshot of `manifest` needs any more.
+ * @param {Manifest} manifest
+ */
+export async function listReleasableEdits(manifest) {
+  const includedSequences = new Set(manifest.includedSequences);
+  return (await readEdits()).filter(
+    (edit) => isSecured(edit) && includedSequences.has(edit.sequence),
+  );
+}
+
+/** @param {QueuedEdit[]} edits */
+export async function releaseEdits(edits) {
+  if (edits.length > 0) recordReleasedEdits(edits);
+  await deleteEdits(edits.map((edit) => edit.sequence));
 }
 
 /**
@@ -193,69 +237,6 @@ export async function listDeliveredSequences() {
 export function selectLaterEdits(edits, manifest) {
   const includedSequences = new Set(manifest.includedSequences);
   return edits.filter((edit) => !edit.error && !includedSequences.has(edit.sequence));
-}
-
-/**
- * The revision of a changed field becomes the delivery ID of its edit, so that the next edit is
- * based on the value that is shown, and not on the one that it hides.
- * @param {Details} original
- * @param {QueuedEdit[]} edits
- * @returns {Details}
- */
-export function applyQueuedEdits(original, edits) {
-  const details = {
-    ...original,
-    attributes: { ...original.attributes },
-    attribute_revisions: { ...original.attribute_revisions },
-    annotated_copies: original.annotated_copies.map((copy) => {
-      const { tags, attributes } = applyQueuedEdits(
-        { ...original, ...copy, annotated_copies: [] },
-        edits,
-      );
-      return { ...copy, tags, attributes };
-    }),
-  };
-  for (const edit of edits.filter(({ request }) => request.id === details.id)) {
-    const {
-      action,
-      folder = "",
-      set = {},
-      add_tags: added = [],
-      remove_tags: removed = [],
-    } = edit.request;
-    for (const field of listWrittenFields(details, edit.request))
-      details.attribute_revisions[field] = edit.deliveryId;
-    for (const [field, value] of Object.entries(set)) {
-      if (value === null || value === "") delete details.attributes[field];
-      else details.attributes[field] = String(value);
-    }
-    const newTags = added.filter((tag) => !findTagSpelling(details.tags, tag));
-    details.tags = [...details.tags, ...newTags].filter((tag) => !findTagSpelling(removed, tag));
-    details.links = details.links
-      .filter((link) => link !== folder)
-      .concat(action === "link" ? [folder] : []);
-    if (action === "link")
-      details.link_folder_ids = { ...details.link_folder_ids, [folder]: edit.request.folder_id };
-    details.pending ||= isPending(edit);
-  }
-  return details;
-}
-
-/**
- * Returns the fields that get a new revision. The removal of an absent value or tag writes none.
- * @param {Details} details before the edit
- * @param {QueuedEdit["request"]} request
- */
-function listWrittenFields(details, request) {
-  const { folder, set = {}, add_tags: added = [], remove_tags: removed = [] } = request;
-  if (folder) return [`link:${request.folder_id ?? folder}`];
-  const fields = Object.keys(set).filter(
-    (field) => (set[field] ?? "") !== "" || field in details.attributes,
-  );
-  // The device stores a tag under the spelling that the entry already has.
-  const foldedTags = [...added, ...removed].map(foldCase);
-  const tags = [...details.tags, ...added].filter((tag) => foldedTags.includes(foldCase(tag)));
-  return [...fields, ...tags.map((tag) => `tag:${tag}`)];
 }
 
 /** Version 0.2.0 stored it with its first delivery. Creating one must work with a full database. */

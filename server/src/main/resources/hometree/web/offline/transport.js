@@ -3,6 +3,7 @@ import { ApiError, apiEvents, hasErrorCode, sendToDevice } from "../core/api.js"
 import { sleep } from "../core/tasks.js";
 import { isStorageFull } from "./database.js";
 import { buildAnnotationRequest, convertWrite } from "./edit-requests.js";
+import { recordUnqueuedWrite } from "./edit-receipts.js";
 import { requestStatus } from "./member-selection.js";
 import { appendEdits, deliverEdits, isPending, readEdits, sendEdit } from "./outbox.js";
 import { answerPinRequest } from "./pin-store.js";
@@ -118,11 +119,13 @@ async function sendUnqueuedWrite(method, operation, options) {
   /** @type {AnnotationEdit[]} */
   const edits = operation === "edits" ? JSON.parse(String(options.body)).edits : [];
   const requests = edits.map(buildAnnotationRequest);
-  if (requests.every((request) => request.base_deliveries.length === 0))
-    return sendToDevice(method, operation, options);
+  let response = Response.json({});
   // Only a delivery can name a queued edit as its base.
-  for (const request of requests) await sendEdit(request, `${crypto.randomUUID()}/1`);
-  return Response.json({});
+  if (requests.some((request) => request.base_deliveries.length > 0))
+    for (const request of requests) await sendEdit(request, `${crypto.randomUUID()}/1`);
+  else response = await sendToDevice(method, operation, options);
+  if (operation !== "archive/selections") recordUnqueuedWrite();
+  return response;
 }
 
 /**

@@ -5,8 +5,9 @@ import { ApiError, SESSION_HEADER, hasErrorCode, sendToDevice } from "../core/ap
 import { isReachable, liveState } from "../core/live.js";
 import { sleep } from "../core/tasks.js";
 import { startDownload } from "./download.js";
+import { applyQueuedEdits } from "./edited-details.js";
 import { openLocalView } from "./local-view.js";
-import { applyQueuedEdits, isPending, readEdits, selectLaterEdits } from "./outbox.js";
+import { isPending, readEdits, selectLaterEdits } from "./outbox.js";
 import { findStoredFile } from "./stored-files.js";
 import { FIRST_SYNC_LOCK, SNAPSHOT_LOCK, loadManifest, syncTree } from "./tree-sync.js";
 

@@ -1,10 +1,10 @@
 // Keeps the stored tree current. The manifest is replaced last and in one transaction, so the tree that
 // readers see is always one complete snapshot.
-import { SESSION_HEADER, hasErrorCode } from "../core/api.js";
+import { SESSION_HEADER, clearSessionToken, hasErrorCode, sendToDevice } from "../core/api.js";
 import { notifyChange } from "../core/live.js";
 import { deleteValues, isStorageFull, readValues, runTransaction } from "./database.js";
 import { startDownload } from "./download.js";
-import { deleteEdits, listDeliveredSequences } from "./outbox.js";
+import { listDeliveredEdits, listReleasableEdits, releaseEdits } from "./outbox.js";
 import { listStoredParts } from "./tree-delta.js";
 import { SYNC_LOCK, downloadSnapshot } from "./tree-download.js";
 import {
@@ -22,6 +22,8 @@ export const FIRST_SYNC_LOCK = "first-sync";
 
 /** Shared by the readers of a snapshot, and exclusive while a replaced one is deleted. */
 export const SNAPSHOT_LOCK = "snapshot";
+
+const SESSION_TIMEOUT_MILLIS = 30_000;
 
 /** @type {{syncMillis: unknown, manifest: Promise<Manifest | null>} | null} */
 let cached = null;
@@ -79,6 +81,36 @@ export async function syncTree() {
   });
 }
 
+/** Resolves to whether the session has seen a change that no member has any more. */
+export async function isSessionLost() {
+  const signal = AbortSignal.timeout(SESSION_TIMEOUT_MILLIS);
+  // The stored tree may be newer than the session.
+  const token = (await loadManifest())?.coveringToken;
+  for (const headers of [undefined, ...(token ? [{ [SESSION_HEADER]: token }] : [])]) {
+    const response = await sendToDevice("GET", "offline/session", { headers, signal });
+    if ((await response.json()).lost) return true;
+  }
+  return false;
+}
+
+/** Replaces the stored tree with the selected member's, although that is older. */
+export function acceptOlderTree() {
+  return navigator.locks.request(SYNC_LOCK, async () => {
+    const manifest = await loadManifest();
+    clearSessionToken();
+    if (manifest) await replaceSnapshot({ ...manifest, coveringToken: null });
+  });
+}
+
+/** Deletes the edits that have reached a second member since the snapshot included them. */
+export async function releaseSecuredEdits() {
+  const manifest = await loadManifest();
+  const edits = manifest ? await listReleasableEdits(manifest) : [];
+  if (edits.length === 0) return;
+  await navigator.locks.request(SNAPSHOT_LOCK, () => releaseEdits(edits));
+  notifyChange();
+}
+
 /** @param {Manifest | null} previous */
 async function replaceSnapshot(previous) {
   const { manifest, oldPartIds } = await stageSnapshot(previous);
@@ -88,7 +120,7 @@ async function replaceSnapshot(previous) {
   });
   notifyChange();
   await navigator.locks.request(SNAPSHOT_LOCK, async () => {
-    await deleteEdits(manifest.includedSequences);
+    await releaseEdits(await listReleasableEdits(manifest));
     await deleteUnusedParts(oldPartIds, manifest);
   });
   hasSynced = true;
@@ -107,10 +139,9 @@ async function stageSnapshot(previous) {
   }
   hasSynced = false;
   const oldPartIds = inventories.flatMap(listStoredParts).map(({ id }) => id);
-  const includedSequences = await listDeliveredSequences();
   const manifest = await downloadSnapshot(
     inventory,
-    includedSequences,
+    await listDeliveredEdits(),
     previous?.coveringToken ?? null,
     (body) => startDownload("offline/delta", { body }),
   );

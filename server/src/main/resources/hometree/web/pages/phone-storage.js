@@ -5,6 +5,7 @@ import { describeField } from "../details/fields.js";
 import { phoneState } from "../offline/background.js";
 import { deleteEdits, readEdits } from "../offline/outbox.js";
 import { exportEdits, importEdits } from "../offline/outbox-file.js";
+import { isSecured } from "../offline/outbox-store.js";
 import { estimateStorage, refreshStorageState, storageState } from "../offline/storage-manager.js";
 import { syncProgress } from "../offline/tree-download.js";
 import { loadManifest } from "../offline/tree-sync.js";
@@ -33,6 +34,8 @@ export async function loadPhoneSections() {
   ]);
   const { storedCount, totalCount } = syncProgress;
   const undelivered = edits.filter((edit) => edit.deliveredMillis === undefined);
+  const unsecuredCount = edits.filter((edit) => !isSecured(edit)).length;
+  const retainedCount = unsecuredCount - undelivered.length;
   return [
     createSectionHeader("On this phone"),
     createElement(
@@ -66,13 +69,17 @@ export async function loadPhoneSections() {
     ),
     createSectionHeader(
       "Edits that are not delivered",
-      undelivered.length > 0 && createButton("Export", saveEditsFile, { icon: "download" }),
+      unsecuredCount > 0 && createButton("Export", saveEditsFile, { icon: "download" }),
       createButton("Import", openImportDialog, { requires: "edit" }),
     ),
     createBox(
       "card rows",
       undelivered.length > 0 ? undelivered.map(createEditRow) : createHint("None."),
     ),
+    retainedCount > 0 &&
+      createHint(
+        `This phone also keeps ${formatCount(retainedCount, "delivered edit")} that no second device has confirmed yet.`,
+      ),
   ];
 }
 

@@ -6,6 +6,7 @@ import { buildLink } from "../core/router.js";
 import { coalesceCalls } from "../core/tasks.js";
 import { phoneState } from "../offline/background.js";
 import { storageState } from "../offline/storage-manager.js";
+import { acceptOlderTree } from "../offline/tree-sync.js";
 import { createButton, createProgressBar } from "../ui/controls.js";
 import { confirmAction } from "../ui/dialog.js";
 import { createBox, createElement, updateChildren } from "../ui/dom.js";
@@ -75,6 +76,8 @@ function createContent(isBehind) {
   }
   if (isBehind || status?.state === "recovering") {
     const transfer = status?.transfer;
+    // A phone can waive its own session, but not a device's recovery.
+    const needsDevice = IS_PAIRED && status?.state === "recovering";
     return createNotice(
       "This device is catching up",
       transfer
@@ -84,9 +87,9 @@ function createContent(isBehind) {
           ]
         : [
             "It is new, was restored, or lacks changes that you have already seen. Your files appear once it has synced with another device.",
-            IS_PAIRED && " If this stays, run “hometree sync accept-stale” on it.",
+            needsDevice && " If this stays, run “hometree sync accept-stale” on it.",
           ],
-      !IS_PAIRED && createButton("Use it as it is", confirmAcceptStale),
+      !needsDevice && createButton("Use it as it is", confirmAcceptStale),
     );
   }
   if (refusedCount > 0) {
@@ -94,6 +97,13 @@ function createContent(isBehind) {
       "Not every edit was saved",
       `The device refused ${formatCount(refusedCount, "edit")} made offline.`,
       createElement("a", { class: "button", href: buildLink("pins") }, "Review"),
+    );
+  }
+  if (phoneState.hasLostChanges) {
+    return createNotice(
+      "Some recent changes were lost",
+      "No device has them any more, as after a restore. This phone has sent its own edits again.",
+      createButton("Dismiss", () => (phoneState.hasLostChanges = false)),
     );
   }
   return null;
@@ -129,6 +139,6 @@ function confirmAcceptStale() {
     "Use this device without catching up?",
     "You may see older files, tags and notes than you have seen before. Newer changes still arrive when another device connects.",
     "Accept older data",
-    () => sendJson("POST", "sync/accept-stale"),
+    () => (IS_PAIRED ? acceptOlderTree() : sendJson("POST", "sync/accept-stale")),
   );
 }

@@ -1,14 +1,18 @@
 // The search box and the summary of this device's sync state.
+import { IS_PAIRED } from "../core/api.js";
 import { formatCount } from "../core/format.js";
 import { isReachable, liveState, subscribe } from "../core/live.js";
 import { buildLink, buildPathLink, buildSearchLink, getRoute } from "../core/router.js";
+import { isTreeCurrent, phoneState } from "../offline/background.js";
 import { createIconButton } from "../ui/controls.js";
 import { createBox, createElement, updateChildren } from "../ui/dom.js";
 import { createIcon } from "../ui/icons.js";
 
 export function createHeader() {
   const summary = createElement("div");
-  subscribe("status", () => updateChildren(summary, createSyncSummary()));
+  const renderSummary = () => updateChildren(summary, createSyncSummary());
+  subscribe("status", renderSummary);
+  subscribe("change", () => liveState.status && renderSummary());
   const openMenu = () => {
     document.body.classList.add("menu-open");
     /** @type {HTMLElement | null} */ (document.querySelector(".sidebar a"))?.focus();
@@ -79,6 +83,10 @@ function describeSyncState() {
   if (!status || errorCode) return ["warning", "Not connected"];
   if (status.paused) return ["warning", "Sync paused"];
   if (status.state === "recovering") return ["busy", "Catching up"];
+  // Without a stored tree, a phone shows the device's own listings.
+  if (IS_PAIRED && phoneState.manifest && !isTreeCurrent()) return ["busy", "Updating"];
+  if (phoneState.pendingCount > 0)
+    return ["busy", `Sending ${formatCount(phoneState.pendingCount, "edit")}`];
   if (status.scoped) return ["good", "Connected"];
   const peers = status.peers.filter((peer) => !peer.retired);
   const connectedCount = peers.filter(isReachable).length;

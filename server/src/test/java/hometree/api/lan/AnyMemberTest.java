@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.databind.JsonNode;
 import hometree.api.TestClient;
 import hometree.api.TestDevice;
+import hometree.node.SessionGate;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -16,9 +17,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A phone at the members that did not pair it. */
 class AnyMemberTest extends MembersFixture {
+  private static final String NOTE_EDIT =
+      "{'delivery_id':'00000000-0000-0000-0000-000000000001/%d','action':'annotate','id':'%s',"
+          + "'edited_at':'2025-01-01T00:00:00Z','set':{'note':'%s'}}";
+
   @Test
   void memberEnforcesTheGrantAndItsChanges() throws Exception {
     nas.getClient().sendJson("PUT", "/v1/folders?path=/Kids", "{}").requireJson();
@@ -34,6 +41,90 @@ class AnyMemberTest extends MembersFixture {
 
     assertThat(visitor.get("/v1/list").getText()).contains("Kids").doesNotContain("Tax");
     visitor.sendJson("POST", "/v1/offline/edits", "{}").assertProblem(403, "forbidden");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void limitedPhoneContinuesItsEditsThroughAnotherMember(boolean isAppliedTwice) throws Exception {
+    String id = createUnpaidBill();
+    pairPhone(",'folders':['/Unpaid']");
+    TestClient visitor = createVisitor(desktop);
+    String firstEdit = NOTE_EDIT.formatted(1, id, "paid");
+    nas.node().setPaused(isAppliedTwice);
+    phone.sendJson("POST", "/v1/offline/edits", firstEdit).requireJson();
+    if (isAppliedTwice) {
+      visitor.sendJson("POST", "/v1/offline/edits", firstEdit).requireJson();
+      nas.node().setPaused(false);
+    }
+    waitForSync(nas, desktop, laptop);
+    waitForSync(desktop, nas, laptop);
+
+    createVisitor(laptop)
+        .sendJson("POST", "/v1/offline/edits", NOTE_EDIT.formatted(2, id, "paid in full"))
+        .requireJson();
+
+    assertThat(
+            laptop
+                .getClient()
+                .get("/v1/stat?id=" + id)
+                .requireJson()
+                .at("/attributes/note")
+                .asText())
+        .isEqualTo("paid in full");
+  }
+
+  @Test
+  void memberThatIsBehindTakesOnlyAnEditWhoseDependenciesItHas() throws Exception {
+    String id = createUnpaidBill();
+    pairPhone("");
+    nas.node().setPaused(true);
+    TestClient.Reply reply =
+        phone.sendJson("POST", "/v1/offline/edits", NOTE_EDIT.formatted(1, id, "typo"));
+    String receipt = reply.requireJson().path("receipt").asText();
+    String query = "{'receipts':['" + receipt + "']}";
+    TestClient visitor =
+        createVisitor(desktop).withHeader(SessionGate.HEADER, reply.getHeader(SessionGate.HEADER));
+    JsonNode states = phone.sendJson("POST", "/v1/offline/receipts", query).requireJson();
+    assertThat(states.at("/held/0").asText()).isEqualTo(receipt);
+    assertThat(states.at("/replicated/0").asText()).isNotEqualTo(receipt);
+    assertThat(visitor.sendJson("POST", "/v1/offline/receipts", query).getText())
+        .doesNotContain(receipt);
+
+    String edit = NOTE_EDIT.formatted(1, id, "typo");
+    for (String refused :
+        List.of(
+            edit,
+            edit.replace("'id'", "'required_changes':['" + receipt + "'],'id'"),
+            edit.replace("'note':'typo'}", "'rating':'9'},'required_changes':[]"))) {
+      visitor.sendJson("POST", "/v1/offline/edits", refused).assertProblem(503, "replica_behind");
+    }
+    visitor
+        .sendJson("POST", "/v1/offline/edits", edit.replace("'id'", "'required_changes':[],'id'"))
+        .requireJson();
+
+    nas.node().setPaused(false);
+    waitUntil(
+        "a second member holds the NAS's application",
+        () ->
+            phone
+                .sendJson("POST", "/v1/offline/receipts", query)
+                .requireJson()
+                .at("/replicated/0")
+                .asText()
+                .equals(receipt));
+  }
+
+  /** Returns the ID of the only file of the rule folder "/Unpaid". */
+  private String createUnpaidBill() throws IOException {
+    Path disk = Files.createDirectory(root.resolve("disk"));
+    Files.writeString(disk.resolve("bill.txt"), "12");
+    TestClient owner = nas.getClient();
+    owner.sendJson("POST", "/v1/volumes", "{'path':'" + disk + "','name':'disk'}").requireJson();
+    owner.sendJson("POST", "/v1/volumes/rescan", "{}").requireJson();
+    owner
+        .sendJson("PUT", "/v1/folders?path=/Unpaid", "{'rule':'ext:txt -note:paid'}")
+        .requireJson();
+    return owner.get("/v1/stat?path=/Unpaid/bill.txt").requireJson().path("id").asText();
   }
 
   @Test

@@ -1,0 +1,111 @@
+// A delivered edit stays in the outbox until a second member holds it. Its receipts, one for each
+// member that applied it, tell which members do; see journal/edits-through-any-member.md.
+import { getSessionToken, sendToDevice } from "../core/api.js";
+import { writeEssentialValue } from "./outbox-store.js";
+import {
+  createReceiptFilter,
+  createVector,
+  listLastReceipts,
+  parseChangeId,
+} from "./receipt-vectors.js";
+
+/** What has left the outbox, and a member must hold before it takes a later edit. */
+const PREDECESSORS_KEY = `predecessors:${new URL(".", location.href).pathname}`;
+/** A member's streams follow each other, so the older ones add nothing. */
+const MAX_PREDECESSOR_STREAMS = 64;
+const REQUEST_TIMEOUT_MILLIS = 30_000;
+
+/**
+ * Asks the selected member about the receipts of `edits`.
+ * @param {QueuedEdit[]} edits
+ */
+export async function fetchReceiptFilters(edits) {
+  const receipts = listLastReceipts(edits);
+  const sendRequest = () =>
+    sendToDevice("POST", "offline/receipts", {
+      isRead: true,
+      body: JSON.stringify({ receipts }),
+      signal: AbortSignal.timeout(REQUEST_TIMEOUT_MILLIS),
+    });
+  const { held = [], replicated = [] } =
+    receipts.length > 0 ? await (await sendRequest()).json() : {};
+  return { listHeld: createReceiptFilter(held), listReplicated: createReceiptFilter(replicated) };
+}
+
+/**
+ * Makes `edit` name the retained edits whose revisions it refers to. A member that lacks those
+ * revisions can then use its own applications of these edits.
+ * @param {NewEdit} edit
+ * @param {Map<string | undefined, QueuedEdit[]>} retainedEdits by entry ID
+ * @returns {NewEdit}
+ */
+export function linkOwnChanges(edit, retainedEdits) {
+  const { id, folder, folder_id: folderId, base_deliveries: baseDeliveries } = edit.request;
+  const request = { ...edit.request };
+  const ownChanges = [];
+  for (const change of listReferences(request)) {
+    const [annotation, creation] = [id, undefined].map((subject) =>
+      retainedEdits.get(subject)?.find((other) => hasWritten(other, change)),
+    );
+    if (creation) {
+      // The edit may have created the folder's ancestors too.
+      if (change === folderId && creation.request.folder !== folder) continue;
+      if (change === folderId) request.folder_delivery = creation.deliveryId;
+    } else if (annotation && baseDeliveries)
+      request.base_deliveries = [...(request.base_deliveries ?? []), annotation.deliveryId];
+    else continue;
+    ownChanges.push(change);
+  }
+  return ownChanges.length > 0 ? { ...edit, request, ownChanges } : edit;
+}
+
+/**
+ * @param {QueuedEdit} edit
+ * @param {string} changeId
+ */
+function hasWritten({ receipts = [] }, changeId) {
+  const { stream, sequence } = parseChangeId(changeId);
+  return receipts.some((receipt) => {
+    const [first, last] = [parseChangeId(receipt.first), parseChangeId(receipt.last)];
+    return stream === first.stream && sequence >= first.sequence && sequence <= last.sequence;
+  });
+}
+
+/** @param {QueuedEdit["request"]} request */
+function listReferences(request) {
+  const ids = [request.id, request.folder_id, request.seen_ancestor?.id];
+  return [...ids, ...(request.base_revisions ?? []), ...(request.folder_revisions ?? [])].flatMap(
+    (id) => (id && /^[0-9a-f]+-\d+$/.test(id) ? [id] : []),
+  );
+}
+
+/**
+ * Returns the members of a request that let a member which is behind the session apply `edit`.
+ * @param {QueuedEdit} edit
+ */
+export function describeDependencies({ request, ownChanges = [] }) {
+  const { changes, token } = readPredecessors();
+  const references = listReferences(request).filter((id) => !ownChanges.includes(id));
+  return { required_changes: createVector([...changes, ...references]), required_token: token };
+}
+
+/** @param {QueuedEdit[]} edits that are about to leave the outbox */
+export function recordReleasedEdits(edits) {
+  const changes = createVector([...readPredecessors().changes, ...listLastReceipts(edits)]);
+  writePredecessors({ changes: changes.slice(-MAX_PREDECESSOR_STREAMS) });
+}
+
+/** Call it after a write that has bypassed the outbox. */
+export function recordUnqueuedWrite() {
+  writePredecessors({ token: getSessionToken() ?? undefined });
+}
+
+/** @returns {{changes: string[], token?: string}} */
+function readPredecessors() {
+  return JSON.parse(localStorage[PREDECESSORS_KEY] ?? '{"changes":[]}');
+}
+
+/** @param {Partial<ReturnType<typeof readPredecessors>>} members */
+function writePredecessors(members) {
+  writeEssentialValue(PREDECESSORS_KEY, JSON.stringify({ ...readPredecessors(), ...members }));
+}
