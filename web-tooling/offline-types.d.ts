@@ -80,5 +80,7 @@ interface WorkerEvent {
 type ScriptUrlPolicy = { createScriptURL(text: string): string };
 
 interface Window {
+  /** Of js-sha256. */
+  sha256: { create(): { update(bytes: Uint8Array): void; hex(): string } };
   trustedTypes?: { createPolicy(name: string, policy: ScriptUrlPolicy): ScriptUrlPolicy };
 }

@@ -115,6 +115,7 @@ interface Outline {
   scoped: boolean;
   reference_date: string;
   path_folder_ids: string[];
+  merging_folder_ids: string[];
   /** The offset before each transition, and then that after the last one. */
   zone_offsets: { transitions: number[]; millis: number[] };
 }

@@ -98,7 +98,12 @@ class PendingEditsPropertyTest extends PairedClientFixture {
       entryIds.add(VOLUME + "/" + directory);
     }
     owner.sendJson("POST", "/v1/volumes/rescan", "{}").requireJson();
-    entryIds.replaceAll(path -> getDetailsOfEncoded(path).path("id").asText());
+    entryIds.replaceAll(path -> getId(encodeParameter(path)));
+    String hidden = "{'edits':[{'id':'%s','set':{'hidden':'true'}}]}";
+    for (String path : List.of("/family", "/z/b.txt")) {
+      owner.sendJson("POST", "/v1/edits", hidden.formatted(getId(VOLUME + path))).requireJson();
+    }
+    entryIds.add(getId(STORY_FILE));
     Map.of(
             "/Album",
             "",
@@ -158,10 +163,6 @@ class PendingEditsPropertyTest extends PairedClientFixture {
     return path.equals("/Papers")
         ? entries.map(entry -> entry.path("size").asText()).sorted().toList()
         : entries.map(entry -> entry.path("name").asText() + " " + entry.path("size")).toList();
-  }
-
-  private JsonNode getDetailsOfEncoded(String path) {
-    return getDetails(encodeParameter(path));
   }
 
   private static String encodeParameter(String text) {

@@ -66,6 +66,11 @@ public final class ListingLoader {
     return !loadMatches(new ListingKey.Matches(rule)).rows().isEmpty();
   }
 
+  /** Returns the entries of a folder with {@code rule} and no link. */
+  public RoaringBitmap loadMatchedRows(Rule rule) {
+    return loadRows(new ListingKey.Matches(rule));
+  }
+
   /** Returns the matches of {@code rule}, with the copies that its listing omits. */
   public RoaringBitmap loadMatchesWithCopies(Rule rule) {
     return loadMatches(new ListingKey.Matches(rule)).visible().rows();
@@ -163,11 +168,8 @@ public final class ListingLoader {
     }
   }
 
-  private RoaringBitmap computeFolderRows(Id id) {
-    FolderTree.Node folder = state.folders.findNode(id);
-    if (folder == null) {
-      return Bitmaps.EMPTY;
-    }
+  /** Returns the entries that the links of {@code folder} list. */
+  public RoaringBitmap computeLinkedRows(FolderTree.Node folder) {
     IntArrayList linked = new IntArrayList();
     for (FolderRecord record : folder.records) {
       for (int link :
@@ -183,7 +185,15 @@ public final class ListingLoader {
         }
       }
     }
-    RoaringBitmap rows = Bitmaps.createBitmap(linked);
+    return Bitmaps.createBitmap(linked);
+  }
+
+  private RoaringBitmap computeFolderRows(Id id) {
+    FolderTree.Node folder = state.folders.findNode(id);
+    if (folder == null) {
+      return Bitmaps.EMPTY;
+    }
+    RoaringBitmap rows = computeLinkedRows(folder);
     if (folder.getDefinition().rule() != null) {
       RoaringBitmap matches = loadRows(new ListingKey.Matches(folder.getDefinition().rule()));
       RoaringBitmap linkedCopies = new RoaringBitmap();

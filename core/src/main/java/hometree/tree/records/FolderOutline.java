@@ -18,7 +18,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -51,12 +50,13 @@ public final class FolderOutline {
   private final TreeState state;
   private final List<Node> nodes = new ArrayList<>();
   private final List<String> pathFolderIds = new ArrayList<>();
+  private final List<String> mergingFolderIds = new ArrayList<>();
 
   /**
-   * By a node's ID, its members. By {@code matched ID}, the linked members of that folder that its
-   * rule lists too, themselves or as copies. By {@code shows hidden}, the directories of folders
-   * that do not omit hidden entries. By {@code ungranted ID}, the members that a limited client has
-   * only through another folder.
+   * By a node's ID, its members. By {@code linked ID}, those that a link lists. By {@code matched
+   * ID}, the entries that the folder's rule would list instead of those. By {@code shows hidden},
+   * the directories of folders that do not omit hidden entries. By {@code ungranted ID}, the
+   * members that a limited client has only through another folder.
    */
   final Map<String, RoaringBitmap> rowSets = new HashMap<>();
 
@@ -96,6 +96,11 @@ public final class FolderOutline {
     return pathFolderIds;
   }
 
+  /** Returns the IDs of the folders in which a link replaces the copy that their rule lists. */
+  public List<String> listMergingFolderIds() {
+    return mergingFolderIds;
+  }
+
   /** Returns the linked members of {@code location} and of its groups. */
   private RoaringBitmap addSubtree(Location location, @Nullable String parentId) {
     Entry entry = new EntryFactory(state).createEntry(location);
@@ -128,25 +133,32 @@ public final class FolderOutline {
           .forEach(directories::add);
     }
     if (location instanceof Location.OfFolder(FolderTree.Node folder)) {
-      addMatchedLinks(entry.id(), folder.getDefinition().rule(), linkedMembers);
+      addLinkSets(entry.id(), folder, linkedMembers);
+      Rule rule = folder.getDefinition().rule();
+      if (listing != null && rule != null && !rule.showsCopies()) {
+        mergingFolderIds.add(entry.id());
+      }
     }
     nodes.add(new Node(entry, parentId, members, source.reader().findDetails(entry)));
     return linkedMembers;
   }
 
-  private void addMatchedLinks(String folderId, @Nullable Rule rule, RoaringBitmap linkedMembers) {
-    if (rule == null || linkedMembers.isEmpty()) {
+  /** {@code candidates} has at least the linked rows that the client can list. */
+  private void addLinkSets(String folderId, FolderTree.Node folder, RoaringBitmap candidates) {
+    if (candidates.isEmpty()) {
       return;
     }
-    RoaringBitmap matches = new ListingLoader(state, false).loadMatchesWithCopies(rule);
-    RoaringBitmap matchedRows = RoaringBitmap.and(linkedMembers, matches);
-    if (!rule.showsCopies()) {
-      for (int row : RoaringBitmap.andNot(linkedMembers, matches)) {
-        if (IntStream.of(state.getCopyGroups().getMembers(row)).anyMatch(matches::contains)) {
-          matchedRows.add(row);
-        }
+    ListingLoader loader = new ListingLoader(state, false);
+    RoaringBitmap linked = RoaringBitmap.and(loader.computeLinkedRows(folder), candidates);
+    rowSets.put("linked " + folderId, linked);
+    Rule rule = folder.getDefinition().rule();
+    if (rule != null) {
+      RoaringBitmap replaced = linked.clone();
+      if (!rule.showsCopies()) {
+        state.getCopyGroups().forEachGroupOf(linked, replaced::add);
       }
+      replaced.and(loader.loadMatchedRows(rule));
+      rowSets.put("matched " + folderId, replaced);
     }
-    rowSets.put("matched " + folderId, matchedRows);
   }
 }

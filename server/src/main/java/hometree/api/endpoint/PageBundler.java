@@ -12,13 +12,13 @@ import java.util.stream.Collectors;
 
 /**
  * Concatenates a script or style sheet with its imports, because each request costs a phone several
- * milliseconds, even from its cache. Scripts may use only named imports without aliases or cycles,
- * and export only functions, classes and constants.
+ * milliseconds, even from its cache. Scripts may import only names, or nothing, without aliases or
+ * cycles, and export only functions, classes and constants.
  */
 final class PageBundler {
   private static final Pattern STYLE_IMPORT = Pattern.compile("(?m)^@import \"(.+)\";");
   private static final Pattern IMPORT =
-      Pattern.compile("(?m)^import (\\{\\s*\\w+(?:,\\s*\\w+)*,?\\s*}) from \"(.+)\";");
+      Pattern.compile("(?m)^import (?:(\\{\\s*\\w+(?:,\\s*\\w+)*,?\\s*}) from )?\"(.+)\";");
   private static final Pattern EXPORT =
       Pattern.compile("(?m)^export ((?:(?:async )?function\\*?|class|const) (\\w+))");
   private static final Pattern UNSUPPORTED_SYNTAX =
@@ -71,7 +71,7 @@ final class PageBundler {
             .replaceAll(match -> {
               String importedPath = resolvePath(path, match.group(2));
               addModule(importedPath);
-              return "const $1 = modules[\"" + importedPath + "\"];";
+              return match.group(1) == null ? "" : "const $1 = modules[\"" + importedPath + "\"];";
             });
     Matcher unsupported = UNSUPPORTED_SYNTAX.matcher(body);
     if (unsupported.find()) {

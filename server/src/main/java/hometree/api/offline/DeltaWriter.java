@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class DeltaWriter {
   /** Increases with each change of an encoding. */
-  private static final int FORMAT = 3;
+  private static final int FORMAT = 4;
 
   private static final Part FOLDING = new Part(FoldingTable.JSON);
   private static final VersionVector NO_POSITION = VersionVector.of(List.of());

@@ -32,6 +32,7 @@ final class OutlineEncoder {
       json.writeBooleanField("scoped", view.isScoped());
       json.writeStringField("reference_date", household.referenceDate().toString());
       Json.writeStrings(json, "path_folder_ids", view.getOutline().listPathFolderIds());
+      Json.writeStrings(json, "merging_folder_ids", view.getOutline().listMergingFolderIds());
       writeOffsets(json, household.timeZone().rules());
       Json.writeObjects(json, "nodes", view.getOutline().getNodes(), OutlineEncoder::writeNode);
     });

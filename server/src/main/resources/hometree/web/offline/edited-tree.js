@@ -2,10 +2,13 @@
 // display names. Every listing, search and path is computed from this, so all of them show an edit.
 /** @import { StoredTree } from "./stored-tree.js" */
 import { foldCase, joinPath, splitPath } from "../core/paths.js";
+import { CopyGroups } from "./copy-groups.js";
 import { isValidName } from "./name-suffix.js";
 import { changeMembers, hasRow } from "./sorted-arrays.js";
 
 export const ROOT_ID = "root";
+/** What Java's `String.strip` removes. `trim` also removes no-break spaces. */
+const OUTER_SPACE = /^[^\S\u00a0\u2007\u202f\ufeff]+|[^\S\u00a0\u2007\u202f\ufeff]+$/g;
 
 export class EditedTree {
   /** @type {Map<string, OutlineNode>} */
@@ -16,6 +19,8 @@ export class EditedTree {
   #displayNames = new Map();
   /** @type {Map<string, Map<number, boolean>>} by folder and row, whether it is listed */
   #memberships = new Map();
+  /** @type {Map<string, Map<number, boolean>>} by folder and row, whether it is linked */
+  #links = new Map();
   /** @type {Map<number, RuleValues>} by row */
   #values = new Map();
 
@@ -42,7 +47,7 @@ export class EditedTree {
     if (row < 0) return;
     if (request.action === "annotate") {
       await this.#changeValues(row, request);
-      const name = String(displayName ?? "").trim();
+      const name = String(displayName ?? "").replace(OUTER_SPACE, "");
       if (displayName !== undefined && (!name || isValidName(name)))
         this.#displayNames.set(row, name ? { name, orderId: id } : null);
       return;
@@ -50,17 +55,53 @@ export class EditedTree {
     const folder = request.folder_id
       ? this.nodesById.get(request.folder_id)
       : this.#findFolder(request, false);
-    if (!folder) return;
-    const { values, rank } = await this.tree.locateRow(row);
-    const memberships = this.#memberships.get(folder.id) ?? new Map();
-    this.#memberships.set(folder.id, memberships);
-    if (request.action === "link" && !values.hasMember("hidden", rank)) memberships.set(row, true);
-    else if (request.action === "unlink") {
-      const linkIds = Object.values((await this.tree.readAnnotations(id))?.link_folder_ids ?? {});
-      const isOnlyLinked = linkIds.length > 0 && !values.hasMember(`matched ${folder.id}`, rank);
-      if (isOnlyLinked) memberships.set(row, false);
-      else memberships.delete(row);
+    if (!folder || (await this.#isHidden(row))) return;
+    const links = this.#links.get(folder.id) ?? new Map();
+    this.#links.set(folder.id, links.set(row, request.action === "link"));
+    await this.#updateMemberships(folder.id, row, links);
+  }
+
+  /**
+   * A link replaces the match of the folder's rule that is the same file, or a copy of it.
+   * @param {string} folderId
+   * @param {number} editedRow
+   * @param {Map<number, boolean>} links
+   */
+  async #updateMemberships(folderId, editedRow, links) {
+    const rows = this.tree.outline.merging_folder_ids.includes(folderId)
+      ? (await CopyGroups.load(this.tree)).listMembers(editedRow)
+      : [editedRow];
+    const copies = await Promise.all(
+      rows.map(async (row) => {
+        const { values, rank } = await this.tree.locateRow(row);
+        const wasLinked = values.hasMember(`linked ${folderId}`, rank);
+        const isReplaced = values.hasMember(`matched ${folderId}`, rank);
+        return { row, wasLinked, isReplaced, isLinked: links.get(row) ?? wasLinked };
+      }),
+    );
+    const hasLink = copies.some(({ isLinked }) => isLinked);
+    const memberships = this.#memberships.get(folderId) ?? new Map();
+    this.#memberships.set(folderId, memberships);
+    for (const { row, wasLinked, isReplaced, isLinked } of copies) {
+      const isListed = hasLink ? isLinked : isReplaced;
+      // Without any link, a match that the snapshot lists stays.
+      if (isListed ? wasLinked : !hasLink && !wasLinked) memberships.delete(row);
+      else memberships.set(row, isListed);
     }
+  }
+
+  /**
+   * Resolves to whether the entry, or a directory above it, is hidden.
+   * @param {number} entryRow
+   */
+  async #isHidden(entryRow) {
+    const { tree } = this;
+    for (let row = entryRow; row >= 0; row = await tree.findRow(await tree.readParentId(row))) {
+      const { values, rank } = await tree.locateRow(row);
+      if (values.hasMember("hidden", rank)) return true;
+      if (values.hasMember("lost", rank)) break;
+    }
+    return false;
   }
 
   /** @param {string} id of a node */

@@ -11,7 +11,7 @@ import { selectSlotType } from "./stored-block.js";
 import { packSections } from "./stored-value.js";
 
 /** That of the device's `DeltaWriter`, and of the stored values. */
-export const FORMAT = 3;
+export const FORMAT = 4;
 const LENGTH_BYTES = 4;
 const MAX_UNSTORED_BYTES = 8 << 20;
 const MAX_UNSTORED_MILLIS = 1500;
