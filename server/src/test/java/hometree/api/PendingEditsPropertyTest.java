@@ -99,9 +99,10 @@ class PendingEditsPropertyTest extends PairedClientFixture {
     }
     owner.sendJson("POST", "/v1/volumes/rescan", "{}").requireJson();
     entryIds.replaceAll(path -> getId(encodeParameter(path)));
-    String hidden = "{'edits':[{'id':'%s','set':{'hidden':'true'}}]}";
     for (String path : List.of("/family", "/z/b.txt")) {
-      owner.sendJson("POST", "/v1/edits", hidden.formatted(getId(VOLUME + path))).requireJson();
+      String body =
+          "{'edits':[{'id':'%s','set':{'hidden':'true'}}]}".formatted(getId(VOLUME + path));
+      owner.sendJson("POST", "/v1/edits", body).requireJson();
     }
     entryIds.add(getId(STORY_FILE));
     Map.of(

@@ -70,6 +70,7 @@ class PhoneEditsIT extends PairedPhoneFixture {
     browser.openPage("pins");
     browser.waitForText("#phone-storage", "storage is full");
     selectEntry(TICKET);
+    browser.waitForText(".entry", "train");
     browser.typeKeys("#note", ", newer");
     browser.blockUrls();
     browser.typeKeys("#note", Keys.TAB);

@@ -109,6 +109,23 @@ class PhoneTreeIT extends PairedPhoneFixture {
   }
 
   @Test
+  void syncsAgainAfterOneRequestHangsWhileTheStatusArrives() throws IOException {
+    runScript(
+        """
+        const send = fetch;
+        window.fetch = (url, options) => {
+          if (url !== "v1/offline/delta") return send(url, options);
+          window.fetch = send;
+          return new Promise((_, reject) => options.signal.addEventListener("abort", reject));
+        }
+        """);
+    browser.openPath(VOLUME);
+    writeFile("new.txt", "new");
+    client.rescanVolumes();
+    browser.waitForText("#entries", "new.txt");
+  }
+
+  @Test
   void listsTheStoredTreeWhileARequestToTheDeviceHangs() {
     runScript(
         """

@@ -9,8 +9,10 @@ const IDLE_TIMEOUT_MILLIS = 10_000;
  * request, or a return to the page, which polls no status while it is hidden.
  * @param {string} operation
  * @param {RequestOptions} [options]
+ * @param {number} [maxIdleMillis] also aborts it after that time without bytes, because one
+ *     connection can die while the status arrives on another
  */
-export async function startDownload(operation, options = {}) {
+export async function startDownload(operation, options = {}, maxIdleMillis) {
   const request = new AbortController();
   const monitor = new AbortController();
   let timer = 0;
@@ -18,11 +20,15 @@ export async function startDownload(operation, options = {}) {
     clearTimeout(timer);
     timer = 0;
   };
+  const recordProgress = () => {
+    clearTimer();
+    if (maxIdleMillis) startTimer();
+  };
   const startTimer = () =>
     (timer ||= setTimeout(() => {
       request.abort(new ApiError("unreachable", "the device has stopped answering"));
       monitor.abort();
-    }, IDLE_TIMEOUT_MILLIS));
+    }, maxIdleMillis ?? IDLE_TIMEOUT_MILLIS));
   monitor.signal.addEventListener("abort", clearTimer);
   options.signal?.addEventListener("abort", () => monitor.abort(), { signal: monitor.signal });
   subscribe("status", () => liveState.errorCode === "unreachable" && startTimer(), monitor.signal);
@@ -32,11 +38,12 @@ export async function startDownload(operation, options = {}) {
   try {
     const signal = AbortSignal.any([request.signal, options.signal ?? request.signal]);
     const method = options.body ? "POST" : "GET";
+    recordProgress();
     const response = await sendToDevice(method, operation, { ...options, signal, isRead: true });
-    clearTimer();
+    recordProgress();
     const progress = new TransformStream({
       transform(bytes, controller) {
-        clearTimer();
+        recordProgress();
         controller.enqueue(bytes);
       },
       flush: () => monitor.abort(),

@@ -52,6 +52,41 @@ export function applyQueuedEdits(original, edits) {
 }
 
 /**
+ * Returns whether `edit` changes no listing's names or members.
+ * @param {QueuedEdit} edit
+ */
+export function canApplyToEntry({ request }) {
+  return request.action === "annotate" && request.set?.display_name === undefined;
+}
+
+/**
+ * Returns the entries of a device's listing with the tags and ratings of `edits`.
+ * @param {Entry[]} entries
+ * @param {QueuedEdit[]} edits
+ */
+export function applyEditsToEntries(entries, edits) {
+  const editedIds = new Set(edits.map(({ request }) => request.id));
+  return entries.map((entry) => {
+    if (!editedIds.has(entry.id)) return entry;
+    const { tags, attributes, pending } = applyQueuedEdits(
+      {
+        ...entry,
+        path: "",
+        tags: entry.tags ?? [],
+        attributes: { rating: entry.rating ?? "" },
+        attribute_revisions: {},
+        links: [],
+        conflicts: [],
+        history: [],
+        annotated_copies: [],
+      },
+      edits,
+    );
+    return { ...entry, tags, rating: attributes.rating, pending };
+  });
+}
+
+/**
  * Returns the fields that get a new revision. The removal of an absent value or tag writes none.
  * @param {Details} details before the edit
  * @param {QueuedEdit["request"]} request

@@ -5,9 +5,9 @@ import { ApiError, SESSION_HEADER, hasErrorCode, sendToDevice } from "../core/ap
 import { isReachable, liveState } from "../core/live.js";
 import { sleep } from "../core/tasks.js";
 import { startDownload } from "./download.js";
-import { applyQueuedEdits } from "./edited-details.js";
+import { applyEditsToEntries, applyQueuedEdits, canApplyToEntry } from "./edited-details.js";
 import { openLocalView } from "./local-view.js";
-import { isPending, readEdits, selectLaterEdits } from "./outbox.js";
+import { deliverEdits, isPending, readEdits, selectLaterEdits } from "./outbox.js";
 import { findStoredFile } from "./stored-files.js";
 import { FIRST_SYNC_LOCK, SNAPSHOT_LOCK, loadManifest, syncTree } from "./tree-sync.js";
 
@@ -24,8 +24,19 @@ export async function readBeforeFirstSync(operation, options) {
   return navigator.locks.request(FIRST_SYNC_LOCK, { mode: "shared" }, async () => {
     if (await loadManifest().catch(() => null)) return null;
     const edits = (await readEdits().catch(() => [])).filter(isPending);
-    const json = await (await startDownload(operation, options)).json();
-    return Response.json(operation === "stat" ? applyQueuedEdits(json, edits) : json);
+    if (operation === "stat") {
+      const details = await (await startDownload(operation, options)).json();
+      return Response.json(applyQueuedEdits(details, edits));
+    }
+    // A stored listing may have shown the pending edits, so a live one must too.
+    if (edits.length > 0) {
+      await deliverEdits().catch((error) => {
+        if (operation === "search" || !edits.every(canApplyToEntry)) throw error;
+      });
+    }
+    const page = await (await startDownload(operation, options)).json();
+    const pendingEdits = edits.length > 0 ? (await readEdits()).filter(isPending) : [];
+    return Response.json({ ...page, entries: applyEditsToEntries(page.entries, pendingEdits) });
   });
 }
 

@@ -24,6 +24,10 @@ export const FIRST_SYNC_LOCK = "first-sync";
 export const SNAPSHOT_LOCK = "snapshot";
 
 const SESSION_TIMEOUT_MILLIS = 30_000;
+const [MIN_IDLE_MILLIS, MAX_IDLE_MILLIS] = [4000, 300_000];
+
+/** Of consecutive downloads. */
+let failureCount = 0;
 
 /** @type {{syncMillis: unknown, manifest: Promise<Manifest | null>} | null} */
 let cached = null;
@@ -139,11 +143,14 @@ async function stageSnapshot(previous) {
   }
   hasSynced = false;
   const oldPartIds = inventories.flatMap(listStoredParts).map(({ id }) => id);
+  // A device that is busy needs longer, and keeps what it has computed for an aborted request.
+  const maxIdleMillis = Math.min(MAX_IDLE_MILLIS, MIN_IDLE_MILLIS * 2 ** failureCount++);
   const manifest = await downloadSnapshot(
     inventory,
     await listDeliveredEdits(),
     previous?.coveringToken ?? null,
-    (body) => startDownload("offline/delta", { body }),
+    (body) => startDownload("offline/delta", { body }, maxIdleMillis),
   );
+  failureCount = 0;
   return { manifest, oldPartIds };
 }
