@@ -26,5 +26,6 @@ Shifting only the window's start was rejected: after a clock jump, every old cop
 | Prefer the latest by a clock | That clock is the one in doubt, and latency makes a value that returns through a cycle look newer |
 | A `Skews` frame after the hello and after a change of 10 s, ordered by the change count that the measured device reported | Chosen. It precedes the batches on each link, and a cycle cannot raise the count |
 
+The first version dropped retired devices from its table, so their skews were adopted again and circulated without end: 1 seed in 300 did not converge.
 `SkewRelay` stores the table, because a relay may restart between its two peers. Tests: `SkewRelayTest`, and `cases/identity/clock_skew_hides_relayed_move.py`.
 The case replaces an expected failure of `HostClockSkewTest`, whose devices exchange only bundles and so have no frames to carry a skew.

@@ -30,6 +30,8 @@ final class SkewRelay {
 
   private final Replica replica;
   private final List<PeerSession> sessions;
+
+  /** Retains retired devices too: a forgotten skew would be adopted and passed on without end. */
   private final Map<DeviceId, Skew> skews = new TreeMap<>();
 
   SkewRelay(Replica replica, List<PeerSession> sessions) {
@@ -92,7 +94,6 @@ final class SkewRelay {
     sessions.stream()
         .filter(peer -> !peer.device.equals(source.device))
         .forEach(peer -> sendSkews(peer, changed));
-    skews.keySet().removeAll(replica.getSnapshot().getHousehold().retiredDevices());
     byte[] value =
         new ByteWriter()
             .writeList(List.copyOf(skews.values()), (writer, skew) -> skew.writeTo(writer))

@@ -3,6 +3,9 @@ package hometree.sync;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import hometree.model.Body;
+import hometree.model.Fields;
+import hometree.model.RecordKey;
 import hometree.sync.TestNetwork.Device;
 import hometree.sync.TestNetwork.Link;
 import org.junit.jupiter.api.Test;
@@ -54,6 +57,28 @@ class SkewRelayTest {
 
     assertSkewHours(nas, laptop, -1);
     assertSkewHours(relay, laptop, -1);
+  }
+
+  @Test
+  void skewOfARetiredDeviceDoesNotCirculate() {
+    Device retired = network.start(4);
+    syncOnce(retired, laptop);
+    RecordKey key = RecordKey.ofHousehold(Fields.RETIRED_PREFIX + retired.replica.getDeviceId());
+    network.write(relay, transaction -> transaction.put(key, Body.ofText("")));
+    network.connect(relay, nas);
+    network.runFor(1000);
+    network.connect(laptop, relay);
+    network.connect(laptop, nas);
+    network.runFor(2000);
+    Device desktop = network.start(5);
+    network.connect(desktop, relay);
+    network.connect(desktop, nas);
+    network.runFor(2000);
+    int frameCount = relay.sentFrameCount;
+    network.runFor(2000);
+
+    assertThat(relay.replica.getSnapshot().getHousehold().retiredDevices()).hasSize(1);
+    assertThat(relay.sentFrameCount - frameCount).isLessThan(20);
   }
 
   private void syncOnce(Device left, Device right) {
